@@ -1,0 +1,240 @@
+//! The leader's account of which shares are left, who has each, and how far all have passed.
+//!
+//! A share is first with the checker that its block names. It goes to a *stand-in* if that one
+//! falls silent, declines, finds a difference, takes too long, or was away when the block came. So
+//! nobody owes anything after an absence.
+//!
+//! **Safety** does not depend on who was asked, or on any timing. A share ends with a pass from any node
+//! but its block's maker, for that very block by its hash. So a schedule needs no disk: the next leader
+//! starts from the furthest position that anybody has heard of, and the checkers repeat their votes.
+//!
+//! Times are from any monotonic clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use forewarn_block::Shares;
+use forewarn_types::NodeId;
+
+use crate::{Checked, Mark, Part, Report, Task, Verdict, Vote};
+
+/// About five minutes of blocks under load. Later ones wait their turn.
+const BLOCKS_MAX: usize = 1 << 16;
+/// Votes for blocks that are yet to be added. Any more are dropped, and their shares checked again.
+const EARLY_VOTES_MAX: usize = 1 << 18;
+/// Only the oldest so many of the shares that are left can get a stand-in.
+const WATCHED_MAX: usize = 1024;
+/// Of one stand-in at once. It lacks the values, so each costs it several times what its own do.
+const ORDERS_MAX: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// A node that has not reported for this long is absent.
+    pub silence: Duration,
+    /// How long a share stays with the checker that its block names, and with a stand-in.
+    pub patience: Duration,
+    pub stand_in_patience: Duration,
+}
+
+pub struct Schedule {
+    timing: Timing,
+    checked: Checked,
+    /// The blocks after that, each with whether some of it is let by without a check.
+    blocks: VecDeque<(Mark, bool)>,
+    left: BTreeMap<Task, Left>,
+    early: BTreeMap<(Task, NodeId), Verdict>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Stands for a node that has yet to report.
+    unheard: Peer,
+}
+
+/// A share that has not passed.
+struct Left {
+    maker: Option<NodeId>,
+    holder: Option<NodeId>,
+    is_ordered: bool,
+    /// When its holder's time is up.
+    due: Duration,
+    differed: Vec<NodeId>,
+    /// They are not asked again until it is `due`.
+    declined: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    present_until: Duration,
+    first: u64,
+    last: u64,
+    /// It has let a share's time run out.
+    slow_until: Duration,
+}
+
+impl Schedule {
+    pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
+        let (blocks, left, early, peers, slow_until) = Default::default();
+        let unheard = Peer { present_until: now + timing.silence, first: 0, last: 0, slow_until };
+        Self { timing, checked, blocks, left, early, peers, unheard }
+    }
+
+    pub fn checked(&self) -> Checked {
+        self.checked
+    }
+
+    /// The block to [add](Self::add) next, if there is room.
+    pub fn wanted(&self) -> Option<u64> {
+        (self.blocks.len() < BLOCKS_MAX).then(|| self.end())
+    }
+
+    fn end(&self) -> u64 {
+        self.checked.through.number + 1 + self.blocks.len() as u64
+    }
+
+    fn peer(&self, id: NodeId) -> Peer {
+        *self.peers.get(&id).unwrap_or(&self.unheard)
+    }
+
+    fn is_present(&self, id: NodeId, now: Duration) -> bool {
+        now < self.peer(id).present_until
+    }
+
+    /// Takes the next block of the leader's log, committed or not. One that is not drawn is let by.
+    pub fn add(&mut self, block: Mark, shares: Option<&Shares>, is_drawn: bool, now: Duration) {
+        assert_eq!(block.number, self.end(), "blocks are added in order");
+        self.blocks.push_back((block, !is_drawn));
+        let (maker, due) = (shares.map(|it| it.maker), now + self.timing.patience);
+        let holders = shares.map_or(vec![None], |it| it.all().into_iter().map(Some).collect());
+        for named in holders.into_iter().filter(|_| is_drawn) {
+            let (holder, (differed, declined)) = (named.filter(|_| named != maker), <_>::default());
+            let task = Task { block, part: named.map_or(Part::Whole, Part::Share) };
+            self.left
+                .insert(task, Left { maker, holder, is_ordered: false, due, differed, declined });
+        }
+        while let Some(vote) = self.early.first_entry()
+            && vote.key().0.block.number <= block.number
+        {
+            let ((task, from), verdict) = vote.remove_entry();
+            self.count(from, Vote { task, verdict }, now);
+        }
+        self.advance();
+    }
+
+    /// Takes all of a report but its position, which the caller must first find in its own chain.
+    pub fn hear(&mut self, from: NodeId, report: &Report, now: Duration) {
+        let (Report { first, last, .. }, present_until) = (report, now + self.timing.silence);
+        let peer = Peer { present_until, first: *first, last: *last, ..self.peer(from) };
+        self.peers.insert(from, peer);
+        for vote in &report.votes {
+            if vote.task.block.number < self.end() {
+                self.count(from, *vote, now);
+            } else if self.early.len() < EARLY_VOTES_MAX {
+                self.early.insert((vote.task, from), vote.verdict);
+            }
+        }
+        self.advance();
+    }
+
+    fn count(&mut self, from: NodeId, Vote { task, verdict }: Vote, now: Duration) {
+        let is_wrong = self.left.get(&task).is_some_and(|left| self.is_wrong(left, now));
+        let Some(left) = self.left.get_mut(&task).filter(|it| it.maker != Some(from)) else {
+            return;
+        };
+        left.holder.take_if(|holder| *holder == from);
+        let note = |nodes: &mut Vec<_>| nodes.extend((!nodes.contains(&from)).then_some(from));
+        match verdict {
+            Verdict::Differed => note(&mut left.differed),
+            Verdict::Passed if !is_wrong => _ = self.left.remove(&task),
+            Verdict::Skipped if left.differed.is_empty() => {
+                self.left.remove(&task);
+                let place = task.block.number - self.checked.through.number - 1;
+                self.blocks[place as usize].1 = true;
+            }
+            Verdict::Declined | Verdict::Passed | Verdict::Skipped => note(&mut left.declined),
+        }
+    }
+
+    /// A node that alone finds a difference is damaged, and leaves. So the word of the absent lapses.
+    fn is_wrong(&self, left: &Left, now: Duration) -> bool {
+        left.differed.iter().filter(|id| self.is_present(**id, now)).count() >= 2
+    }
+
+    /// The first block in which two checkers have found the same share wrong. The position stays
+    /// before it.
+    pub fn wrong(&self, now: Duration) -> Option<Mark> {
+        let mut watched = self.left.iter().take(WATCHED_MAX);
+        watched.find(|(_, left)| self.is_wrong(left, now)).map(|(task, _)| task.block)
+    }
+
+    fn advance(&mut self) {
+        let first_left = self.left.keys().next().map_or(u64::MAX, |task| task.block.number);
+        while let Some((block, is_let_by)) = self.blocks.pop_front_if(|it| it.0.number < first_left)
+        {
+            let sound_after = if is_let_by { block.number } else { self.checked.sound_after };
+            self.checked = Checked { through: block, sound_after };
+        }
+    }
+
+    /// Moves on to a position in the leader's own chain that an earlier leader reached, or that an
+    /// operator has accepted.
+    pub fn skip_to(&mut self, checked: Checked) {
+        let number = checked.through.number;
+        if number > self.checked.through.number {
+            self.blocks.retain(|(block, _)| block.number > number);
+            self.left.retain(|task, _| task.block.number > number);
+            self.checked = checked;
+            self.advance();
+        }
+    }
+
+    /// Those of `followers` to whom new blocks should give the roots and the leader's own transactions.
+    pub fn fit(&self, followers: &[NodeId], now: Duration) -> Vec<NodeId> {
+        let is_fit = |id: &NodeId| self.is_present(*id, now) && self.peer(*id).slow_until <= now;
+        followers.iter().copied().filter(is_fit).collect()
+    }
+
+    /// Finds stand-ins among `followers`. The caller tells each, and the message may be lost.
+    pub fn orders(&mut self, followers: &[NodeId], now: Duration) -> Vec<(NodeId, Task)> {
+        let (mut left, mut orders) = (std::mem::take(&mut self.left), Vec::new());
+        let mut loads = [0; 1 << NodeId::BITS];
+        for (task, left) in left.iter_mut().take(WATCHED_MAX) {
+            self.review(task, left, followers, now);
+            left.holder.inspect(|it| loads[usize::from(*it)] += usize::from(left.is_ordered));
+        }
+        for (task, left) in left.iter_mut().take(WATCHED_MAX) {
+            if left.holder.is_some() || self.is_wrong(left, now) {
+                continue;
+            }
+            let able = followers.iter().copied().filter(|id| {
+                let is_out = left.differed.contains(id) || left.declined.contains(id);
+                let has_block = self.peer(*id).last >= task.block.number;
+                left.maker != Some(*id) && !is_out && has_block && self.is_present(*id, now)
+            });
+            let best =
+                able.min_by_key(|id| (self.peer(*id).slow_until.max(now), loads[*id as usize]));
+            if let Some(stand_in) = best.filter(|id| loads[usize::from(*id)] < ORDERS_MAX) {
+                loads[usize::from(stand_in)] += 1;
+                (left.holder, left.is_ordered) = (Some(stand_in), true);
+                left.due = now + self.timing.stand_in_patience;
+                orders.push((stand_in, *task));
+            }
+        }
+        self.left = left;
+        orders
+    }
+
+    /// Takes a share from a holder that will not check it soon.
+    fn review(&mut self, task: &Task, left: &mut Left, followers: &[NodeId], now: Duration) {
+        let is_overdue = now >= left.due;
+        if is_overdue {
+            left.declined.clear();
+        }
+        let Some(holder) = left.holder else { return };
+        let was_away = !left.is_ordered && task.block.number < self.peer(holder).first;
+        if was_away || !followers.contains(&holder) || !self.is_present(holder, now) {
+            left.holder = None;
+        } else if is_overdue {
+            let slow_until = now + self.timing.stand_in_patience;
+            self.peers.insert(holder, Peer { slow_until, ..self.peer(holder) });
+            left.holder = None;
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The check of one transaction of a block.
+
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256};
+use forewarn_block::{Block, Included, Trail};
+use forewarn_evm::differences::{check_outcome, check_writes};
+use forewarn_evm::{Checks, Executed, Machine, StateView, Unavailable};
+use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, prefetch};
+
+use crate::claims::Hashed;
+use crate::{Difference, Finding, Lineage, check_old};
+
+/// The leader and its followers find senders with the same arithmetic, which is our own. So one
+/// transaction in so many is also put to libsecp256k1, which takes as long as all the rest of a check.
+const LIBRARY_ONE_IN: u8 = 32;
+/// More values than this are sorted, and searched by halves.
+const SCANNED_MAX: usize = 48;
+
+/// What a node has computed itself of a transaction that it forwarded. No other node's word is in it.
+#[derive(Debug)]
+pub struct Groundwork {
+    pub transaction: Arc<Transaction>,
+    pub sender: Address,
+    pub reads: Option<Reads>,
+}
+
+/// Values from this node's own state.
+#[derive(Debug)]
+pub struct Reads {
+    since: u64,
+    values: Vec<(Key, Value)>,
+}
+
+impl Reads {
+    /// Each was its key's committed value at block `since`, or at a later one before the transaction's.
+    pub fn new(since: u64, mut values: Vec<(Key, Value)>) -> Self {
+        if values.len() > SCANNED_MAX {
+            values.sort_unstable_by_key(|(key, _)| *key);
+        }
+        Self { since, values }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.values.capacity() * size_of::<(Key, Value)>()
+    }
+
+    #[inline]
+    fn get(&self, key: &Key) -> Option<&Value> {
+        let place = match self.values.len() {
+            ..=SCANNED_MAX => self.values.iter().position(|(read, _)| read == key),
+            _ => self.values.binary_search_by(|(read, _)| read.cmp(key)).ok(),
+        };
+        Some(&self.values[place?].1)
+    }
+}
+
+/// A transaction of a block, whose sender is known to be the one that the block names.
+pub struct Subject {
+    index: usize,
+    transaction: Arc<Transaction>,
+    reads: Option<Reads>,
+}
+
+impl Subject {
+    /// Checks the senders of the transactions at these indexes of the lineage's block.
+    pub fn identify(
+        chain_id: u64,
+        lineage: &Lineage,
+        wanted: impl IntoIterator<Item = (usize, Option<Groundwork>)>,
+    ) -> Result<Vec<Self>, Difference> {
+        let (block, mut subjects, mut unknown) = (lineage.block(), Vec::new(), Vec::new());
+        for (index, groundwork) in wanted {
+            let Included { raw, hash, .. } = &block.transactions[index];
+            let mut groundwork = groundwork.filter(|it| it.transaction.hash == *hash);
+            let reads = groundwork.as_mut().and_then(|it| it.reads.take());
+            // By the block's hash too, which the transaction's sender could not choose.
+            let is_sampled = (block.hash[31] ^ hash[31]).is_multiple_of(LIBRARY_ONE_IN);
+            let transaction = match groundwork.filter(|_| !is_sampled) {
+                Some(Groundwork { transaction, sender, .. }) => {
+                    check_sender(block, index, Ok(sender)).map(|()| transaction)?
+                }
+                None => {
+                    let transaction = Transaction::decode_submitted(raw.clone(), chain_id);
+                    let transaction = transaction.map_err(|why| invalid(block, index, why))?;
+                    if is_sampled {
+                        check_sender(block, index, transaction.recover_sender())?;
+                        transaction.recover_authorities_singly();
+                    } else {
+                        unknown.push(subjects.len());
+                    }
+                    Arc::new(transaction)
+                }
+            };
+            let reads = reads.filter(|reads| reads.since >= lineage.floor());
+            subjects.push(Self { index, transaction, reads });
+        }
+        let signed = Vec::from_iter(unknown.iter().map(|at| &*subjects[*at].transaction));
+        for (at, sender) in unknown.iter().zip(Transaction::recover_senders(&signed)) {
+            check_sender(block, subjects[*at].index, sender)?;
+        }
+        Ok(subjects)
+    }
+
+    /// The keys that a transaction is said to write, and that its check will ask the state for. Once the
+    /// block is applied, the state no longer has those values.
+    pub fn unread_writes<'a>(
+        lineage: &'a Lineage,
+        index: usize,
+        groundwork: Option<&'a Groundwork>,
+    ) -> impl Iterator<Item = &'a Key> {
+        let reads = groundwork.and_then(|it| it.reads.as_ref());
+        let reads = reads.filter(|reads| reads.since >= lineage.floor());
+        let written = lineage.claims().trail().into_iter().flat_map(move |trail| {
+            trail.written_by(index).map(|place| &trail.net(lineage.block(), place).key)
+        });
+        written.filter(move |key| {
+            reads.is_none_or(|reads| reads.get(key).is_none()) && !lineage.has_written(key)
+        })
+    }
+
+    /// Executes it, and compares all that its block claims of it. `machine` should be plain revm.
+    ///
+    /// `state` gives a key's committed value at any block from the lineage's [floor](Lineage::floor) to
+    /// the parent. If it fails a read or guesses, the result says nothing, so ask it first.
+    pub fn check(
+        &self,
+        lineage: &Lineage,
+        machine: &mut Machine,
+        state: &mut impl StateView,
+    ) -> Result<(), Finding> {
+        let (block, index, trail) = (lineage.block(), self.index, lineage.claims().trail()?);
+        let included = &block.transactions[index];
+        self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
+        let mut view = AtItsTurn { subject: self, lineage, trail, state, wrong_old: None };
+        let executed = machine.execute(
+            &mut view,
+            &block.env(),
+            &self.transaction,
+            included.sender,
+            Checks::All,
+        );
+        // First, since a second checker that believed that value would find nothing else.
+        view.wrong_old.map_or(Ok(()), Err)?;
+        let Executed { outcome, writes } = executed.map_err(|why| invalid(block, index, why))?;
+        let differs = |what| Difference::of_transaction(block, index, what);
+        if !is_recorded(included, &outcome) {
+            check_outcome("the block", &included.to_unsealed().outcome, &outcome)
+                .map_err(differs)?;
+        }
+        Ok(check_writes("the block", &trail.writes_of(block, index), &writes).map_err(differs)?)
+    }
+}
+
+fn invalid(block: &Block, index: usize, why: impl std::fmt::Display) -> Difference {
+    Difference::of_transaction(block, index, format_args!("it cannot be executed: {why}"))
+}
+
+fn check_sender(
+    block: &Block,
+    index: usize,
+    signer: Result<Address, Refusal>,
+) -> Result<(), Difference> {
+    let named = block.transactions[index].sender;
+    match signer.map_err(|why| invalid(block, index, why))? {
+        signer if signer == named => Ok(()),
+        signer => {
+            let what = format!("the block names the sender {named}, but {signer} signed");
+            Err(Difference::of_transaction(block, index, what))
+        }
+    }
+}
+
+/// Compares in place, since a copy of the logs would take several allocations.
+fn is_recorded(Included { outcome: recorded, .. }: &Included, outcome: &Outcome) -> bool {
+    let logs = outcome.logs.iter().map(|log| (&log.address, log.topics(), &log.data.data[..]));
+    (recorded.success, recorded.gas_used) == (outcome.success, outcome.gas_used)
+        && recorded.logs.iter().map(|log| (log.address, log.topics, log.data)).eq(logs)
+}
+
+/// The state just before one transaction of a block.
+struct AtItsTurn<'a, S> {
+    subject: &'a Subject,
+    lineage: &'a Lineage,
+    trail: &'a Trail,
+    state: &'a mut S,
+    wrong_old: Option<Finding>,
+}
+
+impl<S: StateView> StateView for AtItsTurn<'_, S> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        let (lineage, trail, Subject { index, reads, .. }) =
+            (self.lineage, self.trail, self.subject);
+        let (block, hashed) = (lineage.block(), Hashed::new(key));
+        let place = lineage.claims().place(hashed).or_else(|| trail.place_of_restored(block, key));
+        if let Some(left) = place.and_then(|place| trail.left_before(block, place, *index)) {
+            return Ok(left.clone());
+        }
+        let read = reads.as_ref().and_then(|reads| Some((reads.since, reads.get(key)?)));
+        let (since, read) = read.unzip();
+        let held = match lineage.written_after(since.unwrap_or(0), hashed).or(read) {
+            Some(held) => held.clone(),
+            None => self.state.get(key)?,
+        };
+        if let Some(place) = place.filter(|_| self.wrong_old.is_none()) {
+            let wrong = check_old(block, trail.net(block, place), &held).err();
+            self.wrong_old = wrong.map(|difference| Finding { difference, doubted: Some(*key) });
+        }
+        Ok(held)
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.lineage.block_hash(number).map_or_else(|| self.state.block_hash(number), Ok)
+    }
+}

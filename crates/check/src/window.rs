@@ -1,0 +1,123 @@
+//! The newest blocks of a node's log, committed or not. Their write sets bring a value that was read
+//! at any of them up to date for a later one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use forewarn_block::Block;
+use forewarn_types::{Key, Value};
+
+use crate::claims::{Claims, Hashed};
+
+/// Applied blocks are kept for the sake of values that were read before them. This is a fifth of a
+/// second or more, and an older hint's values are read again.
+const APPLIED_MAX: u64 = 64;
+const APPLIED_BYTES_MAX: usize = 48 << 20;
+
+/// Each block is the child of the one before. The last applied one is always among them.
+pub struct Window {
+    blocks: VecDeque<Arc<Claims>>,
+    committed: u64,
+}
+
+impl Window {
+    pub fn new(applied: Arc<Block>) -> Self {
+        Self { committed: applied.number(), blocks: [Claims::new(applied)].into() }
+    }
+
+    fn first(&self) -> u64 {
+        self.blocks[0].block().number()
+    }
+
+    /// The newest block's number.
+    pub fn last(&self) -> u64 {
+        self.first() + self.blocks.len() as u64 - 1
+    }
+
+    fn place(&self, number: u64, hash: B256) -> Option<usize> {
+        let place = usize::try_from(number.checked_sub(self.first())?).ok()?;
+        (self.blocks.get(place)?.block().hash == hash).then_some(place)
+    }
+
+    /// Takes a block that may never commit, in place of any rival and its descendants. False if it is
+    /// here already, or its parent is not, or a rival has committed.
+    pub fn append(&mut self, block: &Arc<Block>) -> bool {
+        let number = block.number();
+        if number <= self.committed || self.place(number, block.hash).is_some() {
+            return false;
+        }
+        let Some(parent) = self.place(number - 1, block.header.parent_hash) else { return false };
+        self.blocks.truncate(parent + 1);
+        self.blocks.push_back(Claims::new(block.clone()));
+        true
+    }
+
+    /// Takes every committed block, in order, before it is applied. False if it has had that one.
+    pub fn commit(&mut self, block: &Arc<Block>) -> bool {
+        let (number, is_new) = (block.number(), self.append(block));
+        if number > self.committed {
+            assert!(self.place(number, block.hash).is_some(), "a committed block was left out");
+            self.committed = number;
+        }
+        is_new
+    }
+
+    /// The node's state is now at block `number` or later, so older blocks may go.
+    pub fn applied(&mut self, number: u64) {
+        let (number, bytes) =
+            (number.min(self.committed), |it: &Arc<Claims>| it.block().memory_bytes());
+        let earlier = number.saturating_sub(self.first()) as usize;
+        let mut held: usize = self.blocks.range(..earlier).map(bytes).sum();
+        while self.first() + APPLIED_MAX < number || held > APPLIED_BYTES_MAX {
+            held -= self.blocks.pop_front().as_ref().map_or(0, bytes);
+        }
+    }
+
+    pub fn lineage(&self, number: u64, hash: B256) -> Option<Lineage> {
+        Some(Lineage(self.blocks.range(..=self.place(number, hash)?).cloned().collect()))
+    }
+}
+
+/// A block to check, and a run of its nearest ancestors. Cheap to clone.
+#[derive(Clone)]
+pub struct Lineage(Arc<[Arc<Claims>]>);
+
+impl Lineage {
+    /// With no ancestors.
+    pub fn alone(block: Arc<Block>) -> Self {
+        Self([Claims::new(block)].into())
+    }
+
+    pub fn claims(&self) -> &Claims {
+        self.0.last().expect("the block itself is there")
+    }
+
+    pub fn block(&self) -> &Arc<Block> {
+        self.claims().block()
+    }
+
+    /// The block before its oldest. A value from any state between that one's and the parent's can be
+    /// brought up to date.
+    pub fn floor(&self) -> u64 {
+        self.0[0].block().number().saturating_sub(1)
+    }
+
+    /// Whether an ancestor here wrote the key, so that no check reads it.
+    pub fn has_written(&self, key: &Key) -> bool {
+        self.written_after(0, Hashed::new(key)).is_some()
+    }
+
+    /// What the newest of the ancestors after block `number` to write the key left.
+    #[inline]
+    pub(crate) fn written_after(&self, number: u64, key: Hashed) -> Option<&Value> {
+        let count = self.block().number().saturating_sub(number + 1) as usize;
+        let mut ancestors = self.0.iter().rev().skip(1).take(count);
+        ancestors.find_map(|claims| Some(&claims.block().writes[claims.place(key)?].new))
+    }
+
+    pub(crate) fn block_hash(&self, number: u64) -> Option<B256> {
+        let child = self.0.iter().map(|it| it.block()).find(|it| it.number() == number + 1)?;
+        Some(child.header.parent_hash)
+    }
+}
