@@ -251,10 +251,15 @@ fn every_mistake_of_the_leader_is_found_in_some_share() {
         while planted < 100 {
             let mut chain = start.clone();
             let transactions = chain.sign(rng);
-            let [sound, wrong] =
-                [None, Some(mistake)].map(|it| chain.execute(&transactions, it, rng));
-            if let Some(wrong) = wrong.filter(|wrong| Some(wrong) != sound.as_ref()) {
-                chain.seal(wrong, rng);
+            let dealing = rng.random();
+            let [sound, wrong] = [None, Some(mistake)].map(|mistake| {
+                let (results, mut chain) =
+                    (chain.execute(&transactions, mistake, rng)?, chain.clone());
+                chain.seal(results, &mut SmallRng::seed_from_u64(dealing));
+                Some(chain)
+            });
+            // Some mistakes leave no mark on the block.
+            if let Some(chain) = wrong.filter(|wrong| wrong.tip.hash != sound.unwrap().tip.hash) {
                 assert!(chain.check(rng).is_err(), "{mistake:?} passed");
                 planted += 1;
             }
