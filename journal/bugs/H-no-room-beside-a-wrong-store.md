@@ -1,5 +1,5 @@
 # A node with a wrong store and a damaged alarm file needs room for two stores
-Status: open
+Status: fixed, by [deleting its cause](L23-halt-is-forgotten.md)
 
 **Found by** the tester of [the fix that caused it](L-damage-lifts-a-halt.md). With less room, the node stays `recovering` and says "No space left on device", though its peers are sound. Moving its `data/` aside ends that. Nothing is lost.
 

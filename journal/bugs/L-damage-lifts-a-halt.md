@@ -1,5 +1,5 @@
 # Damage to `data/alarm` on every node lifted a halt
-Status: partly fixed
+Status: fixed. The mechanism below has been [replaced](L23-halt-is-forgotten.md)
 
 **Found by** the last tester. A cluster was halted for a wrong block, and stopped, and one bit of that file was flipped on each node. It then took payments and served the wrong balance, with no alarm.
 That is past the tolerated faults, where a cluster may stop but may not answer wrongly.

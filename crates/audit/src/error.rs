@@ -26,6 +26,13 @@ pub enum Error {
     Postings { held: u64, expected: u64 },
     #[error("the genesis is {found}, but the node's configuration names {configured}")]
     Genesis { found: B256, configured: B256 },
+    #[error(
+        "{}, which an earlier version wrote, is unreadable: {cause}. It may have said that commits are \
+         halted, or that this replica is damaged. If a majority of the nodes start, move this one's data \
+         folder aside, and it rejoins. Otherwise run `forewarn replay`, and delete the file to accept the chain",
+        path.display()
+    )]
+    OldAlarm { path: PathBuf, cause: io::Error },
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -19,5 +19,6 @@ pub use error::{Difference, Error, Result};
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{
-    Alarm, Auditor, Cluster, LostAlarm, Message, check_retirements, inherit_retirements,
+    Alarm, Auditor, Cluster, Message, check_retirements, inherit_retirements, read_wrong_block,
+    write_wrong_block,
 };

@@ -101,7 +101,7 @@ fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
                 client.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(&next)]));
             assert!(sent.is_err());
             assert_eq!(client.call("eth_blockNumber", json!([])), format!("{halted_at:#x}"));
-            assert_true_history(&devnet, id, &wrong);
+            assert_eq!(client.balance(PAYEE, &json!("0x0")), U256::ZERO, "node {id}");
         }
     }
 

@@ -42,10 +42,7 @@ impl Cluster for Links {
 
 impl Replica {
     pub fn backup_notes(&self, config: &NodeConfig) -> anyhow::Result<BackupNotes> {
-        let wrong_block = match self.auditor.alarm() {
-            Some(Alarm::Halted(difference)) => Some(difference.block),
-            _ => None,
-        };
+        let wrong_block = self.auditor.wrong_block();
         let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
         let retirements = self.auditor.retirements().context(
             "its data/retired is damaged, and no peer has said which programs are retired. If every \

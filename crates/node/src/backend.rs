@@ -28,13 +28,17 @@ impl Node {
             .get()
             .map(AsRef::as_ref)
             .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
-            .filter(|replica| !replica.auditor.is_damaged())
+            .filter(|replica| replica.auditor.is_informed() && !replica.auditor.is_damaged())
     }
 }
 
 impl Backend for Node {
     fn ledger(&self) -> Option<Ledger> {
         self.serving().map(|replica| replica.ledger.clone())
+    }
+
+    fn wrong_block(&self) -> Option<u64> {
+        self.replica.get()?.auditor.wrong_block()
     }
 
     fn status(&self) -> Status {

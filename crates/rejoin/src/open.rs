@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use forewarn_audit::LostAlarm;
 use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, check_seam_past, read_genesis};
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
@@ -49,9 +48,6 @@ struct Survey {
     store: Option<OwnStore>,
     /// They are there, and stay until they have been replaced.
     unreadable: Vec<Part>,
-    /// The store contradicts its root, and the alarm file is lost. It stays too, until a copy has passed
-    /// its check: a halt can leave every store so.
-    is_discredited: bool,
 }
 
 struct OwnStore {
@@ -118,12 +114,11 @@ impl Site {
             }
         }
         let (mut turns, mut suspects) = (Turns::default(), Suspects::noted(self));
-        let (mut spares, mut is_discredited) = (Spares::default(), false);
+        let mut spares = Spares::default();
         loop {
             let unreadable = suspects.confirm(self);
-            is_discredited = is_discredited && LostAlarm::find(&self.data).is_some();
-            let survey = Survey { unreadable, is_discredited, ..self.patiently(|| self.survey())? };
-            let is_lacking = survey.applied_if_whole(&reader).is_none() || is_discredited;
+            let survey = Survey { unreadable, ..self.patiently(|| self.survey())? };
+            let is_lacking = survey.applied_if_whole(&reader).is_none();
             let attempt = if is_lacking || suspects.take_attempt() {
                 begin_copying();
                 let applied = survey.applied();
@@ -132,16 +127,10 @@ impl Site {
                     Err(first) if reader.end().index < applied => {
                         mender.reach_store(&mut writer, applied).context(format!("{first:#}"))
                     }
-                    fetched if is_discredited => fetched
-                        .map(|()| is_discredited = false)
-                        .context("its alarm file is lost, and its state contradicts its root"),
                     fetched => fetched.inspect_err(|it| self.make_room(it, &survey.unreadable)),
                 }
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
-                    Ok(ledger) if let Some(alarm) = LostAlarm::find(&self.data) => self
-                        .replace_alarm(&alarm, &ledger)
-                        .map(|is_sound| is_discredited = !is_sound),
                     Ok(ledger) => {
                         folder::remove_all(&self.staging())?;
                         folder::remove_all(&self.set_aside())?;
@@ -274,13 +263,7 @@ impl Site {
             let bytes = parts.iter().map(|part| part.bytes).sum();
             OwnStore { position, bytes, lacking: folder::lacking(&self.folders.store, &parts) }
         });
-        Ok(Survey {
-            genesis,
-            genesis_is_whole,
-            store,
-            unreadable: Vec::new(),
-            is_discredited: false,
-        })
+        Ok(Survey { genesis, genesis_is_whole, store, unreadable: Vec::new() })
     }
 
     fn own_genesis(&self, genesis: Genesis) -> Result<Genesis> {

@@ -79,6 +79,18 @@ impl Api {
         Status { alarm: status.alarm.as_deref().map(without_folders), ..status }
     }
 
+    /// Refuses a block that is known to be wrong, or to follow one that is. Whatever shows a client a block,
+    /// or the state after it, asks this first.
+    pub fn vouch(&self, number: u64) -> Result<()> {
+        match self.backend.wrong_block() {
+            Some(wrong) if number >= wrong => Err(Error::unavailable(format_args!(
+                "commits are halted because block {wrong} is wrong: only earlier blocks can be read until \
+                 an operator ends the halt"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// A block at or below the head.
     pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Pinned> {
         if let Some(block) = ledger.recent_block(number) {

@@ -14,6 +14,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The committed chain, or `None` while the node is recovering. Called once per request.
     fn ledger(&self) -> Option<Ledger>;
 
+    /// The first block that is known to be wrong, until an operator accepts it. Called for each payment.
+    fn wrong_block(&self) -> Option<u64> {
+        None
+    }
+
     fn status(&self) -> Status;
 
     /// Unix time, unless no majority of the members agrees with this node's clock.

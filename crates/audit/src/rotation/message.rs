@@ -3,13 +3,11 @@
 //! ```text
 //! 0 ask     varint block, 32 its hash, varint head, list of at most one key
 //! 1 sound   varint block
-//! 2 halt    as in the alarm file
+//! 2 halt    varint accepted block, list of at most two: varint wrong block, text
 //! 3 retired as in `retirements`
 //! 4 audited varint head, its last applied entry's id, list of at most one `coverage`
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
-//! 7 unsure
-//! 8 sure    halt, flag cleared
 //! 9 made    list of varint first and last blocks
 //! ```
 
@@ -47,14 +45,6 @@ pub enum Message {
     Account {
         block: u64,
         agreed: bool,
-    },
-    /// The sender does not know whether there is a halt, and asks.
-    Unsure,
-    /// The sender knows, and `halt` is all of it.
-    Sure {
-        halt: Halt,
-        /// An operator has just accepted the chain, whatever any node has forgotten.
-        cleared: bool,
     },
     /// The sender made these blocks, so its turns at them go to others.
     Made(Vec<Span>),
@@ -108,12 +98,6 @@ impl Wire for Message {
                 put_varint(out, *block);
                 out.push((*agreed).into());
             }
-            Self::Unsure => out.push(7),
-            Self::Sure { halt, cleared } => {
-                out.push(8);
-                halt.encode(out);
-                out.push((*cleared).into());
-            }
             Self::Made(spans) => {
                 out.push(9);
                 spans.encode(out);
@@ -139,8 +123,6 @@ impl Wire for Message {
             },
             5 => Self::Inquiry { block: reader.varint()? },
             6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
-            7 => Self::Unsure,
-            8 => Self::Sure { halt: reader.read()?, cleared: reader.flag()? },
             9 => Self::Made(reader.list(TERMS_MAX)?),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })

@@ -18,12 +18,12 @@
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
 
 mod alarm;
-mod certainty;
 mod cores;
 mod coverage;
 mod dispute;
 mod examiner;
 mod file;
+mod findings;
 mod inquiry;
 mod lookout;
 mod makers;
@@ -38,12 +38,14 @@ mod turns;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
-pub use alarm::{Alarm, LostAlarm};
+pub use alarm::Alarm;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
+pub use findings::{read_wrong_block, write_wrong_block};
 use forewarn_block::Block;
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
@@ -103,6 +105,7 @@ pub struct Auditor {
     lookout: Arc<Lookout>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
+    is_informed: Arc<AtomicBool>,
     threads: Vec<thread::JoinHandle<()>>,
     stop: Option<Sender<()>>,
 }
@@ -146,7 +149,9 @@ impl Auditor {
             events: events.clone(),
         };
         let (dispute, peers) = (Dispute::new(id, record), cluster.clone());
+        let is_informed = Arc::<AtomicBool>::default();
         let driver = Driver {
+            is_informed: is_informed.clone(),
             id,
             dispute,
             file,
@@ -177,7 +182,18 @@ impl Auditor {
         };
         let threads = spawn().map_err(Error::io(data_dir))?;
         let stop = Some(stop);
-        Ok(Self { ledger, recall, turns, queue, lookout, events, alarm, threads, stop })
+        Ok(Self {
+            ledger,
+            recall,
+            turns,
+            queue,
+            lookout,
+            events,
+            alarm,
+            is_informed,
+            threads,
+            stop,
+        })
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
@@ -217,8 +233,21 @@ impl Auditor {
         self.alarm.borrow().clone()
     }
 
+    /// Until then the node must answer no client, as it may have been away when a halt began.
+    pub fn is_informed(&self) -> bool {
+        self.is_informed.load(Ordering::Acquire)
+    }
+
     pub fn is_damaged(&self) -> bool {
         matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
+    }
+
+    /// In a halt, the first block that is known to be wrong. No client may be shown it, or a later one.
+    pub fn wrong_block(&self) -> Option<u64> {
+        match &*self.alarm.borrow() {
+            Some(Alarm::Halted(difference)) => Some(difference.block),
+            _ => None,
+        }
     }
 
     /// The alarm, as it changes.
@@ -239,7 +268,6 @@ impl Auditor {
     pub fn clear_halt(&self) -> Option<String> {
         let cause = match self.alarm()? {
             Alarm::Halted(cause) => cause.to_string(),
-            Alarm::Unsure => "they may have been halted for a wrong block".into(),
             Alarm::Damaged(_) => return None,
         };
         let _ = self.events.send(Event::Clear { head: self.ledger.head_number() });
@@ -285,6 +313,7 @@ impl Drop for Auditor {
 struct Driver {
     id: NodeId,
     dispute: Dispute,
+    is_informed: Arc<AtomicBool>,
     file: AlarmFile,
     clerk: Clerk,
     recall: Arc<Recall>,
@@ -344,6 +373,8 @@ impl Driver {
             let handle = |event| self.dispute.handle(event, &members, &followers);
             let outputs: Vec<_> = events.into_iter().flat_map(handle).collect();
             self.file.save(self.dispute.record());
+            let is_informed = self.dispute.is_informed(&members, self.cluster.leader());
+            self.is_informed.fetch_or(is_informed, Ordering::Release);
             for output in outputs {
                 match output {
                     Output::Send { to, message } => self.cluster.send(to, message.to_bytes()),
@@ -363,8 +394,6 @@ impl Driver {
     fn defer_distant_halts(&mut self, event: Event) -> Vec<Event> {
         let (mut events, reach) = (Vec::new(), self.ledger.head_number() + HALT_AHEAD_BLOCKS_MAX);
         match event {
-            // A node that needs this answer asks again.
-            Event::Message { message: Message::Sure { halt, .. }, .. } if halt.reach() > reach => {}
             Event::Message { from, message: Message::Halt(halt) } => {
                 self.distant.insert(from, halt);
             }

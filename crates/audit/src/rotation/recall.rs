@@ -10,7 +10,6 @@ use forewarn_types::NodeId;
 use metrics::gauge;
 use parking_lot::Mutex;
 
-use super::certainty::is_majority;
 use super::file::{self, Magic};
 use super::retirements::Retirements;
 use crate::{Error, Result};
@@ -64,7 +63,8 @@ impl Recall {
         let is_news = self.merge(theirs);
         let is_settled = |deniers: &mut BTreeSet<NodeId>| {
             deniers.insert(from);
-            !theirs.programs().is_empty() || is_majority(members, |id| deniers.contains(id))
+            !theirs.programs().is_empty()
+                || 2 * members.iter().filter(|id| deniers.contains(id)).count() > members.len()
         };
         if self.deniers.lock().take_if(is_settled).is_some() {
             self.programs.suspend(false);

@@ -60,7 +60,7 @@ impl Sweeper {
     fn next(&self) -> Option<(u64, usize)> {
         let head = self.ledger.head_number();
         if self.recall.retirements.lock().unchecked(head) == 0
-            || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_) | Alarm::Unsure))
+            || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
         {
             return None;
         }

@@ -183,11 +183,12 @@ impl Cluster {
             Ok(call.context(DonorFailed(donor.id))?.1)
         };
         let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, head, mends, rate)?;
+        let old_halt = Notes::wrong_block(&args.to, old.as_ref())?;
         // Only a leader's word shows that a halt is over.
         let ask_notes = |is_finished: bool| {
             let mut notes = self.ask_notes(donor)?;
-            let old = old.as_ref().filter(|_| !is_finished || head.is_none());
-            notes.wrong_block = notes.wrong_block.or(old.and_then(|old| old.wrong_block));
+            let old = old_halt.filter(|_| !is_finished || head.is_none());
+            notes.wrong_block = notes.wrong_block.or(old);
             anyhow::Ok(notes)
         };
         // If this run ends early, the blocks that it adds stay unnoted. A halt may be for an older one.

@@ -250,6 +250,7 @@ fn a_halt_during_the_copy_is_noted() {
     let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
     assert!(error.contains(&format!("the audit found block {wrong} wrong")), "{error}");
     // Had no follower audited it, its state root would still give it away.
+    fs::remove_file(backup_dir(&devnet).join(format!("halted-{wrong}"))).unwrap();
     fs::remove_file(backup_dir(&devnet).join("notes.json")).unwrap();
     let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
     assert!(error.contains("does not match its state root"), "{error}");

@@ -68,8 +68,6 @@ fn stopped_in_a_halt() -> Devnet {
 }
 
 const HALTED: &str = "commits are halted until";
-const DISCREDITED: &str = "its alarm file is lost, and its state contradicts its root";
-const UNSURE: &str = "commits may have been halted";
 
 #[track_caller]
 fn await_alarms(devnet: &Devnet, words: &str) {
@@ -95,16 +93,36 @@ fn await_block(devnet: &Devnet, id: u8, block: u64) {
     eventually("it has the block", || head().filter(|head| *head >= block));
 }
 
-fn damage_alarms(devnet: &Devnet, ids: &[u8]) {
-    ids.iter().for_each(|id| flip(&devnet.node_dir(*id).join("data/alarm"), |_| 12));
+/// The files in `dir` that keep a halt or its clearing. The last name is 0.4.0's, which these tests fail.
+fn findings(dir: &Path) -> Vec<PathBuf> {
+    files(dir, |path| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        ["halted-", "accepted-", "alarm"].iter().any(|kind| name.starts_with(kind))
+    })
 }
 
-/// Each node takes a payment, and is then known to have noted that it may.
+fn damage_alarms(devnet: &Devnet, ids: &[u8]) {
+    for id in ids {
+        let findings = findings(&devnet.node_dir(*id).join("data"));
+        assert!(!findings.is_empty(), "node {id} has no record");
+        findings.iter().for_each(|path| fs::write(path, "noise").unwrap());
+    }
+}
+
+/// Halts for a wrong old value, after which no state matches its root. Returns the wrong block.
+fn halt_for_a_wrong_balance(devnet: &mut Devnet) -> u64 {
+    invent(devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
+    await_alarms(devnet, HALTED);
+    (0..5).for_each(|id| await_block(devnet, id, wrong));
+    wrong
+}
+
 fn pay_through_all(devnet: &Devnet, wallet: &mut Wallet) {
     for id in 0..5 {
         devnet.wait_until_serving(id);
         devnet.client(id).send(&wallet.pay(PAYEE, 1));
-        assert!(!devnet.node_dir(id).join("data/alarm.lost").exists());
     }
 }
 
@@ -112,13 +130,108 @@ fn pay_through_all(devnet: &Devnet, wallet: &mut Wallet) {
 fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
     let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
     damage_alarms(&devnet, &[0, 1, 3, 4]);
-    starts_with_alarms(&mut devnet, UNSURE);
+    starts_with_alarms(&mut devnet, HALTED);
     devnet.stop();
-    starts_with_alarms(&mut devnet, UNSURE);
+    starts_with_alarms(&mut devnet, HALTED);
 
     let said = succeeds(&mut devnet.command(&["clear-halt"]));
-    assert!(said.contains("although they may have been halted for a wrong block"), "{said}");
+    assert!(said.contains("although block"), "{said}");
     pay_through_all(&devnet, &mut wallet);
+}
+
+#[test]
+fn a_halt_outlasts_damage_to_every_record_and_the_emptying_of_a_majority() {
+    let mut devnet = stopped_in_a_halt();
+    damage_alarms(&devnet, &[0, 1, 3, 4]);
+    // Or the audit, or the check of a retired program's blocks, would soon raise a forgotten halt again.
+    for folder in (0..5).map(|id| NodeFolder::new(devnet.node_dir(id))) {
+        let mut config = folder.load_config().unwrap();
+        config.audit_share = 0.0;
+        folder.save_config(&config).unwrap();
+        let _ = fs::remove_file(folder.data().join("retired"));
+    }
+    for emptied in [0, 1] {
+        starts_with_alarms(&mut devnet, "halted");
+        devnet.stop();
+        fs::remove_dir_all(devnet.node_dir(emptied).join("data")).unwrap();
+    }
+    starts_with_alarms(&mut devnet, "halted");
+    await_alarms(&devnet, HALTED);
+}
+
+#[test]
+fn a_backup_keeps_its_halt_without_its_notes_until_the_halt_is_cleared() {
+    let mut devnet = Devnet::start(5, &[]);
+    let wrong = halt_for_a_wrong_balance(&mut devnet);
+    let refuses = || {
+        let said = fails(&mut restore(&devnet, &Devnet::unstarted(), &["--no-verify"]));
+        assert!(said.contains(&format!("the audit found block {wrong} wrong")), "{said}");
+    };
+    succeeds(&mut backup(&devnet, &[]));
+    // As 0.4.0 left it.
+    findings(&backup_dir(&devnet)).iter().for_each(|path| fs::remove_file(path).unwrap());
+    refuses();
+    succeeds(&mut backup(&devnet, &[]));
+    fs::remove_file(backup_dir(&devnet).join("notes.json")).unwrap();
+    refuses();
+
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut Wallet::new(2));
+    succeeds(&mut backup(&devnet, &[]));
+    assert!(restored_head(&devnet, &[]) > wrong);
+}
+
+#[test]
+fn no_node_serves_the_wrong_block_or_a_later_one_until_the_halt_is_cleared() {
+    let mut devnet = Devnet::start(5, &[]);
+    let wrong = halt_for_a_wrong_balance(&mut devnet);
+    let [before, at] = [wrong - 1, wrong].map(|number| json!(format!("{number:#x}")));
+    for client in (0..5).map(|id| devnet.client(id)) {
+        for (method, params) in [
+            ("eth_getBalance", json!([PAYEE, "latest"])),
+            ("eth_getBalance", json!([PAYEE, at])),
+            ("eth_getBlockReceipts", json!([at])),
+        ] {
+            let error = client.try_call(method, params).unwrap_err();
+            assert!(error.to_string().contains(&format!("block {wrong} is wrong")), "{error}");
+        }
+        assert_eq!(client.balance(PAYEE, &before), U256::ZERO);
+    }
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut Wallet::new(2));
+    (0..5).for_each(|id| assert_eq!(devnet.client(id).balance(PAYEE, &at), U256::from(1001)));
+}
+
+/// Node 4 stops before the wrong block, so its store passes the check of a copy, and it knows of no halt.
+#[test]
+fn a_node_that_rejoins_in_a_halt_from_a_donor_that_lags_is_halted_too() {
+    let mut devnet = Devnet::start(5, &[]);
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    devnet.end_node(4, Signal::TERM);
+    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
+    (0..4).for_each(|id| drop(eventually("it halts", || alarm(&devnet, id))));
+    devnet.stop();
+    let data = devnet.node_dir(2).join("data");
+    fs::remove_dir_all(&data).unwrap();
+    [2, 4].into_iter().for_each(|id| devnet.start_node(id));
+    let log = || fs::read_to_string(devnet.node_dir(2).join("node.log")).ok();
+    eventually("it has a copy", || log().filter(|it| it.contains("the copy matches")));
+
+    [0, 1, 3].into_iter().for_each(|id| devnet.start_node(id));
+    std::thread::scope(|scope| {
+        for client in [2, 4].map(|id| devnet.client(id)) {
+            let is_halted = move || {
+                let error =
+                    client.try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+                error.to_string().contains(&format!("block {wrong} is wrong")).then_some(())
+            };
+            scope.spawn(|| eventually("it refuses for the halt", is_halted));
+        }
+    });
+    await_alarms(&devnet, HALTED);
+    succeeds(&mut devnet.command(&["clear-halt"]));
+    pay_through_all(&devnet, &mut Wallet::new(2));
 }
 
 #[test]
@@ -139,48 +252,39 @@ fn one_sound_record_brings_a_halt_back_and_a_minority_of_damaged_ones_stops_noth
 fn a_halt_comes_back_whole_after_a_fault_that_kept_every_node_from_reading_it() {
     let mut devnet = stopped_in_a_halt();
     let faults = ReadFaults::new(&mut devnet);
-    faults.fail("data/alarm");
-    starts_with_alarms(&mut devnet, UNSURE);
+    faults.fail("data/halted-");
+    starts_with_alarms(&mut devnet, HALTED);
     devnet.stop();
     faults.end();
     starts_with_alarms(&mut devnet, HALTED);
+    (0..5).for_each(|id| assert!(!alarm(&devnet, id).unwrap().contains("replay` shows how")));
 }
 
 #[test]
 fn stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost() {
     let mut devnet = Devnet::start(5, &[]);
-    invent(&mut devnet, 2, &[PAYEE]);
-    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
-    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
-    await_alarms(&devnet, HALTED);
+    let wrong = halt_for_a_wrong_balance(&mut devnet);
     for id in 0..5 {
-        await_block(&devnet, id, wrong);
         // Giving a backup makes the node save its store.
         succeeds(&mut backup(&devnet, &["--node", &id.to_string()]));
         fs::remove_dir_all(backup_dir(&devnet)).unwrap();
     }
     devnet.stop();
     let faults = ReadFaults::new(&mut devnet);
-    faults.fail("data/alarm");
-    (0..5).for_each(|id| devnet.start_node(id));
-    await_alarms(&devnet, DISCREDITED);
+    faults.fail("data/halted-");
+    starts_with_alarms(&mut devnet, HALTED);
     faults.end();
-    await_alarms(&devnet, HALTED);
 
-    devnet.stop();
-    damage_alarms(&devnet, &[0, 1, 3]);
-    (0..5).for_each(|id| devnet.start_node(id));
-    for id in [0, 1, 3] {
-        let has_tried = |it: &String| it.contains(DISCREDITED) && it.contains("store is rejected");
-        eventually("it has refused a copy", || alarm(&devnet, id).filter(has_tried));
+    // With nodes that have sound records, and with none.
+    for damaged in [&[0, 1, 3][..], &[0, 1, 2, 3, 4]] {
+        devnet.stop();
+        damage_alarms(&devnet, damaged);
+        starts_with_alarms(&mut devnet, HALTED);
     }
-    for data in [0, 1, 3].map(|id| devnet.node_dir(id).join("data")) {
-        fs::rename(data.join("alarm"), data.join("alarm.lost")).unwrap();
-    }
-    (0..5).for_each(|id| devnet.wait_until_serving(id));
-    await_alarms(&devnet, HALTED);
     succeeds(&mut devnet.command(&["clear-halt"]));
     pay_through_all(&devnet, &mut Wallet::new(2));
+    let hash = alloy_primitives::keccak256(Wallet::new(0).pay(PAYEE, 1));
+    assert_eq!(block_of(&devnet.client(0).call("eth_getTransactionReceipt", json!([hash]))), wrong);
 }
 
 #[test]
@@ -204,19 +308,16 @@ fn a_wrong_root_that_no_audit_has_caught_is_corrected_in_place() {
 }
 
 #[test]
-fn doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time() {
+fn a_cleared_halt_stays_cleared_while_no_node_can_read_its_record() {
     let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
     starts_with_alarms(&mut devnet, HALTED);
     succeeds(&mut devnet.command(&["clear-halt"]));
     pay_through_all(&devnet, &mut wallet);
     devnet.stop();
 
-    let (mut faults, hit) = (ReadFaults::new(&mut devnet), [0, 1, 3]);
-    hit.iter().for_each(|id| faults.spoil(&devnet.node_dir(*id).join("data/alarm"), 0..4096));
-    starts_with_alarms(&mut devnet, UNSURE);
-    faults.end();
-    devnet.end_node(0, Signal::TERM);
-    devnet.start_node(0);
+    let faults = ReadFaults::new(&mut devnet);
+    faults.fail("data/accepted-");
+    (0..5).for_each(|id| devnet.start_node(id));
     pay_through_all(&devnet, &mut wallet);
 }
 

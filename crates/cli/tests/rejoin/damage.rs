@@ -123,73 +123,53 @@ fn the_sums_are_made_again() {
 }
 
 #[test]
-fn a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong() {
-    let mut cluster = Cluster::start(|_, _| {});
-    let id = cluster.stop_follower();
-    // A node that starts two segments behind may copy a store anyway, before any scan.
-    configure(&cluster.devnet, id, |upkeep| upkeep.segment = ByteSize::mib(64));
-    for is_wrong in [false, true] {
-        if is_wrong {
-            add_wrong_slot(&cluster.data(id));
-        }
-        fs::write(cluster.data(id).join("alarm"), b"FWALARMS\x01 and then noise").unwrap();
-        cluster.devnet.start_node(id);
-        cluster.check(id);
-        assert_eq!(cluster.log(id).contains("its state is wrong"), is_wrong);
-    }
-}
-
-/// The wrong store is several times as large as a sound one, and the volume is otherwise full.
-#[test]
-#[should_panic(expected = "known bug H-room")]
-fn a_wrong_store_makes_room_for_its_replacement() {
-    let mut cluster = Cluster::start(|_, _| {});
-    let id = cluster.stop_follower();
-    configure(&cluster.devnet, id, |upkeep| upkeep.segment = ByteSize::mib(64));
-    let dir = cluster.data(id).join("store");
-    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    let slot = |it: u64| Key::Slot(PAYEE, U256::from(it).into());
-    let wrong = |it| Write { key: slot(it), old: Value::Absent, new: Value::slot(U256::MAX) };
-    store.apply(store.position(), &Vec::from_iter((0..100_000).map(wrong)), &[]).unwrap();
-    store.flush().unwrap();
-    drop(store);
-    fs::write(cluster.data(id).join("alarm"), b"FWALARMS\x01 and then noise").unwrap();
-
-    let [draft, script, volume] =
-        ["draft", "full", "volume"].map(|it| cluster.devnet.scratch().join(it));
-    let text = format!(
-        "#!/bin/sh\nexec unshare --map-root-user --mount sh -ec \
-         'mount -t tmpfs -o size=128m none \"$1\"; cp -r \"$2/.\" \"$1\"; \
-         cat /dev/zero > \"$1/filling\" || true; exec \"$0\" node --dir \"$1\"' {:?} {volume:?} {:?}\n",
-        harness::program(),
-        cluster.devnet.node_dir(id),
-    );
-    fs::create_dir(&volume).and_then(|()| fs::write(&draft, text)).unwrap();
-    succeeds(std::process::Command::new("install").args([&draft, &script]));
-    cluster.devnet.start_node_as(id, &script, &[]);
-    let serves = eventually("it serves, or lacks room for a copy", || {
-        let status = cluster.devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
-        let lacks_room = |it: &str| it.contains("contradicts its root") && it.contains("No space");
-        let serves = status["role"] == "follower";
-        (serves || status["alarm"].as_str().is_some_and(lacks_room)).then_some(serves)
-    });
-    assert!(serves, "known bug H-room: it keeps its wrong store");
-}
-
-#[test]
-fn a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down() {
+fn a_replica_stays_damaged_whatever_becomes_of_the_file_that_says_so() {
     let mut cluster = Cluster::start(|_, _| {});
     let (id, mut faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
-    let alarm = cluster.data(id).join("alarm");
-    fs::write(&alarm, b"FWALARMS\x01 and then a bad sector").unwrap();
-    faults.spoil(&alarm, 0..4096);
+    add_wrong_slot(&cluster.data(id));
+    let finding = cluster.data(id).join("damaged-1");
+    fs::write(&finding, b"FWFINDNG\x01 and then noise").unwrap();
+    for has_bad_sector in [false, true] {
+        if has_bad_sector {
+            faults.spoil(&finding, 0..4096);
+        }
+        cluster.devnet.start_node(id);
+        let client = cluster.devnet.client(id);
+        eventually("it says that it is damaged", || {
+            let status = client.try_call("forewarn_status", json!([])).ok()?;
+            status["alarm"].as_str()?.contains("this replica is damaged").then_some(())
+        });
+        client.try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+        cluster.devnet.end_node(id, Signal::KILL);
+    }
+    faults.end();
+    fs::remove_dir_all(cluster.data(id)).unwrap();
     cluster.devnet.start_node(id);
-    let has_ended = eventually("it serves or ends", || {
-        let has_ended = cluster.log(id).contains("error: cannot start the audit");
-        let serves = cluster.devnet.client(id).role().as_deref() == Some("follower");
-        (has_ended || serves).then_some(has_ended)
-    });
-    assert!(!has_ended, "its start fails");
+    cluster.check(id);
+}
+
+#[test]
+fn a_bad_sector_in_the_record_of_a_cleared_halt_does_not_keep_a_node_down() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let (id, mut faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
+    for finding in ["halted-1", "accepted-1"].map(|name| cluster.data(id).join(name)) {
+        fs::write(&finding, b"FWFINDNG\x01 and then a bad sector").unwrap();
+        faults.spoil(&finding, 0..4096);
+    }
+    cluster.devnet.start_node(id);
+    cluster.check(id);
+}
+
+#[test]
+fn an_older_releases_damaged_alarm_file_is_left_to_the_operator() {
+    let mut cluster = Cluster::start(|_, _| {});
+    let id = cluster.stop_follower();
+    let alarm = cluster.data(id).join("alarm");
+    fs::write(&alarm, b"FWALARMS\x01 and then noise").unwrap();
+    let said = harness::fails(&mut cluster.devnet.node_command(id, &["node"]));
+    assert!(said.contains("data/alarm, which an earlier version wrote, is unreadable"), "{said}");
+    fs::remove_file(alarm).unwrap();
+    cluster.devnet.start_node(id);
     cluster.check(id);
 }
 

@@ -5,9 +5,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use forewarn_audit::{LostAlarm, Progress, check_store};
+use forewarn_audit::{Progress, check_store};
 use forewarn_block::Genesis;
-use forewarn_ledger::{Ledger, decode_block};
+use forewarn_ledger::decode_block;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_store::Store;
 use forewarn_types::wire::Wire;
@@ -47,7 +47,7 @@ impl Site {
             self.mark_emptied()?;
         }
         // Applying a byte of log takes longer than copying and checking a byte of store.
-        let kept = survey.store.as_ref().filter(|_| !survey.is_discredited).filter(|store| {
+        let kept = survey.store.as_ref().filter(|store| {
             !self.is_far_behind(&donor) || donor.description.unapplied_bytes < store.bytes
         });
         let whole = survey.genesis_is_whole && kept.is_some_and(|store| store.lacking.is_empty());
@@ -115,23 +115,6 @@ impl Site {
             None => folder::assemble(&self.disk, &pool.dir, &self.candidate(), &store)?,
         }
         Ok(mends.is_none().then_some(genesis))
-    }
-
-    /// Sets aside a lost alarm file, if a scan shows the state to be sound. Returns whether it does.
-    pub(super) fn replace_alarm(&self, alarm: &LostAlarm, ledger: &Ledger) -> Result<bool> {
-        let file = alarm.0.display();
-        tracing::error!("{file} is damaged; checking the state that it may have warned of");
-        match scan(ledger.store(), ledger.head().header.state_root) {
-            Ok(_) => Ok(alarm.set_aside(&self.disk).map(|()| true)?),
-            Err(forewarn_audit::Error::Store(error)) => {
-                self.discard_damaged(&error);
-                Err(error.into())
-            }
-            Err(error) => {
-                tracing::error!("its state is wrong, and will be replaced from a peer: {error}");
-                Ok(false)
-            }
-        }
     }
 
     /// Scans the whole candidate against the state root of the block that it claims to hold.

@@ -75,7 +75,9 @@ pub(super) async fn transaction_at(
 async fn by_hash(request: &Request<'_>, params: &Params<'_>) -> Result<Place> {
     let hash = params.at_most(1)?.required(0)?;
     let unapplied = request.ledger().map(|it| request.api.unapplied.find(hash, it.head_number()));
-    if let Ok(Some((block, index))) = unapplied {
+    if let Ok(Some((block, index))) = unapplied
+        && request.api.vouch(block.number()).is_ok()
+    {
         return Ok(Some((Pinned::recent(block), index)));
     }
     // The caller may have just paid, and be shown nothing but this.

@@ -158,6 +158,7 @@ async fn deliver(
         return Ok(Some(Json(NO_CHANGES.into())));
     }
     let to = *range.end();
+    api.vouch(to)?;
     let search = |bytes_max| {
         search(request, topic.clone(), range.clone(), Portion { given: from.given, bytes_max })
     };

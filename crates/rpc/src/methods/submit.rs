@@ -123,6 +123,11 @@ async fn submit(
         }
         Err(error) => Err(error),
     };
+    // The halt came while it waited. The operator may keep its block, or give it up.
+    let answer = answer.and_then(|committed| match request.api.vouch(committed.0.number()) {
+        Ok(()) => Ok(committed),
+        Err(_) => Err(SubmitError::Unknown),
+    });
     match &answer {
         Ok(_) => metrics.receipt_seconds.record(start.elapsed()),
         Err(error) => metrics.count(error),

@@ -274,6 +274,7 @@ impl Feed {
             // A feed that waits does not keep its block in memory.
             let waiting = block.downgrade();
             let room = self.outbox.reserve().await.map_err(|_| GONE)?;
+            api.vouch(next).map_err(|_| "commits are halted, because a block is wrong")?;
             block = match waiting.upgrade() {
                 Some(block) => Pinned::recent(block),
                 None => fetch().await?,

@@ -117,8 +117,14 @@ impl Request<'_> {
         }
     }
 
-    /// Whether block `number` exists, after a short wait if it is just past the local head.
+    /// Whether block `number` exists, after a short wait if it is just past the local head. Fails if it
+    /// may not be shown.
     pub async fn has_block(&self, number: u64) -> Result<bool> {
+        let exists = self.exists(number).await?;
+        if exists { self.api.vouch(number).map(|()| true) } else { Ok(false) }
+    }
+
+    async fn exists(&self, number: u64) -> Result<bool> {
         let head = self.ledger()?.head_number();
         if number <= head.max(self.api.backend.answered()) {
             return self.reach_answered(number).await.map(|()| true);
@@ -174,7 +180,8 @@ impl Request<'_> {
                         found.map(|block| Pinned::new(block, &budget)).transpose()
                     })
                 };
-                self.find(search, Unknown("block", block_hash)).await
+                let found = self.find(search, Unknown("block", block_hash)).await?;
+                found.map(|block| self.api.vouch(block.number()).map(|()| block)).transpose()
             }
             BlockId::Number(tag) => match self.number(tag).await? {
                 number if self.has_block(number).await? => {
@@ -204,7 +211,8 @@ impl Request<'_> {
             };
             self.api.pools.lookups.run(find).await
         };
-        self.find(search, Unknown("transaction", hash)).await
+        let found = self.find(search, Unknown("transaction", hash)).await?;
+        found.map(|place| self.api.vouch(place.0.number()).map(|()| place)).transpose()
     }
 
     /// What is found is final, so only "none" has to wait for the leader.

@@ -75,6 +75,7 @@ pub struct Script {
     /// The newest block that any node has answered from.
     pub answered: u64,
     pub alarm: Option<String>,
+    pub wrong_block: Option<u64>,
     /// By the last node that stopped, for the next that starts.
     pub left_filters: Option<Vec<u8>>,
     /// The run that each node has noted for each handover.
@@ -184,6 +185,10 @@ impl Backend for Member {
         let script = self.shared.script.lock();
         let serving = !script.recovering && script.only_recovering != Some(self.id);
         serving.then(|| self.shared.ledgers[usize::from(self.id)].clone())
+    }
+
+    fn wrong_block(&self) -> Option<u64> {
+        self.shared.script.lock().wrong_block
     }
 
     fn status(&self) -> Status {

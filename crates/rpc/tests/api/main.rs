@@ -11,6 +11,7 @@ mod execute;
 mod fill;
 mod filters;
 mod freshness;
+mod halts;
 mod handovers;
 mod http;
 mod logs;

@@ -1,4 +1,5 @@
-//! `notes.json`: what a backup keeps besides the chain.
+//! `notes.json`: what a backup keeps besides the chain. A halt is also in a file's name, `halted-N`,
+//! which outlasts the notes.
 
 use std::fs;
 use std::path::Path;
@@ -6,7 +7,9 @@ use std::path::Path;
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, Result, ensure};
 use forewarn_admin::BackupNotes;
+use forewarn_audit::{read_wrong_block, write_wrong_block};
 use forewarn_config::replace_file;
+use forewarn_disk::Disk;
 use forewarn_types::Position;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +69,16 @@ impl Notes {
         notes.with_context(|| format!("{} is unreadable or damaged", path.display()))
     }
 
+    /// Releases up to 0.4.0 have it only in their `notes`.
+    pub fn wrong_block(backup: &Path, notes: Option<&Self>) -> Result<Option<u64>> {
+        let named = read_wrong_block(&Disk::cached()?, backup)
+            .with_context(|| format!("cannot list {}", backup.display()))?;
+        Ok(named.into_iter().chain(notes.and_then(|it| it.wrong_block)).min())
+    }
+
     pub fn save(&self, backup: &Path) -> Result<()> {
+        write_wrong_block(&Disk::cached()?, backup, self.wrong_block)
+            .with_context(|| format!("cannot note the halt in {}", backup.display()))?;
         let sealed = Self { digest: Some(self.digest()), ..self.clone() };
         Ok(replace_file(&backup.join(NOTES_FILE), &serde_json::to_string(&sealed)?)?)
     }

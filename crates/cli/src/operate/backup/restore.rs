@@ -35,7 +35,7 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
     let (dir, data) = (args.from.display(), NodeFolder::new(&args.from).data());
     let mut source = Source::open(&args.from, args.to_block)?;
     let Source { head, last, .. } = source;
-    if let Some(wrong) = source.wrong_block() {
+    if let Some(wrong) = source.wrong_block {
         ensure!(
             head < wrong,
             "the audit found block {wrong} wrong, and an earlier one may be. `forewarn replay --dir \

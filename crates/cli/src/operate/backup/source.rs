@@ -22,6 +22,7 @@ pub struct Source {
     pub head: u64,
     /// The backup's last block, as far as anything shows.
     pub last: u64,
+    pub wrong_block: Option<u64>,
     _lock: FolderLock,
 }
 
@@ -37,12 +38,12 @@ impl Source {
         ensure!(folders.genesis_record().exists(), "the first backup into {dir} never finished");
         let (notes, settings) = read_notes(from).map_err(|error| {
             anyhow!(
-                "{error:#}. Without it the chain can be restored, but not its settings or any halt"
+                "{error:#}. Without it the chain can be restored, but not its settings, or a halt that 0.4.0 or earlier noted"
             )
         })?;
         if notes.is_none() {
             say(format_args!(
-                "{dir} has no {NOTES_FILE}: settings, retired programs and any halt are unknown"
+                "{dir} has no {NOTES_FILE}: settings, retired programs and any halt that 0.4.0 or earlier noted are unknown"
             ));
         }
         let (log, damage) = forewarn_rejoin::read_backup_log(&folders, &Disk::cached()?)?;
@@ -65,11 +66,8 @@ impl Source {
                 "a run that did not finish added blocks, which --to-block {sound} takes"
             ));
         }
-        Ok(Self { notes, settings, head, last, _lock })
-    }
-
-    pub fn wrong_block(&self) -> Option<u64> {
-        self.notes.as_ref()?.wrong_block
+        let wrong_block = Notes::wrong_block(from, notes.as_ref())?;
+        Ok(Self { notes, settings, head, last, wrong_block, _lock })
     }
 }
 
@@ -97,7 +95,7 @@ pub fn check_if_backup(dir: &Path) -> Result<()> {
         source.notes.is_some() || !Log::has_commit_mark(&log),
         "the backup has lost its {NOTES_FILE}. The next `forewarn backup` writes it again"
     );
-    if let Some(wrong) = source.wrong_block() {
+    if let Some(wrong) = source.wrong_block {
         say(format_args!("the audit found block {wrong} wrong, so a restore needs --to-block"));
     }
     Ok(())
