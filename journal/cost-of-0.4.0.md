@@ -69,7 +69,7 @@ The same command was run again after the later fixes. The host was busy: the mac
 
 They do show that 0.4.0, which keeps 26 of the 32 cores busy, has far less room for a neighbour.
 
-A last set, of 9c9eedc, is in [performance.md](../docs/performance.md#040-against-030). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
+A last set, of 9c9eedc, is in [performance.md](../docs/performance.md#one-machine). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
 0.3.0's were 37 and 214. One pair cannot tell a later fix's cost from the host's noise.
 
 ## The last fixes
