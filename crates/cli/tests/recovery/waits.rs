@@ -140,14 +140,17 @@ fn a_write_that_fails_leaves_nothing_for_the_next_run() {
     let id = cluster.nodes.follower();
     let file = cluster.data(id).join("log/0000000000000001-0000000000000001.log");
     let length = || file.metadata().unwrap().len();
-    let limit = eventually("the next write must fail halfway", || {
+    let fail_halfway = || {
         let limit = length() + 1;
         let rlimit = Rlimit { current: Some(limit), maximum: None };
         prlimit(Some(cluster.nodes.pid(id)), Resource::Fsize, rlimit).unwrap();
-        (length() <= limit).then_some(limit)
-    });
+        limit
+    };
+    let limit = fail_halfway();
     cluster.nodes.client(cluster.nodes.leader()).send(&cluster.wallet.pay(Address::ZERO, 1));
     cluster.await_alarm(id, "disk is full");
+    // A write that had begun before the limit was set may have passed it.
+    let limit = if length() > limit { fail_halfway() } else { limit };
     let is_cut = |_: &u32| {
         thread::sleep(std::time::Duration::from_millis(17));
         length() < limit
