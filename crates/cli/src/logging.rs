@@ -73,6 +73,8 @@ pub fn start_queued_logging(logging: &Logging) -> io::Result<()> {
             text += &trace.to_string();
         }
         let _ = Stderr.write_all(text.as_bytes()).and_then(|()| Stderr.flush());
+        // As the release build would by itself. A test must not pass on a node that lost a thread.
+        std::process::abort();
     }));
     start_logging(logging);
     Ok(())
