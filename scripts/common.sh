@@ -6,7 +6,33 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 PATH="$HOME/.cargo/bin:$PATH"
 target=${CARGO_TARGET_DIR:-$PWD/target}
 
+# Every test shares one build. A planted bug does nothing until a test names it.
+# shellcheck disable=SC2034 # For the caller.
+test_build=(--workspace --locked --features "forewarn/planted-bugs,forewarn-conformance/planted-bugs")
+
 say() { printf '\n== %s\n' "$*" >&2; }
+
+# Runs each of these commands to its end, and fails if any did. With cores to spare they run at
+# once: the first prints as it goes, and each other one when it has ended.
+side_by_side() {
+    local job logs failed=()
+    local -A pids
+    logs=$(mktemp -d)
+    if (($(nproc) >= 8)); then
+        for job in "${@:2}"; do
+            "$job" >"$logs/${job##*/}" 2>&1 &
+            pids[$job]=$!
+        done
+    fi
+    for job; do
+        # In the background, since `set -e` does not hold in a function that `||` follows.
+        [[ -v pids[$job] ]] || { "$job" & pids[$job]=$!; }
+        wait "${pids[$job]}" || failed+=("$job")
+        [[ ! -f $logs/${job##*/} ]] || cat "$logs/${job##*/}"
+    done
+    rm -r "$logs"
+    ((${#failed[@]} == 0)) || { say "Failed: ${failed[*]}" && return 1; }
+}
 
 as_root() {
     if ((EUID == 0)); then "$@"; else sudo "$@"; fi
@@ -61,6 +87,19 @@ need_node() {
     command -v npm >/dev/null || need_packages nodejs npm
 }
 
+# Installs the npm packages of folder $1, unless they are newer than its lock file.
+need_npm_packages() {
+    need_node
+    [[ $1/node_modules/.package-lock.json -nt $1/package-lock.json ]] ||
+        npm ci --prefix "$@" --no-audit --no-fund --loglevel error
+}
+
+need_nextest() {
+    cargo nextest show-config version >/dev/null 2>&1 && return
+    say "Installing cargo-nextest"
+    cargo install --locked "cargo-nextest@$(sed -n 's/^nextest-version = "\(.*\)"/\1/p' .config/nextest.toml)"
+}
+
 # Puts the Python packages of a requirements file on the path, in an environment under target/.
 need_python() {
     local environment=$target/python
@@ -94,6 +133,24 @@ need_haproxy() {
     mapfile -t libraries < <(LC_ALL=C apt-cache depends haproxy | awk '$1 == "Depends:" && $2 ~ /^lib/ { print $2 }')
     need_packages "${libraries[@]}"
     unpack_package haproxy
+}
+
+need_clients() {
+    need_haproxy
+    need_python tests/clients/requirements.txt
+    [[ -n ${CHROMIUM:-} ]] || command -v chromium >/dev/null || need_packages chromium
+    need_npm_packages tests/clients --ignore-scripts
+    need_npm_packages contracts/published
+}
+
+# With the client libraries, whose types they check against.
+need_linters() {
+    need_rust
+    command -v shellcheck >/dev/null || need_packages shellcheck
+    need_npm_packages scripts/linters --ignore-scripts
+    need_npm_packages tests/clients --ignore-scripts
+    need_python tests/clients/requirements.txt
+    need_python scripts/linters/requirements.txt
 }
 
 build_release() {
