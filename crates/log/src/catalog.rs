@@ -240,10 +240,12 @@ impl Catalog {
                     }
                     None => {
                         // A footer that no draft goes with was followed by a segment, which is lost.
+                        // A draft may be an old one, so it excuses nothing but a footer.
                         let rest =
                             walk.count_from(walk.segment.table.end(), mark::is_readable(disk, dir));
                         is_garbled = rest? != Some(0)
-                            && !disk.volume().exists(&segment::draft_path(dir, end))?;
+                            && !(disk.volume().exists(&segment::draft_path(dir, end))?
+                                && walk.ends_in_part_of_footer(&shape)?);
                         None
                     }
                 })

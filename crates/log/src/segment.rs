@@ -49,7 +49,8 @@ pub fn parse_name(name: &str) -> Option<Position> {
     Some(Position { index: before(index)?, block: before(block)? })
 }
 
-/// What a segment is called from the start of its predecessor's seal until the end.
+/// What a segment is called from the start of its predecessor's seal until the end, and from its
+/// removal until that seal has been undone.
 pub fn draft_path(dir: &Path, after: Position) -> PathBuf {
     path(dir, after).with_added_extension("tmp")
 }
@@ -228,6 +229,14 @@ impl<'a> Walk<'a> {
 
     pub fn has_more(&self) -> bool {
         self.size > self.segment.table.end()
+    }
+
+    /// Whether the rest of the file is the start of the footer that would seal it here, or all of that.
+    pub fn ends_in_part_of_footer(&mut self, shape: &LogShape) -> Result<bool> {
+        let (table, start) = (&self.segment.table, self.segment.table.end());
+        let (footer, length) = (format::encode_footer(table, shape), (self.size - start) as usize);
+        Ok(length <= footer.len()
+            && self.bytes(start, length)?.is_some_and(|it| footer.starts_with(&it)))
     }
 
     /// How many records the file holds from `offset` on, sound or not. `None` if a header is lost, so

@@ -52,7 +52,9 @@ impl LogWriter {
         let last_sealed = last_sealed.map(|it| (it.after, it.table));
         let mut writer =
             Self { shared, file, dropped, last_sealed, term, segment_bytes: u64::MAX, buffer };
-        // A killed process leaves unsynced writes in the page cache, where they look durable.
+        // A killed process leaves unsynced writes in the page cache, where they look durable. So it does
+        // with names: a segment that it had removed would come back after the footer before it was cut.
+        writer.shared.disk.sync_dir(&writer.shared.dir)?;
         let (file, Shared { disk, catalog, .. }) = (writer.take_file()?, &*writer.shared);
         let uncache = || file.uncache_before(i64::MAX as u64);
         tail::make_durable(disk, &catalog.read().open, &file, uncache)?;
@@ -235,15 +237,19 @@ impl LogWriter {
             return Ok(file);
         }
         let Shared { dir, disk, catalog, .. } = &*self.shared;
-        // Newest first, so that a crash on the way leaves no gap.
+        let volume = disk.volume();
+        // Newest first, so that a crash on the way leaves no gap. Each becomes a draft again, or the footer
+        // before it would then look like the sign of a lost segment.
         while let Some(&after) = self.dropped.last() {
-            disk.volume().remove_file(&segment::path(dir, after))?;
+            if volume.stat_link(&segment::path(dir, after))?.is_some() {
+                volume.rename(&segment::path(dir, after), &segment::draft_path(dir, after))?;
+            }
             disk.sync_dir(dir)?;
             self.dropped.pop();
         }
-        let (after, end, table_end) = {
+        let (after, table_end) = {
             let catalog = catalog.read();
-            (catalog.open.after, catalog.open.end(), catalog.open.table.end())
+            (catalog.open.after, catalog.open.table.end())
         };
         let mut file = disk.open_for_write(segment::path(dir, after), Priority::Log)?;
         if table_end == SEGMENT_MAGIC.len() as u64 {
@@ -251,8 +257,12 @@ impl LogWriter {
         }
         file.set_len(table_end)?;
         file.sync()?;
-        // A draft that cannot be removed is not one that a seal made.
-        let _ = disk.volume().remove_file(&segment::draft_path(dir, end));
+        for draft in
+            volume.list(dir)?.iter().filter(|it| it.as_encoded_bytes().ends_with(b".log.tmp"))
+        {
+            // One that cannot be removed is not one that a seal made.
+            let _ = volume.remove_file(&dir.join(draft));
+        }
         disk.sync_dir(dir)?;
         Ok(file)
     }
