@@ -98,7 +98,11 @@ impl Display for Upkeep {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let [copy_rate, scrub_rate, segment, archive_after] =
             [self.copy_rate, self.scrub_rate, self.segment, self.archive_after].map(exact);
-        let archive = optional("archive", self.archive.as_ref(), "\"/mnt/archive/forewarn\"");
+        let archive = optional(
+            "archive",
+            self.archive.as_ref().map(|it| value(it.to_string_lossy())),
+            "\"/mnt/archive/forewarn\"",
+        );
         write!(
             out,
             r#"[upkeep]
@@ -119,8 +123,8 @@ archive_after = "{archive_after}"
 
 impl Display for Faults {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        let duration = |duration| format_duration(duration).to_string();
-        let hint = optional("hint", self.hint, "\"wrong\"");
+        let duration = |duration| value(format_duration(duration).to_string());
+        let hint = optional("hint", self.hint.map(value), "\"wrong\"");
         let hint_period = optional("hint_period", self.hint_period.map(duration), "\"2s\"");
         let Self { hint_lag_blocks, no_programs, .. } = self;
         let fill_delay = optional("fill_delay", self.fill_delay.map(duration), "\"5ms\"");
@@ -144,14 +148,15 @@ no_programs = {no_programs}
     }
 }
 
+/// Quotes a string or a variant's name. Not for a number: the file can hold larger ones than this can.
 fn value(value: impl Serialize) -> toml::Value {
-    toml::Value::try_from(value).expect("settings are strings and small numbers")
+    toml::Value::try_from(value).expect("it is a string")
 }
 
 /// The setting, or a commented example if it is not set.
-fn optional(key: &str, setting: Option<impl Serialize>, example: &str) -> String {
+fn optional(key: &str, setting: Option<impl Display>, example: &str) -> String {
     match setting {
-        Some(setting) => format!("{key} = {}", value(setting)),
+        Some(setting) => format!("{key} = {setting}"),
         None => format!("# {key} = {example}"),
     }
 }

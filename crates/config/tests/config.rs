@@ -42,6 +42,21 @@ fn a_written_file_reads_back_the_same() {
 }
 
 #[test]
+fn the_largest_number_in_any_setting_is_refused_or_can_be_written_again() {
+    let text = faulty().to_string();
+    let mut accepted = Vec::new();
+    for line in text.lines() {
+        let Some((key, _)) = line.trim_start_matches("# ").split_once(" = ") else { continue };
+        let huge = text.replace(&format!("\n{line}\n"), &format!("\n{key} = {}\n", u64::MAX));
+        if let Ok(config) = NodeConfig::parse(&huge, true) {
+            assert_eq!(NodeConfig::parse(&config.to_string(), true), Ok(config), "{key}");
+            accepted.push(key);
+        }
+    }
+    assert!(accepted.contains(&"history_blocks"), "{accepted:?}");
+}
+
+#[test]
 fn a_mistake_is_named_with_its_line() {
     for (right, wrong, words) in [
         ("cache = \"1GiB\"", "cahce = \"1GiB\"", "unknown field `cahce`"),
@@ -55,6 +70,7 @@ fn a_mistake_is_named_with_its_line() {
         ("rpc = \"0.0.0.0:8545\"", "rpc = \"8545\"", "host:port"),
         ("admin = \"localhost:8611\"", "admin = \"0.0.0.0:8545\"", "another listener"),
         ("members = [", "members = [{ id = 1, address = \"a:1\" },", "two nodes have the id 1"),
+        ("# archive = \"/mnt/archive/forewarn\"", "archive = \"ftp://a/b\"", "absolute path"),
         ("level = \"info\"", "level = \"loud\"", "one of error"),
     ] {
         let text = example().to_string().replacen(right, wrong, 1);
