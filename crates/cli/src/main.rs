@@ -4,6 +4,7 @@ mod check;
 mod client;
 mod devnet;
 mod export;
+mod local_paths;
 mod logging;
 mod memory;
 mod node;
@@ -82,7 +83,7 @@ struct StoppedDir {
 }
 
 fn main() {
-    let command = Command::parse();
+    let command = local_paths::parse::<Command>();
     process::raise_open_files_limit();
     process::refuse_unasked_huge_pages();
     let is_offline = matches!(
