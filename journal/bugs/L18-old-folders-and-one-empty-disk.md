@@ -61,7 +61,7 @@ Such a node once hid what it had heard too: `a_majority_of_snapshots_waits_besid
 The tester of that fix lost 20 of 20 receipts beside a later member whose *log* was damaged, empty or failing. It had no commit mark to show, and no stand-in while it waited to mend. The poll now shows `remembered` too, and a stand-in
 starts, with no vote, at the first failure. `one_whose_log_does_not_open_shows_what_it_remembers` covers the poll. Only the tester's script covers the early start, since real nodes cannot be made certain to have heard a stranger.
 
-The next tester made that disk *hang*, so that no attempt ever failed, and lost 20 of 20 again. **That is open.** Starting the stand-in before any work on the disk should close it, but changes every start, and there was no time to test that.
+The next tester made that disk *hang*, so that no attempt ever failed, and lost 20 of 20 again. That stayed open in 0.4.0. Starting the stand-in before any work on the disk should close it, but changes every start, and there was no time to test that.
 An expected failure for it timed out before its assertion, for a cause that was not found, and was left out.
 
 Having *every* member with a failing disk poll was tried first. It tells no founder anything, and with the added messages a story of slow elections took 31.6 s of its 30. Only later members do.
@@ -74,7 +74,36 @@ That one command is the cost. It is needed only if a majority of the snapshots a
 **Tests.** `folders_from_copies_and_an_empty_disk_that_make_a_majority_wait`, in `crates/cli/tests/recovery/signs.rs`, fails on 0.3.0. Another shows that moved folders start. Both modes of the script exit 0.
 In `snapshots.rs`, two tests fail without the notes of others. The founders' test lost its race in three runs of six before, and a story of the simulation loses it every time.
 `snapshots_wait_if_another_node_has_seen_only_their_logs_move_on` fails without the applied entry, and two stories, `old_founders_wait_for_later_members_…`, fail if strangers are not heeded.
-In the simulation every commit is witnessed at once, and no tolerated storm waits for that. `a_minority_of_snapshots_stops_nothing` holds the rules to their bound. `snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait` is expected to fail, for what remains.
+In the simulation every commit is witnessed at once, and no tolerated storm waits for that. `a_minority_of_snapshots_stops_nothing` holds the rules to their bound. `snapshots_from_just_after_the_others_stopped_and_an_empty_disk_wait` is expected to fail, for what remains.
 
 **Cost.** `remembered` has two more lines, which earlier releases ignore. Moving a majority of the folders, but not all, while the cluster is stopped now needs `resume --lost`, which then loses nothing. So may putting back snapshots of every volume that were
 taken one after another. A cold start takes 370 ms longer, of which 250 are for links to come up, which the simulation does not have.
+
+## Three more forms, closed in 0.5.0
+
+A review of the proof above found two gaps. It compares only disks. And its second history, in which four members had long been down when five lost power and one came back empty, has five faults, so nothing says that it must start.
+
+**A volume goes back while its machine stays up.** The note is now also written to `$RUNTIME_DIRECTORY`, under the cluster's stamp and the node's id, and the later of the two counts. It names a committed entry, so no tolerated start waits for it.
+It costs ten unsynced writes a second to a tmpfs.
+
+**Members that were away, beside an empty disk.** A muster now counts them together, and waits if they are a majority. The question was how to know that a member was away:
+
+| Option | Why not |
+|---|---|
+| Its log ends well before another's note | No count of entries is a time. Eight seconds were 8 entries on an idle chain, and one power cut under load spreads the logs further |
+| A wall clock in each note | A minority of clocks may be wrong, and would then stop a tolerated start |
+| Silent for 5 s, by the witness's own clock | A node that outlives a power cut, or was paused, would name everybody |
+| **Silent for 5 s before a majority was last heard** | Chosen. It needs only a steady clock, and never names more than a minority |
+
+The set is a fourth line of `remembered`, and is synced whenever it changes. A member that has got past the witness's entry does not count, so an old disk cannot accuse one that came back long ago.
+The honest case that now waits: members are away for over 5 s, the rest stop, and other disks come back empty or torn, so that they are a majority together. A shutdown of one machine after another, and then one lost disk, is such a case.
+`resume --lost` then loses nothing, as a test shows.
+
+**A later member whose disk hangs.** It now shows what it remembers as soon as its peers' port is open. The earlier attempt at a test had timed out, and the likely cause is now plain: the first read of `data/` was not in the opening of the log,
+but on the main thread before any port was open, where the node read `data/unpacked` and the commit mark. Starting the stand-in first in `Site::open`, as planned, would have fixed nothing. Both reads now come later.
+
+**What still remains** needs every machine whose disk went back to have rebooted, and either a majority of snapshots with no empty disk, or snapshots from within 5 s of the others' stopping. The proof holds for both, since each is a tolerated power cut byte for byte.
+A later member whose keys or `remembered` hang too is as good as down.
+
+**Tests,** in `snapshots.rs`: `snapshots_wait_if_one_of_their_machines_has_stayed_up`, `snapshots_and_an_empty_disk_wait_if_the_other_members_had_long_been_away` and `snapshots_of_all_the_founders_wait_for_a_later_member_whose_disk_hangs`.
+Two more hold the new wait to its bounds. The simulation's nodes do not note who was away, so only these cover that rule.

@@ -9,14 +9,13 @@
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
+//! data-mount        empty; data/ has been a mount point. So too log-mount, store-mount and genesis-mount
 //! data/unpacked     with which keys the data last started; see `packing.rs`
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::{ConfigError, FolderLock, NodeConfig};
@@ -74,24 +73,6 @@ impl NodeFolder {
         }
     }
 
-    /// Makes all that the folder holds durable. Whoever copied or edited it need not have.
-    pub fn sync(&self) -> Result<(), ConfigError> {
-        // Each may be on a volume of its own.
-        let (data, mut volumes) = (self.data(), HashSet::new());
-        let (log, store) = (data.join("log"), data.join("store"));
-        let paths = [self.0.clone(), self.config_file(), self.keys(), data, log, store];
-        paths.iter().filter(|path| path.exists()).try_for_each(|path| {
-            let mut sync = || {
-                let file = File::open(path)?;
-                if volumes.insert(file.metadata()?.dev()) {
-                    rustix::fs::syncfs(file)?;
-                }
-                Ok(())
-            };
-            sync().map_err(failed(path))
-        })
-    }
-
     pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
         let path = self.config_file();
         let bytes = fs::read(&path).map_err(|error| match error.kind() {
@@ -123,11 +104,8 @@ impl NodeFolder {
     }
 
     /// The mark lives with the keys, since they are what a node votes with. It outlasts `data/`.
-    /// It is empty, so that it needs no room, and several may make it at once.
     pub fn note_removed(&self) -> Result<(), ConfigError> {
-        let path = self.removal_mark();
-        let made = File::create(&path).and_then(|mark| mark.sync_all());
-        made.and_then(|()| File::open(self.keys())?.sync_all()).map_err(failed(&path))
+        make_mark(&self.removal_mark())
     }
 
     pub fn is_removed(&self) -> Result<bool, ConfigError> {
@@ -161,6 +139,12 @@ pub fn replace_file(path: &Path, text: &(impl AsRef<[u8]> + ?Sized)) -> Result<(
         File::open(parent(path))?.sync_all()
     };
     write().map_err(failed(path))
+}
+
+/// Durably makes an empty file. So it needs no room, cannot be damaged, and several may make it at once.
+pub(crate) fn make_mark(path: &Path) -> Result<(), ConfigError> {
+    let made = File::create(path).and_then(|mark| mark.sync_all());
+    made.and_then(|()| File::open(parent(path))?.sync_all()).map_err(failed(path))
 }
 
 /// Makes a folder, and those above it that are missing, so that a power cut keeps their names.

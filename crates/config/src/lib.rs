@@ -11,6 +11,7 @@ mod packing;
 mod render;
 mod settings;
 mod version;
+mod volumes;
 
 use std::io;
 use std::path::PathBuf;
@@ -25,6 +26,7 @@ pub use lock::FolderLock;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use packing::KeysNote;
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
+pub use volumes::is_mount_point;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -47,6 +49,12 @@ pub enum ConfigError {
         Versions::SUPPORTED
     )]
     Version { dir: PathBuf, version: Version },
+    #[error(
+        "{} has been a volume of its own, and that is not mounted. Mount it, or a new one. If it is a \
+         plain folder from now on, remove {}",
+        .dir.display(), .mark.display()
+    )]
+    NotMounted { dir: PathBuf, mark: PathBuf },
     #[error("{}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error("{}, {mistake}", .path.display())]

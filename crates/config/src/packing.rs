@@ -68,8 +68,9 @@ impl KeysNote {
         noted.split_once(' ').is_some_and(|it| differs(it.0, node) && differs(it.1, cluster))
     }
 
+    /// Even if it seems written, since an attempt may have failed only in its last sync.
     pub fn write(&self) -> Result<()> {
-        if self.is_written() { Ok(()) } else { replace_file(&self.path, &self.stamps.join(" ")) }
+        replace_file(&self.path, &self.stamps.join(" "))
     }
 }
 
@@ -90,7 +91,12 @@ impl NodeFolder {
     pub fn unpack(&self) -> Result<Option<KeysNote>> {
         match self.packing()? {
             // Neither a full disk nor a copy that is still under way may keep the node down.
-            Packing::None => return Ok(self.keys_note().ok().filter(|it| it.write().is_err())),
+            Packing::None => {
+                return Ok(self
+                    .keys_note()
+                    .ok()
+                    .filter(|it| !it.is_written() && it.write().is_err()));
+            }
             Packing::CopiedAgain => drop(self.remove_packaging()),
             Packing::ToUnpack => {
                 self.keys_note()?.write()?;
@@ -118,14 +124,13 @@ impl NodeFolder {
     /// Where the files of `dir`, which is the log's or the store's, are now.
     pub fn place_of(&self, dir: &Path) -> Result<PathBuf> {
         let packed = dir.join(PACKED);
-        Ok(if packed.exists() && self.own_files()?.is_empty() { packed } else { dir.into() })
+        Ok(if exists(&packed)? && self.own_files()?.is_empty() { packed } else { dir.into() })
     }
 
     fn packing(&self) -> Result<Packing> {
-        // A disk that fails is met again by code that waits for it.
-        let labels = self.labels().unwrap_or_default();
-        let is_unpacking = self.data().join(UNPACKING).exists();
-        let is_packed = self.homes().iter().any(|dir| dir.join(PACKED).exists());
+        let (labels, is_unpacking) = (self.labels()?, exists(&self.data().join(UNPACKING))?);
+        let [log, store, data] = self.homes().map(|dir| exists(&dir.join(PACKED)));
+        let is_packed = log? || store? || data?;
         let is_plain = labels.is_empty() && !is_packed && !is_unpacking;
         let is_foreign = || self.keys_note().is_ok_and(|it| it.is_another_clusters());
         if is_plain && (!is_foreign() || self.own_files()?.is_empty()) {
@@ -219,6 +224,10 @@ fn holds_nothing(path: &Path) -> bool {
 
 fn list(dir: &Path) -> Result<Vec<PathBuf>> {
     unless_absent(fs::read_dir(dir).and_then(|all| all.map(|it| Ok(it?.path())).collect()), dir)
+}
+
+fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().map_err(failed(path))
 }
 
 fn remove(path: &Path) -> Result<()> {

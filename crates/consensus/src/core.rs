@@ -27,6 +27,7 @@ pub struct Core {
     pub(crate) origin: Origin,
     pub(crate) remembered: LogId,
     pub(crate) witnessed: BTreeMap<NodeId, Witnessed>,
+    pub(crate) missed: BTreeSet<NodeId>,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) heir: Option<NodeId>,
@@ -90,6 +91,7 @@ impl Core {
             origin,
             remembered,
             witnessed,
+            missed,
         } = boot;
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
@@ -103,6 +105,7 @@ impl Core {
             origin,
             remembered,
             witnessed,
+            missed,
             clock_agreed: true,
             heir: None,
             now_ms,

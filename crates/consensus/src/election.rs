@@ -319,6 +319,7 @@ impl Core {
             // A forced start may have given it up before this node recovered.
             remembered: if self.is_trusted() { LogId::default() } else { self.remembered },
             witnessed: self.witnessed.clone(),
+            missed: if self.is_trusted() { Default::default() } else { self.missed.clone() },
             trusted: self.is_trusted(),
             emptied: self.is_emptied(),
             unused: self.log.is_unused(self.term),

@@ -1,6 +1,6 @@
 //! What passes between the core and its driver.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::{Entry, LogId, Member, Members, NodeId};
 
@@ -30,6 +30,8 @@ pub struct Boot {
     pub remembered: LogId,
     /// What [`Core::witness`](crate::Core::witness) was last told of each other node, in any run.
     pub witnessed: BTreeMap<NodeId, Witnessed>,
+    /// The members that had long been silent when `remembered` was noted.
+    pub missed: BTreeSet<NodeId>,
 }
 
 /// What a node has told the others of its disk. One that later shows less of either has gone back.
@@ -230,6 +232,13 @@ pub enum Wait {
          To go on without it, name them in `forewarn resume --lost`"
     )]
     EmptyDisks(Vec<NodeId>),
+    #[error(
+        "the members {empty:?} have lost their disks or their last writes, and {absent:?} were \
+         already away when the cluster stopped. So nobody would know if the other disks had been \
+         put back from snapshots. If they have not, nothing is lost by naming {empty:?} in \
+         `forewarn resume --lost`"
+    )]
+    Unwitnessed { empty: Vec<NodeId>, absent: Vec<NodeId> },
     #[error(
         "node {node} once saw entry {index} commit, and every log that answers is older. Start any \
          other members. If none has it, give it up with `forewarn resume --lost {node}`"

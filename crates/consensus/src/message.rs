@@ -6,7 +6,7 @@
 //! option    flag, then the value if the flag is 1
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
@@ -112,6 +112,8 @@ pub(crate) struct Answer {
     pub remembered: LogId,
     /// As [`Boot::witnessed`](crate::Boot::witnessed).
     pub witnessed: BTreeMap<NodeId, Witnessed>,
+    /// As [`Boot::missed`](crate::Boot::missed).
+    pub missed: BTreeSet<NodeId>,
     pub trusted: bool,
     /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
@@ -194,6 +196,7 @@ impl Wire for Message {
                 committed,
                 remembered,
                 witnessed,
+                missed,
                 trusted,
                 emptied,
                 unused,
@@ -212,6 +215,8 @@ impl Wire for Message {
                     out.push(*node);
                     told.encode(out);
                 }
+                put_varint(out, missed.len() as u64);
+                out.extend(missed);
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
             }
@@ -271,7 +276,8 @@ impl Wire for Message {
                 last: log_id(reader)?,
                 committed: log_id(reader)?,
                 remembered: log_id(reader)?,
-                witnessed: witnessed(reader)?,
+                witnessed: by_node(reader, |it| it.read())?,
+                missed: by_node(reader, |_| Ok(()))?.into_keys().collect(),
                 trusted: reader.flag()?,
                 emptied: reader.flag()?,
                 unused: reader.flag()?,
@@ -320,14 +326,17 @@ fn origin(reader: &mut Reader) -> Result<Origin, DecodeError> {
 }
 
 /// These are only compared, so no size is too large. A limit would let one node spoil another's answers.
-fn witnessed(reader: &mut Reader) -> Result<BTreeMap<NodeId, Witnessed>, DecodeError> {
+fn by_node<T>(
+    reader: &mut Reader,
+    value: impl Fn(&mut Reader) -> Result<T, DecodeError>,
+) -> Result<BTreeMap<NodeId, T>, DecodeError> {
     let (count, mut all) = (reader.count()?, BTreeMap::new());
     for _ in 0..count {
         let node = reader.byte()?;
         if all.last_key_value().is_some_and(|(last, _)| *last >= node) {
             return Err(DecodeError("nodes are out of order"));
         }
-        all.insert(node, reader.read()?);
+        all.insert(node, value(reader)?);
     }
     Ok(all)
 }

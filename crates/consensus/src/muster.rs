@@ -182,6 +182,17 @@ impl Core {
             {
                 return Err(Wait::Forgotten { node, index: answer.remembered.index });
             }
+            // Members that were away cannot show the others to be snapshots, and an empty disk may have
+            // been the one that could. One that has been back since has got further than the note of that.
+            let was_away = |(id, it): &(_, &Answer)| {
+                let reached = if it.trusted { it.committed } else { it.remembered };
+                let misses = |by: &Answer| by.missed.contains(*id) && reached <= by.remembered;
+                !empty.contains(*id) && present().any(|(_, witness)| misses(witness))
+            };
+            let absent = Vec::from_iter(present().filter(was_away).map(|(id, _)| *id));
+            if !empty.is_empty() && empty.len() + absent.len() > minority {
+                return Err(Wait::Unwitnessed { empty, absent });
+            }
             // An addition that is in doubt may have failed, and left a list that is one shorter.
             let former = self.log.members_before_unsettled(self.known_commit());
             let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndJoiner));

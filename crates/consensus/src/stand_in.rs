@@ -4,7 +4,7 @@
 //! run is over. A stand-in says both. It stores no term, and like any such voter it counts only
 //! beside a majority that does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::{LogId, NodeId};
 
@@ -46,9 +46,14 @@ impl StandIn {
 
     /// Adds to a `reply` what its node has [witnessed](crate::Boot::witnessed). It may be the only one
     /// that knows other disks to be old.
-    pub fn testify(mut reply: Message, witnessed: &BTreeMap<NodeId, Witnessed>) -> Message {
+    pub fn testify(
+        mut reply: Message,
+        witnessed: &BTreeMap<NodeId, Witnessed>,
+        missed: &BTreeSet<NodeId>,
+    ) -> Message {
         if let Body::Answer(answer) = &mut reply.body {
             answer.witnessed.clone_from(witnessed);
+            answer.missed.clone_from(missed);
         }
         reply
     }
@@ -62,6 +67,7 @@ impl StandIn {
                     committed: disk.committed,
                     remembered: self.remembered,
                     witnessed: Default::default(),
+                    missed: Default::default(),
                     trusted: false,
                     emptied: disk.copied || disk.last.index == 0,
                     unused: disk.unused,

@@ -24,6 +24,7 @@ use crate::{Node, workers};
 /// Opens the node's data, and follows the cluster until replication stops.
 pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     if node.is_removed() {
+        node.folder.check_packing()?;
         tracing::error!("{REMOVED}");
         return Ok(());
     }

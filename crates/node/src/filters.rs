@@ -29,7 +29,7 @@ pub(crate) fn take(dir: &Path) -> Option<Vec<u8>> {
 /// See [`forewarn_rpc::Backend::witness_filters`].
 pub(crate) fn witness(dir: &Path, handover: u64, run: u64) -> io::Result<bool> {
     let (path, name) = (dir.join(TAKEN_FILE), format!("{handover:016x} "));
-    let (text, own) = (note_file::read(&path), format!("{name}{run:016x}\n"));
+    let (text, own) = (note_file::read(&path)?, format!("{name}{run:016x}\n"));
     let mut lines = Vec::from_iter(text.split_inclusive('\n').filter(|it| it.len() == own.len()));
     match lines.iter().find(|line| line.starts_with(&name)) {
         Some(line) if *line != own => return Ok(false),

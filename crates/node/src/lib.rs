@@ -26,6 +26,7 @@ mod standby;
 mod strength;
 pub mod successor;
 mod vitals;
+mod volumes;
 
 use std::mem::ManuallyDrop;
 use std::net::TcpListener;
@@ -40,6 +41,7 @@ use forewarn_config::{FolderLock, NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
 use forewarn_rejoin::Site;
+use forewarn_replication::StandIn;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
@@ -56,7 +58,6 @@ const WORKERS_PER_API_THREAD: usize = 4;
 /// After a restart in place, clients wait this long for the node to catch up before they are told
 /// that it is recovering.
 const RESTART_GRACE: Duration = Duration::from_secs(10);
-const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// What a node has even while its data folder is empty.
 struct Node {
@@ -65,7 +66,8 @@ struct Node {
     disk: Disk,
     peers: Peers,
     site: Arc<Site>,
-    /// Set once a part of the store has been found damaged, and unlinked.
+    /// Set once the data must be opened afresh: a part of the store has been found damaged, and unlinked,
+    /// or a folder is not what this run took it for.
     damaged: watch::Sender<bool>,
     restart_asked: Notify,
     /// Set when a restart begins. New connections then wait for the next run.
@@ -73,6 +75,9 @@ struct Node {
     removed: Arc<AtomicBool>,
     leaves: strength::Leaves,
     remembered: Remembered,
+    /// Shows what the node remembers, until its start has got far enough to say more.
+    witness: Mutex<Option<StandIn>>,
+    pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
     program: PathBuf,
@@ -111,8 +116,6 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
     check_memory(&config)?;
-    let keys_note = folder.unpack()?;
-    folder.clear_scratch();
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();
@@ -131,13 +134,6 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let listener = listen(address, start.listener)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let node = Arc::new(Node::new(folder, config, start.program)?);
-    if let Some(note) = keys_note {
-        thread::Builder::new().name("keys-note".into()).spawn(move || {
-            while note.write().is_err() {
-                thread::sleep(SYNC_RETRY_DELAY);
-            }
-        })?;
-    }
     let result = runtime.block_on(serve(node, listener, grace, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
@@ -169,7 +165,7 @@ impl Node {
         }
         let credentials =
             Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
-        let remembered = Remembered::new(&folder, &credentials);
+        let remembered = Remembered::new(&folder, config.id, &credentials);
         let authority = credentials.authority().into();
         let options = forewarn_peers::Options {
             id: config.id,
@@ -180,10 +176,15 @@ impl Node {
         };
         let peers = Peers::start(options)
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peers))?;
+        let is_removed = folder.is_removed()?;
+        // Before anything touches `data/`, which may hang: old disks that do not name this node would
+        // otherwise start without what it remembers.
+        let witness =
+            (!is_removed).then(|| StandIn::start(&peers, &remembered.past(), || None, || ()));
+        let (disk, pinned) = volumes::pin(&folder, disk)?;
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
         let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());
-        let removed = Arc::new(folder.is_removed()?.into());
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             folder,
@@ -194,27 +195,17 @@ impl Node {
             damaged,
             restart_asked,
             is_restarting: Arc::default(),
-            removed,
+            removed: Arc::new(is_removed.into()),
             leaves: strength::Leaves::numbered_from(started_ms),
             remembered,
+            witness: witness.into(),
+            pinned,
             authority,
             program,
             vouched_program: Mutex::default(),
             started_ms,
             replica: OnceLock::new(),
         })
-    }
-
-    /// Comes before any vote: a power cut could otherwise take the settings, the keys and the
-    /// genesis of a folder that was copied here moments ago, on every node at once.
-    fn sync_folder(&self) {
-        let mut is_said = false;
-        while let Err(error) = self.folder.sync() {
-            if !std::mem::replace(&mut is_said, true) {
-                tracing::error!("cannot sync the node's folder, and will keep trying: {error}");
-            }
-            thread::sleep(SYNC_RETRY_DELAY);
-        }
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
@@ -272,7 +263,6 @@ async fn serve(
     let (failed, mut failure) = mpsc::channel(1);
     let for_applier = node.clone();
     thread::Builder::new().name("applier".into()).spawn(move || {
-        for_applier.sync_folder();
         if let Err(error) = applier::run(&for_applier) {
             let _ = failed.blocking_send(error);
         }
@@ -280,7 +270,7 @@ async fn serve(
 
     tokio::select! {
         Some(error) = failure.recv() => {
-            if !*node.damaged.borrow() {
+            if !*node.damaged.borrow() && node.displacement().is_none() {
                 return Err(error);
             }
         }

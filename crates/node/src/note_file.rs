@@ -5,9 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-/// Empty if it cannot be read. Damage may have left bytes past the note, which no later one overwrites.
-pub(crate) fn read(path: &Path) -> String {
-    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+/// Empty if it is absent. Damage may have left bytes past the note, which no later one overwrites.
+pub(crate) fn read(path: &Path) -> io::Result<String> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
+    }
 }
 
 /// In place, so that it needs no room, and a process that is killed leaves one note or the other.

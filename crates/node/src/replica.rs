@@ -47,22 +47,19 @@ impl Replica {
             history_blocks: config.history_blocks,
             ..Default::default()
         };
-        let (remembered, origin) = (node.remembered.recall(), node.remembered.origin);
-        let witnessed = node.remembered.witnessed();
-        let own = site.clone();
+        node.prepare_folder()?;
+        if node.remembered.is_unread {
+            site.count_as_emptied();
+        }
+        let (origin, own) = (node.remembered.origin(&node.folder), site.clone());
         let abstention = Abstention::when(move || own.abstains_from_force());
-        let past = forewarn_replication::Options {
-            remembered,
-            origin,
-            witnessed,
-            abstention,
-            ..Default::default()
-        };
-        let mut stand_in = None;
+        let past = forewarn_replication::Options { origin, abstention, ..node.remembered.past() };
+        let (remembered, mut stand_in) = (past.remembered, node.witness.lock().take());
         let Opened { writer, reader, ledger, copied } =
             site.open(&options, remembered, |disk| {
                 let (removed, dismissed) = (node.removed.clone(), node.clone());
                 let shown = move || disk.shown().filter(|_| !removed.load(Ordering::SeqCst));
+                drop(stand_in.take());
                 stand_in =
                     Some(StandIn::start(peers, &past, shown, move || dismissed.take_dismissal()))
             })?;

@@ -60,7 +60,7 @@ fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
 }
 
 fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
-    let text = note_file::read(path);
+    let text = note_file::read(path).ok()?;
     let number = text.split_once(' ')?.0.parse().ok()?;
     text.starts_with(&note(ledger, number)?).then_some(number)
 }

@@ -9,10 +9,11 @@ pub(crate) mod moving;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use forewarn_config::is_mount_point;
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
@@ -107,7 +108,7 @@ impl Site {
         // One that is damaged may be past mending, so the link does not leave its folder for that.
         let beside = files.iter().find(|file| file.parent() == target.parent());
         match files.iter().find(|file| log.is_whole_in(index, file)).or(beside) {
-            Some(file) => relink(&link, file).map(|()| log.recheck(index)),
+            Some(file) => relink(&self.disk, &link, file).map(|()| log.recheck(index)),
             None => Ok(false),
         }
     }
@@ -161,12 +162,12 @@ impl Site {
         if archive.canonicalize()? != old {
             return Ok(Some(old.into()));
         }
-        if !own.exists() {
+        if !own.try_exists()? {
             copy_first([link, &untagged], &own)?;
-            self.disk.sync_dir(&archive)?;
-            self.disk.sync_dir(archive.join(".."))?;
         }
-        relink(link, &own).map(|()| None)
+        self.disk.sync_dir(&archive)?;
+        self.disk.sync_dir(archive.join(".."))?;
+        relink(&self.disk, link, &own).map(|()| None)
     }
 
     /// Fails while a thread is overdue from the archive.
@@ -179,7 +180,7 @@ impl Site {
     /// if the archive is away.
     pub(crate) fn remove_archived_drafts(&self) -> Result<()> {
         if let Some(dir) = self.archive()? {
-            let _ = folder::remove_rebuilds(&dir, &self.tag());
+            let _ = folder::remove_rebuilds(&self.disk, &dir, &self.tag());
         }
         Ok(())
     }
@@ -233,12 +234,15 @@ impl Site {
 /// beside `data/`, which may be emptied.
 fn ensure_mounted(disk: &Disk, volume: &Path, note: &Path) -> Result<()> {
     let path = volume.as_os_str().as_encoded_bytes();
-    let noted = fs::read(note).unwrap_or_default();
+    let noted = if note.try_exists()? {
+        fs::read(note).with_context(|| format!("cannot read {}", note.display()))?
+    } else {
+        Vec::new()
+    };
     let (lines, line) = ([b"\n", &*noted, b"\n"].concat(), [b"\n", path, b"\n"].concat());
     let is_noted = lines.windows(line.len()).any(|it| it == line);
-    let device = |path: &Path| path.metadata().map(|folder| folder.dev());
-    let above = std::path::absolute(volume)?.parent().map(device).transpose()?;
-    let is_mounted = above != Some(device(volume)?);
+    // It must be there, mounted or not.
+    let is_mounted = volume.metadata().and_then(|_| is_mount_point(volume))?;
     ensure!(
         is_mounted || !is_noted,
         "its volume is not mounted. If it is a plain folder from now on, remove {}",
@@ -290,26 +294,24 @@ fn name(path: &Path) -> &OsStr {
     path.file_name().unwrap_or_default()
 }
 
-/// To be renamed over the link, because the segment's name is all that records where it begins.
-fn draft(link: &Path) -> Result<PathBuf> {
+/// By a rename over the link, because the segment's name is all that records where it begins.
+pub(crate) fn relink(disk: &Disk, link: &Path, file: &Path) -> Result<()> {
     let draft = link.with_extension("link");
-    folder::remove(&draft).map(|()| draft)
-}
-
-pub(crate) fn relink(link: &Path, file: &Path) -> Result<()> {
-    let draft = draft(link)?;
+    folder::remove(disk, &draft)?;
     symlink(file.canonicalize()?, &draft)?;
     Ok(fs::rename(draft, link)?)
 }
 
 /// Makes `to` a durable copy of the first of `files` that exists, or else an empty file.
 fn copy_first<const N: usize>(files: [&Path; N], to: &Path) -> Result<()> {
-    let copy = || {
-        let mut copy = File::create(to)?;
-        if let Some(file) = files.iter().find(|file| file.exists()) {
+    let failed = || format!("cannot write {}", to.display());
+    let mut copy = File::create_new(to).with_context(failed)?;
+    let mut fill = || {
+        if let Some(file) = files.iter().find(|file| !matches!(file.try_exists(), Ok(false))) {
             io::copy(&mut File::open(file)?, &mut copy)?;
         }
         copy.sync_all()
     };
-    copy().with_context(|| format!("cannot write {}", to.display()))
+    // The next attempt would take it for whole and durable.
+    fill().inspect_err(|_| drop(fs::remove_file(to))).with_context(failed)
 }

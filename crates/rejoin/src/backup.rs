@@ -78,13 +78,17 @@ pub fn back_up(
     mends: bool,
     bytes_per_second: u64,
 ) -> Result<Update> {
-    let (disk, folders) = (Disk::cached()?, Folders::new(data));
+    forewarn_config::make_folder(data)
+        .with_context(|| format!("cannot create {}", data.display()))?;
+    let (disk, folders) = (Disk::cached()?.pinned(data)?, Folders::new(data));
     let (held, bad_end) = match read_backup_log(&folders, &disk) {
         Err(forewarn_log::Error::Missing(_)) => {
             Log::create_empty(&folders.log).and_then(|()| read_backup_log(&folders, &disk))
         }
         // A file that is lost, so that the log cannot even be opened. An empty one can be mended.
-        Err(forewarn_log::Error::Damaged { path, .. }) if noted.is_some() && !path.exists() => {
+        Err(forewarn_log::Error::Damaged { path, .. })
+            if noted.is_some() && !path.try_exists()? =>
+        {
             disk.replace(path, b"")?;
             read_backup_log(&folders, &disk)
         }
@@ -92,7 +96,7 @@ pub fn back_up(
     }
     .context("cannot open the backup's log")?;
     // Until a run has finished there is no backup to lose.
-    if let (Some(damage), None, true) = (&bad_end, noted, folders.genesis_record().exists()) {
+    if let (Some(damage), None, true) = (&bad_end, noted, folders.genesis_record().try_exists()?) {
         bail!("{damage}. Nothing shows that the cluster has what follows, so choose a new folder");
     }
     let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
@@ -200,7 +204,7 @@ impl Update {
     pub fn copy(&mut self) -> Result<PathBuf> {
         let (candidate, pool) = (NodeFolder::new(self.candidate()), self.pool());
         let Self { disk, data, donor, offer, writer, reader, doubted, .. } = self;
-        folder::remove_all(candidate.dir())?;
+        folder::remove_all(disk, candidate.dir())?;
         let wanted: BTreeSet<Part> =
             offer.genesis.parts.iter().chain(&offer.store.parts).cloned().collect();
         let folders = Folders::new(data);
@@ -237,18 +241,18 @@ impl Update {
         let folders = Folders::new(&self.data);
         // A write in place would not end a bad sector.
         if Log::has_damaged_mark(&folders.log) {
-            folder::remove(&folders.log.join("committed"))?;
+            folder::remove(&self.disk, &folders.log.join("committed"))?;
         }
         // Without the mark, damage in the last write would pass for a run that was interrupted.
         self.reader.set_commit_mark(self.reader.end().index)?;
         self.reader.sync_commit_mark()?;
         self.disk.sync_dir(&folders.log)?;
         self.assemble(&folders)?;
-        remove_unlisted(&folders.store, &self.offer.store)?;
-        remove_unlisted(&folders.genesis, &self.offer.genesis)?;
-        folder::remove_rebuilds(&folders.log, "")?;
-        folder::remove_all(&self.candidate())?;
-        folder::remove_all(&self.pool())
+        remove_unlisted(&self.disk, &folders.store, &self.offer.store)?;
+        remove_unlisted(&self.disk, &folders.genesis, &self.offer.genesis)?;
+        folder::remove_rebuilds(&self.disk, &folders.log, "")?;
+        folder::remove_all(&self.disk, &self.candidate())?;
+        folder::remove_all(&self.disk, &self.pool())
     }
 
     fn assemble(&self, folders: &Folders) -> Result<()> {
@@ -297,9 +301,13 @@ fn tip(genesis: &Genesis, log: &LogReader, block: u64) -> Result<Tip> {
     Ok((Position { index: log.index_of_block(block)?, block }, hash))
 }
 
-fn remove_unlisted(dir: &Path, listing: &Listing) -> Result<()> {
+fn remove_unlisted(disk: &Disk, dir: &Path, listing: &Listing) -> Result<()> {
     let parts = listing.parts.iter().map(|part| &*part.name);
-    folder::remove_files(dir, &Vec::from_iter(parts.chain([folder::MANIFEST, Folders::RECORD])))
+    folder::remove_files(
+        disk,
+        dir,
+        &Vec::from_iter(parts.chain([folder::MANIFEST, Folders::RECORD])),
+    )
 }
 
 fn files(dir: &Path) -> Result<Vec<PathBuf>> {

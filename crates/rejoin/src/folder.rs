@@ -1,12 +1,11 @@
 //! Looking at, and completing, a closed store's folder.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Volume};
 use forewarn_store::Checkpoint;
 
 use crate::protocol::{Listing, Part};
@@ -44,14 +43,14 @@ pub fn link(disk: &Disk, from: &Path, dir: &Path, parts: &[Part]) -> Result<()> 
     for Part { name, .. } in parts {
         let (source, path) = (from.join(name), dir.join(name));
         if !is_same_file(&source, &path) {
-            remove(&draft)?;
+            remove(disk, &draft)?;
             fs::hard_link(source, &draft)
                 .and_then(|()| fs::rename(&draft, &path))
                 .with_context(|| format!("cannot link {}", path.display()))?;
         }
     }
     // A rename onto the same file leaves it, and not every volume can tell that beforehand.
-    remove(&draft)?;
+    remove(disk, &draft)?;
     disk.sync_dir(dir)?;
     Ok(disk.sync_dir(dir.join(".."))?)
 }
@@ -68,31 +67,31 @@ pub fn assemble(disk: &Disk, from: &Path, dir: &Path, listing: &Listing) -> Resu
 }
 
 /// Removes a file, if it is there.
-pub fn remove(path: &Path) -> Result<()> {
-    unless_absent(fs::remove_file(path), path)
+pub fn remove(disk: &Disk, path: &Path) -> Result<()> {
+    in_place(disk, path, Volume::remove_file)
 }
 
 /// Removes the files in `dir` but the `kept`. Folders stay: one that a second copy by root has left
 /// could not be removed.
-pub fn remove_files(dir: &Path, kept: &[&str]) -> Result<()> {
+pub fn remove_files(disk: &Disk, dir: &Path, kept: &[&str]) -> Result<()> {
     let entries = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));
     for entry in entries.with_context(|| format!("cannot list {}", dir.display()))? {
         let entry = entry?;
         if !entry.file_type()?.is_dir() && !kept.iter().any(|name| entry.file_name() == **name) {
-            remove(&entry.path())?;
+            remove(disk, &entry.path())?;
         }
     }
     Ok(())
 }
 
 /// Removes a folder, if it is there.
-pub fn remove_all(dir: &Path) -> Result<()> {
-    unless_absent(fs::remove_dir_all(dir), dir)
+pub fn remove_all(disk: &Disk, dir: &Path) -> Result<()> {
+    in_place(disk, dir, Volume::remove_dir_all)
 }
 
 /// Removes the folders in which segments whose names have this `prefix` were being written anew. A run
 /// that ends meanwhile leaves one, and the next may have no cause to write that segment.
-pub fn remove_rebuilds(dir: &Path, prefix: &str) -> Result<()> {
+pub fn remove_rebuilds(disk: &Disk, dir: &Path, prefix: &str) -> Result<()> {
     for file in fs::read_dir(dir)? {
         let file = file?;
         if file
@@ -100,15 +99,18 @@ pub fn remove_rebuilds(dir: &Path, prefix: &str) -> Result<()> {
             .to_str()
             .is_some_and(|it| it.starts_with(prefix) && it.ends_with(".log.new"))
         {
-            remove_all(&file.path())?;
+            remove_all(disk, &file.path())?;
         }
     }
     Ok(())
 }
 
-fn unless_absent(removed: std::io::Result<()>, path: &Path) -> Result<()> {
-    match removed {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
-    }
+/// The caller may have judged `path` by what it found there in another folder.
+fn in_place<'a>(
+    disk: &'a Disk,
+    path: &Path,
+    remove: fn(&(dyn Volume + 'a), &Path) -> std::io::Result<()>,
+) -> Result<()> {
+    let volume = disk.volume();
+    volume.check_in_place().and_then(|()| remove(volume, path)).context("cannot remove a file")
 }

@@ -43,7 +43,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -86,6 +86,8 @@ pub struct Site {
     force: Mutex<Option<(Order, Instant)>>,
     /// See [`Self::claim_in_place`], and when to read it again.
     claim_in_place: Mutex<Option<((u64, Claim), Instant)>>,
+    /// The disk counts as emptied, and no durable mark says so.
+    is_unmarked_empty: AtomicBool,
     has_unread: AtomicBool,
     /// Remains that could not all be read, until the node has caught up.
     unread: Mutex<Option<Remains>>,
@@ -122,6 +124,7 @@ impl Site {
             waits_at: Mutex::default(),
             force: Mutex::default(),
             claim_in_place: Mutex::default(),
+            is_unmarked_empty: false.into(),
             has_unread: false.into(),
             unread: Mutex::default(),
         }
@@ -138,16 +141,29 @@ impl Site {
         *self.waits_at.lock()
     }
 
-    /// See [`Opened::copied`].
+    /// See [`Opened::copied`]. True unless the folder that was opened is known to have neither mark.
     pub fn is_emptied(&self) -> bool {
-        self.copied_mark().exists() || Log::garbled_mark(&self.folders.log).exists()
+        self.is_unmarked_empty.load(Ordering::SeqCst)
+            || self
+                .emptied_marks()
+                .iter()
+                .any(|mark| !matches!(self.disk.volume().exists(mark), Ok(false)))
+    }
+
+    /// Has this run count its disk as emptied until it has caught up.
+    pub fn count_as_emptied(&self) {
+        self.is_unmarked_empty.store(true, Ordering::SeqCst);
     }
 
     /// Records that the disk may lack what the node once promised, before a repair can hide that.
     fn mark_emptied(&self) -> anyhow::Result<()> {
-        if !self.copied_mark().exists() {
+        // An attempt that failed in its last sync has left a mark that is not durable.
+        if self.is_unmarked_empty.swap(true, Ordering::SeqCst)
+            || !self.disk.volume().exists(&self.copied_mark())?
+        {
             self.disk.replace(self.copied_mark(), b"")?;
         }
+        self.is_unmarked_empty.store(false, Ordering::SeqCst);
         Ok(())
     }
 
@@ -164,8 +180,9 @@ impl Site {
 
     /// Records that the node has caught up, so its log is its own again.
     pub fn caught_up(&self) {
-        let marks = [self.copied_mark(), Log::garbled_mark(&self.folders.log)];
-        let removed = marks.iter().try_for_each(|mark| folder::remove(mark));
+        self.is_unmarked_empty.store(false, Ordering::SeqCst);
+        let removed =
+            self.emptied_marks().iter().try_for_each(|mark| folder::remove(&self.disk, mark));
         let remains = self.unread.lock().take().filter(Remains::is_claim_met);
         self.note_unread(false);
         let discarded = remains.map_or(Ok(()), |mut it| it.discard());
@@ -189,7 +206,7 @@ impl Site {
             let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
             links.extend(dirs.map(|dir| dir.join(name)));
         }
-        let removed = links.iter().try_for_each(|link| folder::remove(link));
+        let removed = links.iter().try_for_each(|link| folder::remove(&self.disk, link));
         removed.inspect_err(|error| tracing::error!("{error:#}")).is_ok()
     }
 
@@ -211,6 +228,10 @@ impl Site {
 
     fn offers(&self) -> PathBuf {
         self.data.join("offers")
+    }
+
+    fn emptied_marks(&self) -> [PathBuf; 2] {
+        [self.copied_mark(), Log::garbled_mark(&self.folders.log)]
     }
 
     fn copied_mark(&self) -> PathBuf {

@@ -158,8 +158,13 @@ fn rebuild(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     let (path, mut donor) = (reader.segment_path(index), None);
     let target = site.place_for(&path)?;
     let fetch = |first| borrow(site, &mut donor, reader, first).map_err(io::Error::other);
-    let link =
-        || if target == path { Ok(()) } else { relink(&path, &target).map_err(io::Error::other) };
+    let link = || {
+        if target == path {
+            Ok(())
+        } else {
+            relink(&site.disk, &path, &target).map_err(io::Error::other)
+        }
+    };
     let began = Instant::now();
     (reader.rebuild(index, &target, fetch, link))
         // The next attempt writes it all again, on a disk that the running log needs.

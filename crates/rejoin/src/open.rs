@@ -67,7 +67,7 @@ impl Site {
         remembered: LogId,
         stand_in: impl FnOnce(OpeningLog),
     ) -> Result<Opened> {
-        self.patiently(|| folder::remove_all(&self.offers()))?;
+        self.patiently(|| folder::remove_all(&self.disk, &self.offers()))?;
         self.remove_drafts();
         let mut voter = Voter::new(self, remembered, stand_in);
         let survey = self.patiently_or(|it| voter.note_failure(it), || self.survey())?;
@@ -94,7 +94,7 @@ impl Site {
             self.wait_out(&error, &reader);
         }
         voter.fall_silent();
-        self.waiting.lock().take();
+        self.end_pause();
         let (term, unnoted) = (writer.term(), voter.unnoted());
         let unused = reader.shape().is_unused(term);
         let mut begin_copying = || {
@@ -132,10 +132,11 @@ impl Site {
             } else {
                 match Ledger::open(&self.data, self.disk.clone(), reader.clone(), options.clone()) {
                     Ok(ledger) => {
-                        folder::remove_all(&self.staging())?;
-                        folder::remove_all(&self.set_aside())?;
+                        folder::remove_all(&self.disk, &self.staging())?;
+                        folder::remove_all(&self.disk, &self.set_aside())?;
                         suspects.settle(self)?;
                         let copied = self.is_emptied();
+                        self.disk.volume().check_in_place()?;
                         return Ok(Opened { writer, reader, ledger, copied });
                     }
                     Err(ledger::Error::Log(error @ forewarn_log::Error::Damaged { index, .. })) => {
@@ -167,7 +168,7 @@ impl Site {
                 }
             };
             match attempt {
-                Ok(()) => drop(self.waiting.lock().take()),
+                Ok(()) => self.end_pause(),
                 Err(error) => {
                     // A repair that needs it asks again.
                     let _ = writer.seal_if_asked();
@@ -241,12 +242,16 @@ impl Site {
     }
 
     /// Says what is lacking, unless that is no news, and pauses before the next attempt.
-    fn pause(&self, error: &anyhow::Error) {
+    pub fn pause(&self, error: &anyhow::Error) {
         let failure = format!("the data folder is not whole yet: {error:#}");
         if self.waiting.lock().replace(failure.clone()).as_ref() != Some(&failure) {
             tracing::warn!("{failure}");
         }
         std::thread::sleep(RETRY_DELAY);
+    }
+
+    pub fn end_pause(&self) {
+        self.waiting.lock().take();
     }
 
     fn survey(&self) -> Result<Survey> {

@@ -51,7 +51,7 @@ impl<'a> Pool<'a> {
         for file in fs::read_dir(&dir)? {
             let file = file?;
             if !names.contains(file.file_name().to_string_lossy().trim_end_matches(".partial")) {
-                folder::remove(&file.path())?;
+                folder::remove(disk, &file.path())?;
             }
         }
         for own in [&own.genesis, &own.store] {
@@ -67,7 +67,7 @@ impl<'a> Pool<'a> {
         for file in files {
             let link = self.dir.join(file.file_name().unwrap_or_default());
             if folder::is_same_file(file, &link) {
-                folder::remove(&link)?;
+                folder::remove(self.disk, &link)?;
             }
         }
         Ok(())
@@ -145,7 +145,7 @@ impl<'a> Pool<'a> {
         })?;
         file.sync()?;
         if let Err(error) = donor.while_busy(|| forewarn_store::check_part(disk, &partial, drop)) {
-            folder::remove(&partial)?;
+            folder::remove(self.disk, &partial)?;
             return Err(error)
                 .with_context(|| format!("the copy from node {} is unsound", donor.id));
         }

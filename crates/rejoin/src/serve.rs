@@ -44,7 +44,7 @@ impl Drop for Offered {
             // A failure here is met again, and reported, below.
             let _ = self.disk.discard(path, || fs::remove_file(path));
         }
-        if let Err(error) = folder::remove_all(&self.checkpoint) {
+        if let Err(error) = folder::remove_all(&self.disk, &self.checkpoint) {
             tracing::warn!("a checkpoint stays until the next start: {error:#}");
         }
     }

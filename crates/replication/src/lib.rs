@@ -23,7 +23,7 @@ mod stand_in;
 mod tail;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -63,6 +63,8 @@ pub struct Options {
     pub remembered: LogId,
     /// See [`Boot::witnessed`].
     pub witnessed: BTreeMap<NodeId, Witnessed>,
+    /// See [`Boot::missed`].
+    pub missed: BTreeSet<NodeId>,
     pub abstention: Abstention,
 }
 
@@ -94,6 +96,7 @@ impl Replication {
             origin: options.origin,
             remembered: options.remembered,
             witnessed: options.witnessed,
+            missed: options.missed,
         };
         let mut config = options.config;
         config.patience_ms += forewarn_peers::REDIAL_DELAY_MAX.as_millis() as u64;

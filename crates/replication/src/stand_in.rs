@@ -20,13 +20,14 @@ impl StandIn {
     /// It is silent while `shown` gives nothing, and calls `dismissed` if its node has been removed.
     pub fn start(
         peers: &Peers,
-        Options { remembered, origin, witnessed, abstention, .. }: &Options,
+        Options { remembered, origin, witnessed, missed, abstention, .. }: &Options,
         shown: impl Fn() -> Option<Shown> + Send + Sync + 'static,
         dismissed: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let voter =
             consensus::StandIn { nonce: rand::random(), remembered: *remembered, origin: *origin };
-        let (witnessed, abstention) = (witnessed.clone(), abstention.clone());
+        let (witnessed, missed, abstention) =
+            (witnessed.clone(), missed.clone(), abstention.clone());
         let links = Arc::new(peers.clone());
         let (while_alive, asker) = (Arc::downgrade(&links), Arc::downgrade(&links));
         let dismissals = Mutex::new(Dismissals::default());
@@ -50,7 +51,7 @@ impl StandIn {
                 && let Some(reply) = shown().and_then(|disk| voter.reply(&message, disk))
                 && let Some(peers) = while_alive.upgrade()
             {
-                let reply = consensus::StandIn::testify(reply, &witnessed);
+                let reply = consensus::StandIn::testify(reply, &witnessed, &missed);
                 peers.send(from, Channel::Control, reply.to_bytes());
             }
         });

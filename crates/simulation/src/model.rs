@@ -154,6 +154,7 @@ impl Cluster {
             copied: false,
             origin: Default::default(),
             remembered: LogId::default(),
+            missed: Default::default(),
             witnessed: Default::default(),
         };
         let core = Core::new(self.config.clone(), boot, 0);

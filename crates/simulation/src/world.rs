@@ -256,6 +256,7 @@ impl World {
             copied: image.copied,
             origin: node.origin,
             remembered: node.note.remembered,
+            missed: Default::default(),
             witnessed: node.note.witnessed.clone(),
         };
         // Its replica is in memory, so it applies from the first entry.

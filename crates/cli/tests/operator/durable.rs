@@ -12,8 +12,13 @@ use crate::{PAYEE, files, pay};
 
 /// `command`, noting in `trace` its calls that sync, rename or make a folder.
 fn traced(command: &Command, trace: &Path) -> Command {
+    traced_by(&["trace=/sync|rename|mkdir"], command, trace)
+}
+
+fn traced_by(expressions: &[&str], command: &Command, trace: &Path) -> Command {
     let mut strace = Command::new("strace");
-    strace.args(["-D", "-f", "-y", "--seccomp-bpf", "-e", "trace=/sync|rename|mkdir", "-o"]);
+    strace.args(expressions.iter().flat_map(|it| ["-e", it]));
+    strace.args(["-D", "-f", "-y", "--seccomp-bpf", "-o"]);
     strace.arg(trace).arg(command.get_program()).args(command.get_args()).stdin(Stdio::null());
     strace
 }
@@ -47,6 +52,30 @@ fn a_node_syncs_its_whole_folder_before_it_stores_anything() {
     let calls = calls_during(&devnet, pay);
     let first = calls.lines().find(|call| call.contains("sync")).unwrap();
     assert!(first.contains("syncfs(") && syncs(first, &devnet.node_dir(1)), "{calls}");
+}
+
+/// The first such call of each run fails, and any other succeeds, as on Linux after a lost write.
+#[test]
+fn a_node_whose_first_sync_fails_reads_its_folder_again_from_the_disk() {
+    let mut devnet = Devnet::start(4, &[]);
+    devnet.end_node(1, Signal::TERM);
+    let (trace, node) = (devnet.scratch().join("trace"), devnet.node_command(1, &["node"]));
+    let calls = ["trace=syncfs,fadvise64,execve", "inject=syncfs:error=EIO:when=1"];
+    let (log, mut node) = (devnet.scratch().join("log"), traced_by(&calls, &node, &trace));
+    let mut node = node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
+    let run = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        eventually("it starts again", || {
+            assert!(!fs::read_to_string(&log).unwrap().contains("following"), "it went on");
+            let calls = fs::read_to_string(&trace).ok()?;
+            Some(calls.split_once("INJECTED")?.1.split_once("execve(")?.0.to_owned())
+        })
+    }));
+    node.kill().and_then(|()| node.wait()).unwrap();
+    let run = run.unwrap();
+    for file in ["forewarn.toml", "keys/node.key", "genesis/chain", "store/manifest"] {
+        let is_dropped = |call: &str| call.contains(file) && call.contains("POSIX_FADV_DONTNEED");
+        assert!(run.lines().any(is_dropped), "{file} stayed in the page cache:\n{run}");
+    }
 }
 
 #[test]

@@ -92,11 +92,14 @@ impl Cluster {
 
     /// Waits until node `id` either serves, or has an alarm with these words.
     pub fn starts_without(&self, id: u8, words: &str) -> bool {
-        eventually("it starts, or says why not", || {
-            let status = self.nodes.client(id).try_call("forewarn_status", json!([])).ok()?;
-            let waits = status["alarm"].as_str().is_some_and(|alarm| alarm.contains(words));
-            (waits || status["role"] != "recovering").then_some(!waits)
-        })
+        eventually("it starts, or says why not", || self.has_started_without(id, words))
+    }
+
+    /// `None` until one of those.
+    pub fn has_started_without(&self, id: u8, words: &str) -> Option<bool> {
+        let status = self.nodes.client(id).try_call("forewarn_status", json!([])).ok()?;
+        let waits = status["alarm"].as_str().is_some_and(|alarm| alarm.contains(words));
+        (waits || status["role"] != "recovering").then_some(!waits)
     }
 
     /// The index of the entry that gave the `nth` receipt.

@@ -7,11 +7,14 @@ mod forced;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod members;
+#[path = "../harness/read_faults.rs"]
+mod read_faults;
 mod repeats;
 mod seams;
 mod shaped;
 mod signs;
 mod snapshots;
+mod volumes;
 mod waits;
 
 use std::fs;

@@ -3,8 +3,11 @@
 use alloy_primitives::keccak256;
 use forewarn_peers::Credentials;
 
+use super::read_faults::ReadFaults;
 use super::signs::LOST;
 use super::*;
+
+const AWAY: &str = "[3, 4] were already away";
 
 fn numbers(line: &str) -> Vec<u64> {
     line.split(' ').map_while(|it| it.parse().ok()).collect()
@@ -146,40 +149,151 @@ fn a_minority_of_snapshots_stops_nothing() {
     cluster.check();
 }
 
-#[test]
-fn snapshots_of_all_the_founders_give_way_to_later_members_that_run() {
+/// A stopped cluster that has grown to `size`, and whose five founders have gone back to before that.
+fn outgrow_the_founders(size: u8) -> Cluster {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(0..5);
     // So that no founder shows another to be old.
     let notes = Vec::from_iter(notes.into_iter().map(|(id, _)| (id, Vec::new())));
-    (5..7).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
+    (5..size).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
     cluster.pay(3);
-    cluster.kill(0..7);
+    cluster.kill(0..size);
     cluster.revert(notes);
+    cluster
+}
+
+#[test]
+fn snapshots_of_all_the_founders_wait_for_a_later_member_whose_disk_hangs() {
+    let mut cluster = outgrow_the_founders(6);
+    let faults = ReadFaults::new(&mut cluster.nodes);
+    faults.hang("node5/data/");
+    cluster.run([5]);
+    eventually("it has begun", || std::net::TcpStream::connect(cluster.nodes.host(5)).ok());
+    cluster.run(0..5);
+    let has_started = eventually("they start, or one says why not", || {
+        (0..5).find_map(|id| cluster.has_started_without(id, "node 5 is no member by this log"))
+    });
+    assert!(!has_started, "the cluster started without receipted blocks");
+    faults.end();
+    cluster.check();
+}
+
+#[test]
+fn snapshots_of_all_the_founders_give_way_to_later_members_that_run() {
+    let mut cluster = outgrow_the_founders(7);
     cluster.run(5..7);
     cluster.await_alarm(5, "the members [0, 1, 2, 3, 4] do not answer");
     cluster.run(0..5);
     cluster.check();
 }
 
-/// These disks are the same as after a power cut at the time of the snapshots, with two nodes already
-/// down, and one disk replaced.
+impl Cluster {
+    /// Waits until node 0 has noted that just these have long been silent.
+    fn await_missed(&self, ids: &[u64]) {
+        eventually("node 0 has noted who is away", || {
+            let note = fs::read_to_string(self.note(0)).ok()?;
+            (numbers(note.lines().nth(3)?) == ids).then_some(())
+        });
+    }
+
+    /// Nodes 3 and 4 are down. Of the others, two go back to snapshots from before the last receipts, and
+    /// one is emptied. Then all start.
+    fn lose_the_holders_unseen(&mut self) {
+        (0..2).for_each(|id| self.nodes.signal(id, Signal::STOP));
+        (0..2).for_each(|id| self.save_data(id));
+        let notes = Vec::from_iter((0..2).map(|id| (id, fs::read(self.note(id)).unwrap())));
+        (0..3).for_each(|id| self.nodes.signal(id, Signal::CONT));
+        self.pay(5);
+        self.kill(0..3);
+        self.revert(notes);
+        self.empty(2);
+        self.run(0..5);
+    }
+}
+
 #[test]
-#[should_panic(expected = "known bug L18")]
-fn snapshots_that_no_other_node_has_seen_past_and_an_empty_disk_wait() {
+fn snapshots_and_an_empty_disk_wait_if_the_other_members_had_long_been_away() {
     let mut cluster = Cluster::start(5);
     cluster.kill(3..5);
-    cluster.pay(1);
-    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
-    (0..2).for_each(|id| cluster.save_data(id));
-    let notes = Vec::from_iter((0..2).map(|id| (id, fs::read(cluster.note(id)).unwrap())));
-    (0..2).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
-    cluster.pay(5);
+    cluster.await_missed(&[3, 4]);
+    cluster.lose_the_holders_unseen();
+    assert!(!cluster.starts_without(4, AWAY), "the cluster started without receipted blocks");
+}
+
+#[test]
+fn a_wait_for_members_that_were_away_loses_nothing_and_ends_with_their_return() {
+    let mut cluster = Cluster::start(5);
+    let cut_power_and_lose_a_disk = |cluster: &mut Cluster| {
+        cluster.pay(2);
+        cluster.kill(cluster.nodes.ids());
+        cluster.empty(2);
+        cluster.run(0..5);
+    };
+    cluster.kill(3..5);
+    cluster.await_missed(&[3, 4]);
+    cut_power_and_lose_a_disk(&mut cluster);
+    cluster.await_alarm(0, AWAY);
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "2"]));
+    cluster.check();
+    cut_power_and_lose_a_disk(&mut cluster);
+    cluster.check();
+}
+
+#[test]
+fn members_that_were_away_stop_nothing_if_only_their_own_disks_are_empty() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.await_missed(&[3, 4]);
+    cluster.pay(2);
     cluster.kill(0..3);
-    cluster.revert(notes);
-    cluster.empty(2);
+    cluster.empty(3);
     cluster.run(0..5);
-    let has_started = cluster.starts_without(4, LOST);
+    cluster.check();
+}
+
+#[test]
+fn snapshots_wait_if_one_of_their_machines_has_stayed_up() {
+    let mut cluster = Cluster::create(5);
+    cluster.run(1..5);
+    let runtime = cluster.nodes.scratch().display().to_string().leak();
+    cluster.nodes.env.push(("RUNTIME_DIRECTORY", runtime));
+    cluster.run([0]);
+    cluster.check();
+    cluster.kill(3..5);
+    cluster.lose_the_holders_unseen();
+    let has_started = eventually("it starts, or says why not", || {
+        // The latter only on a slow machine.
+        ["node 0 once saw entry", AWAY].iter().find_map(|it| cluster.has_started_without(4, it))
+    });
+    assert!(!has_started, "the cluster started without receipted blocks");
+}
+
+#[test]
+fn old_disks_whose_notes_cannot_be_read_count_as_empty() {
+    let mut cluster = Cluster::start(5);
+    cluster.snapshot(0..3);
+    cluster.kill(3..5);
+    cluster.pay(2);
+    cluster.kill(0..3);
+    (0..3).for_each(|id| cluster.roll_back_data(id));
+    (3..5).for_each(|id| fs::write(cluster.note(id), "").unwrap());
+    let mut faults = ReadFaults::new(&mut cluster.nodes);
+    (0..3).for_each(|id| faults.spoil(&cluster.note(id), 0..4096));
+    cluster.run(0..5);
+    assert!(!cluster.starts_without(4, LOST), "the cluster started without receipted blocks");
+}
+
+/// These disks are the same as after a power cut at the time of the snapshots, which reached two nodes a moment
+/// before the others, with one disk replaced.
+#[test]
+#[should_panic(expected = "known bug L18")]
+fn snapshots_from_just_after_the_others_stopped_and_an_empty_disk_wait() {
+    let mut cluster = Cluster::start(5);
+    // All at once, so that no note can say that any was away, however slow this machine is.
+    (0..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.kill(3..5);
+    cluster.lose_the_holders_unseen();
+    let has_started = cluster.starts_without(4, "have lost their disks");
     assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
 }
 

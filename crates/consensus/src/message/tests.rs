@@ -47,6 +47,7 @@ fn any_message() -> impl Strategy<Value = Message> {
                 committed: id,
                 trusted: a,
                 remembered: LogId { index: number, ..id },
+                missed: (0..number as u8 % 4).collect(),
                 witnessed: successor
                     .map(|node| {
                         (node, Witnessed { noted: id, applied: LogId { index: number, ..id } })

@@ -127,7 +127,7 @@ fn copy(site: &Site, log: &LogReader, first: u64) -> Result<u64> {
         first,
         &target,
         |_| Err(mending()),
-        || relink(&link, &target).map_err(io::Error::other),
+        || relink(&site.disk, &link, &target).map_err(io::Error::other),
     )?;
     Ok(target.metadata()?.len())
 }

@@ -32,7 +32,7 @@ pub fn restore(
     copy_genesis(&from, &to)?;
     let log = copy_log(&from.log, &to.log, head, members)?;
     let start_from = |store: &Path| {
-        folder::remove_all(&to.store)?;
+        folder::remove_all(&Disk::plain(), &to.store)?;
         copy_store(store, &to.store, &to.genesis)?;
         // Up to the new members' entry, so that a check of the store covers every block.
         apply_log(first, &log, log.end().index - 1)?;

@@ -65,9 +65,9 @@ impl Site {
         self.check_candidate(&genesis, reader)?;
         let (candidate, store) = (self.candidate(), &self.folders.store);
         let listing = folder::listing(&candidate)?;
-        folder::remove_files(store, &[])?;
+        folder::remove_files(&self.disk, store, &[])?;
         folder::assemble(&self.disk, &candidate, store, &listing)?;
-        folder::remove_all(&candidate)?;
+        folder::remove_all(&self.disk, &candidate)?;
         match donor::find(self, reader.end().index).first_mut() {
             Some(donor) => log::copy(donor, writer, reader, reader.end().index, archive),
             None => Ok(()),
@@ -93,12 +93,12 @@ impl Site {
         let for_store = mends.as_ref().unwrap_or(&store.parts);
         let wanted: BTreeSet<Part> = first.parts.iter().chain(for_store).cloned().collect();
 
-        folder::remove_all(&self.candidate())?;
+        folder::remove_all(&self.disk, &self.candidate())?;
         let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
         pool.distrust(&Vec::from_iter(survey.unreadable.iter().flat_map(|it| self.files_of(it))))?;
         if mends.is_none() && survey.store.as_ref().is_none_or(|own| !own.lacking.is_empty()) {
             // It can never be opened again, and the copy may need its room.
-            folder::remove_files(&self.folders.store, &[])?;
+            folder::remove_files(&self.disk, &self.folders.store, &[])?;
         }
         let id = donor.id;
         let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;

@@ -109,7 +109,7 @@ impl Suspects {
     /// For a store that has opened.
     pub fn settle(&self, site: &Site) -> Result<()> {
         match self.last.is_empty() {
-            true => folder::remove(&site.note_file()),
+            true => folder::remove(&site.disk, &site.note_file()),
             // A full disk is no reason not to start.
             false => site.note_unreadable(&self.last).or(Ok(())),
         }

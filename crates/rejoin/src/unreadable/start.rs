@@ -47,7 +47,8 @@ impl Site {
             "it is replaced only while the cluster has a leader, or enough other members answer"
         );
         let draft = file.with_added_extension(DRAFT_EXTENSION);
-        let blanked = self.blank(&file, &draft).inspect_err(|_| drop(folder::remove(&draft)));
+        let blanked =
+            self.blank(&file, &draft).inspect_err(|_| drop(folder::remove(&self.disk, &draft)));
         blanked.with_context(|| format!("cannot replace {}", file.display()))
     }
 
@@ -56,10 +57,10 @@ impl Site {
         let files = fs::read_dir(&self.folders.log).into_iter().flatten().flatten();
         for file in files.map(|it| it.path()) {
             if file.extension().is_some_and(|it| it == DRAFT_EXTENSION) {
-                let _ = folder::remove(&file);
+                let _ = folder::remove(&self.disk, &file);
             }
         }
-        let _ = folder::remove_rebuilds(&self.folders.log, "");
+        let _ = folder::remove_rebuilds(&self.disk, &self.folders.log, "");
     }
 
     /// Whether sectors of the log's end cannot be read.

@@ -1,0 +1,111 @@
+//! Volumes that are mounted late, or go away. So that no test needs root, a mount is an atomic exchange of
+//! two names, and a volume of its own is a link to shared memory.
+
+use forewarn_config::ByteSize;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tempfile::TempDir;
+
+use super::*;
+
+const NOT_MOUNTED: &str = "is not mounted";
+
+impl Cluster {
+    /// Has the name of what is not at its place in the node's folder: the volume, or the folder below it.
+    fn hidden(&self, id: u8) -> PathBuf {
+        self.nodes.scratch().join(format!("hidden{id}"))
+    }
+
+    fn toggle_mount(&self, ids: impl IntoIterator<Item = u8>, part: &str) {
+        for id in ids {
+            fs::create_dir_all(self.hidden(id)).unwrap();
+            let dir = self.nodes.node_dir(id).join(part);
+            renameat_with(CWD, dir, CWD, self.hidden(id), RenameFlags::EXCHANGE).unwrap();
+        }
+    }
+
+    /// Five running nodes, each with its `part` on a volume of its own.
+    fn on_volumes(part: &str) -> (TempDir, Self) {
+        let (volumes, mut cluster) = (TempDir::new_in("/dev/shm").unwrap(), Self::create(5));
+        for id in 0..5 {
+            let dir = cluster.nodes.node_dir(id).join(part);
+            let volume = volumes.path().join(id.to_string());
+            succeeds(Command::new("mv").args([&dir, &volume]));
+            std::os::unix::fs::symlink(volume, dir).unwrap();
+        }
+        cluster.run(0..5);
+        cluster.check();
+        (volumes, cluster)
+    }
+
+    /// Only nodes 2 to 4 get the last blocks.
+    fn stop_in_turn(&mut self) {
+        for id in 0..2 {
+            self.kill([id]);
+            self.pay(2);
+        }
+        self.kill(2..5);
+    }
+}
+
+fn all_wait_for(part: &str) {
+    let (_volumes, mut cluster) = Cluster::on_volumes(part);
+    cluster.stop_in_turn();
+    cluster.toggle_mount(1..5, part);
+    for _ in 0..2 {
+        cluster.kill(cluster.nodes.ids());
+        cluster.run(0..5);
+        (1..5).for_each(|id| cluster.await_alarm(id, NOT_MOUNTED));
+        cluster.await_alarm(0, "the members [1, 2, 3, 4] do not answer");
+    }
+    cluster.toggle_mount(1..5, part);
+    cluster.check();
+    (1..5).for_each(|id| assert_eq!(fs::read_dir(cluster.hidden(id)).unwrap().count(), 0));
+}
+
+#[test]
+fn a_data_volume_that_is_not_mounted_is_waited_for() {
+    all_wait_for("data");
+}
+
+#[test]
+fn a_log_volume_that_is_not_mounted_is_waited_for_and_needs_no_forced_start() {
+    all_wait_for("data/log");
+}
+
+#[test]
+fn a_node_whose_volume_goes_waits_until_it_is_told_to_do_without() {
+    let (_volumes, mut cluster) = Cluster::on_volumes("data");
+    cluster.pay(2);
+    cluster.toggle_mount([1], "data");
+    cluster.await_alarm(1, NOT_MOUNTED);
+    cluster.await_alarm(1, "data-mount");
+    fs::remove_file(cluster.nodes.node_dir(1).join("data-mount")).unwrap();
+    cluster.check();
+}
+
+/// As at the first start after an upgrade, when no node has noted that it has a volume.
+#[test]
+fn volumes_that_come_unannounced_are_not_overwritten_with_a_shorter_log() {
+    let mut cluster = Cluster::create(5);
+    for id in 0..5 {
+        let folder = NodeFolder::new(cluster.nodes.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        config.upkeep.segment = ByteSize::kib(4);
+        folder.save_config(&config).unwrap();
+    }
+    cluster.run(0..5);
+    cluster.check();
+    cluster.pay(60);
+    cluster.stop_in_turn();
+    (0..5).for_each(|id| cluster.flush_store(id));
+    cluster.toggle_mount(1..5, "data");
+    cluster.run(1..5);
+    (1..5).for_each(|id| cluster.await_alarm(id, "not whole yet"));
+    // So that the donor is there before any of them can have noticed.
+    (1..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.toggle_mount(1..5, "data");
+    cluster.run([0]);
+    cluster.await_alarm(0, "do not answer");
+    (1..5).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
+    cluster.check();
+}

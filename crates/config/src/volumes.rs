@@ -1,0 +1,101 @@
+//! The volumes under a node's folder: whether they are mounted, and whether they hold what they were given.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, AtFlags, CWD, StatxAttributes, StatxFlags, fadvise, statx, syncfs};
+
+use crate::folder::{failed, make_mark};
+use crate::{ConfigError, NodeFolder};
+
+impl NodeFolder {
+    /// `data/`, and those in it that may be volumes of their own.
+    pub fn data_folders(&self) -> [PathBuf; 4] {
+        let data = self.data();
+        [data.clone(), data.join("log"), data.join("store"), data.join("genesis")]
+    }
+
+    /// Fails if one of them has been a mount point, and is none now. It would pass for an emptied disk.
+    pub fn check_mounts(&self) -> Result<(), ConfigError> {
+        for dir in self.data_folders() {
+            let mark = self.mount_mark(&dir);
+            if mark.try_exists().map_err(failed(&mark))?
+                && !is_mount_point(&dir).map_err(failed(&dir))?
+            {
+                return Err(ConfigError::NotMounted { dir, mark });
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably notes which of them are mount points now.
+    pub fn note_mounts(&self) -> Result<(), ConfigError> {
+        for dir in self.data_folders() {
+            if is_mount_point(&dir).map_err(failed(&dir))? {
+                make_mark(&self.mount_mark(&dir))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mount_mark(&self, dir: &Path) -> PathBuf {
+        self.dir().join(format!("{}-mount", dir.file_name().unwrap_or_default().display()))
+    }
+
+    /// Makes all that the folder holds durable. Whoever copied or edited it need not have.
+    ///
+    /// Linux reports a lost write once, and keeps its page as if it were stored. So after a failure,
+    /// each file that lost one is written again, and all are dropped from the page cache: whoever reads them
+    /// after a later success sees what the disk has.
+    pub fn sync(&self) -> Result<(), ConfigError> {
+        let own = [self.dir().into(), self.config_file(), self.keys()];
+        let (paths, mut volumes) = ([&own[..], &self.data_folders()].concat(), HashSet::new());
+        let mut sync = |path: &Path| {
+            if path.try_exists()? {
+                let file = File::open(path)?;
+                if volumes.insert(file.metadata()?.dev()) {
+                    syncfs(file)?;
+                }
+            }
+            Ok(())
+        };
+        let synced = paths.iter().try_for_each(|path| sync(path).map_err(failed(path)));
+        synced.inspect_err(|_| paths.iter().for_each(|path| rescue(path)))
+    }
+}
+
+/// Whether `dir` is the root of a mount, or a link to another volume. False if it is absent.
+pub fn is_mount_point(dir: &Path) -> io::Result<bool> {
+    if !dir.try_exists()? {
+        return Ok(false);
+    }
+    let device = |path: &Path| path.metadata().map(|folder| folder.dev());
+    let above = std::path::absolute(dir)?.parent().map(device).transpose()?;
+    // A bind mount may be of the same device.
+    let attributes = statx(CWD, dir, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
+    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) || above != Some(device(dir)?))
+}
+
+/// It follows no link below `path`, since the archive may hang. What cannot be opened misleads nobody.
+fn rescue(path: &Path) {
+    match fs::read_dir(path) {
+        Ok(entries) => entries
+            .flatten()
+            .filter(|it| it.file_type().is_ok_and(|kind| kind.is_file() || kind.is_dir()))
+            .for_each(|it| rescue(&it.path())),
+        Err(_) => {
+            let Ok(mut file) = File::open(path) else { return };
+            if file.sync_data().is_err()
+                && let Ok(mut same) = File::options().write(true).open(path)
+            {
+                // As `dyn`, so that the bytes come from the cache, and the kernel does not copy blocks.
+                let _ = io::copy(&mut file as &mut dyn io::Read, &mut same);
+                let _ = same.sync_data();
+            }
+            let _ = fadvise(file, 0, None, Advice::DontNeed);
+        }
+    }
+}
