@@ -1,5 +1,6 @@
 //! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
 
+pub mod alarm;
 mod certificate;
 mod chain;
 mod clock;
