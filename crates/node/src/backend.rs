@@ -64,7 +64,12 @@ impl Backend for Node {
         let mut nodes: Vec<_> = followers.chain(own).collect();
         nodes.sort_by_key(|node| node.id);
         let warnings = replica.timekeeper.alarm().into_iter().chain(self.site.warnings());
-        let warnings = replica.auditor.warnings().chain(warnings).chain(replica.vitals.alarm());
+        let warnings = replica
+            .auditor
+            .conditions()
+            .map(|it| it.to_string())
+            .chain(warnings)
+            .chain(replica.vitals.alarm());
         let (alarm, warning) =
             (replica.alarm(), warnings.reduce(|all, next| format!("{all}; {next}")));
         let waiting = consensus.waiting.map(|wait| format!("no leader: {wait}"));

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
+use forewarn_types::alarm;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use metrics::gauge;
 use tokio::sync::watch;
@@ -20,6 +21,27 @@ pub enum Alarm {
          its data folder, and start it to rejoin"
     )]
     Damaged(Difference),
+}
+
+/// It speaks only of the chain.
+impl alarm::Public for Alarm {}
+
+/// So do the words about retired programs.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct OfPrograms(String);
+
+impl alarm::Public for OfPrograms {}
+
+pub(super) fn conditions(
+    finding: Option<Alarm>,
+    programs: Option<String>,
+) -> impl Iterator<Item = alarm::Alarm> {
+    let finding = finding.map(|it| match it {
+        Alarm::Halted(_) => alarm!(Halted, "{}", it),
+        Alarm::Damaged(_) => alarm!(ReplicaDamaged, "{}", it),
+    });
+    finding.into_iter().chain(programs.map(|it| alarm!(ProgramRetired, "{}", OfPrograms(it))))
 }
 
 /// What the whole cluster must come to agree on. Nodes merge their copies in any order, and one that

@@ -274,9 +274,9 @@ impl Auditor {
         Some(cause)
     }
 
-    /// The alarms with which the node works on: [`Self::program_alarm`], and that the audit is behind.
-    pub fn warnings(&self) -> impl Iterator<Item = String> + use<> {
-        self.program_alarm().into_iter().chain(self.turns.warning())
+    /// All that the audit adds to the node's alarms.
+    pub fn conditions(&self) -> impl Iterator<Item = forewarn_types::alarm::Alarm> + use<> {
+        alarm::conditions(self.alarm(), self.program_alarm()).chain(self.turns.warning())
     }
 
     /// That a program is retired, and what revm has found of its calls. The node works on.

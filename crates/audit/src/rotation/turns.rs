@@ -14,6 +14,7 @@ use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
+use forewarn_types::alarm;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{LogId, NodeId, Position};
 use metrics::gauge;
@@ -41,7 +42,7 @@ pub(super) struct Turns {
     pub rota: Mutex<Rota>,
     pub makers: Makers,
     absent: RwLock<Vec<NodeId>>,
-    warning: RwLock<Option<String>>,
+    warning: RwLock<Option<alarm::Alarm>>,
 }
 
 impl Turns {
@@ -91,7 +92,7 @@ impl Turns {
         })
     }
 
-    pub fn warning(&self) -> Option<String> {
+    pub fn warning(&self) -> Option<alarm::Alarm> {
         self.warning.read().clone()
     }
 }
@@ -190,8 +191,11 @@ impl Clerk {
     fn report(&self, checked: Option<u64>, is_behind: bool, head: u64) {
         gauge!("forewarn_audit_checked_block").set(checked.unwrap_or(0) as f64);
         let warning = checked.filter(|_| is_behind).map(|checked| {
-            format!(
-                "the audit is over a minute behind: it has checked up to block {checked} of {head}"
+            alarm!(
+                AuditBehind,
+                "the audit is over a minute behind: it has checked up to block {} of {}",
+                checked,
+                head
             )
         });
         let earlier = std::mem::replace(&mut *self.turns.warning.write(), warning.clone());
