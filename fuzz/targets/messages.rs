@@ -13,7 +13,7 @@ fn check<T: Wire>(bytes: &Bytes) {
     }
 }
 
-const DECODERS: [fn(&Bytes); 10] = [
+const DECODERS: [fn(&Bytes); 12] = [
     check::<Key>,
     check::<Value>,
     check::<forewarn_pipeline::protocol::Forward>,
@@ -21,6 +21,8 @@ const DECODERS: [fn(&Bytes); 10] = [
     check::<Refusal>,
     check::<forewarn_audit::Message>,
     check::<forewarn_block::Genesis>,
+    check::<forewarn_cluster::ClusterState>,
+    check::<forewarn_cluster::Order>,
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
     check::<forewarn_pipeline::protocol::Message>,

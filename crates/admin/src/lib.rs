@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use forewarn_peers::{Connection, Operator};
-use forewarn_types::{Member, Members, NodeId};
+use forewarn_types::{Member, Members, NodeId, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,23 @@ pub enum Request {
     Backup,
     /// Answered by [`BackupNotes`].
     BackupNotes,
+    /// To the leader: an encoded command of `forewarn-cluster`. Answered, once it has committed, by
+    /// whether it changed anything.
+    Order(Encoded),
+    /// To the leader. Answered by the [`Encoded`] state that such commands have made.
+    ClusterState,
+    /// To the leader. Answered by the cluster's version before and after.
+    FinalizeUpgrade,
+}
+
+/// Bytes that stay out of a node's log.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Encoded(pub Vec<u8>);
+
+impl fmt::Debug for Encoded {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{} bytes", self.0.len())
+    }
 }
 
 impl Request {
@@ -137,6 +154,12 @@ pub struct Report {
     #[serde(default)]
     pub last_entry: Option<LastEntry>,
     pub version: String,
+    /// As far as it has applied the log. 0 from a release that has none.
+    #[serde(default)]
+    pub cluster_version: Version,
+    /// The newest that its program supports.
+    #[serde(default)]
+    pub newest_version: Version,
     /// Unix time. It tells a restarted node from one that has yet to stop.
     pub started_ms: u64,
     /// Unix time, by its own clock.

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 
 use clap::Parser;
 
-use crate::operate::{backup, halt, init, members, restart, resume, status};
+use crate::operate::{backup, halt, init, members, orders, restart, resume, status};
 use crate::process::say;
 
 #[global_allocator]
@@ -51,6 +51,10 @@ enum Command {
     Resume(resume::Args),
     /// Restart nodes one at a time, with the program and configuration now on their disks.
     Restart(restart::Args),
+    /// End an upgrade, once every node runs the new program. The old one cannot run after that.
+    FinalizeUpgrade(operate::ClusterDir),
+    /// List the latest changes to what the cluster agrees on, and who ordered each.
+    Orders(operate::ClusterDir),
     /// Make a folder for a new node, wait for it to start, and make it a member.
     AddNode(members::AddArgs),
     /// Add a node, and then remove the one that it replaces.
@@ -101,6 +105,8 @@ fn main() {
         Command::MoveLeader(args) => status::move_leader(&args),
         Command::Resume(args) => resume::run(&args),
         Command::Restart(args) => restart::run(&args),
+        Command::FinalizeUpgrade(dir) => orders::finalize_upgrade(&dir),
+        Command::Orders(dir) => orders::list(&dir),
         Command::AddNode(args) => members::add(&args),
         Command::ReplaceNode(args) => members::replace(&args),
         Command::RemoveNode(args) => members::remove(&args),

@@ -33,7 +33,7 @@ impl NodeFolder {
         replace_file(&self.dir().join(FILE), &tagged::seal(MAGIC, &version))
     }
 
-    fn version(&self) -> Version {
+    pub fn version(&self) -> Version {
         let file = fs::read(self.dir().join(FILE)).unwrap_or_default();
         tagged::unseal(MAGIC, &file).unwrap_or(Versions::FIRST)
     }

@@ -51,12 +51,18 @@ impl Core {
     /// Appends a block if this node still leads in `term`. After one refusal the term takes no
     /// more, so a proposer's blocks never have a gap.
     pub fn propose(&mut self, now_ms: u64, term: u64, number: u64, bytes: Bytes) -> bool {
+        self.offer(now_ms, term, Payload::Block { number, bytes }).is_some()
+    }
+
+    /// The same for a command, whose index it returns.
+    pub fn propose_command(&mut self, now_ms: u64, term: u64, command: Bytes) -> Option<u64> {
+        self.offer(now_ms, term, Payload::Command(command))
+    }
+
+    fn offer(&mut self, now_ms: u64, term: u64, payload: Payload) -> Option<u64> {
         self.now_ms = now_ms;
         let open = term == self.term && self.in_office().is_ok_and(|it| it.transfer.is_none());
-        if open {
-            self.append_own(Payload::Block { number, bytes });
-        }
-        open
+        open.then(|| self.append_own(payload))
     }
 
     /// Appends a blank entry if this node still leads in `term`, and returns its index. If that

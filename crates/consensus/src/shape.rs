@@ -101,7 +101,7 @@ impl LogShape {
     }
 
     /// The entry with which `init` or `restore` ended the log.
-    pub(crate) fn founding(&self) -> LogId {
+    pub fn founding(&self) -> LogId {
         self.id_at(self.rosters().first().map_or(0, |(at, _)| *at))
     }
 

@@ -4,8 +4,8 @@ use std::io;
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
-use forewarn_types::Position;
 use forewarn_types::wire::DecodeError;
+use forewarn_types::{Position, Version, Versions};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -47,6 +47,10 @@ pub enum Error {
     Block { number: u64, cause: DecodeError },
     #[error("the write sets up to block {0} do not add up to its state root")]
     StateRoot(u64),
+    #[error("the cluster is at version {0}, and this program supports {all}", all = Versions::SUPPORTED)]
+    Version(Version),
+    #[error("this program cannot read the cluster's state at entry {index}: {cause}")]
+    TooNew { index: u64, cause: DecodeError },
     #[error("{}: {cause}", path.display())]
     Genesis { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use forewarn_block::{Block, Genesis, Lattice, Tip};
+use forewarn_cluster::ClusterState;
 use forewarn_disk::{Disk, Priority};
 use forewarn_log::LogReader;
 use forewarn_state::{History, State, Witnessing};
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     pub recent: RwLock<Recent>,
     old: Mutex<OldBlocks>,
     decoding: [Mutex<()>; LARGE_DECODES_MAX],
+    pub cluster: watch::Sender<Arc<ClusterState>>,
     heads: watch::Sender<u64>,
     head_gauge: Gauge,
     transactions_applied: Counter,
@@ -88,6 +90,7 @@ impl Ledger {
         });
         let doubt = Doubt::new(data_dir, disk.clone());
         let store = State::open_store(&folders.store, disk.clone(), options.cache_bytes)?;
+        let cluster = crate::cluster::load(&store, &log)?;
         check_tie(&genesis.spec, &store, &log)?;
         check_last_seam(&store, &log)?;
         let state = State::start(store, disk, options.cache_bytes, witnessing)?;
@@ -104,6 +107,7 @@ impl Ledger {
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),
             old: Mutex::new(OldBlocks::new(old_bytes)),
+            cluster,
             heads: watch::Sender::new(position.block),
             head_gauge: metrics::gauge!("forewarn_head"),
             transactions_applied: metrics::counter!("forewarn_transactions_applied_total"),
@@ -146,7 +150,8 @@ impl Ledger {
             return Err(Error::EntryOutOfOrder { index, applied: applied.index });
         }
         let Payload::Block { number, bytes } = &entry.payload else {
-            shared.state.apply(Position { index, ..applied }, &[], &[])?;
+            let advance = || Ok(shared.state.apply(Position { index, ..applied }, &[], &[])?);
+            self.apply_to_cluster(entry, advance)?;
             shared.recent.write().pass(index);
             return Ok(None);
         };

@@ -10,6 +10,7 @@
 
 #![forbid(unsafe_code)]
 
+mod cluster;
 mod doubt;
 mod error;
 mod folder;

@@ -1,27 +1,23 @@
 //! The node, as its operator sees it.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
-use alloy_primitives::B256;
 use anyhow::Context;
-use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
+use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
+use forewarn_cluster::Orderer;
 use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Credentials, serve_operators};
 use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
-use forewarn_types::{AgreedClock, Entry, Moment, Payload};
+use forewarn_types::wire::Wire;
+use forewarn_types::{AgreedClock, Entry, Moment, Payload, Versions};
 use serde_json::{Value, json};
 
-use crate::replica::Replica;
 use crate::strength::{Absence, check_newcomer, spare};
 use crate::vitals::Means;
 use crate::{Node, successor, workers};
-
-/// For a leader to hear from a majority, and apply what has committed.
-const HEAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Opens the admin port, for the life of the process.
 pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
@@ -33,18 +29,6 @@ pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     Ok(serve_operators(listener, node.config.id, &credentials, move |call| {
         node.serve_operator(call)
     })?)
-}
-
-impl Replica {
-    /// A deposed leader may not know it yet, so a majority is asked first.
-    fn current_head(&self) -> Result<(u64, B256), Declined> {
-        let ((sender, current), term) = (mpsc::sync_channel(1), self.replication.status().term);
-        self.replication.when_current(term, Box::new(move || _ = sender.send(())));
-        let unsure = |_| Declined::ForNow("it cannot confirm that it leads".into());
-        current.recv_timeout(HEAD_PATIENCE).map_err(unsure)?;
-        let head = self.ledger.head();
-        Ok((head.number(), head.hash))
-    }
 }
 
 /// The term that the latest forced start began, and the last block that it kept.
@@ -97,7 +81,22 @@ impl Node {
                 let unsure = || Declined::ForNow("the node has not caught up".into());
                 return Ok(json!(replica()?.replication.register().ok_or_else(unsure)?));
             }
-            Request::Head => return replica()?.current_head().map(|head| json!(head)),
+            Request::Head => {
+                replica()?.orders.confirm_lead()?;
+                let head = replica()?.ledger.head();
+                return Ok(json!((head.number(), head.hash)));
+            }
+            Request::Order(Encoded(command)) => {
+                let changed = replica()?.orders.take(Orderer::Operator, &command.clone().into());
+                return changed.map(Value::from);
+            }
+            Request::ClusterState => {
+                replica()?.orders.confirm_lead()?;
+                return Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())));
+            }
+            Request::FinalizeUpgrade => {
+                return self.finalize_upgrade(replica()?).map(|it| json!(it));
+            }
             Request::Restart { program } => {
                 if let Some(replica) = self.replica.get() {
                     // A process is replaced only once all its threads have ended.
@@ -244,6 +243,8 @@ impl Node {
             members: consensus.map(|it| it.members).unwrap_or_default(),
             last_entry,
             version,
+            cluster_version: self.cluster_version(),
+            newest_version: Versions::SUPPORTED.newest,
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
             has_unread: self.site.has_unread(),

@@ -42,10 +42,16 @@ impl Backend for Node {
     }
 
     fn status(&self) -> Status {
-        let id = self.config.id;
+        let (id, cluster_version) = (self.config.id, self.cluster_version());
         let Some(replica) = self.replica.get() else {
             let alarm = self.is_removed().then(|| REMOVED.into()).or_else(|| self.site.waiting());
-            return Status { id, is_halted: alarm.is_some(), alarm, ..Status::default() };
+            return Status {
+                id,
+                cluster_version,
+                is_halted: alarm.is_some(),
+                alarm,
+                ..Status::default()
+            };
         };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
         let role = match consensus.role {
@@ -77,6 +83,7 @@ impl Backend for Node {
             role,
             head: position.block,
             id,
+            cluster_version,
             term: consensus.term,
             leader: consensus.leader,
             lag: consensus.heard_committed.saturating_sub(position.index),

@@ -12,6 +12,7 @@ mod correction;
 mod filters;
 mod gauges;
 mod note_file;
+mod orders;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod remembered;
@@ -25,6 +26,7 @@ mod stall;
 mod standby;
 mod strength;
 pub mod successor;
+mod versions;
 mod vitals;
 mod volumes;
 
@@ -209,9 +211,8 @@ impl Node {
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
-        let Self { program, folder, config, authority, peers, .. } = self;
-        let version = peers.own_profile().versions.oldest;
-        successor::try_out(program, folder.dir(), config, authority, version)?;
+        let Self { program, folder, config, authority, .. } = self;
+        successor::try_out(program, folder.dir(), config, authority, self.cluster_version())?;
         successor::check_bytes(&self.program, *self.vouched_program.lock())
     }
 }

@@ -13,6 +13,7 @@ use forewarn_replication::{Abstention, Events, Replication, Role, StandIn};
 use parking_lot::Mutex;
 
 use crate::clock::Timekeeper;
+use crate::orders::Orders;
 use crate::removal::REMOVED;
 use crate::router::Router;
 use crate::vitals::Vitals;
@@ -22,6 +23,7 @@ pub(crate) struct Replica {
     pub ledger: Ledger,
     pub log: LogReader,
     pub replication: Replication,
+    pub orders: Arc<Orders>,
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
     pub timekeeper: Arc<Timekeeper>,
@@ -110,12 +112,15 @@ impl Replica {
                 _ => Standing::Recovering,
             }
         });
+        let orders = Orders::start(peers.clone(), replication.clone(), ledger.clone())?;
+        crate::versions::follow(node, &orders);
         let auditor = audit::start(node, &ledger, &replication, &router)?;
         Ok((
             Self {
                 ledger,
                 log: reader,
                 replication,
+                orders,
                 router,
                 auditor,
                 timekeeper,

@@ -22,7 +22,7 @@ use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
 
 use crate::connection::{Connection, Socket};
 use crate::credentials::node_name;
-use crate::{Channel, Credentials, SILENCE_MAX};
+use crate::{Channel, Credentials, SILENCE_MAX, Service};
 
 /// Up to 0.4.0, the last byte was lower.
 const MAGIC: [u8; 5] = *b"FWPR\x05";
@@ -48,15 +48,22 @@ pub struct Profile {
     pub role: NodeRole,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
+pub(crate) enum Purpose {
+    #[n(0)]
+    Link(#[n(0)] Channel),
+    #[n(1)]
+    Call(#[n(0)] Service),
+}
+
 #[derive(Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
 pub(crate) struct Hello {
     #[n(0)]
     pub profile: Profile,
     #[n(1)]
     pub from: NodeId,
-    /// The channel's number, or `None` for a call.
     #[n(2)]
-    channel: Option<u8>,
+    pub purpose: Purpose,
     #[cbor(n(3), with = "tagged::bytes")]
     genesis: B256,
     /// The dialler's own. Empty if it is no member.
@@ -84,7 +91,7 @@ impl Identity {
         &self,
         to: NodeId,
         address: &str,
-        channel: Option<Channel>,
+        purpose: Purpose,
         own_address: String,
         admit: impl FnOnce(&Connection) -> Result<(), String>,
     ) -> io::Result<Connection> {
@@ -93,9 +100,9 @@ impl Identity {
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
         admit(&connection).map_err(refused)?;
-        let (profile, channel) = (*self.profile.lock(), channel.map(|it| it as u8));
+        let profile = *self.profile.lock();
         let hello =
-            Hello { profile, from: self.id, channel, genesis: self.genesis, address: own_address };
+            Hello { profile, from: self.id, purpose, genesis: self.genesis, address: own_address };
         connection.send(&[hello.to_bytes()])?;
         match receive(&mut connection).map_err(explain)? {
             Answer::Accepted => Ok(connection),
@@ -162,10 +169,9 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
     }
 }
 
-impl Hello {
-    /// `None` for a call.
-    pub fn channel(&self) -> Option<Channel> {
-        Channel::ALL.get(usize::from(self.channel?)).copied()
+impl Purpose {
+    pub fn channel(self) -> Option<Channel> {
+        if let Self::Link(channel) = self { Some(channel) } else { None }
     }
 }
 
@@ -179,10 +185,7 @@ impl Wire for Hello {
         if reader.array()? != MAGIC {
             return Err(DecodeError("the nodes speak different versions of the peer protocol"));
         }
-        match tagged::read::<Self>(reader)? {
-            hello if hello.channel.is_some() == hello.channel().is_some() => Ok(hello),
-            _ => Err(DecodeError("unknown channel")),
-        }
+        tagged::read(reader)
     }
 }
 
@@ -231,9 +234,10 @@ mod tests {
         fn a_hello_round_trips_and_survives_damage(
             from: u8, channel in 0..=Channel::ALL.len(), address: String, at: usize, byte: u8,
         ) {
-            let channel = Channel::ALL.get(channel).map(|it| *it as u8);
+            let link = Channel::ALL.get(channel).copied().map(Purpose::Link);
+            let purpose = link.unwrap_or(Purpose::Call(Service::Orders));
             let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Replica };
-            let hello = Hello { profile, from, channel, genesis: B256::repeat_byte(from), address };
+            let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from), address };
             let mut bytes = hello.to_bytes().to_vec();
             prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));
             let at = at % bytes.len();

@@ -36,10 +36,10 @@ pub use connection::Connection;
 pub use credentials::{Authority, Credentials};
 use forewarn_types::{Members, Niceness, NodeId, Register};
 use gate::Gate;
-use handshake::Identity;
 pub use handshake::Profile;
 #[cfg(feature = "fuzzing")]
 pub use handshake::fuzz_handshake;
+use handshake::{Identity, Purpose};
 use link::Link;
 pub use link::REDIAL_DELAY_MAX;
 pub use operator::{Operator, serve_operators};
@@ -50,20 +50,41 @@ pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// A link that stays silent, or leaves data unacknowledged, for this long is dead.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
+)]
 pub enum Channel {
     /// Consensus messages that carry no entries: heartbeats, acknowledgements and votes.
+    #[n(0)]
     Control,
     /// Log entries, from the leader.
+    #[n(1)]
     Entries,
     /// Transactions to the leader, and its verdicts back.
+    #[n(2)]
     Gateway,
     /// Queries that only another node can answer.
+    #[n(3)]
     Rpc,
     /// Findings of the re-execution audit.
+    #[n(4)]
     Audit,
     /// Questions about the time, and their answers.
+    #[n(5)]
     Clock,
+}
+
+/// What a call is for.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
+)]
+pub enum Service {
+    /// Copies of the log and the store.
+    #[n(0)]
+    Copies,
+    /// A node's own command, to the leader.
+    #[n(1)]
+    Orders,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,7 +129,7 @@ struct Registry {
     profiles: BTreeMap<NodeId, Profile>,
     gate: Gate,
     handlers: BTreeMap<Channel, Handler>,
-    server: Option<Server>,
+    servers: BTreeMap<Service, Server>,
     links: BTreeMap<(NodeId, Channel), Arc<Link>>,
     stopped: bool,
 }
@@ -164,10 +185,6 @@ impl Peers {
     /// What `peer` said of itself when it last dialled this node.
     pub fn profile(&self, peer: NodeId) -> Option<Profile> {
         self.0.registry.read().profiles.get(&peer).copied()
-    }
-
-    pub fn own_profile(&self) -> Profile {
-        *self.0.identity.profile.lock()
     }
 
     /// Holds for new links and calls. A node with none of its versions is refused.
@@ -245,17 +262,31 @@ impl Peers {
         self.0.registry.write().gate.set_register(register);
     }
 
-    /// Opens a call to the [`Self::known`] node `to`, which must [`Self::serve`] it.
+    /// [`Self::call_for`] copies.
     pub fn call(&self, to: NodeId) -> io::Result<Connection> {
-        self.0.dial(to, None)
+        self.call_for(Service::Copies, to)
     }
 
-    /// Answers calls, each on a thread of its own.
+    /// Opens a call to the [`Self::known`] node `to`, which must [`Self::serve_for`] it.
+    pub fn call_for(&self, service: Service, to: NodeId) -> io::Result<Connection> {
+        self.0.dial(to, Purpose::Call(service))
+    }
+
+    /// [`Self::serve_for`] copies.
     pub fn serve(
         &self,
         server: impl Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Sync + 'static,
     ) {
-        self.0.registry.write().server = Some(Arc::new(server));
+        self.serve_for(Service::Copies, server);
+    }
+
+    /// Answers calls, each on a thread of its own.
+    pub fn serve_for(
+        &self,
+        service: Service,
+        server: impl Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Sync + 'static,
+    ) {
+        self.0.registry.write().servers.insert(service, Arc::new(server));
     }
 
     /// Closes the port and every link, and drops what is queued.
@@ -280,7 +311,7 @@ impl Peers {
 impl Shared {
     /// Tries each address known for `to`: the one that it advertised, the members', and the one
     /// configured here. Any may be out of date, and the certificate shows who answered.
-    fn dial(&self, to: NodeId, channel: Option<Channel>) -> io::Result<Connection> {
+    fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
         let registry = self.registry.read();
         let (members, advertised) =
             (registry.members.clone(), registry.advertised.get(&to).cloned());
@@ -293,8 +324,9 @@ impl Shared {
             if let Some(address) = candidate.filter(|it| !it.is_empty())
                 && !known[..nth].contains(candidate)
             {
-                let admit = |it: &Connection| self.registry.write().gate.admit(to, channel, it);
-                match self.identity.dial(to, address, channel, own_address.into(), admit) {
+                let admit =
+                    |it: &Connection| self.registry.write().gate.admit(to, purpose.channel(), it);
+                match self.identity.dial(to, address, purpose, own_address.into(), admit) {
                     Ok(connection) => return Ok(connection),
                     Err(error) => {
                         failure = io::Error::new(error.kind(), format!("{address}: {error}"))

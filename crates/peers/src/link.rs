@@ -15,6 +15,7 @@ use forewarn_types::NodeId;
 use parking_lot::{Condvar, Mutex};
 
 use crate::connection::{Connection, Socket, WRITE_BUFFER_BYTES};
+use crate::handshake::Purpose;
 use crate::{Channel, Handler, Incoming, MESSAGE_BYTES_MAX, Shared};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -190,7 +191,7 @@ impl Link {
         let mut delay = REDIAL_DELAY_MIN;
         loop {
             let mut dialled = Instant::now();
-            let error = match shared.dial(self.peer, Some(self.channel)) {
+            let error = match shared.dial(self.peer, Purpose::Link(self.channel)) {
                 Ok(connection) => {
                     delay = REDIAL_DELAY_MIN;
                     let Err(error) = self.pump(connection);

@@ -8,7 +8,7 @@ use forewarn_types::wire::Wire;
 use crate::Shared;
 use crate::connection::Connection;
 use crate::door::accept_until;
-use crate::handshake::{Answer, refused};
+use crate::handshake::{Answer, Purpose, refused};
 
 pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
     let server = shared.clone();
@@ -23,7 +23,7 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
 fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
     let admitted = shared.identity.hear_hello(&mut connection)?.and_then(|hello| {
         let mut registry = shared.registry.write();
-        registry.gate.admit(hello.from, hello.channel(), &connection)?;
+        registry.gate.admit(hello.from, hello.purpose.channel(), &connection)?;
         // Even if this node is not ready: to become so, it may need a copy from the dialler.
         registry.advertised.insert(hello.from, hello.address.clone());
         registry.profiles.insert(hello.from, hello.profile);
@@ -37,18 +37,21 @@ fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
         }
     };
     let accept = [Answer::Accepted.to_bytes()];
-    if let Some(channel) = hello.channel() {
-        let link = shared.registry.write().link(shared, hello.from, channel);
-        if let Some(link) = link {
-            connection.send(&accept)?;
-            link.deliver(connection);
-            return Ok(());
+    match hello.purpose {
+        Purpose::Link(channel) => {
+            let link = shared.registry.write().link(shared, hello.from, channel);
+            if let Some(link) = link {
+                connection.send(&accept)?;
+                link.deliver(connection);
+                return Ok(());
+            }
         }
-    } else {
-        let server = shared.registry.read().server.clone();
-        if let Some(server) = server {
-            connection.send(&accept)?;
-            return server(hello.from, &mut connection);
+        Purpose::Call(service) => {
+            let server = shared.registry.read().servers.get(&service).cloned();
+            if let Some(server) = server {
+                connection.send(&accept)?;
+                return server(hello.from, &mut connection);
+            }
         }
     }
     connection.send(&[Answer::NotReady.to_bytes()])

@@ -13,6 +13,7 @@
 //! data/candidate/    a node's folder with the new state, and hard links to the log's files
 //! ```
 
+mod orders;
 mod restore;
 
 use std::collections::BTreeSet;

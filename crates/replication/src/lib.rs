@@ -125,6 +125,21 @@ impl Replication {
         })
     }
 
+    /// Appends a command if this node still leads in `term`. `done` is given its index once it is
+    /// applied, or is dropped, as in [`Self::confirm`].
+    pub fn propose_command(
+        &self,
+        term: u64,
+        command: Bytes,
+        done: impl FnOnce(u64) + Send + 'static,
+    ) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if let Some(index) = state.core.propose_command(now_ms, term, command) {
+                state.mailbox.confirm(index, Box::new(move || done(index)));
+            }
+        });
+    }
+
     /// Proves that this node was still the leader of `term` at this call. `done` runs inside
     /// [`Events::next`], once an entry appended now has committed in that term and all before it
     /// are applied. Otherwise it is dropped, and its drop must not call back in here.

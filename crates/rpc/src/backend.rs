@@ -92,6 +92,8 @@ pub struct Status {
     /// The newest block that this node serves.
     pub head: u64,
     pub id: NodeId,
+    /// What the nodes send and store. It rises when an operator finalizes an upgrade.
+    pub cluster_version: u32,
     pub term: u64,
     pub leader: Option<NodeId>,
     /// Log entries that this node knows to be committed and has not applied yet.

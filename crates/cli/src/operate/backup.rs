@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail};
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
 use forewarn_rejoin::DonorFailed;
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Versions};
 
 use self::notes::Notes;
 pub use self::restore::{Restoration, RestoreArgs, restore};
@@ -149,6 +149,13 @@ impl Cluster {
     /// Locks the folder, which must be new or this cluster's backup. Every migration comes after this.
     fn claim_folder(&self, BackupArgs { to, .. }: &BackupArgs) -> Result<FolderLock> {
         let (dir, own) = (to.display(), self.authority.certificate());
+        let version = self.survey().reports().map(|(_, it)| it.cluster_version).max().unwrap_or(0);
+        if version > Versions::SUPPORTED.newest {
+            bail!(
+                "the cluster is at version {version}, and this program supports {}",
+                Versions::SUPPORTED
+            );
+        }
         make_folder(to).with_context(|| format!("cannot make {dir}"))?;
         let lock = FolderLock::take(to)?;
         NodeFolder::new(to).clear_scratch();
@@ -163,6 +170,7 @@ impl Cluster {
             }
             Err(_) => replace_file(&to.join(CLUSTER_FILE), own)?,
         }
+        NodeFolder::new(to).raise_version(version)?;
         Ok(lock.shut_out_old_releases(to)?)
     }
 

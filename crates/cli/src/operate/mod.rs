@@ -5,6 +5,7 @@ pub mod backup;
 pub mod halt;
 pub mod init;
 pub mod members;
+pub mod orders;
 pub mod restart;
 pub mod resume;
 mod roster;

@@ -34,6 +34,7 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     let (leader, mut problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
     // Only an earlier release can have let a cluster grow so.
     problems.extend(survey.leader().and_then(|(host, _)| cluster.tell_silenced(host).ok()?));
+    problems.extend(survey.unfinished_upgrade());
     if args.json {
         let nodes = survey.0.iter().map(|(host, report)| {
             json!({"id": host.id, "rpc": format!("http://{}", host.rpc), "status": report.as_ref().ok()})
@@ -79,6 +80,20 @@ impl Survey {
         let hears = |id| self.reports().any(|(host, report)| host.id == id && !report.leaderless);
         let is_down = |&id: &NodeId| leader.unheard.contains(&id) || !hears(id);
         leader.members.ids().filter(is_down).collect()
+    }
+
+    fn unfinished_upgrade(&self) -> Option<String> {
+        let version = self.leader()?.1.cluster_version;
+        let behind = self.reports().filter(|(_, it)| it.newest_version <= version);
+        let behind = Vec::from_iter(behind.map(|(host, _)| host.id));
+        let next = match behind.len() {
+            0 => "run `forewarn finalize-upgrade` once you will not go back".into(),
+            count if count == self.reports().count() => return None,
+            _ => format!("the nodes {behind:?} have the old program"),
+        };
+        Some(format!(
+            "an upgrade is under way, and the cluster is still at version {version}: {next}"
+        ))
     }
 
     /// What the nodes that answer say that they wait for.

@@ -80,7 +80,9 @@ fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogR
         report.show(log.end().block);
     }
     ensure!(has_head(), "the backup's log ends before block {head}");
-    let id = LogId { term: source.shape().last().term + 1, index: log.end().index + 1 };
+    let last_term = source.shape().last().term;
+    writer.append(&super::orders::carried_over(&source, log.end().index, last_term + 1)?)?;
+    let id = LogId { term: last_term.max(log.shape().last().term) + 1, index: log.end().index + 1 };
     writer.set_term(id.term)?;
     writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;
     Ok(log)

@@ -1,0 +1,47 @@
+//! `forewarn finalize-upgrade` and `forewarn orders`, and how any command reaches the cluster's state.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use forewarn_admin::{Encoded, Request};
+use forewarn_cluster::{ClusterState, Record, Stamp};
+use forewarn_types::Version;
+use forewarn_types::wire::Wire;
+use humantime_serde::re::humantime::format_rfc3339_seconds;
+
+use super::{Cluster, ClusterDir};
+use crate::process::print;
+
+pub fn finalize_upgrade(dir: &ClusterDir) -> Result<()> {
+    let [before, after]: [Version; 2] =
+        Cluster::open(dir)?.ask_leader("finalizing the upgrade", &Request::FinalizeUpgrade)?;
+    print(match before == after {
+        true => format!("the cluster is at version {after}, and no node supports a later one"),
+        false => format!("the cluster is at version {after}, and cannot go back to {before}"),
+    });
+    Ok(())
+}
+
+pub fn list(dir: &ClusterDir) -> Result<()> {
+    let state = Cluster::open(dir)?.state()?;
+    print(format_args!("{:>12}  {:<20}  {:<9} order", "entry", "time", "by"));
+    for Record { stamp: Stamp { index, by, at_ms }, command, refusal } in state.records() {
+        // The format ends with the year 9999, and a wrong clock need not.
+        let at = UNIX_EPOCH + Duration::from_millis(*at_ms).min(Duration::from_secs(1 << 37));
+        let refusal = refusal.as_ref().map(|why| format!(" (refused: {why})")).unwrap_or_default();
+        print(format_args!(
+            "{index:>12}  {}  {by:<9} {command}{refusal}",
+            format_rfc3339_seconds(at)
+        ));
+    }
+    Ok(())
+}
+
+impl Cluster {
+    /// With every order that has been answered.
+    pub(super) fn state(&self) -> Result<ClusterState> {
+        let Encoded(state) =
+            self.ask_leader("reading the cluster's state", &Request::ClusterState)?;
+        ClusterState::from_bytes(&state.into()).context("cannot read the cluster's state")
+    }
+}

@@ -1,0 +1,87 @@
+//! What can be ordered, and by whom.
+
+use std::fmt;
+
+use forewarn_types::{NodeId, Version, Versions, tagged_wire};
+
+/// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Order {
+    /// By the certificate that the leader saw.
+    #[n(0)]
+    pub by: Orderer,
+    /// Unix time, by the leader's clock.
+    #[n(1)]
+    pub at_ms: u64,
+    #[n(2)]
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub enum Orderer {
+    /// A holder of the authority's key.
+    #[n(0)]
+    Operator,
+    #[n(1)]
+    Node(#[n(0)] NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub enum Command {
+    /// The program of the node that orders this supports these versions.
+    #[n(0)]
+    Announce(#[n(0)] Versions),
+    /// Ends an upgrade. No program without this version can run in the cluster again.
+    #[n(1)]
+    RaiseVersion(#[n(0)] Version),
+}
+
+tagged_wire!(Order, Command);
+
+impl Command {
+    /// The most that one may take, encoded.
+    pub const BYTES_MAX: usize = 256 << 10;
+
+    /// The first version of the cluster that has it. An earlier program could not read it, so a leader
+    /// proposes none before.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Announce(_) | Self::RaiseVersion(_) => Versions::FIRST,
+        }
+    }
+
+    /// Whether a node's keys are enough to order it.
+    pub fn is_for_nodes(&self) -> bool {
+        match self {
+            Self::Announce(_) => true,
+            Self::RaiseVersion(_) => false,
+        }
+    }
+
+    /// Whether it holds in a cluster that is restored to a block before it.
+    pub fn outlives_its_blocks(&self) -> bool {
+        match self {
+            // A later command may need the version, and that the announcements.
+            Self::Announce(_) | Self::RaiseVersion(_) => true,
+        }
+    }
+}
+
+/// For operators and the nodes' logs, so it shows nothing secret.
+impl fmt::Display for Command {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Announce(versions) => write!(out, "announce support for {versions}"),
+            Self::RaiseVersion(version) => write!(out, "raise the cluster's version to {version}"),
+        }
+    }
+}
+
+impl fmt::Display for Orderer {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Operator => out.pad("operator"),
+            Self::Node(id) => out.pad(&format!("node {id}")),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The state, and what an order does to it.
+
+use std::collections::VecDeque;
+
+use forewarn_types::{NodeId, Version, Versions, tagged_wire};
+
+use crate::versions::Versioning;
+use crate::{Command, Nodes, Order, Orderer};
+
+/// Every save of the store carries these. The log has them all.
+const RECORDS_MAX: usize = 128;
+
+/// An error is the reason for a refusal, in words for whoever gave the order.
+pub type Outcome<T = ()> = Result<T, String>;
+
+/// The default is the state before any order, and so that of every cluster up to 0.4.0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct ClusterState {
+    #[cbor(skip)]
+    nodes: Nodes,
+    #[n(0)]
+    records: VecDeque<Record>,
+    #[n(1)]
+    versioning: Versioning,
+}
+
+/// Who ordered something, and when.
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Stamp {
+    /// Of the order's entry.
+    #[n(0)]
+    pub index: u64,
+    #[n(1)]
+    pub by: Orderer,
+    #[n(2)]
+    pub at_ms: u64,
+}
+
+/// An order that has committed, and how it ended.
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Record {
+    #[n(0)]
+    pub stamp: Stamp,
+    /// In words, which a program that lacks the command can still show.
+    #[n(1)]
+    pub command: String,
+    #[n(2)]
+    pub refusal: Option<String>,
+}
+
+tagged_wire!(ClusterState);
+
+impl ClusterState {
+    /// Nodes send and store nothing that a later version adds.
+    pub fn version(&self) -> Version {
+        self.versioning.current()
+    }
+
+    /// Those that the node's program supported when it last said so.
+    pub fn versions_of(&self, node: NodeId) -> Versions {
+        self.versioning.of(node)
+    }
+
+    pub fn nodes(&self) -> &Nodes {
+        &self.nodes
+    }
+
+    /// The newest orders, oldest first.
+    pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.records.iter()
+    }
+
+    /// For each entry that changes the log's lists, and for a state that has been decoded.
+    pub fn set_nodes(&mut self, nodes: Nodes) {
+        self.versioning.forget_all_but(&nodes);
+        self.nodes = nodes;
+    }
+
+    /// Applies the order in the committed entry `index`. One that is refused leaves only its record.
+    pub fn apply(&mut self, index: u64, order: &Order) -> Outcome {
+        let stamp = Stamp::of(order, index);
+        let outcome = self.after(&order.command, &stamp).map(|next| *self = next);
+        let (command, refusal) = (order.command.to_string(), outcome.clone().err());
+        self.records.push_back(Record { stamp, command, refusal });
+        self.records.drain(..self.records.len().saturating_sub(RECORDS_MAX));
+        outcome
+    }
+
+    /// Whether the order would change anything if it came next. A leader proposes no other.
+    pub fn would_change(&self, order: &Order) -> Outcome<bool> {
+        Ok(self.after(&order.command, &Stamp::of(order, u64::MAX))? != *self)
+    }
+
+    /// Works on a copy, so a command may be refused at any point.
+    fn after(&self, command: &Command, stamp: &Stamp) -> Outcome<Self> {
+        if command.since() > self.version() {
+            return Err("the cluster's version is too old: run `forewarn finalize-upgrade`".into());
+        } else if stamp.by != Orderer::Operator && !command.is_for_nodes() {
+            return Err("only an operator may order that".into());
+        }
+        let (mut next, nodes) = (self.clone(), &self.nodes);
+        match command {
+            Command::Announce(versions) => next.versioning.announce(*versions, stamp, nodes)?,
+            Command::RaiseVersion(to) => next.versioning.raise(*to, stamp, nodes)?,
+        }
+        Ok(next)
+    }
+}
+
+impl Stamp {
+    fn of(order: &Order, index: u64) -> Self {
+        Self { index, by: order.by.clone(), at_ms: order.at_ms }
+    }
+}

@@ -1,0 +1,61 @@
+//! The cluster's version, and those that each node's program supports.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::{NodeId, Version, Versions};
+
+use crate::{Nodes, Orderer, Outcome, Stamp};
+
+/// What a node supports until it says otherwise, so that a program with no more has nothing to announce.
+const UNANNOUNCED: Versions = Versions { oldest: Versions::FIRST, newest: Versions::FIRST };
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub(crate) struct Versioning {
+    /// `None` at the first version.
+    #[n(0)]
+    raised: Option<(Version, Stamp)>,
+    /// Each with the index of its announcement.
+    #[n(1)]
+    announced: BTreeMap<NodeId, (Versions, u64)>,
+}
+
+impl Versioning {
+    pub fn current(&self) -> Version {
+        self.raised.as_ref().map_or(Versions::FIRST, |(version, _)| *version)
+    }
+
+    pub fn of(&self, node: NodeId) -> Versions {
+        self.announced.get(&node).map_or(UNANNOUNCED, |(versions, _)| *versions)
+    }
+
+    pub fn announce(&mut self, versions: Versions, stamp: &Stamp, nodes: &Nodes) -> Outcome {
+        match stamp.by {
+            Orderer::Node(id) if self.of(id) == versions => {}
+            Orderer::Node(id) if nodes.get(id).is_some() => {
+                self.announced.insert(id, (versions, stamp.index));
+            }
+            _ => return Err("only a node of the cluster can announce its versions".into()),
+        }
+        Ok(())
+    }
+
+    pub fn raise(&mut self, to: Version, stamp: &Stamp, nodes: &Nodes) -> Outcome {
+        if to < self.current() {
+            return Err(format!(
+                "the cluster is at version {}, and cannot go back",
+                self.current()
+            ));
+        } else if to == self.current() {
+            return Ok(());
+        }
+        if let Some(id) = nodes.ids().find(|&id| !self.of(id).contains(to)) {
+            return Err(format!("node {id} supports {}, and could not follow", self.of(id)));
+        }
+        self.raised = Some((to, stamp.clone()));
+        Ok(())
+    }
+
+    pub fn forget_all_but(&mut self, nodes: &Nodes) {
+        self.announced.retain(|&id, (_, at)| *at > nodes.founded_at && nodes.get(id).is_some());
+    }
+}

@@ -1,0 +1,130 @@
+//! The state machine, through its public interface.
+
+use forewarn_cluster::{ClusterState, Command, Nodes, Order, Orderer, Outcome};
+use forewarn_types::wire::{DecodeError, Wire};
+use forewarn_types::{Member, Members, NodeId, NodeRole, Versions};
+use proptest::prelude::*;
+
+const OLD: Versions = Versions { oldest: 5, newest: 5 };
+const NEW: Versions = Versions { oldest: 5, newest: 6 };
+
+/// A state, and the index of the last entry.
+#[derive(Clone, Debug, PartialEq)]
+struct Machine(ClusterState, u64);
+
+fn nodes(founded_at: u64, voters: &[NodeId], replicas: &[NodeId]) -> Nodes {
+    let list =
+        |ids: &[NodeId]| Members(ids.iter().map(|&id| Member::new(id, "h:1".into())).collect());
+    Nodes { founded_at, voters: list(voters), replicas: list(replicas) }
+}
+
+impl Machine {
+    /// The voters 0 and 1, and the replica 2.
+    fn new() -> Self {
+        let mut state = ClusterState::default();
+        state.set_nodes(nodes(1, &[0, 1], &[2]));
+        Self(state, 1)
+    }
+
+    fn order(&mut self, by: Orderer, command: Command) -> Outcome {
+        self.1 += 1;
+        self.0.apply(self.1, &Order { by, at_ms: 1000 + self.1, command })
+    }
+
+    fn announce(&mut self, ids: &[NodeId], versions: Versions) {
+        ids.iter()
+            .for_each(|&id| self.order(Orderer::Node(id), Command::Announce(versions)).unwrap());
+    }
+
+    fn raise(&mut self, to: u32) -> Outcome {
+        self.order(Orderer::Operator, Command::RaiseVersion(to))
+    }
+}
+
+#[test]
+fn the_version_rises_only_while_every_node_could_follow() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.0.nodes().get(2).unwrap().0, NodeRole::Replica);
+    machine.announce(&[0, 1], NEW);
+    assert_eq!(machine.raise(6).unwrap_err(), "node 2 supports version 5, and could not follow");
+    machine.announce(&[2], NEW);
+    machine.announce(&[1], OLD);
+    assert!(machine.raise(6).unwrap_err().starts_with("node 1"));
+    machine.announce(&[1], NEW);
+    assert!(machine.raise(7).is_err());
+    assert_eq!(machine.0.version(), 5);
+
+    machine.raise(6).unwrap();
+    assert!(machine.raise(5).unwrap_err().contains("cannot go back"));
+    assert_eq!(machine.0.version(), 6);
+}
+
+#[test]
+fn a_node_cannot_give_an_operators_order_and_the_attempt_is_recorded() {
+    let mut machine = Machine::new();
+    machine.announce(&[0, 1, 2], NEW);
+    assert!(machine.order(Orderer::Node(1), Command::RaiseVersion(6)).is_err());
+    let record = machine.0.records().last().unwrap();
+    assert_eq!((machine.0.version(), &record.stamp.by), (5, &Orderer::Node(1)));
+    assert_eq!(record.refusal.as_deref(), Some("only an operator may order that"));
+    assert!(machine.order(Orderer::Node(9), Command::Announce(NEW)).is_err());
+}
+
+#[test]
+fn a_restored_cluster_keeps_its_version_but_not_the_word_of_the_old_nodes() {
+    let mut machine = Machine::new();
+    machine.announce(&[0, 1, 2], Versions { oldest: 5, newest: 7 });
+    machine.raise(6).unwrap();
+    machine.0.set_nodes(nodes(machine.1 + 1, &[0, 1], &[]));
+    assert_eq!(machine.0.version(), 6);
+    assert!(machine.raise(7).is_err());
+}
+
+/// Logs and stores hold these bytes for ever.
+#[test]
+fn the_first_encodings_stay_readable() {
+    let mut machine = Machine::new();
+    let order = Order { by: Orderer::Node(1), at_ms: 7, command: Command::Announce(NEW) };
+    assert_eq!(order.to_bytes(), b"\x83\x82\x01\x81\x01\x07\x82\x00\x81\x82\x05\x06"[..]);
+    machine.0.apply(2, &order).unwrap();
+    let saved =
+        b"\x82\x81\x82\x83\x02\x82\x01\x81\x01\x07\x78\x24announce support for versions 5 to 6\
+                  \x82\xf6\xa1\x01\x82\x82\x05\x06\x02";
+    let mut loaded = ClusterState::from_bytes(&saved[..].into()).unwrap();
+    loaded.set_nodes(machine.0.nodes().clone());
+    assert_eq!(loaded, machine.0);
+    assert_eq!(Command::from_bytes(&b"\x82\x18\xc8\x80"[..].into()), Err(DecodeError::TOO_NEW));
+}
+
+fn commands() -> impl Strategy<Value = Command> {
+    prop_oneof![
+        4 => (5..8u32).prop_map(|newest| Command::Announce(Versions { oldest: 5, newest })),
+        1 => (4..9u32).prop_map(Command::RaiseVersion),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn a_node_that_restarts_after_every_entry_agrees_and_no_order_acts_twice(
+        steps in prop::collection::vec((0..5u8, commands(), 0..20u8), 0..200),
+    ) {
+        let (mut steady, mut restarted) = (Machine::new(), Machine::new());
+        for (who, command, change) in steps {
+            let by = if who == 4 { Orderer::Operator } else { Orderer::Node(who) };
+            let order = Order { by: by.clone(), at_ms: 0, command: command.clone() };
+            let foreseen = steady.0.would_change(&order);
+            prop_assert_eq!(steady.order(by.clone(), command.clone()), foreseen.map(drop));
+            prop_assert_ne!(steady.0.would_change(&order), Ok(true));
+            let _ = restarted.order(by, command);
+            if change < 4 {
+                let founded_at = if change == 0 { steady.1 } else { steady.0.nodes().founded_at };
+                let lists = nodes(founded_at, &[0, 1, 3][..change.max(1).into()], &[2]);
+                [&mut steady, &mut restarted].into_iter().for_each(|it| it.0.set_nodes(lists.clone()));
+            }
+            restarted.0 = ClusterState::from_bytes(&restarted.0.to_bytes()).unwrap();
+            restarted.0.set_nodes(steady.0.nodes().clone());
+            prop_assert_eq!(&restarted, &steady);
+        }
+        prop_assert!(steady.0.records().count() <= 128);
+    }
+}

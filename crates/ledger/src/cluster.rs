@@ -1,0 +1,75 @@
+//! The cluster's state as of the last applied entry. It is saved as the store's annex.
+
+use std::sync::Arc;
+
+use forewarn_cluster::{ClusterState, Nodes, Order};
+use forewarn_log::LogReader;
+use forewarn_store::Store;
+use forewarn_types::wire::{DecodeError, Wire};
+use forewarn_types::{Entry, Payload, Versions};
+use tokio::sync::watch;
+
+use crate::{Error, Ledger, Result};
+
+impl Ledger {
+    pub fn cluster(&self) -> Arc<ClusterState> {
+        self.0.cluster.borrow().clone()
+    }
+
+    /// The same, as it changes. A change comes before any later block does.
+    pub fn cluster_changes(&self) -> watch::Receiver<Arc<ClusterState>> {
+        self.0.cluster.subscribe()
+    }
+
+    /// For an entry that is no block. `advance` moves the store past it.
+    pub(crate) fn apply_to_cluster(
+        &self,
+        entry: &Entry,
+        advance: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let (index, mut state) = (entry.id.index, self.cluster());
+        match &entry.payload {
+            Payload::Command(bytes) => {
+                let order = Order::from_bytes(bytes).map_err(unreadable(index))?;
+                // The state has the record of a refusal.
+                let _ = Arc::make_mut(&mut state).apply(index, &order);
+            }
+            Payload::Members(_) | Payload::Replicas(_) => {
+                Arc::make_mut(&mut state).set_nodes(nodes_at(&self.0.log, index));
+            }
+            _ => return advance(),
+        }
+        check_version(&state)?;
+        self.store().set_annex(state.to_bytes());
+        advance()?;
+        self.0.cluster.send_replace(state);
+        Ok(())
+    }
+}
+
+pub(crate) fn load(store: &Store, log: &LogReader) -> Result<watch::Sender<Arc<ClusterState>>> {
+    let (index, saved) = (store.position().index, store.annex());
+    let mut state = match saved.is_empty() {
+        true => ClusterState::default(),
+        false => ClusterState::from_bytes(&saved).map_err(unreadable(index))?,
+    };
+    state.set_nodes(nodes_at(log, index));
+    check_version(&state).map(|()| watch::Sender::new(state.into()))
+}
+
+fn nodes_at(log: &LogReader, index: u64) -> Nodes {
+    let mut shape = log.shape();
+    shape.truncate_after(index);
+    let (voters, replicas) = (shape.voters().clone(), shape.replicas());
+    Nodes { founded_at: shape.founding().index, voters, replicas }
+}
+
+fn check_version(state: &ClusterState) -> Result<()> {
+    let version = state.version();
+    if version <= Versions::SUPPORTED.newest { Ok(()) } else { Err(Error::Version(version)) }
+}
+
+/// The bytes have passed a checksum. A node that skipped them would differ from the others for ever.
+fn unreadable(index: u64) -> impl FnOnce(DecodeError) -> Error {
+    move |cause| Error::TooNew { index, cause }
+}

@@ -1,0 +1,121 @@
+//! How a command reaches the log: from an operator or a node, through the leader.
+//!
+//! ```text
+//! a call for orders   a `Command`, and then JSON: whether it changed anything, or why it is declined
+//! ```
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forewarn_admin::Declined;
+use forewarn_cluster::{ClusterState, Command, Order, Orderer};
+use forewarn_ledger::Ledger;
+use forewarn_peers::{Peers, Service};
+use forewarn_replication::{Replication, Role};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Moment, NodeId};
+use parking_lot::Mutex;
+
+/// For a leader to hear from a majority, and apply what has committed.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Between looks at what this node wants.
+const TICK: Duration = Duration::from_millis(100);
+
+type Wish = Box<dyn FnMut(&ClusterState) -> Option<Command> + Send>;
+
+pub(crate) struct Orders {
+    ledger: Ledger,
+    replication: Replication,
+    peers: Peers,
+    /// One order at a time, so that each is tried on the state that it will meet.
+    turn: Mutex<()>,
+    wishes: Mutex<Vec<Wish>>,
+}
+
+impl Orders {
+    pub fn start(peers: Peers, replication: Replication, ledger: Ledger) -> io::Result<Arc<Self>> {
+        let (turn, wishes) = Default::default();
+        let orders = Arc::new(Self { ledger, replication, peers, turn, wishes });
+        let (server, pursuer) = (orders.clone(), orders.clone());
+        orders.peers.serve_for(Service::Orders, move |from, call| {
+            let reply = server.take(Orderer::Node(from), &call.receive()?);
+            call.send(&[serde_json::to_vec(&reply)?])
+        });
+        thread::Builder::new().name("orders".into()).spawn(move || pursuer.run())?;
+        Ok(orders)
+    }
+
+    /// For this node's own commands. `wish` is shown the state ten times a second, and what it returns is
+    /// sent to the leader. So it outlasts elections and lost messages, by asking until the state has it.
+    pub fn pursue(&self, wish: impl FnMut(&ClusterState) -> Option<Command> + Send + 'static) {
+        self.wishes.lock().push(Box::new(wish));
+    }
+
+    /// On the leader. Returns whether the encoded `command` changed anything, once it is applied here.
+    pub fn take(&self, by: Orderer, command: &Bytes) -> Result<bool, Declined> {
+        if command.len() > Command::BYTES_MAX {
+            return Err(Declined::ForGood(format!(
+                "a command is over {} bytes",
+                Command::BYTES_MAX
+            )));
+        }
+        let unknown = |_| Declined::ForGood("the leader's version lacks that command".into());
+        let command = Command::from_bytes(command).map_err(unknown)?;
+        let busy = || Declined::ForNow("other orders have yet to commit".into());
+        let _turn = self.turn.try_lock_for(PATIENCE).ok_or_else(busy)?;
+        let term = self.confirm_lead()?;
+        let order = Order { by, at_ms: Moment::now().wall_ms, command };
+        if !self.ledger.cluster().would_change(&order).map_err(Declined::ForGood)? {
+            return Ok(false);
+        }
+        let (sender, applied) = mpsc::sync_channel(1);
+        self.replication.propose_command(term, order.to_bytes(), move |at| _ = sender.send(at));
+        let unsure = || Declined::ForNow("the order has not committed, though it may yet".into());
+        let index = applied.recv_timeout(PATIENCE).map_err(|_| unsure())?;
+        let state = self.ledger.cluster();
+        let record = state.records().rfind(|it| it.stamp.index == index).ok_or_else(unsure)?;
+        tracing::info!(index, refusal = record.refusal, "{} orders: {}", order.by, order.command);
+        record.refusal.clone().map_or(Ok(true), |why| Err(Declined::ForGood(why)))
+    }
+
+    /// Returns this leader's term, once the ledger has all that had committed by this call. A deposed
+    /// leader may not know it yet, so a majority is asked.
+    pub fn confirm_lead(&self) -> Result<u64, Declined> {
+        let ((sender, current), term) = (mpsc::sync_channel(1), self.replication.status().term);
+        self.replication.when_current(term, Box::new(move || _ = sender.send(term)));
+        let unsure = |_| Declined::ForNow("it cannot confirm that it leads".into());
+        current.recv_timeout(PATIENCE).map_err(unsure)
+    }
+
+    fn run(&self) {
+        let mut last_refusal = None;
+        loop {
+            thread::sleep(TICK);
+            let state = self.ledger.cluster();
+            let wanted = Vec::from_iter(self.wishes.lock().iter_mut().filter_map(|it| it(&state)));
+            for command in wanted {
+                let status = self.replication.status();
+                let leader = status.leader.filter(|_| status.role != Role::Recovering);
+                let Some(Err(error)) = leader.map(|it| self.send(it, &command)) else { continue };
+                let refusal = format!("cannot {command} yet: {error}");
+                if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {
+                    tracing::warn!("{refusal}");
+                }
+            }
+        }
+    }
+
+    fn send(&self, leader: NodeId, command: &Command) -> Result<bool, forewarn_admin::Error> {
+        if leader == self.peers.id() {
+            return Ok(self.take(Orderer::Node(leader), &command.to_bytes())?);
+        }
+        let mut call = self.peers.call_for(Service::Orders, leader)?;
+        call.send(&[command.to_bytes()])?;
+        let reply: Result<bool, Declined> =
+            serde_json::from_slice(&call.receive()?).map_err(io::Error::from)?;
+        Ok(reply?)
+    }
+}
