@@ -1,0 +1,156 @@
+//! What a start needs besides its disk. The node's futures block, and the simulation's wait their turn.
+
+#![expect(async_fn_in_trait, reason = "a start never leaves its thread")]
+
+use std::cmp::Reverse;
+use std::path::Path;
+
+use forewarn_consensus::Piece;
+use forewarn_log::LogReader;
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
+use forewarn_types::{Entry, LogId, Members, NodeId, Position};
+
+use crate::{Failure, Result, Source, Survey};
+
+/// Most methods carry out the [`Action`](crate::Action) of the same name. Those with a body are for
+/// files that a host need not have: the store's parts, and the archive.
+pub trait Host {
+    type Peer: Peer;
+    type Store;
+
+    fn now_ms(&self) -> u64;
+    async fn sleep(&self, ms: u64);
+
+    /// The peers that answer, and stand no worse than `worst`. Any order of equals is kept.
+    async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<Self::Peer>;
+    /// Whom to call from now on, besides any node that has dialled this one.
+    fn set_members(&self, members: Members);
+    /// Answer peers' calls from `source`, as [`Standing::Opening`].
+    fn serve_log(&self, source: Source);
+
+    fn survey(&self) -> Result<Survey>;
+    /// Returns the candidate's position, if it made one.
+    async fn fetch_state(
+        &self,
+        donor: &mut Self::Peer,
+        keeps_store: bool,
+    ) -> Result<Option<Position>>;
+    fn install(&self, log: &LogReader) -> Result<()>;
+    fn open_store(&self, log: &LogReader) -> Result<Self::Store>;
+    async fn repair_entry(&self, log: &LogReader, index: u64) -> Result<()>;
+
+    /// Fails with [`Cause::Seam`](crate::Cause::Seam), if that applies.
+    fn check_seam(&self, _log: &LogReader) -> Result<()> {
+        Ok(())
+    }
+
+    fn tidy(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn check_parts(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn discard(&self, _file: &Path, _damage: &Failure) -> Result<()> {
+        Ok(())
+    }
+
+    fn make_room(&self) {}
+
+    fn take_back_parts(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Removes what the open store no longer needs.
+    fn finish(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Between a copy's requests. The node's own volume may have no room for the whole log.
+    fn archive(&self, _donor: &mut Self::Peer, _log: &LogReader, _committed: u64) {}
+
+    /// Long `work` has reached entry `done` of `total`.
+    fn progress(&self, _work: &'static str, _done: u64, _total: u64) {}
+}
+
+/// An open call. The other end answers from its [`Source`].
+pub trait Peer {
+    fn id(&self) -> NodeId;
+    fn description(&self) -> Description;
+    /// Brings [`Self::description`] up to date.
+    async fn describe(&mut self, applied: u64) -> Result<()>;
+    async fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>>;
+    async fn pieces(&mut self) -> Result<Vec<Piece>>;
+    async fn run(&mut self, first: LogId) -> Result<Vec<Entry>>;
+    async fn rosters(&mut self) -> Result<Vec<Members>>;
+    async fn has_unread(&mut self) -> Result<bool>;
+}
+
+/// Whom a search waits for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    /// Enough for a first attempt.
+    Near,
+    /// Every peer that answers at all, however distant.
+    All,
+}
+
+/// In the order of preference for a donor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Follower,
+    Leader,
+    /// What it has applied is committed, but may be old.
+    Recovering,
+    /// Its data is not whole yet. It gives only log entries, and calls none committed.
+    Opening,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Description {
+    pub standing: Standing,
+    pub position: Position,
+    /// The log that the asker has yet to apply.
+    pub unapplied_bytes: u64,
+}
+
+impl Description {
+    pub const OPENING: Self = Self {
+        standing: Standing::Opening,
+        position: Position { index: 0, block: 0 },
+        unapplied_bytes: 0,
+    };
+
+    /// Less is better.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.standing, Reverse((self.standing == Standing::Recovering).then_some(self.position)))
+    }
+}
+
+impl Standing {
+    /// It has caught up, and so holds all that it ever helped to commit.
+    pub fn is_running(self) -> bool {
+        self < Self::Recovering
+    }
+}
+
+impl Wire for Description {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.standing as u8);
+        for number in [self.position.index, self.position.block, self.unapplied_bytes] {
+            put_varint(out, number);
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let standings =
+            [Standing::Follower, Standing::Leader, Standing::Recovering, Standing::Opening];
+        let standing = standings.get(usize::from(reader.byte()?));
+        Ok(Self {
+            standing: *standing.ok_or(DecodeError("unknown standing"))?,
+            position: Position { index: reader.varint()?, block: reader.varint()? },
+            unapplied_bytes: reader.varint()?,
+        })
+    }
+}

@@ -1,0 +1,255 @@
+//! Copying what the store lacks: choosing a donor, and installing its checkpoint.
+//!
+//! What has been copied is kept. A whole checkpoint needs only the log, which any donor has. Half of one
+//! can be finished only by its own donor, who is waited for as long as a new copy would take.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::NodeId;
+
+use super::{Phase, Recovery};
+use crate::{Action, Cause, Description, Failure, Finding, Loss, Reach, Result, StoreView};
+
+/// A node this far behind copies the log from a follower, to spare the leader.
+const FAR_BEHIND_SEGMENTS: u64 = 2;
+/// So many donors are tried before a store is opened with its unreadable parts, or a candidate that no
+/// log reaches is dropped.
+const ATTEMPTS: u32 = 3;
+const DONOR_WAIT_MS_MAX: u64 = 300_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct Fetch {
+    /// Attempts with each donor. Even one that worked counts, since the next shows that it was not enough.
+    turns: BTreeMap<NodeId, u64>,
+    donor: Option<(NodeId, Description)>,
+    /// The store could open, so a failure only leaves more for the leader to send.
+    is_optional: bool,
+    unreadable: Vec<String>,
+    /// Since those last changed.
+    attempts: u32,
+    /// The index of the checkpoint that this attempt is to install.
+    candidate: Option<u64>,
+    /// How often that has been found wanting.
+    candidate_misses: u32,
+    /// The donor of half a checkpoint, and when its call closed.
+    gone: Option<(NodeId, u64)>,
+    /// [`Survey::sunk_ms`](crate::Survey::sunk_ms) when the last attempt began.
+    sunk_ms: u64,
+}
+
+impl Recovery {
+    pub(super) fn fetch_if_far_behind(&mut self) -> Action {
+        if !self.is_whole() {
+            return self.plan();
+        }
+        self.fetch.is_optional = true;
+        self.enter(Phase::Fetching, Action::Search { applied: self.applied(), reach: Reach::Near })
+    }
+
+    pub(super) fn plan(&mut self) -> Action {
+        (self.fetch.is_optional, self.setback) = (false, None);
+        self.enter(Phase::Planning, Action::CheckParts)
+    }
+
+    pub(super) fn planning(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        match (done, outcome) {
+            (Action::TakeBackParts, outcome) => {
+                let failure = self.compound(outcome.err());
+                self.wait(failure, false, Action::CheckParts)
+            }
+            (done, Err(failure)) => self.insist(done, failure),
+            (Action::CheckParts, Ok(Finding::Unreadable(names))) => {
+                if names != self.fetch.unreadable {
+                    (self.fetch.unreadable, self.fetch.attempts) = (names, 0);
+                }
+                Action::Survey
+            }
+            (Action::Survey, _) => {
+                self.fetch.attempts += u32::from(self.is_whole());
+                let is_tried = self.fetch.attempts.is_multiple_of(ATTEMPTS + 1);
+                if self.is_whole() && (self.fetch.unreadable.is_empty() || is_tried) {
+                    return self.enter(Phase::OpeningStore, Action::OpenStore);
+                }
+                self.outlook.ballot = self.sound_ballot;
+                let applied = self.candidate().map_or(self.applied(), |it| it.position.index);
+                self.enter(Phase::Fetching, self.search(applied))
+            }
+            (done, outcome) => self.unexpected(done, outcome),
+        }
+    }
+
+    pub(super) fn fetching(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        match (done, outcome) {
+            (done, Err(failure)) => {
+                if let (Action::FetchState { .. }, Cause::PeerGone(id)) = (done, &failure.cause) {
+                    self.fetch.gone = Some((*id, self.now_ms));
+                }
+                self.fetch_failed(failure)
+            }
+            (Action::Search { .. }, Ok(Finding::Donors(donors))) if self.fetch.is_optional => {
+                // In a cold start, the others may be waiting for this very log.
+                let is_ahead = |it: &Description| {
+                    it.standing.is_running() || it.position.index > self.last().index
+                };
+                match donors.first().filter(|(_, it)| self.is_far_behind(it) && is_ahead(it)) {
+                    Some(&donor) => self.fetch_from(donor),
+                    None => self.plan(),
+                }
+            }
+            (Action::Search { .. }, Ok(Finding::Donors(donors))) => match self.choose(donors) {
+                Ok(donor) => self.fetch_from(donor),
+                Err(failure) => self.fetch_failed(failure),
+            },
+            (Action::Mark(_), _) => self.fetch_state(),
+            (Action::FetchState { donor, .. }, Ok(found)) => {
+                if let Finding::Candidate(position) = found {
+                    (self.fetch.candidate, self.fetch.candidate_misses) = (Some(position.index), 0);
+                }
+                Action::CopyLog { donor, applied: self.applied(), archives: true }
+            }
+            (Action::CopyLog { donor, .. }, Ok(Finding::Copied(committed))) => {
+                match self.fetch.candidate {
+                    // Past `committed`, the log may hold entries that the checkpoint never saw.
+                    Some(index) if index <= committed => {
+                        return self.enter(Phase::Installing, Action::Install);
+                    }
+                    Some(_) => self.fetch.candidate_misses += 1,
+                    None if self.last().index >= self.applied().max(1) => return self.succeed(),
+                    None => {}
+                }
+                self.fetch_failed(Failure::other(format_args!("node {donor} is too far behind")))
+            }
+            (Action::MakeRoom, _) => self.fail_attempt(None),
+            (done, outcome) => self.unexpected(done, outcome),
+        }
+    }
+
+    pub(super) fn installing(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        let applied = self.last().index;
+        match (done, outcome) {
+            // The check took a while, so the log has fallen behind again.
+            (Action::Install, Ok(_)) => Action::Search { applied, reach: Reach::Near },
+            (Action::Install, Err(failure)) => {
+                if !matches!(failure.cause, Cause::LogEntry(_)) {
+                    self.fetch.candidate_misses = ATTEMPTS;
+                }
+                let (remedy, failure) =
+                    (remedy(&failure), failure.context("the copied store is rejected"));
+                let Some(remedy) = remedy else { return self.fetch_failed(failure) };
+                self.setback = Some(failure);
+                remedy
+            }
+            (Action::RepairEntry(_) | Action::Discard(..), outcome) => {
+                let failure = self.compound(outcome.err());
+                self.fetch_failed(failure)
+            }
+            (_, Err(failure)) => self.fetch_failed(failure),
+            (_, Ok(Finding::Donors(donors))) if let Some(&(donor, _)) = donors.first() => {
+                Action::CopyLog { donor, applied, archives: true }
+            }
+            (Action::Search { .. } | Action::CopyLog { .. }, _) => self.succeed(),
+            (done, outcome) => self.unexpected(done, outcome),
+        }
+    }
+
+    pub(super) fn search(&self, applied: u64) -> Action {
+        let is_first = self.fetch.turns.is_empty() && self.fetch.gone.is_none();
+        Action::Search { applied, reach: if is_first { Reach::Near } else { Reach::All } }
+    }
+
+    /// The best of the donors that have been tried least, so that every peer gets its turn.
+    pub(super) fn choose(
+        &mut self,
+        mut donors: Vec<(NodeId, Description)>,
+    ) -> Result<(NodeId, Description)> {
+        let Fetch { turns, gone, sunk_ms, .. } = &mut self.fetch;
+        // One that keeps going away is waited for only while the copy gains by it.
+        let patience_ms = if self.survey.sunk_ms == *sunk_ms { 0 } else { self.survey.sunk_ms };
+        gone.take_if(|(_, at_ms)| self.now_ms >= *at_ms + patience_ms.min(DONOR_WAIT_MS_MAX));
+        donors.retain(|(id, _)| gone.is_none_or(|(awaited, _)| *id == awaited));
+        let Some(donor) = donors.into_iter().min_by_key(|(id, _)| turns.get(id).copied()) else {
+            return Err(Failure::other(match gone {
+                Some((id, _)) => {
+                    format!("node {id} has stopped half way through a copy, and may return")
+                }
+                None => "no peer answers".into(),
+            }));
+        };
+        *turns.entry(donor.0).or_default() += 1;
+        (*gone, *sunk_ms) = (None, self.survey.sunk_ms);
+        Ok(donor)
+    }
+
+    fn fetch_from(&mut self, donor @ (id, description): (NodeId, Description)) -> Action {
+        tracing::info!(donor = id, block = description.position.block, "copying");
+        (self.fetch.donor, self.outlook.ballot) = (Some(donor), self.sound_ballot);
+        let has_run = description.position.index > self.last().index;
+        match self.log.shape.is_unused(self.log.term) && has_run {
+            true => Action::Mark(Loss::Unused),
+            false => self.fetch_state(),
+        }
+    }
+
+    fn fetch_state(&mut self) -> Action {
+        let (donor, description) = self.fetch.donor.expect("one has been chosen");
+        // Applying a byte of log takes longer than copying and checking a byte of store.
+        let is_recent = |store: &StoreView| {
+            !self.is_far_behind(&description) || description.unapplied_bytes < store.bytes
+        };
+        let (store, candidate) =
+            (self.survey.store.filter(is_recent), self.candidate().filter(is_recent));
+        let is_sound = self.survey.genesis_is_whole && self.fetch.unreadable.is_empty();
+        self.fetch.candidate = match candidate {
+            _ if is_sound && store.is_some_and(|it| it.is_whole) => None,
+            Some(candidate) if is_sound => Some(candidate.position.index),
+            _ => {
+                self.fetch.candidate = None;
+                return Action::FetchState { donor, keeps_store: store.is_some() };
+            }
+        };
+        Action::CopyLog { donor, applied: self.applied(), archives: true }
+    }
+
+    fn fetch_failed(&mut self, failure: Failure) -> Action {
+        if self.fetch.is_optional {
+            tracing::warn!("the leader will have to send the log: {failure}");
+            return self.plan();
+        }
+        // A peer has sent enough to fill the volume, so there is a sound copy.
+        let needs_room = failure.cause == Cause::NoSpace && !self.fetch.unreadable.is_empty();
+        self.setback = Some(failure);
+        if self.last().index < self.applied() {
+            self.enter(Phase::ReachingStore, Action::AskLogs)
+        } else if needs_room {
+            self.enter(Phase::Fetching, Action::MakeRoom)
+        } else {
+            self.fail_attempt(None)
+        }
+    }
+
+    /// One that an earlier attempt or run copied, if it is still worth installing.
+    fn candidate(&self) -> Option<StoreView> {
+        let is_of_use = |it: &StoreView| it.is_whole && it.position.index >= self.applied();
+        self.survey.candidate.filter(|it| is_of_use(it) && self.fetch.candidate_misses < ATTEMPTS)
+    }
+
+    fn is_far_behind(&self, donor: &Description) -> bool {
+        donor.unapplied_bytes > self.settings.segment_bytes.saturating_mul(FAR_BEHIND_SEGMENTS)
+    }
+
+    /// Whether the store has all that it needs to open.
+    fn is_whole(&self) -> bool {
+        self.survey.genesis_is_whole
+            && self.survey.store.is_some_and(|store| store.is_whole)
+            && self.last().index >= self.applied().max(1)
+    }
+}
+
+/// What replaces the damage that `failure` names, if it names any.
+pub fn remedy(failure: &Failure) -> Option<Action> {
+    match &failure.cause {
+        Cause::LogEntry(index) => Some(Action::RepairEntry(*index)),
+        Cause::Part(file) => Some(Action::Discard(file.clone(), failure.clone())),
+        _ => None,
+    }
+}

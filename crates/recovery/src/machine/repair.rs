@@ -1,0 +1,94 @@
+//! Making a log that was damaged near its end whole again, before the node follows any leader.
+//!
+//! An entry is given up only by force, and only when every member has answered that it has no sound
+//! copy. So an attempt that meets any other failure proves nothing, and is made again.
+
+use forewarn_disk::Fault;
+
+use super::{Ballot, Recovery};
+use crate::{Action, Failure, Finding, Order, Result};
+
+impl Recovery {
+    pub(super) fn repairing_log(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        let is_met = self.log.claim.is_met(&self.log.shape);
+        match (done, outcome) {
+            // This node's own records come first, so that its peers need send only the rest. What
+            // fails here is tried again with them.
+            (Action::Mend { with_peers: false, .. }, _) if !is_met => Action::AskLogs,
+            (Action::Mend { .. }, outcome) if !is_met => {
+                self.setback = outcome.err();
+                Action::Refute { newest: self.running_end() }
+            }
+            (_, Err(failure)) => self.repair_later(failure),
+            (Action::ServeLog, _) | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
+            (Action::Reread | Action::Mend { .. }, _) if is_met => Action::DropRemains,
+            (Action::Reread, _) => {
+                self.before = self.last();
+                self.mend(false)
+            }
+            (Action::AskLogs, _) => self.mend(true),
+            (Action::Refute { .. }, _) => match self.setback.take() {
+                Some(failure) => self.repair_later(failure),
+                // Files that cannot be joined to the claim are not given up with it.
+                None if self.order.is_some() => Action::MendUnbroken,
+                None => self.give_up_if(None),
+            },
+            (Action::MendUnbroken, _) => self.give_up_if(self.order.clone()),
+            (Action::DropRemains | Action::GiveUp(_), _) => {
+                self.withdraw_ballot();
+                (self.outlook.waiting, self.setback) = (None, None);
+                let (term, unused) = (self.log.term, self.log.shape.is_unused(self.log.term));
+                self.sound_ballot = Ballot::Copying { term, unused };
+                self.fetch_if_far_behind()
+            }
+            (done, outcome) => self.unexpected(done, outcome),
+        }
+    }
+
+    fn mend(&self, with_peers: bool) -> Action {
+        let claim = self.log.claim;
+        // A log that never reached the store is an old one, and may end in entries that never committed.
+        let applied = if claim.best().index < self.applied() { 0 } else { self.applied() };
+        Action::Mend { claim, applied, with_peers }
+    }
+
+    /// None of the peers that answered has a sound copy of the entry that the log needs next.
+    fn give_up_if(&mut self, order: Option<Order>) -> Action {
+        if self.last() != self.before {
+            return self.repair_later(Failure::other("the log is being mended"));
+        }
+        // A fault that passes must not cost the entry, so only the operator may do without these.
+        let (absent, unread) = (self.absent(order.as_ref()), self.with_unread());
+        if order.is_some_and(|it| unread.iter().all(|id| it.names(*id))) && absent.is_empty() {
+            return Action::GiveUp(self.log.claim);
+        }
+        let (id, block) = (self.settings.id, self.log.last_block);
+        let advice = match absent.is_empty() {
+            true if unread.is_empty() => format!(
+                "To give up this log's blocks after {block}, run `forewarn resume --lost {id}`"
+            ),
+            true => format!(
+                "The members {unread:?} may have it in sectors that they cannot read, and keep trying. \
+                 To give up this log's blocks after {block}, name them in `forewarn resume --lost`"
+            ),
+            false => format!(
+                "Start the members {absent:?}, or name those that are gone for good in \
+                 `forewarn resume --lost`"
+            ),
+        };
+        let (reached, next) = (self.log.claim.best().index, self.last().index + 1);
+        self.repair_later(Failure::other(format_args!(
+            "the log reached entry {reached}, and no member that answers has a sound copy of entry \
+             {next}. {advice}"
+        )))
+    }
+
+    /// A cold start need not wait for a node that lacks only room.
+    fn repair_later(&mut self, failure: Failure) -> Action {
+        let is_full = failure.fault() == Some(Fault::Full);
+        if !is_full {
+            self.withdraw_ballot();
+        }
+        self.wait(failure, is_full, Action::Reread)
+    }
+}

@@ -1,0 +1,133 @@
+//! Opening the store, fitting the log to it, and the end of each attempt.
+
+use forewarn_consensus::Claim;
+
+use super::fetch::remedy;
+use super::stall::may_pass;
+use super::{Phase, Recovery};
+use crate::{Action, Cause, Failure, Finding, Loss, Result, ensure};
+
+impl Recovery {
+    pub(super) fn opening_store(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        match (done, outcome) {
+            (Action::OpenStore, Ok(_)) => {
+                self.outlook.waiting = None;
+                self.enter(Phase::Ready, Action::Finish)
+            }
+            (Action::OpenStore, Err(failure)) if let Some(remedy) = remedy(&failure) => {
+                self.setback = Some(failure);
+                remedy
+            }
+            (Action::OpenStore, Err(failure)) if failure.cause == Cause::OtherHistory => {
+                (self.setback, self.before) = (Some(failure), self.log.shape.id_at(self.applied()));
+                self.enter(Phase::ReplacingEnd, Action::Mark(Loss::OtherHistory))
+            }
+            (Action::OpenStore | Action::Discard(..), Err(failure)) => {
+                let failure = self.compound(Some(failure)).context("cannot open the ledger");
+                if may_pass(&failure) {
+                    self.fail_attempt(Some(failure))
+                } else {
+                    Action::Fail(failure)
+                }
+            }
+            (Action::RepairEntry(_), Err(failure)) => self.fail_attempt(Some(failure)),
+            (Action::RepairEntry(_) | Action::Discard(..), Ok(_)) => self.succeed(),
+            (done, outcome) => self.unexpected(done, outcome),
+        }
+    }
+
+    /// The log may be an old one whose dead end reaches the store, so only its commit mark is believed.
+    pub(super) fn replacing_end(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        match (done, outcome) {
+            (done @ Action::Mark(_), Err(failure)) => return self.insist(done, failure),
+            (Action::Mark(_), Ok(_)) => {
+                self.vote_while_waiting();
+                return self.search(self.applied());
+            }
+            (_, Ok(Finding::Donors(donors))) => {
+                if let Ok((donor, _)) = self.choose(donors) {
+                    return Action::CopyLog { donor, applied: 0, archives: false };
+                }
+            }
+            // In a stopped cluster no donor may have committed that far, so a failure here ends nothing.
+            _ => {}
+        }
+        match self.log.shape.contains(self.before) {
+            true => self.enter(Phase::ReachingStore, Action::AskLogs),
+            false => self.succeed(),
+        }
+    }
+
+    /// No peer can say that the store's entries are committed, but the best log of all holds them.
+    pub(super) fn reaching_store(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        outcome
+            .and_then(|_| self.reach_store(done))
+            .unwrap_or_else(|it| self.fail_attempt(Some(it)))
+    }
+
+    fn reach_store(&mut self, done: Action) -> Result<Action> {
+        let (applied, end) = (self.applied(), self.last().index);
+        Ok(match done {
+            Action::AskLogs => {
+                let absent = self.absent(self.order.clone().as_ref());
+                ensure!(
+                    absent.is_empty(),
+                    "the log lacks the store's entry {applied}, and the members {absent:?} do not answer"
+                );
+                Action::Reread
+            }
+            Action::Reread => {
+                let own = self.last().max(self.log.claim.last);
+                let last = self.peers.iter().fold(own, |last, peer| last.max(peer.best));
+                // The store says nothing of a log that is older than itself.
+                Action::Mend {
+                    claim: Claim { last, ..self.log.claim },
+                    applied: 0,
+                    with_peers: true,
+                }
+            }
+            Action::Mend { claim, .. } => {
+                ensure!(
+                    end >= applied || claim.last.index < applied,
+                    "no member that answers has a sound copy of entry {}",
+                    end + 1
+                );
+                let unread = match self.log.has_unread {
+                    true => ", unless in sectors that this node cannot read, and keeps trying",
+                    false => "",
+                };
+                ensure!(
+                    end >= applied,
+                    "entry {applied} is committed, but in no member's log{unread}. To give it up, stop \
+                     this node, move its data aside, and start it again"
+                );
+                // If the cluster has the same entry, the store is of another history, and is kept for the operator.
+                let is_foreign =
+                    self.setback.as_ref().is_some_and(|it| it.cause == Cause::OtherHistory);
+                match is_foreign && self.log.shape.contains(self.before) {
+                    true => self.fail_attempt(None),
+                    false => self.succeed(),
+                }
+            }
+            done => self.unexpected(done, Ok(Finding::Nothing)),
+        })
+    }
+
+    pub(super) fn succeed(&mut self) -> Action {
+        self.outlook.waiting = None;
+        self.plan()
+    }
+
+    pub(super) fn fail_attempt(&mut self, failure: Option<Failure>) -> Action {
+        self.setback = Some(self.compound(failure));
+        self.vote_while_waiting();
+        self.enter(Phase::Planning, Action::TakeBackParts)
+    }
+
+    /// The archive may be away for long, and a cold start waits for every node.
+    fn vote_while_waiting(&mut self) {
+        if self.outlook.unnoted == 0 {
+            self.outlook.ballot = self.sound_ballot;
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Carries out the machine's actions. It decides nothing, and has no thread, clock or randomness of its own.
+
+mod blank;
+mod mend;
+
+use std::path::PathBuf;
+
+use forewarn_log::{Log, LogReader, LogWriter, Remains};
+use forewarn_types::NodeId;
+
+use self::mend::{Holder, OpenLog};
+use crate::{
+    Action, Cause, Context, Failure, Finding, Host, Input, Peer, Reach, Recovery, Result, Settings,
+    Shared, Standing, copy_log,
+};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub settings: Settings,
+    /// The files outside the log without which [`Host::survey`] fails.
+    pub manifests: Vec<PathBuf>,
+}
+
+pub struct Opened<Store> {
+    pub writer: LogWriter,
+    pub reader: LogReader,
+    pub store: Store,
+}
+
+struct Runner<'a, H: Host> {
+    host: &'a H,
+    shared: &'a Shared,
+    setup: Setup,
+    log: Option<OpenLog>,
+    store: Option<H::Store>,
+    /// From the last [`Action::Search`].
+    donors: Vec<H::Peer>,
+    /// From the last [`Action::AskLogs`].
+    holders: Vec<Holder<H::Peer>>,
+}
+
+/// Ends once the data is whole, however long the peers take to appear, or on what no peer can put right.
+/// It may be dropped at any point, as by a crash.
+pub async fn start<H: Host>(host: &H, shared: &Shared, setup: Setup) -> Result<Opened<H::Store>> {
+    let mut machine = Recovery::new(host.now_ms(), setup.settings.clone());
+    let mut members = machine.members.clone();
+    let (donors, holders) = (Vec::new(), Vec::new());
+    let mut runner = Runner { host, shared, setup, log: None, store: None, donors, holders };
+    loop {
+        let outcome = match machine.action().clone() {
+            Action::Finish => return runner.finish(),
+            Action::Fail(failure) => return Err(failure),
+            action => runner.carry_out(action).await,
+        };
+        let (now_ms, log) = (host.now_ms(), runner.log.as_ref());
+        let view = log.map(OpenLog::view).unwrap_or_default();
+        machine.step(now_ms, Input { outcome, log: view, order: shared.order(now_ms) });
+        shared.publish(&machine.outlook, log.map(|it| &it.own.log));
+        if members != machine.members {
+            members = machine.members.clone();
+            host.set_members(members.clone());
+        }
+    }
+}
+
+impl<H: Host> Runner<'_, H> {
+    async fn carry_out(&mut self, action: Action) -> Result<Finding> {
+        let Self { host, shared, .. } = *self;
+        match action {
+            Action::Tidy => {
+                host.tidy()?;
+                blank::remove_drafts(shared);
+            }
+            Action::Survey => return host.survey().map(Finding::Survey),
+            Action::OpenLog { applied_block } => self.log = Some(self.open_log(applied_block)?),
+            Action::Mark(loss) => shared.mark(loss)?,
+            Action::ReadInPlace => {
+                let (term, claim) = Log::claim_in_place(&shared.log_dir, &shared.disk)?;
+                return Ok(Finding::InPlace { term, claim });
+            }
+            Action::FindBadFile { of_log } => {
+                let file = blank::find(shared, of_log, &self.setup.manifests);
+                return Ok(file.map_or(Finding::Nothing, Finding::BadFile));
+            }
+            Action::Blank(file) => blank::replace(shared, &file)?,
+            Action::AskLogs => {
+                self.hang_up();
+                for peer in host.search(u64::MAX, Standing::Opening, Reach::All).await {
+                    // One that fails any question counts as absent.
+                    self.holders.extend(Holder::ask(peer).await);
+                }
+                self.holders.sort_by_key(|it| it.peer.description().rank());
+                return Ok(Finding::Logs(self.holders.iter().map(|it| it.log.clone()).collect()));
+            }
+            Action::CheckParts => {
+                self.hang_up();
+                return Ok(Finding::Unreadable(host.check_parts()));
+            }
+            Action::Search { applied, reach } => {
+                self.donors = host.search(applied, Standing::Recovering, reach).await;
+                self.donors.sort_by_key(|it| it.description().rank());
+                let all = self.donors.iter().map(|it| (it.id(), it.description()));
+                return Ok(Finding::Donors(all.collect()));
+            }
+            Action::FetchState { donor, keeps_store } => {
+                let made = host.fetch_state(only(&mut self.donors, donor), keeps_store).await?;
+                return Ok(made.map_or(Finding::Nothing, Finding::Candidate));
+            }
+            Action::MakeRoom => host.make_room(),
+            Action::Discard(file, damage) => host.discard(&file, &damage)?,
+            Action::Sleep { ms } => {
+                self.hang_up();
+                host.sleep(ms).await;
+            }
+            action => return self.carry_out_on_log(action).await,
+        }
+        Ok(Finding::Nothing)
+    }
+
+    async fn carry_out_on_log(&mut self, action: Action) -> Result<Finding> {
+        let Self { host, shared, ref mut holders, .. } = *self;
+        let log = self.log.as_mut().expect("the log has been opened");
+        let reader = &log.own.log.clone();
+        match action {
+            Action::ServeLog => host.serve_log(log.own.clone()),
+            Action::Reread => log.reread(shared)?,
+            Action::Mend { claim, applied, with_peers } => {
+                let holders = if with_peers { &mut holders[..] } else { &mut [] };
+                log.mend(host, claim, applied, holders).await?;
+            }
+            Action::Refute { newest } => return log.refute(shared, newest, holders).await,
+            Action::MendUnbroken => log.mend_unbroken(host, holders).await?,
+            Action::GiveUp(claim) => log.give_up(shared, claim, holders)?,
+            Action::DropRemains => log.drop_remains(shared)?,
+            Action::CopyLog { donor, applied, archives } => {
+                let copied = |donor: &mut H::Peer, index| {
+                    host.progress("copying the log", index, donor.description().position.index);
+                    if archives {
+                        host.archive(donor, reader, index);
+                    }
+                };
+                let donor = only(&mut self.donors, donor);
+                let end = copy_log(donor, &mut log.writer, reader, applied, copied).await?;
+                return Ok(Finding::Copied(end));
+            }
+            Action::Install => {
+                self.hang_up();
+                host.install(reader)?;
+            }
+            Action::TakeBackParts => {
+                // A repair of the last segment may be waiting for this, and asks again if it fails.
+                let _ = log.writer.seal_if_asked();
+                self.hang_up();
+                host.take_back_parts()?;
+            }
+            Action::OpenStore => self.store = Some(host.open_store(reader)?),
+            Action::RepairEntry(index) => host.repair_entry(reader, index).await?,
+            action => unreachable!("{action:?} needs no open log"),
+        }
+        Ok(Finding::Nothing)
+    }
+
+    fn open_log(&self, applied_block: u64) -> Result<OpenLog> {
+        let Shared { disk, log_dir: dir, .. } = self.shared;
+        let opened = match Log::salvage(dir, disk.clone()) {
+            Err(forewarn_log::Error::Missing(_)) => {
+                Log::create_on(dir, disk, None).and_then(|()| Log::salvage(dir, disk.clone()))
+            }
+            opened => opened,
+        };
+        let (mut writer, reader) = opened.context("cannot open the log")?;
+        // Before any peer can repair its log by this one. Any other failure is met again later.
+        if let Err(seam @ Failure { cause: Cause::Seam(number), .. }) =
+            self.host.check_seam(&reader)
+        {
+            if reader.clone().set_aside_if_stale()? {
+                tracing::error!(
+                    "block {number} does not follow the one before; both segments will be rebuilt"
+                );
+                return self.open_log(applied_block);
+            }
+            if number - 1 > applied_block {
+                return Err(seam);
+            }
+        }
+        let remains = Remains::open(&reader).context("cannot read the log's remains")?;
+        writer.set_segment_bytes(self.setup.settings.segment_bytes);
+        Ok(OpenLog::new(writer, self.shared.source_with(&reader, remains)))
+    }
+
+    /// Ending a call lets the donor free its checkpoint.
+    fn hang_up(&mut self) {
+        self.donors.clear();
+        self.holders.clear();
+    }
+
+    fn finish(self) -> Result<Opened<H::Store>> {
+        let (OpenLog { writer, own, .. }, store) = self.log.zip(self.store).expect("both are open");
+        self.host.finish()?;
+        self.shared.disk.volume().check_in_place()?;
+        Ok(Opened { writer, reader: own.log, store })
+    }
+}
+
+/// Ends the calls to the others.
+fn only<P: Peer>(donors: &mut Vec<P>, id: NodeId) -> &mut P {
+    donors.retain(|it| it.id() == id);
+    donors.first_mut().expect("the last search found it")
+}

@@ -1,0 +1,187 @@
+//! What the rest of a node sees of its start, and what the start leaves to be watched until the node has
+//! caught up.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use forewarn_consensus::{Force, Shown};
+use forewarn_disk::Disk;
+use forewarn_log::{Log, LogReader, Remains};
+use forewarn_types::{LogId, NodeId};
+use parking_lot::{Mutex, RwLock};
+
+use crate::machine::{Ballot, Outlook};
+use crate::source::marked;
+use crate::{Failure, Loss, Phase, Result, Source};
+
+/// One for each run of a node. Times are by the [`Host`](crate::Host)'s clock.
+pub struct Shared {
+    id: NodeId,
+    pub(crate) disk: Disk,
+    pub(crate) log_dir: PathBuf,
+    outlook: Mutex<(Outlook, Option<LogReader>)>,
+    /// With the time at which it lapses.
+    order: Mutex<Option<(Order, u64)>>,
+    /// The disk counts as emptied, and no durable mark says so.
+    is_unmarked_empty: AtomicBool,
+    has_unread: Arc<AtomicBool>,
+    /// Remains that could not all be read.
+    pub(crate) unread: Mutex<Option<Remains>>,
+}
+
+/// The operator's, to force a start.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Order {
+    pub force: Force,
+    /// Named as lost too, but they run.
+    pub running: Vec<NodeId>,
+}
+
+impl Order {
+    /// Whether what node `id` cannot read may be done without.
+    pub(crate) fn names(&self, id: NodeId) -> bool {
+        self.force.lost.contains(&id) || self.running.contains(&id)
+    }
+}
+
+impl Shared {
+    pub fn new(id: NodeId, disk: Disk, log_dir: &Path) -> Self {
+        Self {
+            id,
+            disk,
+            log_dir: log_dir.into(),
+            outlook: Mutex::default(),
+            order: Mutex::default(),
+            is_unmarked_empty: false.into(),
+            has_unread: Arc::default(),
+            unread: Mutex::default(),
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.outlook.lock().0.phase
+    }
+
+    /// What keeps the start from going on, if anything does.
+    pub fn waiting(&self) -> Option<Failure> {
+        self.outlook.lock().0.waiting.clone()
+    }
+
+    /// Where the log ended when the start last had to wait.
+    pub fn waits_at(&self) -> Option<LogId> {
+        self.outlook.lock().0.waits_at
+    }
+
+    /// What the node votes by in a cold start, until its data is open. `None` while it may not vote.
+    pub fn shown(&self, now_ms: u64) -> Option<Shown> {
+        let outlook = self.outlook.lock();
+        let (Outlook { ballot, unnoted, .. }, log) = &*outlook;
+        let shown = match *ballot {
+            Ballot::None => return None,
+            // A forced start would give up what the disk may yet show.
+            Ballot::Stuck { .. } if self.order(now_ms).is_some_and(|it| !it.names(self.id)) => {
+                return None;
+            }
+            Ballot::Stuck { term, claim } => {
+                let (last, committed) = (claim.best(), claim.committed);
+                Shown { term, last, committed, copied: true, unused: false }
+            }
+            Ballot::Copying { term, unused } => {
+                let log = log.as_ref()?;
+                let (committed, last) = (marked(log).unwrap_or_default(), log.shape().last());
+                Shown { term, last, committed, copied: self.is_emptied(), unused }
+            }
+        };
+        (shown.last.index >= *unnoted).then_some(shown)
+    }
+
+    /// Lets the start give up damaged entries of which none but the lost could have a copy, or the
+    /// unreadable sectors of those that are named but run.
+    pub fn force(&self, now_ms: u64, order: Order) {
+        *self.order.lock() = Some((order, now_ms + Force::LAPSE_MS));
+    }
+
+    pub(crate) fn order(&self, now_ms: u64) -> Option<Order> {
+        self.order.lock().clone().filter(|(_, until_ms)| now_ms < *until_ms).map(|it| it.0)
+    }
+
+    /// Whether sectors of the log's end cannot be read.
+    pub fn has_unread(&self) -> bool {
+        self.has_unread.load(SeqCst)
+    }
+
+    /// A forced start gives up what those sectors hold, so it gets this node's vote only by naming it.
+    pub fn abstains_from_force(&self, now_ms: u64) -> bool {
+        self.has_unread() && !self.order(now_ms).is_some_and(|order| order.names(self.id))
+    }
+
+    /// Whether the disk may lack what the node once acknowledged, so that consensus must count it as empty.
+    pub fn is_emptied(&self) -> bool {
+        let may_exist = |mark: &PathBuf| !matches!(self.disk.volume().exists(mark), Ok(false));
+        self.is_unmarked_empty.load(SeqCst) || self.marks().iter().any(may_exist)
+    }
+
+    /// Has this run count its disk as emptied until it has caught up.
+    pub fn count_as_emptied(&self) {
+        self.is_unmarked_empty.store(true, SeqCst);
+    }
+
+    pub(crate) fn mark(&self, _: Loss) -> Result<()> {
+        let [mark, _] = self.marks();
+        // An attempt that failed in its last sync has left a mark that is not durable.
+        if self.is_unmarked_empty.swap(true, SeqCst) || !self.disk.volume().exists(&mark)? {
+            self.disk.replace(mark, b"")?;
+        }
+        self.is_unmarked_empty.store(false, SeqCst);
+        Ok(())
+    }
+
+    fn marks(&self) -> [PathBuf; 2] {
+        [self.log_dir.with_file_name("copied"), Log::garbled_mark(&self.log_dir)]
+    }
+
+    /// Records that the node has caught up, so its log is its own again.
+    pub fn caught_up(&self) -> Result<()> {
+        self.is_unmarked_empty.store(false, SeqCst);
+        let removed = self.marks().iter().try_for_each(|mark| self.disk.volume().remove_file(mark));
+        let remains = self.unread.lock().take().filter(Remains::is_claim_met);
+        self.note_unread(false);
+        remains.map_or(Ok(()), |mut it| it.discard())?;
+        Ok(removed?)
+    }
+
+    /// For a running node: whether sectors that can be read again show entries that its log lacks. It
+    /// must then start again, to take them up.
+    pub fn has_found_entries(&self) -> Result<bool> {
+        // The applier takes this lock, and a read may take seconds.
+        let Some(mut remains) = self.unread.lock().clone() else { return Ok(false) };
+        let read = remains.read_again();
+        let mut kept = self.unread.lock();
+        let Some(kept) = kept.as_mut() else { return Ok(false) };
+        *kept = remains;
+        let has_found = read? && !kept.is_claim_met();
+        // Until the restart, the log still lacks them.
+        self.note_unread(kept.has_unread() || !kept.is_claim_met());
+        Ok(has_found)
+    }
+
+    /// What a node answers from once its start has ended.
+    pub fn source(&self, log: &LogReader) -> Source {
+        self.source_with(log, Remains::none(log))
+    }
+
+    pub(crate) fn source_with(&self, log: &LogReader, remains: Remains) -> Source {
+        let (remains, has_unread) = (Arc::new(RwLock::new(remains)), self.has_unread.clone());
+        Source { log: log.clone(), remains, has_unread }
+    }
+
+    pub(crate) fn note_unread(&self, has_unread: bool) {
+        self.has_unread.store(has_unread, SeqCst);
+    }
+
+    pub(crate) fn publish(&self, outlook: &Outlook, log: Option<&LogReader>) {
+        *self.outlook.lock() = (outlook.clone(), log.cloned());
+    }
+}

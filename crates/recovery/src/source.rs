@@ -1,0 +1,71 @@
+//! The donor's side of a [`Peer`](crate::Peer).
+//!
+//! Every log may be damaged, each in another place. So a node serves its log, and what remains of it,
+//! from the moment that it is open.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use forewarn_consensus::Piece;
+use forewarn_log::{LogReader, Remains};
+use forewarn_types::{Entry, LogId, Members};
+use parking_lot::RwLock;
+
+use crate::Result;
+
+/// Of a file or of entries, in one reply. Writing and syncing it holds a disk for milliseconds.
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Source {
+    pub(crate) log: LogReader,
+    pub(crate) remains: Arc<RwLock<Remains>>,
+    pub(crate) has_unread: Arc<AtomicBool>,
+}
+
+impl Source {
+    /// Some entries from `first` on, and none at the end. Only committed ones, if the caller gives the
+    /// index that its store has `applied`. It must read that first: an entry that was read before it
+    /// committed may since have been replaced.
+    pub fn entries(&self, first: u64, applied: Option<u64>) -> Result<Vec<Entry>> {
+        // The first entry is never replaced, and after a power cut a store that never flushed has not
+        // applied even that: an emptied node needs it to join the election that would commit anything.
+        let last = match applied.map(|it| it.max(1)) {
+            // One that waits for its cluster has applied only as far as its store's last flush.
+            Some(applied) if first > applied => marked(&self.log).map_or(applied, |it| it.index),
+            Some(applied) => applied,
+            None => u64::MAX,
+        };
+        let mut entries = self.log.entries(first, CHUNK_BYTES)?;
+        entries.retain(|entry| entry.id.index <= last);
+        Ok(entries)
+    }
+
+    /// What can be read of the log, which comes first, and of its remains.
+    pub fn pieces(&self) -> Vec<Piece> {
+        self.remains.read().pieces()
+    }
+
+    /// Entries of one term from one of those pieces. None if the copy is unsound. A failure may pass.
+    pub fn run(&self, first: LogId) -> Result<Vec<Entry>> {
+        match self.remains.read().entries(first, CHUNK_BYTES) {
+            Err(forewarn_log::Error::Damaged { .. }) => Ok(Vec::new()),
+            entries => Ok(entries?),
+        }
+    }
+
+    pub fn rosters(&self) -> Vec<Members> {
+        self.log.shape().last_rosters()
+    }
+
+    /// Whether the disk has sectors that may hold more than the pieces show.
+    pub fn has_unread(&self) -> bool {
+        self.remains.read().has_unread() || self.has_unread.load(SeqCst)
+    }
+}
+
+/// The commit mark, if the log holds that entry.
+pub(crate) fn marked(log: &LogReader) -> Option<LogId> {
+    log.commit_mark().filter(|&mark| log.shape().contains(mark))
+}
