@@ -1,5 +1,5 @@
 # W: `eth_fillTransaction` gave too little gas to a contract that reads the gas price
-Status: partly fixed
+Status: fixed
 
 **Found by** the fourth clients tester. Ten of ten calls from viem, to a contract that pays its caller's gas back, ran out of gas and paid their fee.
 
@@ -15,8 +15,8 @@ Now an estimate that fails so starts again from what the call needs at no price.
 **And the fill then added up to 65,536 gas**, as the next tester found, so half of such an account's sweeps lacked ether, reverted and paid their fee. A payer with code now gets the lowest steps, of 16 gas.
 `fill::a_payer_with_code_gets_hardly_more_gas_than_it_needs` failed without that.
 
-**What remains.** If the call needs more gas at a price than at none, and leaves under about 1.5 times its fee, the search steps over the limits that work. The same holds if it reverts at a price of zero.
+**What remained.** If the call needs more gas at a price than at none, and leaves under about 1.5 times its fee, the search steps over the limits that work. The same holds if it reverts at a price of zero.
 The estimate then says `execution reverted`, and nothing is paid. Too little gas and too little ether both show as a revert, so bisection cannot tell which way to go, and finer steps would multiply the cost of every estimate that reverts.
-Expected to fail: `execute::an_estimate_finds_the_few_limits_that_a_nearly_empty_account_can_afford`.
+[W16](W16-estimate-steps-over-the-limits-that-work.md) fixed that.
 
 **Cost.** An estimate with a price that reverts runs twice. A payer who cannot pay the fee is now told so by the fill, as geth does, and not only by the send.

@@ -202,19 +202,34 @@ async fn an_estimate_at_a_price_leaves_its_sender_the_ether_that_the_call_spends
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug W-fill")]
 async fn an_estimate_finds_the_few_limits_that_a_nearly_empty_account_can_afford() {
     let cluster = Cluster::start(1).await;
-    // It stores the gas price, and reverts if its account has under 2^20 wei.
-    let (code, gas) = ("0x3a5f5563001000004710600e57005b5f5ffd", 44_000);
-    let balance = U64::from((1 << 20) + 7 * gas);
-    let state = json!({PROBE.to_string(): {"code": code, "balance": balance}});
-    let call = json!({"from": PROBE, "to": PROBE, "maxFeePerGas": "0x7"});
-    let ask =
-        |method, call: &Value| cluster.nodes[0].try_ask(method, json!([call, "latest", state]));
-    let mut with_gas = call.clone();
-    with_gas["gas"] = json!(U64::from(gas));
-    assert_eq!(ask("eth_call", &with_gas).await, Ok(json!("0x")));
-    let estimate = ask("eth_estimateGas", &call).await;
-    assert!(estimate.is_ok(), "known bug W-fill: {estimate:?}");
+    // Each needs 2^20 wei in its account. The first stores the gas price, the second reverts at a price
+    // of zero, and the third runs out of gas if it lacks the wei.
+    for code in [
+        "0x3a5f5563001000004710600e57005b5f5ffd",
+        "0x3a156300100000471017600e57005b5f5ffd",
+        "0x63001000004710600b57005b5f1951",
+    ] {
+        let ask = async |method, funded: u64, gas: Option<u64>| {
+            let balance = U64::from((1 << 20) + 7 * funded);
+            let state = json!({PROBE.to_string(): {"code": code, "balance": balance}});
+            let gas = gas.map(U64::from);
+            let call = json!({"from": PROBE, "to": PROBE, "maxFeePerGas": "0x9", "gas": gas});
+            cluster.nodes[0].try_ask(method, json!([call, "latest", state])).await
+        };
+        let estimate = ask("eth_estimateGas", 44_000, None).await.expect(code);
+        let mut least = serde_json::from_value::<U64>(estimate).unwrap().to::<u64>();
+        assert_eq!(ask("eth_call", 44_000, Some(least)).await, Ok(json!("0x")));
+        while ask("eth_call", 44_000, Some(least - 1)).await.is_ok() {
+            least -= 1;
+        }
+        // Only one limit works, and then none.
+        assert_eq!(
+            ask("eth_estimateGas", least, None).await,
+            Ok(json!(U64::from(least))),
+            "{code}"
+        );
+        assert!(ask("eth_estimateGas", least - 1, None).await.is_err(), "{code}");
+    }
 }
