@@ -14,7 +14,7 @@ At first the filter went on. The tester of the fixes then lost 15 events of 15, 
 The test there of a WebSocket client that has gone is unchanged.
 
 The filter cannot safely go on. Neither client can send a pong, and a proxy acknowledges for both, so the node sees the same packets. To move the cursor loses the first one's changes, and to leave it repeats the second's.
-Going on for direct clients alone was rejected by reasoning: many proxies add no header, and would bring the silent loss back. Test, expected to fail: `deliveries::a_filter_goes_on_after_a_poll_on_a_websocket_…`.
+Going on for direct clients alone was rejected by reasoning: many proxies add no header, and would bring the silent loss back. An expected failure that wanted it to go on was deleted, since the test above requires the opposite of the same steps.
 
 **Cost.** Such a reply comes 1 s late, and is its filter's last.
 

@@ -26,7 +26,7 @@ A credit is still lost if a node or a link fails while it is held or on its way.
 
 **A change of leader still loses it**, as the tester of the fixes found: in 2 of 3,030 sets over 20 moves, and always if the credited node is a leader that stalls. Questions are given up while there is no leader,
 a new one denies those for gateways that have not written to it, and letters die with the old one. To wait for such gateways would hold up the repeats of a dead leader's clients for 2.5 s at every failover, and would
-not save a letter. So it was not built. Test, expected to fail: `a_repeat_gets_the_credit_after_an_election` in `answers.rs`.
+not save a letter. So it was not built. Test, expected to fail: `a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile` in `answers.rs`. It shows the first of those three causes, and holds no election.
 
 **Cost.** `duplicate` comes two round trips later. If the credited node is frozen it comes after about 2.5 s, when its link has broken; if that node only lags, at the call's timeout at the latest.
 Gateways' messages have one more list, and each call takes one more small allocation.
@@ -38,4 +38,4 @@ Sampling the length of a socket that is not yet full would date more of its byte
 at its rules, and a wrong guess gives a second success in place of a true answer. Payments never stop a connection from being read, so the doubt needs one that is full of reads.
 **Test**, expected to fail: `a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late` in `rpc/src/server/arrival.rs`. It checks the date that a real socket's bytes get, from which the answer follows.
 [The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call. No date is exact, and an error the other way is a second success.
-`a_repeat_that_comes_just_after_the_window_is_known_to_be_late` there is expected to fail for that.
+An expected failure for that was deleted: it wanted a lower bound to be exact, which no fix could give. The tests beside it hold the date to two beats.

@@ -14,4 +14,5 @@ Status: open
 
 With `retryCount: 0`, as the manual advises, the caller gets an error and can fetch the gap.
 
-**Test**, expected to fail: "known bug: a busy viem client that times out on a poll's reply polls again, and loses its events" in `tests/clients/viem.test.mjs`. It keeps a whole reply from viem until the timeout, and checks the advice too.
+**Test.** "a busy viem client that times out on a poll's reply loses its events, or with no retries is told" in `tests/clients/viem.test.mjs`. It keeps a whole reply from viem until the timeout, so no node could change its result.
+It is therefore no expected failure, and holds the manual's warning and advice to what viem does.

@@ -96,13 +96,12 @@ async function busyPoll(token, options) {
     );
 }
 
-test("known bug: a busy viem client that times out on a poll's reply polls again, and loses its events", async () => {
+// No node can tell viem's repeat from the next poll. This keeps the manual's warning and its advice true.
+test("a busy viem client that times out on a poll's reply loses its events, or with no retries is told", async () => {
   const token = await deployToken(client, 10n);
   const polls = [await busyPoll(token, {}), await busyPoll(token, { retryCount: 0 })];
   const [byDefault, asAdvised] = await Promise.all(polls.map((poll) => poll()));
-  // Expected to fail, and so itself fails once the bug is gone.
-  assert.throws(() => assert.notEqual(byDefault, 0, "known bug W-busy"), /known bug W-busy/);
-  assert.equal(asAdvised, "TimeoutError");
+  assert.deepEqual([byDefault, asAdvised], [0, "TimeoutError"]);
 });
 
 test("explains a payment that would fail, and one that did", async () => {

@@ -255,24 +255,6 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "known bug P9")]
-    async fn a_repeat_that_comes_just_after_the_window_is_known_to_be_late() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, vigil) = (listener.local_addr().unwrap(), Vigil::new());
-        let mut queue = Arrivals::new(&vigil);
-        let client = async {
-            tokio::time::sleep(2 * CATCHING_UP).await;
-            (Instant::now(), std::net::TcpStream::connect(address).unwrap())
-        };
-        tokio::select! {
-            () = vigil.keep() => {}
-            (accepted, (window_end, _)) = async { tokio::join!(queue.accept(&listener), client) } => {
-                assert!(accepted.unwrap().1 >= window_end, "known bug P9: it is undated");
-            }
-        }
-    }
-
     #[test]
     fn bytes_that_wait_behind_others_are_as_old_as_those() {
         let vigil = Vigil::new();
