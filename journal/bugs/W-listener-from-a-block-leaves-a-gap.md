@@ -1,5 +1,5 @@
 # W: a web3.js listener with a `fromBlock` lost or repeated events as it began
-Status: partly fixed
+Status: fixed
 
 **Found by** the clients' tester. At a few hundred payments a second, 14 of 40 such listeners missed some blocks' events, with no error, and 10 heard some twice.
 
@@ -18,7 +18,7 @@ Forgetting a socket's queries when a subscription ends was the other candidate. 
 **Tests.** `a_subscription_goes_on_from_a_query_of_its_logs_if_nothing_was_read_between`, and "a listener from an earlier block hears each event once, though payments are made as it begins" in `web3js.test.mjs`.
 The second fails with either the join or the wait for the pong left out. The first tester's script lost and repeated nothing in 80 starts, directly and through HAProxy, and the second tester's, which failed on the first fix, exits 0.
 
-**What is left.** `eth.subscribe("logs", { fromBlock })` has the other order: it subscribes, and then queries up to `latest`. Events between the two are heard twice, in 13 of 14 starts under load, as in 0.3.0. Both answers are right, and the node can drop the logs of neither.
-Expected to fail: "known bug: eth.subscribe with a fromBlock hears an event twice, if it comes before the query" in `web3js.test.mjs`.
+**What was left.** `eth.subscribe("logs", { fromBlock })` has the other order: it subscribes, and then queries up to `latest`. Events between the two are heard twice, in 13 of 14 starts under load, as in 0.3.0. Both answers are right, and the node can drop the logs of neither.
+That was wrong: the subscription can wait. See [W14](W14-listener-from-a-past-block.md).
 
 **Cost.** One ping for each such query on a socket, and a joined subscription's first event comes one round trip later. A client that answers no ping is joined for 5 s, and waits 2 s. One that stalls for longer than these times is as it was.

@@ -38,8 +38,8 @@ Now it counts for each payment, goes on to the other nodes' numbers once its own
 
 Tests, seen to fail first: `fill::equal_payments_differ_whatever_is_filled_in_between_…`, and the viem test "with gas and the fee cap fixed". The cost is that such a payment is charged up to 16 wei more for each gas.
 
-## What is left, and why no node can fix it
-[The manual](../../docs/api.md) lists the cases: every field is given, the fill fails, the payer can afford only one set of terms, or the numbers run out. In each, the node gets the same bytes twice.
+## What was left, and why no fix was seen
+The cases were: every field is given, the fill fails, the payer can afford only one set of terms, or the numbers run out. In each, the node gets the same bytes twice.
 That is also all that it gets when a proxy or viem's `fallback` sends one payment again, so both must have one answer.
 
 | The repeat's answer | Two equal payments | One payment, sent again |
@@ -48,4 +48,14 @@ That is also all that it gets when a proxy or viem's `fallback` sends one paymen
 | Error 4, as now | Two receipts from viem's `sendTransactionSync`; an error elsewhere | Right |
 | Any other error | Right | It means that nothing has changed, so the caller pays twice |
 
-The last is worse, and the tester's trial showed it. So equal bytes are one payment, and the manual says so. The case of given gas and fees has a test in `tests/clients/retries.test.mjs` that is expected to fail.
+The last is worse, and the tester's trial showed it. So equal bytes are one payment, and the manual says so.
+
+## No transaction is filled in twice
+That argument looked only at the send. viem asks for a fill even when gas and fees are given, and a resend of signed bytes asks for none. So the two can be told apart a step earlier.
+Now [a fill is claimed from the cluster](../claimed-fills.md), an equal one waits for the next nonce, and a node's own failure has the one code after which viem does not go on alone.
+
+**Tests**, seen to fail first: `equals` in `crates/rpc/tests/api`, and the viem tests with fixed fees and with free gas in `tests/clients/retries.test.mjs`.
+`faults.test.mjs` has viem beside a recovering node, and while the leader dies. The old expected failure waited for two sends, so it would have hung; its barrier now also opens when a payment fails.
+
+**What is left** is in [the manual](../../docs/api.md#equal-payments). If viem asks for no fill, or reaches no node with it, the node does get only the same bytes twice, and the table above holds.
+The rest is a majority that restarts within 10 s, and a small chance after one node's restart.

@@ -347,24 +347,65 @@ test("HAProxy finds a request a node, though each of the first two that it reach
   }
 });
 
-test("known bug: web3.js gives up on a payment that takes over 50 blocks", async (context) => {
-  const [{ key, to, paid }, other, { leader }] = [await newPayer(), await newPayer(), await cluster.whole()];
-  const url = await steer(context, async (methods) => {
-    if (!methods.includes("eth_sendRawTransaction")) return leader;
-    for (let nonce = 0; nonce < 100; nonce++) await rpc(leader.rpc, SYNC, await other.sign(nonce));
-    await Promise.race([outcome, sleep(10_000, null, { ref: false })]);
-    return leader;
+// The payment is held up outside the nodes. This keeps the manual's warning and its advice true.
+for (const [settings, config, expected] of [
+  ["its defaults", {}, "TransactionBlockTimeoutError"],
+  ["the manual's setting", { transactionBlockTimeout: 100_000 }, "a receipt"],
+]) {
+  test(`with ${settings}, web3.js ends a payment that takes over 50 blocks with ${expected}`, async (context) => {
+    const [{ key, to, paid }, other, { leader }] = [await newPayer(), await newPayer(), await cluster.whole()];
+    const url = await steer(context, async (methods) => {
+      if (!methods.includes("eth_sendRawTransaction")) return leader;
+      for (let nonce = 0; nonce < 100; nonce++) await rpc(leader.rpc, SYNC, await other.sign(nonce));
+      await Promise.race([outcome, sleep(10_000, null, { ref: false })]);
+      return leader;
+    });
+    const web3 = new Web3(url);
+    Object.assign(web3.eth, config);
+    const from = web3.eth.accounts.wallet.add(key)[0].address;
+    const outcome = web3.eth.sendTransaction({ from, to, value: 1 }).then(
+      () => "a receipt",
+      (error) => error.name,
+    );
+    assert.equal(await outcome, expected);
+    await until("the payment", paid);
   });
-  const web3 = new Web3(url);
-  const outcome = web3.eth.sendTransaction({ from: web3.eth.accounts.wallet.add(key)[0].address, to, value: 1 }).then(
-    () => "a receipt",
-    (error) => error.name,
+}
+
+/** Starts equal payments that leave nothing to vary. Gives how many get a receipt, and the others' errors. */
+async function payAlike(url, { key, to }, count) {
+  const client = connect(url, privateKeyToAccount(key));
+  const pay = () => client.sendTransactionSync({ to, value: 1n, gas: 21_000n, gasPrice: 1_000n });
+  const errors = (await Promise.allSettled(Array.from({ length: count }, pay))).flatMap(({ reason }) => reason ?? []);
+  return { receipts: count - errors.length, errors };
+}
+
+test("viem signs nothing while its fills reach only a recovering node, and asks again first", async (context) => {
+  const [payer, { leader, followers }] = [await newPayer(), await cluster.whole()];
+  const [crashed, others] = [followers[0], [leader, ...followers.slice(1)]];
+  const signal = (name) => others.map(({ pid }) => process.kill(pid, name));
+  context.after(() => signal("SIGCONT"));
+  await cluster.kill(crashed);
+  signal("SIGSTOP");
+  cluster.revive(crashed);
+  await until("its start", () => rpc(crashed.rpc, "forewarn_status").catch(() => null));
+  let fills = 0;
+  const url = await steer(context, (methods) =>
+    methods.includes("eth_fillTransaction") && ++fills ? crashed : signal("SIGCONT") && leader,
   );
-  const told = await outcome;
-  await until("the payment", paid);
-  // Expected to fail, and so itself fails once the bug is gone.
-  assert.throws(() => assert.equal(told, "a receipt", "known bug P12"), /known bug P12/);
-  assert.equal(told, "TransactionBlockTimeoutError");
+  const { receipts, errors } = await payAlike(url, payer, 2);
+  signal("SIGCONT");
+  assert.deepEqual([receipts, await payer.paid(), fills], [0, 0, 8]);
+  for (const { details } of errors) assert.match(details, /not filled in: the node is recovering/);
+});
+
+test("viem gets as many receipts as it makes of equal payments, while the leader dies", async () => {
+  const [payer, { leader }] = [await newPayer(), await balanced()];
+  const paying = payAlike(cluster.url, payer, 40);
+  await until("the first payment", async () => Number(await rpc(leader.rpc, "eth_getBalance", payer.to, "latest")));
+  await cluster.kill(leader);
+  cluster.revive(leader);
+  assert.equal((await paying).receipts, await payer.paid());
 });
 
 test("known bug: the WebSocket listeners of ethers and web3.js hear nothing after a restart", async (context) => {

@@ -143,23 +143,46 @@ test("viem's second payment at once needs hardly more than the fee and viem's fi
   }
 });
 
-test("known bug: with gas and fees fixed, viem gives two receipts for one payment", async () => {
+/** How many of the payments succeed. The others must be told that nothing was filled in. */
+async function receiptsOf(payments) {
+  const errors = (await Promise.allSettled(payments)).flatMap(({ reason }) => reason ?? []);
+  for (const { details } of errors) assert.match(details, /^not filled in/);
+  assert.ok(errors.length < payments.length);
+  return BigInt(payments.length - errors.length);
+}
+
+const FIXED = { value: 1n, gas: 21_000n, gasPrice: 1_000n };
+
+for (const [fixed, fields] of Object.entries({
+  "gas and price": FIXED,
+  "gas and both fees": { value: 1n, gas: 21_000n, maxFeePerGas: 2_000n, maxPriorityFeePerGas: 0n },
+  "gas, price and nonce": { ...FIXED, nonce: 0 },
+})) {
+  test(`viem gets as many receipts as it makes of ten equal payments, with ${fixed} fixed`, async () => {
+    const { key, to, paid } = await newPayer();
+    const pay = ({ rpc }) => connect(rpc, privateKeyToAccount(key)).sendTransactionSync({ to, ...fields });
+    assert.equal(await receiptsOf([...nodes, ...nodes].map(pay)), await paid());
+  });
+}
+
+test("with gas and fees fixed, viem does not sign a second payment while the first is held up", async () => {
   const { key, to, paid } = await newPayer();
-  // Neither is sent until both have read their nonce.
-  const waiting = [];
-  const onFetchRequest = async (_, { body }) => {
-    if (!body.includes("eth_sendRawTransaction")) return;
-    await new Promise((resolve) => {
-      if (waiting.push(resolve) >= 2) for (const go of waiting) go();
-    });
-  };
+  // Neither is sent until the other has been signed too, or has failed.
+  let [arrived, open] = [0];
+  const barrier = new Promise((resolve) => (open = resolve));
+  const arrive = () => (++arrived >= 2 ? open() : barrier);
+  const onFetchRequest = (_, { body }) => (body.includes("eth_sendRawTransaction") ? arrive() : undefined);
   const account = privateKeyToAccount(key);
   const client = createWalletClient({ account, chain, transport: transport(balancer, { onFetchRequest }) });
-  const pay = () => client.sendTransactionSync({ to, value: 1n, gas: 21_000n, gasPrice: 1_000n });
-  const receipts = (await Promise.allSettled([pay(), pay()])).filter(({ status }) => status === "fulfilled");
-  const made = await paid();
-  assert.throws(() => assert.equal(BigInt(receipts.length), made, "known bug W2"), /known bug W2/);
-  assert.deepEqual([receipts.length, made], [2, 1n]);
+  const pay = () => client.sendTransactionSync({ to, ...FIXED }).finally(open);
+  assert.deepEqual([await receiptsOf([pay(), pay()]), await paid()], [1n, 1n]);
+});
+
+test("viem sends a payment with fixed gas and fees that it has just prepared", async () => {
+  const { key, to, paid } = await newPayer();
+  const client = connect(balancer, privateKeyToAccount(key));
+  await client.sendTransactionSync(await client.prepareTransactionRequest({ to, ...FIXED }));
+  assert.equal(await paid(), 1n);
 });
 
 test("viem's equal payments differ where gas is free, though the payer has no ether", async (context) => {
@@ -168,11 +191,16 @@ test("viem's equal payments differ where gas is free, though the payer has no et
   const free = await startDevnet(binary, join(scratch, "free"), ["--genesis", genesis]);
   context.after(free.stop);
   const [account, to] = [newAccount(), newAccount().address];
-  const pay = (_, at) => connect(free.nodes[at % free.nodes.length].rpc, account).sendTransactionSync({ to });
-  const outcomes = await Promise.allSettled(Array.from({ length: 10 }, pay));
+  const ten = (fields) =>
+    [...free.nodes, ...free.nodes].map(({ rpc }) => connect(rpc, account).sendTransactionSync({ to, ...fields }));
+  const made = async () => BigInt(await rpc(free.nodes[0].rpc, "eth_getTransactionCount", account.address));
+  const outcomes = await Promise.allSettled(ten({}));
   const errors = outcomes.flatMap(({ reason }) => reason ?? []);
   for (const { details } of errors) assert.match(details, /^nonce too low/);
-  assert.equal(Number(await rpc(free.nodes[0].rpc, "eth_getTransactionCount", account.address)), 10 - errors.length);
+  assert.equal(await made(), BigInt(10 - errors.length));
+  for (const fields of [{}, { gasPrice: 0n }, { type: "legacy" }]) {
+    assert.equal((await made()) + (await receiptsOf(ten({ gas: 50_000n, ...fields }))), await made());
+  }
 });
 
 // The send of nonce 1 waits for nonce 0, whose last read before signing is in the same batch.

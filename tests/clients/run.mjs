@@ -22,6 +22,7 @@ const SUITES = {
   viem: node("viem.test.mjs"),
   ethers: node("ethers.test.mjs"),
   web3js: node("web3js.test.mjs"),
+  listeners: node("listeners.test.mjs"),
   subsquid: node("subsquid.test.mjs"),
   retries: node("retries.test.mjs"),
   web3: ["python3", "-m", "unittest", "--verbose", "test_web3"],

@@ -42,6 +42,23 @@ class Web3Test(unittest.TestCase):
         with self.assertRaises(ContractCustomError):
             token.functions.transfer(self.payee, 1000).transact()
 
+    def test_a_filter_from_a_past_block_gives_each_event_once(self) -> None:
+        wait = self.w3.eth.wait_for_transaction_receipt
+        factory = self.w3.eth.contract(**SETTING["token"])
+
+        def pay(token: Any, amount: int) -> int:
+            return wait(token.functions.transfer(self.payee, amount).transact())["blockNumber"]
+
+        for first in ("get_new_entries", "get_all_entries"):
+            token = factory(wait(factory.constructor(1000).transact())["contractAddress"])
+            blocks = [pay(token, amount) for amount in (1, 2, 3)]
+            changes = token.events.Transfer.create_filter(from_block=blocks[1])
+            pay(token, 4)
+            events = getattr(changes, first)()
+            pay(token, 5)
+            events += changes.get_new_entries()
+            self.assertEqual([event.args.value for event in events], [2, 3, 4, 5], first)
+
     def test_reads_whole_blocks_and_fees_in_a_batch(self) -> None:
         sent = self.w3.eth.send_transaction({"to": self.payee, "value": Wei(9)})
         number = self.w3.eth.wait_for_transaction_receipt(sent)["blockNumber"]

@@ -55,7 +55,7 @@ test("hears an event over a WebSocket", async (context) => {
   assert.deepEqual(heard, [3n]);
 });
 
-test("a listener from an earlier block hears each event once, though payments are made as it begins", async (context) => {
+test("a listener from an earlier block hears each event once and in order, though payments are made as it begins", async (context) => {
   const [contract, to] = [await deploy(1000n), newAccount().address];
   const socket = connect(websocket(followers[0])).web3;
   context.after(() => socket.provider.disconnect());
@@ -81,26 +81,5 @@ test("a listener from an earlier block hears each event once, though payments ar
   await until("the subscription", () => events.id);
   await pay(3n);
   await until("the first event and the last", () => heard.includes(1n) && heard.includes(3n));
-  assert.deepEqual(heard.sort(), [1n, 2n, 3n]);
-});
-
-test("known bug: eth.subscribe with a fromBlock hears an event twice, if it comes before the query", async (context) => {
-  const fromBlock = web3.utils.toHex(await web3.eth.getBlockNumber());
-  const [contract, heard] = [await deploy(1000n), []];
-  const socket = connect(websocket(followers[0])).web3;
-  context.after(() => socket.provider.disconnect());
-  // The query for past logs is slow to leave.
-  const request = socket.provider.request.bind(socket.provider);
-  socket.provider.request = async (call) => {
-    if (call.method === "eth_getLogs") await until("the event", () => heard.includes(3));
-    return request(call);
-  };
-  const logs = await socket.eth.subscribe("logs", { address: contract.options.address, fromBlock });
-  logs.on("data", ({ data }) => heard.push(Number(data)));
-  await contract.methods.transfer(newAccount().address, 3n).send({ from });
-  await until("the past events", () => heard.includes(1000));
-  const times = heard.filter((value) => value === 3).length;
-  // Expected to fail, and so itself fails once the bug is gone.
-  assert.throws(() => assert.equal(times, 1, "known bug W-subscribe"), /known bug W-subscribe/);
-  assert.equal(times, 2);
+  assert.deepEqual(heard, [1n, 2n, 3n]);
 });

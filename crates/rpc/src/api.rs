@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
 use crate::methods::handover::Witness;
-use crate::methods::{Feeds, Filters, Marks, SubmitMetrics, Unapplied};
+use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
@@ -36,6 +36,7 @@ pub(crate) struct Api {
     lanes: Arc<Lanes>,
     pub leader_head: LeaderHead,
     pub marks: Marks,
+    pub claims: Claims,
     pub unapplied: Unapplied,
     pub calls: Counter,
     /// Cancelled when connections must finish what they have and close.
@@ -65,6 +66,7 @@ impl Api {
             budget: Budget::default(),
             lanes: Arc::default(),
             marks: Marks::default(),
+            claims: Claims::new(),
             unapplied: Unapplied::default(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),

@@ -52,6 +52,10 @@ impl Error {
         Self::new(-32603, format_args!("internal error: {cause:#}"))
     }
 
+    pub fn is_internal(&self) -> bool {
+        self.code == -32603
+    }
+
     /// geth's code for any well-formed call that fails.
     pub fn failed(message: impl Display) -> Self {
         Self::new(-32000, message)

@@ -31,7 +31,7 @@ const CALL: u8 = 0;
 const RESULT: u8 = 1;
 const ERROR: u8 = 2;
 /// Calls in flight to other nodes, and again from them.
-const CALLS_MAX: usize = 4_096;
+pub(crate) const CALLS_MAX: usize = 4_096;
 /// How long a call waits before it is repeated, if it was sent and if it could not be.
 const REPEAT_PERIOD: Duration = Duration::from_millis(500);
 const UNSENT_PAUSE: Duration = Duration::from_millis(50);

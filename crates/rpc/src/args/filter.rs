@@ -35,12 +35,21 @@ impl Default for Blocks {
 }
 
 impl Blocks {
+    /// The first block, unless that depends on the head.
+    pub fn start(self) -> Option<u64> {
+        let Self::Range(from, _) = self else { return None };
+        fixed(from)
+    }
+
     /// The blocks that count as they arrive. `None` for a hash, which names one that has come.
     pub fn bounds(self) -> Option<RangeInclusive<u64>> {
         let Self::Range(from, to) = self else { return None };
-        let to = if to.is_earliest() { Some(0) } else { to.as_number() };
-        Some(from.as_number().unwrap_or(0)..=to.unwrap_or(u64::MAX))
+        Some(fixed(from).unwrap_or(0)..=fixed(to).unwrap_or(u64::MAX))
     }
+}
+
+fn fixed(tag: BlockNumberOrTag) -> Option<u64> {
+    if tag.is_earliest() { Some(0) } else { tag.as_number() }
 }
 
 impl Filter {
@@ -86,6 +95,23 @@ impl Arg<'_> for Filter {
                 .filter(|filter| filter.terms() <= FILTER_TERMS_MAX)
                 .ok_or_else(too_many_terms)
         })
+    }
+}
+
+/// A subscription's filter.
+#[derive(Default)]
+pub(crate) struct Followed(pub Filter);
+
+impl Arg<'_> for Followed {
+    fn read(json: &str) -> Read<Self> {
+        use BlockNumberOrTag::{Latest, Number};
+        let mut filter = Filter::read(json)?;
+        let range = Fields::read(json, |it| Ok((it.take("fromBlock")?, it.take("toBlock")?)))?;
+        // go-ethereum's client sends these two when its caller names no blocks, and wants only new logs.
+        if range == (Some(Number(0)), Some(Latest)) {
+            filter.blocks = Blocks::default();
+        }
+        Ok(Self(filter))
     }
 }
 

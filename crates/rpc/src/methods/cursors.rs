@@ -37,6 +37,14 @@ pub(super) enum Topic {
     Logs(Arc<Filter>),
 }
 
+impl Topic {
+    /// Where its client has asked it to start.
+    pub fn start(&self) -> Option<Place> {
+        let Self::Logs(filter) = self else { return None };
+        filter.blocks.start().map(|block| Place { block, given: 0 })
+    }
+}
+
 /// Where a filter goes on. One block may have more changes than a client takes in one reply.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Place {
@@ -54,6 +62,8 @@ impl Place {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Order {
     Look(Attempt),
+    /// The same for `eth_getFilterLogs`, which is given a place only while the filter is unread.
+    LookAtAll(Attempt),
     /// There is nothing for the filter from `from` to before `next`.
     Pass {
         from: Place,
@@ -125,6 +135,9 @@ pub(super) struct Cursor {
     last: Option<Poll>,
     /// Whether it has yet to say what became of them.
     is_unsettled: bool,
+    /// From then on its client may count on polls alone.
+    #[serde(default)]
+    is_polled: bool,
     /// First tries that have taken changes.
     firsts: VecDeque<Attempt>,
     /// Second tries that have come. Kept apart, so that ordinary polls do not push them out.
@@ -156,9 +169,13 @@ impl Filters {
     }
 
     pub(super) fn install(&self, id: U128, topic: Topic, head: BlockNumHash) -> Result<()> {
-        let next = Place::after(head.number);
-        let (last, is_unsettled, firsts, seconds) = Default::default();
-        self.keep(id, Cursor { topic, next, head, last, is_unsettled, firsts, seconds }, false)
+        let next = topic.start().unwrap_or(Place::after(head.number));
+        let (last, is_unsettled, is_polled, firsts, seconds) = Default::default();
+        self.keep(
+            id,
+            Cursor { topic, next, head, last, is_unsettled, is_polled, firsts, seconds },
+            false,
+        )
     }
 
     fn keep(&self, id: U128, cursor: Cursor, is_doubted: bool) -> Result<()> {
@@ -208,13 +225,16 @@ impl Kept {
     fn obey(&mut self, order: Order) -> Option<Outcome> {
         let (cursor, now) = (&mut self.cursor, Instant::now());
         match order {
-            Order::Look(attempt) => {
+            Order::Look(attempt) | Order::LookAtAll(attempt) => {
+                let is_poll = matches!(order, Order::Look(_));
                 self.polled = now;
+                cursor.is_polled |= is_poll;
                 cursor.replace_first_try(attempt)?;
                 if cursor.is_unsettled && now - self.heard > SILENCE_MAX {
                     return None;
                 }
-                let next = (!cursor.is_unsettled && !self.is_doubted).then_some(cursor.next);
+                let is_free = !cursor.is_unsettled && !self.is_doubted;
+                let next = (is_free && (is_poll || cursor.is_unread())).then_some(cursor.next);
                 return Some(Outcome::Found {
                     topic: cursor.topic.clone(),
                     next,
@@ -245,6 +265,10 @@ impl Kept {
 }
 
 impl Cursor {
+    fn is_unread(&self) -> bool {
+        !self.is_polled && self.topic.start() == Some(self.next)
+    }
+
     fn is_free_at(&self, from: Place) -> bool {
         !self.is_unsettled && self.next == from
     }

@@ -55,9 +55,14 @@ pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> 
     run(request, &request.api.pools.calls, setting, estimate).await
 }
 
-/// The gas for a transaction that is about to be signed.
-pub(super) async fn estimate_now(request: &Request<'_>, call: TransactionRequest) -> Result<u64> {
-    let setting = Setting::at(request, BlockId::pending()).await?;
+/// The gas for a transaction that is about to be signed, on the state after block `head`.
+pub(super) async fn estimate_now(
+    request: &Request<'_>,
+    head: u64,
+    call: TransactionRequest,
+) -> Result<u64> {
+    let mut setting = Setting::at(request, head.into()).await?;
+    setting.env = next_block(request, setting.env);
     run(request, &request.api.pools.calls, setting, |sandbox| sandbox.estimate_gas(call)).await
 }
 

@@ -4,15 +4,22 @@
 //! Those pay once, and viem would give each caller the one receipt. So every answer differs a little,
 //! in a limit that is not charged: the fee cap, or else the gas. Only if there is neither does a price
 //! or a tip differ, which is charged.
+//!
+//! Where another node might choose the same terms, the answer is first [claimed](super::claims). A payment
+//! that has no terms left waits for its sender's next nonce.
+
+use std::time::Duration;
 
 use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Bytes, Signature, TxKind, U256};
+use alloy_primitives::{Address, Bytes, Signature, TxKind, U256, keccak256};
 use alloy_rpc_types_eth::TransactionRequest;
-use forewarn_types::{Key, TRANSACTION_GAS_MAX};
+use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX};
 use serde_json::json;
+use tokio::time::timeout;
 
-use super::marks::{Mark, Residue, STRIDE};
+use super::claims::{self, Claimant};
+use super::marks::{Mark, Residue, STRIDE, WIDE};
 use super::{execute, state};
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -21,18 +28,90 @@ use crate::request::Request;
 
 /// The most that is added to a fee cap, in wei, and to a gas limit.
 const CAP_SPREAD: u128 = 1 << 24;
-const GAS_SPREAD: u128 = 1 << 16;
+const GAS_SPREAD: u128 = WIDE;
 /// The most that is added to a price that is charged is this, in wei, or else that part of it.
 const PRICE_SPREAD: u128 = 1 << 10;
+/// How many of one nonce's terms a call tries to claim.
+const TRIES_MAX: u128 = 32;
+/// How long a payment waits for an equal one to be made.
+const NONCE_WAIT: Duration = Duration::from_secs(2);
+/// Under viem's timeout, which would be one more failure that it hides.
+const FILL_TIMEOUT: Duration = Duration::from_secs(8);
+/// That of a revert. After any other code viem prepares the payment by itself, and may sign equal bytes.
+const DO_NOT_SIGN: i32 = 3;
 
 pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let mut call: TransactionRequest = params.at_most(1)?.required(0)?;
-    let (api, spec) = (request.api, request.ledger()?.spec());
+    let call: TransactionRequest = params.at_most(1)?.required(0)?;
     let from = call.from.ok_or_else(|| Error::invalid_params("missing required field \"from\""))?;
-    forewarn_evm::check_request(&call, spec.chain_id)?;
-    let sender =
-        state::read(request, request.current().await?, Key::Account(from)).await?.account();
+    forewarn_evm::check_request(&call, request.ledger()?.spec().chain_id)?;
+    let turns = async {
+        let mut payer = Payer::at(request, from, request.current().await?).await?;
+        loop {
+            if let Some(filled) = fill_for(request, &payer, call.clone()).await? {
+                return Ok(filled);
+            }
+            if call.nonce.is_some() {
+                return Err(equal());
+            }
+            payer =
+                timeout(NONCE_WAIT, payer.at_next_nonce(request)).await.map_err(|_| equal())??;
+        }
+    };
+    timeout(FILL_TIMEOUT, turns).await.map_err(|_| Error::limit("server busy: timed out; retry"))?
+}
 
+fn equal() -> Error {
+    let lifetime = claims::LIFETIME;
+    let message = format_args!(
+        "not filled in: an equal transaction was, within {lifetime:?}, and the two would pay once. To repeat \
+         that payment, send its signed bytes. To make another, try again later"
+    );
+    Error::new(DO_NOT_SIGN, message)
+}
+
+/// Keeps viem from going on alone after a failure that is the node's, and not the payment's.
+pub(super) fn explain(request: &Request, error: Error) -> Error {
+    if !(error.is_unavailable() || error.is_limit() || error.is_internal()) {
+        return error;
+    }
+    request.hand_back();
+    Error::new(DO_NOT_SIGN, format_args!("not filled in: {}", error.message))
+}
+
+/// A sender, as block `head` leaves it.
+struct Payer {
+    from: Address,
+    sender: Account,
+    head: u64,
+}
+
+impl Payer {
+    async fn at(request: &Request<'_>, from: Address, head: u64) -> Result<Self> {
+        request.api.vouch(head)?;
+        let sender = state::read(request, head, Key::Account(from)).await?.account();
+        Ok(Self { from, sender, head })
+    }
+
+    async fn at_next_nonce(&self, request: &Request<'_>) -> Result<Self> {
+        let mut heads = request.ledger()?.heads();
+        loop {
+            let head = *heads.borrow_and_update();
+            let now = Self::at(request, self.from, head).await?;
+            if now.sender.nonce > self.sender.nonce {
+                return Ok(now);
+            }
+            heads.changed().await.map_err(Error::internal)?;
+        }
+    }
+}
+
+/// `None` if other calls have been given the terms that it could have.
+async fn fill_for(
+    request: &Request<'_>,
+    &Payer { from, ref sender, head }: &Payer,
+    mut call: TransactionRequest,
+) -> Result<Option<Json>> {
+    let (api, spec) = (request.api, request.ledger()?.spec());
     let has_one_price = call.gas_price.is_some()
         || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
     let tip = call.max_priority_fee_per_gas.unwrap_or(0);
@@ -45,7 +124,7 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     }
     let gas = match call.gas {
         Some(gas) => gas,
-        None => execute::estimate_now(request, call.clone()).await?,
+        None => execute::estimate_now(request, head, call.clone()).await?,
     };
     let nonce = call.nonce.unwrap_or(sender.nonce);
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
@@ -74,15 +153,38 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     // As they will be signed, so that a field which is left out counts with its default.
     let (to, value) = (call.to.unwrap_or(TxKind::Create), call.value.unwrap_or_default());
     let input = call.input.input().cloned().unwrap_or_default();
-    let mark = api.marks.next((from, nonce, to, value, input));
     // A payer's own code may spend nearly all of its funds, once the gas has been bought.
     let has_code =
         sender.has_code() || call.authorization_list.as_ref().is_some_and(|it| !it.is_empty());
-    let mark = if is_ahead || has_code { mark.lowest_first() } else { mark };
     let residue = Residue::of(api.id, api.backend.members());
-    let (gas, price, tip) = room.vary((gas, price, tip), mark, residue);
+    let claimant = Claimant { ticket: rand::random(), attempt: request.attempt };
+    (call.to, call.nonce, call.chain_id) = (Some(to), Some(nonce), Some(spec.chain_id));
+    for tried in 1..=TRIES_MAX {
+        let mark = api.marks.next((from, nonce, to, value, &input));
+        let mark = if is_ahead || has_code { mark.lowest_first() } else { mark };
+        let Varied { terms, spread, is_private } = room.vary((gas, price, tip), mark, residue);
+        let (raw, filled) = complete(call.clone(), terms, spec.base_fee)?;
+        let digest = keccak256([from.as_slice(), &raw].concat());
+        let digest = U256::from_be_bytes(digest.0).wrapping_to();
+        let is_new = match is_private {
+            // Only thousands of equal payments bring a number round, so a full table need not stop it.
+            true => api.claims.note(digest, claimant).unwrap_or(true),
+            false => claims::claim(api, digest, claimant).await?,
+        };
+        if is_new || tried >= spread {
+            return Ok(is_new.then_some(filled));
+        }
+    }
+    Ok(None)
+}
 
-    if has_one_price {
+/// The transaction's bytes, and the answer that has them.
+fn complete(
+    mut call: TransactionRequest,
+    (gas, price, tip): Terms,
+    base_fee: u64,
+) -> Result<(Bytes, Json)> {
+    if call.gas_price.is_some() {
         call.gas_price = Some(price);
         if call.transaction_type == Some(1) {
             call.access_list.get_or_insert_default();
@@ -90,8 +192,7 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     } else {
         (call.max_fee_per_gas, call.max_priority_fee_per_gas) = (Some(price), Some(tip));
     }
-    (call.gas, call.nonce, call.chain_id) = (Some(gas), Some(nonce), Some(spec.chain_id));
-    (call.to, call.transaction_type) = (Some(to), None);
+    (call.gas, call.transaction_type) = (Some(gas), None);
     call.authorization_list.take_if(|list| list.is_empty());
     let tx = call
         .build_typed_tx()
@@ -101,8 +202,8 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let raw = Bytes::from(TxEnvelope::from(tx.clone().into_signed(blank)).encoded_2718());
     let mut filled = json!({"raw": raw, "tx": tx});
     // The specification gives every type the price that it will pay.
-    filled["tx"]["gasPrice"] = json!(U256::from(tx.effective_gas_price(Some(spec.base_fee))));
-    Ok(Json::of(filled))
+    filled["tx"]["gasPrice"] = json!(U256::from(tx.effective_gas_price(Some(base_fee))));
+    Ok((raw, Json::of(filled)))
 }
 
 /// How far a transaction's limits may be raised, with no risk that it is refused for that.
@@ -120,22 +221,33 @@ struct Room {
 /// A transaction's gas, its price or fee cap, and its tip.
 type Terms = (u64, u128, u128);
 
+struct Varied {
+    terms: Terms,
+    /// How many others there are, about.
+    spread: u128,
+    /// See [`Mark::is_private`].
+    is_private: bool,
+}
+
 impl Room {
-    fn vary(&self, (gas, price, tip): Terms, mark: Mark, residue: Residue) -> Terms {
+    fn vary(&self, (gas, price, tip): Terms, mark: Mark, residue: Residue) -> Varied {
         let spread = |limit: u128, other: u128, most: u128| {
             self.wei.checked_div(other).map_or(most, |top| top.saturating_sub(limit).min(most))
         };
         let prices = spread(price, gas.into(), self.price_spread);
         let gases =
             spread(gas.into(), price, GAS_SPREAD).min(self.gas_max.saturating_sub(gas).into());
-        let charged = mark.lowest_first();
+        let varied = |spread, is_charged, terms: &dyn Fn(u128) -> Terms| {
+            let mark = if is_charged { mark.lowest_first() } else { mark };
+            let terms = terms(mark.within(spread, residue));
+            Varied { terms, spread, is_private: mark.is_private(spread) }
+        };
         if prices.max(gases) < self.tip_spread.min(STRIDE * STRIDE) {
-            (gas, price, tip + charged.within(self.tip_spread, residue))
+            varied(self.tip_spread, true, &|more| (gas, price, tip + more))
         } else if prices >= gases {
-            let mark = if self.is_price_charged { charged } else { mark };
-            (gas, price.saturating_add(mark.within(prices, residue)), tip)
+            varied(prices, self.is_price_charged, &|more| (gas, price.saturating_add(more), tip))
         } else {
-            (gas + mark.within(gases, residue) as u64, price, tip)
+            varied(gases, false, &|more| (gas + more as u64, price, tip))
         }
     }
 }
@@ -145,8 +257,9 @@ fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
     let (wei, gas_max, price_spread) = (0, 1 << 24, CAP_SPREAD);
     let room = Room { wei, gas_max, price_spread, is_price_charged: false, tip_spread: 0 };
     let (marks, terms) = (super::Marks::default(), (21_000, 0, 0));
-    let vary =
-        |room: &Room| room.vary(terms, marks.next("a").lowest_first(), Residue::of(4, vec![]));
+    let vary = |room: &Room| {
+        room.vary(terms, marks.next("a").lowest_first(), Residue::of(4, vec![])).terms
+    };
     assert_eq!([vary(&room), vary(&room)], [(21_005, 0, 0), (21_021, 0, 0)]);
     assert_eq!(vary(&Room { gas_max: 21_000, ..room }), terms);
 }

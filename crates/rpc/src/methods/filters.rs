@@ -4,6 +4,9 @@
 //! that is polled searches its own chain, so the answer is as current as any of its others, and only
 //! the cursor passes between the two. If the keeper is gone the answer is "filter not found", at
 //! which clients make a new one.
+//!
+//! A filter with a `fromBlock` starts there. viem only polls, and web3.py and web3j first ask for all its
+//! logs. So if that call is the first to read the filter, polls go on from its answer.
 
 use std::borrow::Cow;
 use std::mem::take;
@@ -22,7 +25,6 @@ use super::cursors::{Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found}
 use super::logs::{self, Portion};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
-use crate::attempt::Attempt;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::POLL_BYTES_MAX;
@@ -107,15 +109,18 @@ pub(super) async fn uninstall(request: &Request<'_>, params: &Params<'_>) -> Res
 }
 
 pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let id = id(params)?;
-    request.current().await?;
-    match give(request.api, id, Order::Look(Attempt::default())).await? {
-        Outcome::Found { topic: Topic::Logs(filter), .. } => {
-            let _room = request.reserve(filter.terms() * size_of::<B256>())?;
-            logs::get(request, Arc::unwrap_or_clone(filter)).await
-        }
-        _ => Err(not_found()),
+    let (id, head) = (id(params)?, request.current().await?);
+    let found = give(request.api, id, Order::LookAtAll(request.attempt)).await?;
+    let Outcome::Found { topic: Topic::Logs(filter), next: unread, .. } = found else {
+        return Err(not_found());
+    };
+    let _room = request.reserve(filter.terms() * size_of::<B256>())?;
+    let (logs, last) = logs::whole(request, filter).await?;
+    if let Some(from) = unread {
+        let head = request.identify(head.max(last)).await?;
+        take_changes(request, id, from, Place::after(last), head).await?;
     }
+    Ok(logs)
 }
 
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -173,15 +178,27 @@ async fn deliver(
         let more = || Error::limit("server busy: the filter has more blocks to search; poll again");
         return (next.block > to).then_some(Some(changes)).ok_or_else(more);
     }
-    let poll = Poll { ticket: rand::random(), from, attempt: request.attempt };
+    Ok(take_changes(request, id, from, next, head).await?.then_some(changes))
+}
+
+/// Moves the cursor past changes that the reply will have. False if another call has taken them.
+async fn take_changes(
+    request: &Request<'_>,
+    id: U128,
+    from: Place,
+    next: Place,
+    head: BlockNumHash,
+) -> Result<bool> {
+    let (api, poll) =
+        (request.api, Poll { ticket: rand::random(), from, attempt: request.attempt });
     // Begun first, since an order whose answer is lost may have been carried out.
     let (teller, fate) = oneshot::channel();
     api.tasks.spawn(settle(api.clone(), id, poll, fate));
     let Outcome::Done = give(api, id, Order::Take { poll, next, head }).await? else {
-        return Ok(None);
+        return Ok(false);
     };
     request.tell_fate(teller);
-    Ok(Some(changes))
+    Ok(true)
 }
 
 /// The first changes in `range`, and the place after them.

@@ -41,15 +41,20 @@ pub(super) struct Portion {
 }
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
-    let is_to_newest = filter.blocks.bounds().is_some_and(|it| *it.end() == u64::MAX);
-    let seam = match request.origin {
-        Origin::Socket(_, subscriber) if is_to_newest => Some(subscriber.note_query(&filter)),
-        _ => None,
+    let Origin::Socket(_, subscriber) = request.origin else {
+        return Ok(whole(request, Arc::new(filter)).await?.0);
     };
+    let seam = subscriber.note_query(&filter);
+    let (logs, last) = whole(request, Arc::new(filter)).await?;
+    seam.into_iter().for_each(|seam| subscriber.note_answer(seam, last));
+    Ok(logs)
+}
+
+/// All the logs that `filter` wants, admitted to the reply, and the last block that they cover.
+pub(super) async fn whole(request: &Request<'_>, filter: Arc<Filter>) -> Result<(Json, u64)> {
     let (from, to) = range(request, filter.blocks).await?.into_inner();
-    let _ = seam.map(|seam| seam.send(to));
-    let Page { logs, cut, .. } = page(request, Arc::new(filter), from..=to, None).await?;
-    let Some((limit, through)) = cut else { return Ok(logs) };
+    let Page { logs, cut, .. } = page(request, filter, from..=to, None).await?;
+    let Some((limit, through)) = cut else { return Ok((request.admit(logs)?, to)) };
     let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
@@ -80,7 +85,7 @@ async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u
 }
 
 /// As much of `range` as the limits allow, and at least its first block. But a poll's `portion` may
-/// begin and end within a block.
+/// begin within a block, and end within its first.
 pub(super) async fn page(
     request: &Request<'_>,
     filter: Arc<Filter>,
@@ -121,8 +126,10 @@ fn search(
             room.fit(2 * (page.logs.len() + 2 * log.data.len()))?;
             page.logs.element().log(&block, index, log_index, log);
             if count > 0 && portion.is_some_and(|it| page.logs.len() > it.bytes_max) {
+                // viem makes a lost filter again from the block after its last log.
+                let (end, given) = if count_before > 0 { (bytes_before, 0) } else { (end, at) };
                 page.logs.0.truncate(end);
-                page.next = Place { block: number, given: at };
+                page.next = Place { block: number, given };
                 break 'blocks;
             }
             count += 1;

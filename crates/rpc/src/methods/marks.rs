@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 const PAYMENTS_KEPT: usize = 28_000;
 /// The least stride. A cluster with more members has twice this.
 pub(super) const STRIDE: u128 = 16;
+/// With this many numbers, a node keeps to its own.
+pub(super) const WIDE: u128 = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Marks {
@@ -21,8 +23,9 @@ pub(crate) struct Marks {
 
 #[derive(Clone, Copy)]
 pub(super) struct Mark {
-    /// Random, so that a payment which has been forgotten is unlikely to get its old numbers.
-    start: u32,
+    /// Random, so that a payment which has been forgotten is unlikely to get its old numbers. `None` for
+    /// the lowest first.
+    start: Option<u32>,
     /// How often it has been filled in before.
     count: u32,
 }
@@ -56,7 +59,7 @@ impl Marks {
         if newer.len() == PAYMENTS_KEPT {
             *older = take(newer);
         }
-        let first = Mark { start: rand::random(), count: 0 };
+        let first = Mark { start: Some(rand::random()), count: 0 };
         let next = newer.entry(key).or_insert_with(|| older.remove(&key).unwrap_or(first));
         let mark = *next;
         next.count = next.count.wrapping_add(1);
@@ -67,16 +70,23 @@ impl Marks {
 impl Mark {
     /// For a number that costs the payer something, or that it may not be able to afford.
     pub fn lowest_first(self) -> Self {
-        Self { start: 0, ..self }
+        Self { start: None, ..self }
     }
 
-    /// A number below `spread`, or else zero. A node gives each whole stride's before any twice.
+    /// Whether no other node gives its number, and another run of this one only by a rare chance.
+    pub fn is_private(self, spread: u128) -> bool {
+        self.start.is_some() && spread >= WIDE
+    }
+
+    /// A number below `spread`, or else zero. A node gives all that it may before any twice.
     pub fn within(self, spread: u128, residue: Residue) -> u128 {
         let stride = spread.clamp(1, residue.stride);
         let (strides, count) = ((spread / stride).max(1), u128::from(self.count));
-        let residue = (residue.own + count / strides) % stride;
+        let laps = if self.is_private(spread) { 0 } else { count / strides };
+        let residue = (residue.own + laps) % stride;
         // Zero comes last, since a library that gets no answer signs just that.
-        ((u128::from(self.start) + count) % strides * stride + residue + 1) % (strides * stride)
+        ((u128::from(self.start.unwrap_or(0)) + count) % strides * stride + residue + 1)
+            % (strides * stride)
     }
 }
 

@@ -1,8 +1,10 @@
 //! The table of methods.
 
 mod blocks;
+mod claims;
 mod cursors;
 mod execute;
+mod feed;
 mod fees;
 mod fill;
 mod filters;
@@ -21,16 +23,19 @@ mod unapplied;
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
+pub(crate) use self::claims::Claims;
 pub(crate) use self::cursors::Filters;
+pub(crate) use self::feed::{Feeds, Notice};
 pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
-pub(crate) use self::subscribe::{Feeds, Notice, Subscriber, Subscriptions};
+pub(crate) use self::subscribe::{Subscriber, Subscriptions};
 pub(crate) use self::unapplied::Unapplied;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::protocol::Params;
 use crate::request::{Origin, Request};
 
+pub(crate) const FILL: &str = "eth_fillTransaction";
 const CLIENT_VERSION: &str = concat!("forewarn/v", env!("CARGO_PKG_VERSION"));
 
 pub(crate) async fn dispatch(
@@ -55,17 +60,24 @@ pub(crate) async fn dispatch(
             Ok(Json::of_quantity(request.ledger()?.spec().chain_id))
         }
         filters::ORDER if matches!(request.origin, Origin::Peer) => filters::obey(request, params),
+        claims::NOTE if matches!(request.origin, Origin::Peer) => claims::note(request.api, params),
         handover::WITNESS if matches!(request.origin, Origin::Peer) => {
             Box::pin(handover::witness(request, params)).await
         }
-        _ => {
-            let read = Box::pin(read(request, method, params));
-            let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;
-            let result = read.await?;
-            // A poll admits its own result, before it moves its cursor.
-            if method == "eth_getFilterChanges" { Ok(result) } else { request.admit(result) }
-        }
+        FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
+        _ => admitted(request, method, params).await,
     }
+}
+
+/// A read, within the limits on memory.
+async fn admitted(request: &Request<'_>, method: &str, params: &Params<'_>) -> Result<Json> {
+    let read = Box::pin(read(request, method, params));
+    let _room = request.reserve(size_of_val(&*read) + params.memory_bytes())?;
+    let result = read.await?;
+    // These admit their own results, before they move a cursor.
+    let is_admitted =
+        matches!(method, "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_getLogs");
+    if is_admitted { Ok(result) } else { request.admit(result) }
 }
 
 async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Result<Json> {
@@ -126,7 +138,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
 
         "eth_call" => execute::call(request, params).await,
         "eth_estimateGas" => execute::estimate_gas(request, params).await,
-        "eth_fillTransaction" => Box::pin(fill::fill(request, params)).await,
+        FILL => Box::pin(fill::fill(request, params)).await,
         "eth_createAccessList" => execute::access_list(request, params).await,
         "debug_traceCall" => execute::trace_call(request, params).await,
         "debug_traceTransaction" => execute::trace_transaction(request, params).await,

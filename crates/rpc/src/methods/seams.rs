@@ -1,8 +1,12 @@
-//! Joins a subscription to a query of the same logs, if its client read nothing between the two.
+//! Joins a subscription to its client's own query of the same logs.
 //!
-//! That is how web3.js begins a listener with a `fromBlock`. Blocks come between the two calls, and
-//! would be in neither answer, or in both. A numbered ping goes out as the query comes in, and
-//! its pong shows that the client has read since.
+//! web3.js begins a listener with a `fromBlock` by making both calls. Blocks come between the two, and would be
+//! in neither answer, or in both. So the subscription goes on from the query's answer.
+//!
+//! | Listener | Order | What shows that they belong together |
+//! |---|---|---|
+//! | A contract's `events` | Query, then a subscription with no blocks | The client read nothing between. A numbered ping goes out as the query comes in, and its pong would show that |
+//! | `eth.subscribe` | Subscription, then query | They name the same blocks |
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -17,48 +21,85 @@ use crate::limits::SUBSCRIPTIONS_MAX;
 /// For a client that answers no pings.
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
 
-/// One socket's last queries that reach to the newest block.
+/// Is sent a query's last block, once its reply is on its way. Dropped if it fails.
+pub(super) type Seam = oneshot::Sender<u64>;
+type LastBlock = oneshot::Receiver<u64>;
+
+/// The query that a subscription goes on from.
+pub(super) enum Join {
+    Made(LastBlock),
+    /// It may yet come.
+    Awaited(oneshot::Receiver<LastBlock>),
+}
+
+/// One socket's last queries and subscriptions that have not been joined, oldest first.
 #[derive(Default)]
-pub(super) struct Seams(Mutex<VecDeque<Query>>);
+pub(super) struct Seams(Mutex<(VecDeque<Query>, VecDeque<Waiting>)>);
 
 struct Query {
-    wants: u64,
+    wants: Wants,
     came: Instant,
     ping: u64,
-    last_block: oneshot::Receiver<u64>,
+    last_block: LastBlock,
+}
+
+struct Waiting {
+    wants: Wants,
+    query: oneshot::Sender<LastBlock>,
+}
+
+#[derive(PartialEq, Eq)]
+struct Wants {
+    /// A digest of the addresses and topics, so that a socket keeps no filter.
+    terms: u64,
+    start: Option<u64>,
+    end: u64,
+}
+
+impl Wants {
+    fn of(Filter { addresses, topics, blocks }: &Filter) -> Option<Self> {
+        let mut hasher = DefaultHasher::new();
+        (addresses, topics).hash(&mut hasher);
+        Some(Self { terms: hasher.finish(), start: blocks.start(), end: *blocks.bounds()?.end() })
+    }
+
+    fn leads_to(&self, subscription: &Self) -> bool {
+        self == subscription || self.terms == subscription.terms && subscription.start.is_none()
+    }
 }
 
 impl Seams {
-    /// The query must send its last block, once it knows that.
-    pub fn note(&self, filter: &Filter, ping: u64) -> oneshot::Sender<u64> {
-        let ((sender, last_block), mut queries) = (oneshot::channel(), self.0.lock());
-        if queries.len() == SUBSCRIPTIONS_MAX {
-            queries.pop_front();
+    /// `None` if no subscription can go on from this query.
+    pub fn note(&self, filter: &Filter, ping: impl FnOnce() -> u64) -> Option<Seam> {
+        let (wants, (seam, last_block)) = (Wants::of(filter)?, oneshot::channel());
+        let (queries, waiting) = &mut *self.0.lock();
+        let at = waiting.iter().position(|it| it.wants == wants && !it.query.is_closed());
+        if let Some(subscription) = at.and_then(|at| waiting.remove(at)) {
+            return subscription.query.send(last_block).ok().map(|()| seam);
         }
-        queries.push_back(Query { wants: wants(filter), came: Instant::now(), ping, last_block });
-        sender
+        (wants.end == u64::MAX).then(|| {
+            if queries.len() == SUBSCRIPTIONS_MAX {
+                queries.pop_front();
+            }
+            queries.push_back(Query { wants, came: Instant::now(), ping: ping(), last_block });
+            seam
+        })
     }
 
-    /// The last block of the newest such query that no subscription has gone on from yet, unless its
-    /// ping is among those `answered`.
-    pub async fn join(&self, filter: &Filter, answered: u64) -> Option<u64> {
-        let query = self.take(wants(filter))?;
-        if query.ping <= answered || query.came.elapsed() > JOINED_WITHIN {
-            return None;
+    /// For a subscription that was sent when its client had `answered` that ping.
+    pub fn join(&self, filter: &Filter, answered: u64) -> Option<Join> {
+        let wants = Wants::of(filter)?;
+        let (queries, waiting) = &mut *self.0.lock();
+        queries.retain(|it| it.ping > answered && it.came.elapsed() <= JOINED_WITHIN);
+        let at = queries.iter().position(|it| it.wants.leads_to(&wants));
+        if let Some(query) = at.and_then(|at| queries.remove(at)) {
+            return Some(Join::Made(query.last_block));
         }
-        query.last_block.await.ok()
+        wants.start.map(|_| {
+            let (query, awaited) = oneshot::channel();
+            waiting.retain(|it| !it.query.is_closed());
+            waiting.push_back(Waiting { wants, query });
+            Join::Awaited(awaited)
+        })
     }
-
-    fn take(&self, wants: u64) -> Option<Query> {
-        let mut queries = self.0.lock();
-        let at = queries.iter().rposition(|it| it.wants == wants)?;
-        queries.remove(at)
-    }
-}
-
-/// A digest, so that a socket keeps no filter.
-fn wants(Filter { addresses, topics, .. }: &Filter) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (addresses, topics).hash(&mut hasher);
-    hasher.finish()
 }

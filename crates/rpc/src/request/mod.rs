@@ -120,10 +120,10 @@ impl<'a> Request<'a> {
         if let Err(error) = self.take_on(&body).await {
             return Reply::refusal_of(&body, &error, self.api.budget.hold());
         }
+        let is_only = |method| matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == method));
         // web3.py asks for the chain's id after each payment, and reports the payment as failed if five
         // tries fail. So each waits for a recovery to end, unless a balancer will try another node.
-        let asks_id = self.ledger.is_err()
-            && matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == "eth_chainId"));
+        let asks_id = self.ledger.is_err() && is_only("eth_chainId");
         if asks_id && self.attempt.request.is_none() {
             Box::pin(self.await_recovery()).await;
         }
@@ -149,9 +149,9 @@ impl<'a> Request<'a> {
         let awaiting = std::mem::take(&mut held.awaiting);
         let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
         // A balancer takes a while to notice, and its client may be asking after a payment.
-        let may_retry = self.attempt.request.is_some() || asks_id;
+        let may_retry = || self.attempt.request.is_some() || asks_id || is_only(methods::FILL);
         let is_unfit = self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
-        let is_for_another = is_unfit && may_retry;
+        let is_for_another = is_unfit && may_retry();
         let mut reply = writer.finish(held);
         (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
         reply
@@ -165,6 +165,11 @@ impl<'a> Request<'a> {
             sleep(RECOVERY_PAUSE).await;
             self.ledger = self.api.backend.ledger().ok_or(RECOVERING);
         }
+    }
+
+    /// Has the reply say that another node may do better, as it does when this one is behind.
+    pub fn hand_back(&self) {
+        self.is_behind.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// `fate` is told what becomes of the reply.

@@ -153,6 +153,7 @@ impl Server {
                     Poll::Ready(Some(Notice::Messages(messages, hold))) => {
                         frames::send_messages(outbox, messages, hold);
                     }
+                    Poll::Ready(Some(Notice::Ping)) => {}
                     Poll::Ready(Some(Notice::Ended(reason))) => {
                         ending = Some(Ok((CloseCode::Again, reason.into())));
                     }

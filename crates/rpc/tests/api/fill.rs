@@ -9,12 +9,28 @@ use forewarn_ledger::testing::{BALANCE, SPEC, Wallet};
 use forewarn_types::NodeId;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, assert_error, quantity};
+use crate::cluster::{Cluster, Node, assert_error, quantity};
 
 const FILL: &str = "eth_fillTransaction";
 
 fn number(value: &Value) -> u128 {
     serde_json::from_value::<U256>(value.clone()).unwrap().to()
+}
+
+/// The `most` answers, or all until the payment's terms are used up. Its tip alone has as many as the base fee.
+async fn fills(node: &Node, params: Value, most: usize) -> Vec<Value> {
+    let mut all = Vec::new();
+    while all.len() < most {
+        match node.try_ask(FILL, params.clone()).await {
+            Ok(mut filled) => all.push(filled["tx"].take()),
+            Err(error) => {
+                assert_error(&error, 3, "an equal transaction");
+                assert_eq!(all.len() as u64, SPEC.base_fee);
+                break;
+            }
+        }
+    }
+    all
 }
 
 #[tokio::test]
@@ -62,8 +78,7 @@ async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
     for spare in [0, 1, 21_000, 1 << 30] {
         let value = BALANCE - 21_000 * u128::from(SPEC.base_fee) - spare;
         let call = json!([{"from": from, "to": to, "value": quantity(value)}]);
-        for _ in 0..20 {
-            let tx = node.ask(FILL, call.clone()).await["tx"].take();
+        for tx in fills(node, call, 20).await {
             assert!(number(&tx["gas"]) * number(&tx["maxFeePerGas"]) + value <= BALANCE, "{tx}");
         }
     }
@@ -81,8 +96,7 @@ async fn a_payment_that_follows_others_on_their_way_needs_at_most_twice_its_fee(
     let price = u128::from(SPEC.base_fee);
     for mut call in [json!({}), json!({"gas": "0x5208"}), json!({"gasPrice": quantity(price)})] {
         (call["from"], call["to"], call["nonce"]) = (json!(from), json!(to), json!("0x9"));
-        for _ in 0..100 {
-            let tx = node.ask(FILL, json!([call])).await["tx"].take();
+        for tx in fills(node, json!([call]), 100).await {
             let cap = number(tx.get("maxFeePerGas").unwrap_or(&tx["gasPrice"]));
             // viem adds a fifth.
             assert!(number(&tx["gas"]) * (cap * 6 / 5) <= 2 * 21_000 * price, "{tx}");

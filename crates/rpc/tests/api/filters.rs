@@ -22,6 +22,7 @@ async fn each_change_is_delivered_once_whichever_node_is_polled() {
     let logs = json!([nodes[0].ask("eth_newFilter", filter).await]);
     let blocks = json!([nodes[1].ask("eth_newBlockFilter", json!([])).await]);
     let hashes = json!([nodes[2].ask("eth_newPendingTransactionFilter", json!([])).await]);
+    assert_eq!(values(&nodes[2].ask(CHANGES, logs.clone()).await), [0]);
     for round in 1..=3 {
         let (node, next) = (&nodes[round % 3], &nodes[(round + 1) % 3]);
         let block = cluster.commit([wallet.register(0, round as u64), other.register(0, 99)]);

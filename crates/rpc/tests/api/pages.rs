@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, assert_error, call, hex};
 use crate::polls::{CHANGES, poll};
 
 /// Commits `count` transactions, each of which logs 128 KiB. Returns their hashes.
-fn log_much(cluster: &Cluster, wallet: &mut Wallet, count: usize) -> Vec<Value> {
+pub fn log_much(cluster: &Cluster, wallet: &mut Wallet, count: usize) -> Vec<Value> {
     let code = alloy_primitives::hex!("620200005fa000");
     let block = cluster.commit((0..count).map(|_| wallet.sign(None.into(), U256::ZERO, &code)));
     block.transactions.iter().map(|it| json!(it.hash)).collect()

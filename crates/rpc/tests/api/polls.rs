@@ -29,8 +29,8 @@ async fn a_filter_goes_on_through_other_nodes_when_its_own_is_stuck() {
     let id = json!([nodes[1].ask("eth_newFilter", json!([{"fromBlock": "0x0"}])).await]);
     cluster.hold(1, true);
     cluster.commit([wallet.register(0, 7)]);
-    assert_eq!(values(&nodes[0].ask("eth_getFilterLogs", id.clone()).await), [7]);
     assert_eq!(values(&nodes[0].ask(CHANGES, id.clone()).await), [7]);
+    assert_eq!(values(&nodes[0].ask("eth_getFilterLogs", id.clone()).await), [7]);
 
     cluster.commit([wallet.register(0, 8)]);
     let asked = [CHANGES, "eth_getFilterLogs"].map(|method| nodes[1].error(method, id.clone()));

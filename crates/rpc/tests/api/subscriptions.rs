@@ -1,5 +1,7 @@
 //! Subscriptions over WebSocket.
 
+use std::collections::HashMap;
+
 use alloy_primitives::{U256, hex};
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
@@ -141,20 +143,57 @@ async fn subscriptions_and_filters_keep_to_their_blocks_and_give_whole_transacti
     assert_eq!(node.ask("eth_getFilterChanges", json!([ids[1]])).await, json!(transactions));
 }
 
+/// Sends the client's `count`th query of a wallet's logs, and waits for its answer with nothing read.
+async fn query_unread(client: &mut Client, wallet: &Wallet, count: usize) {
+    let query = call(1, "eth_getLogs", json!([{"fromBlock": "0x0", "topics": own(wallet)}]));
+    client.0.send(Message::text(query.to_string())).await.unwrap();
+    let MaybeTlsStream::Plain(socket) = client.0.get_ref() else { unreachable!() };
+    eventually(async || {
+        let mut waiting = [0; 4096];
+        let bytes = socket.peek(&mut waiting).await.unwrap();
+        waiting[..bytes].windows(6).filter(|it| it == b"result").count() == count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn each_query_is_joined_once_and_in_turn_and_only_by_a_subscription_of_its_logs() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, mut wallet) = (Client::connect(&cluster.nodes[0]).await, Wallet::new(0));
+    for count in [1, 2] {
+        query_unread(&mut client, &wallet, count).await;
+        cluster.commit([wallet.register(0, 1)]);
+    }
+    for (id, topics) in (2..).zip([json!([]), own(&wallet), own(&wallet), own(&wallet)]) {
+        let subscribe = call(id, "eth_subscribe", json!(["logs", {"topics": topics}]));
+        client.0.feed(Message::text(subscribe.to_string())).await.unwrap();
+    }
+    client.0.flush().await.unwrap();
+    let (mut ids, mut heard) = (HashMap::new(), [(); 4].map(|()| Vec::new()));
+    while !heard.iter().all(|blocks| blocks.last() == Some(&json!("0x3"))) {
+        let message = client.next().await;
+        let params = &message["params"];
+        match message["id"].as_u64() {
+            Some(1) => {}
+            Some(id) => {
+                ids.insert(message["result"].clone(), id as usize - 2);
+                if ids.len() == heard.len() {
+                    cluster.commit([wallet.register(0, 1)]);
+                }
+            }
+            None => {
+                heard[ids[&params["subscription"]]].push(params["result"]["blockNumber"].clone())
+            }
+        }
+    }
+    assert_eq!(json!(heard), json!([["0x3"], ["0x1", "0x2", "0x3"], ["0x2", "0x3"], ["0x3"]]));
+}
+
 /// The blocks that a subscription hears of, if a payment comes after a query and one after itself.
 async fn heard_after_a_query(reads_between: bool, topics: fn(&Wallet) -> Value) -> Vec<Value> {
     let cluster = Cluster::start(1).await;
     let (mut client, mut wallet) = (Client::connect(&cluster.nodes[0]).await, Wallet::new(0));
-    let query = call(1, "eth_getLogs", json!([{"fromBlock": "0x0", "topics": own(&wallet)}]));
-    client.0.send(Message::text(query.to_string())).await.unwrap();
-    // The query has been answered once a reply is there to be read.
-    let MaybeTlsStream::Plain(socket) = client.0.get_ref() else { unreachable!() };
-    eventually(async || {
-        let mut waiting = [0; 256];
-        let count = socket.peek(&mut waiting).await.unwrap();
-        waiting[..count].windows(6).any(|it| it == b"result")
-    })
-    .await;
+    query_unread(&mut client, &wallet, 1).await;
     if reads_between {
         client.next().await;
         client.ask("eth_blockNumber", json!([])).await;
