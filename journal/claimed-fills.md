@@ -1,0 +1,32 @@
+# A fill that another node might repeat is claimed from a majority
+
+viem [reported ten receipts for one payment](bugs/W2-ten-receipts-for-one-payment.md) whenever `eth_fillTransaction` gave equal answers. Each node varies a limit by numbers of its own, but that fails where
+the caller fixes the terms, the numbers are few, or a node forgets which it has used. The rule is now that the cluster gives no transaction twice within 10 s.
+
+| A fill | Is checked |
+|---|---|
+| Has a random one of at least 65,536 numbers, as a funded payer's ordinary payment does | Only against its own node's table, since no other node has that number |
+| Any other: fixed terms, a charged price, a nonce that is ahead, a payer with code | By the leader, and then by all the others, of which it needs a majority and no objection |
+
+The leader's part is only to pick one of several calls at once. Safety comes from the majority. A call that loses tries its next number, up to 32 times, and then waits for the sender's next nonce.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Ask only the leader | A new leader knows nothing of the old one's fills, and a failover is when payments pile up |
+| The same, and a new leader refuses for 10 s | Every planned restart would stop such payments |
+| Ask only a majority | Ten calls at once split the votes, and none wins |
+| Claim every fill | Each node would work for every viem payment of the cluster, to remove a chance of one in 4,096 or less after a restart |
+| Put claims in the log | A read that needs no signature would cost disk for ever |
+| Hand out the next nonce at once | A fill that is never sent leaves a gap |
+| Leave a failed fill's code as it was | viem hides every code but 3, and signs equal bytes. One recovering node would be enough |
+
+**Measured** on five nodes of a test build, on a busy machine. Ten equal payments with fixed fees made ten payments in each of three runs, and fifty made fifty. Before, ten made one or two.
+CPU for a fill, in µs and with each node's idle work, in three runs of 8,000 fills, 32 at a time:
+
+| Fill | Its node | The leader | Another follower |
+|---|---|---|---|
+| Not claimed | 364-381 | 151-194 | 44-59 |
+| Claimed | 538-620 | 230-246 | 128-136 |
+
+**Cost.** A claim takes two more round trips, and about 80 µs of every other node. So it does not scale out: if a nonce manager's fills ever come by the thousands a second, claims should travel in batches.
+A wallet that prepares one fixed payment twice within 10 s gets an error, which viem calls a revert. So does a payment whose four fills all meet a failing node, where viem used to go on alone.
