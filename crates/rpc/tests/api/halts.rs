@@ -65,7 +65,8 @@ async fn every_read_is_refused_from_the_wrong_block_on_and_none_before_it() {
     let refused = [reads_of(&wrong), reads_of(&later), tags.concat(), vec![fill]].concat();
     for (method, params) in refused.clone() {
         let error = node.try_ask(method, params).await.expect_err(method);
-        assert_error(&error, -32002, "block 2 is wrong");
+        let code = if method == "eth_fillTransaction" { 3 } else { -32002 };
+        assert_error(&error, code, "block 2 is wrong");
     }
     cluster.script().wrong_block = None;
     for (method, params) in refused {
