@@ -165,7 +165,7 @@ fn is_open_to_old_releases(dir: &Path) -> bool {
     fs::File::options().write(true).create(true).truncate(false).open(dir.join("lock")).is_ok()
 }
 
-/// If `FOREWARN_OLD_PROGRAM` names such a release, it is run too.
+/// If `FOREWARN_OLD_PROGRAM` names 0.4.0, it is run too.
 fn check_old_releases_refuse(dir: &Path) {
     assert!(!is_open_to_old_releases(dir), "{}", dir.display());
     let Some(program) = std::env::var_os("FOREWARN_OLD_PROGRAM") else { return };
@@ -181,6 +181,21 @@ fn check_old_releases_refuse(dir: &Path) {
         assert!(error.contains("lock: Is a directory"), "{error}");
     }
     assert!(contents(dir) == before);
+}
+
+/// It does if `data/unpacked` has two stamps, and neither is that of its key.
+fn check_0_4_0_refuses_the_data_alone(dir: &Path) {
+    let noted = fs::read_to_string(dir.join("data/unpacked")).unwrap();
+    let (node, cluster) = noted.split_once(' ').unwrap();
+    for (noted, key) in [(node, "keys/node.pem"), (cluster, "keys/authority.pem")] {
+        let own = forewarn_types::certificate_stamp(&fs::read(dir.join(key)).unwrap());
+        assert!(noted != own && noted.len() == own.len() && hex::decode(noted).is_ok());
+    }
+    let Some(program) = std::env::var_os("FOREWARN_OLD_PROGRAM") else { return };
+    let before = contents(&dir.join("data"));
+    fs::remove_dir_all(dir.join("lock")).unwrap();
+    fails(Command::new(program).args(["node", "--dir"]).arg(dir));
+    assert!(contents(&dir.join("data")) == before);
 }
 
 fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -220,6 +235,7 @@ fn every_releases_node_folders_open_whole_and_go_on() {
         check_going_on(&mut cluster, answers);
         MEMBERS.into_iter().for_each(|id| check_old_releases_refuse(&cluster.node_dir(id)));
         check_old_releases_refuse(&cluster.scratch().join("backup"));
+        check_0_4_0_refuses_the_data_alone(&cluster.node_dir(1));
     });
 }
 

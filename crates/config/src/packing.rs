@@ -54,15 +54,30 @@ pub struct KeysNote {
 }
 
 impl KeysNote {
+    /// Inverted, so that 0.4.0 takes the data for another cluster's. It then refuses `data/` even in a
+    /// folder whose lock lets it in, as when a host's system disk has been rolled back.
+    fn text(&self) -> String {
+        self.stamps.each_ref().map(|it| inverted(it)).join(" ")
+    }
+
     fn is_written(&self) -> bool {
-        fs::read_to_string(&self.path).is_ok_and(|it| it == self.stamps.join(" "))
+        fs::read_to_string(&self.path).is_ok_and(|it| it == self.text())
+    }
+
+    /// The same, or as 0.4.0 wrote it.
+    fn is_own(&self) -> bool {
+        fs::read_to_string(&self.path)
+            .is_ok_and(|it| it == self.text() || it == self.stamps.join(" "))
     }
 
     /// Both stamps must differ, and be well formed, so that damage to the note does not pass for that.
     fn is_another_clusters(&self) -> bool {
         let noted = fs::read_to_string(&self.path).unwrap_or_default();
         let differs = |noted: &str, own: &String| {
-            noted != own && noted.len() == own.len() && hex::decode(noted).is_ok()
+            noted != own
+                && noted != inverted(own)
+                && noted.len() == own.len()
+                && hex::decode(noted).is_ok()
         };
         let [node, cluster] = &self.stamps;
         noted.split_once(' ').is_some_and(|it| differs(it.0, node) && differs(it.1, cluster))
@@ -70,7 +85,7 @@ impl KeysNote {
 
     /// Even if it seems written, since an attempt may have failed only in its last sync.
     pub fn write(&self) -> Result<()> {
-        replace_file(&self.path, &self.stamps.join(" "))
+        replace_file(&self.path, &self.text())
     }
 }
 
@@ -90,13 +105,7 @@ impl NodeFolder {
     /// Comes before anything is written in the folder. Returns a note that the disk has not taken yet.
     pub fn unpack(&self) -> Result<Option<KeysNote>> {
         match self.packing()? {
-            // Neither a full disk nor a copy that is still under way may keep the node down.
-            Packing::None => {
-                return Ok(self
-                    .keys_note()
-                    .ok()
-                    .filter(|it| !it.is_written() && it.write().is_err()));
-            }
+            Packing::None => {}
             Packing::CopiedAgain => drop(self.remove_packaging()),
             Packing::ToUnpack => {
                 self.keys_note()?.write()?;
@@ -113,7 +122,8 @@ impl NodeFolder {
                 sync(&self.data())?;
             }
         }
-        Ok(None)
+        // Neither a full disk nor a copy that is still under way may keep the node down.
+        Ok(self.keys_note().ok().filter(|it| !it.is_written() && it.write().is_err()))
     }
 
     /// Fails if [`Self::unpack`] would refuse the folder.
@@ -187,7 +197,7 @@ impl NodeFolder {
     }
 
     fn has_run_with_its_keys(&self) -> Result<bool> {
-        Ok(self.keys_note()?.is_written())
+        Ok(self.keys_note()?.is_own())
     }
 
     fn keys_note(&self) -> Result<KeysNote> {
@@ -208,6 +218,10 @@ impl NodeFolder {
         }
         self.labels()?.iter().try_for_each(|it| remove(it))
     }
+}
+
+fn inverted(stamp: &str) -> String {
+    stamp.chars().filter_map(|digit| char::from_digit(15 - digit.to_digit(16)?, 16)).collect()
 }
 
 fn is_label(path: &Path) -> bool {
