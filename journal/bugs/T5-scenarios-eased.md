@@ -17,7 +17,7 @@ The eased runs stay beside them, since the manual's figures are theirs, and it n
 | The bank never catches up | Too | [Its connections fill at a gap](H18-pile-after-a-short-cut.md). `a_bank_whose_connections_fill_at_a_gap_catches_up` is expected to fail |
 | Other payments are refused 4 to 9 s after the overload | No | Mostly the audit: without it, 28 of 100,000 were. The machine carries less, so senders' arrears last longer, and the generator was still 1 to 2 s late. The share for a pile was not timed alone |
 | The uncapped flood gets 7-19% of other payments refused | No, though their p99 is over 200 ms | The audit, on a machine that the flood has filled, and [the flood's share](#the-flood-keeps-a-third-of-the-leader). They are refused for the leader's backlog. None was with the audit off, or on five nodes |
-| Some of the flood is neither applied nor refused | Too | Partly the generator, which gave a call up 15 s after it fell due, even if it had only just sent it. In these two runs, a refusal within 15 s of the sending now counts. `a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted` shows that. The rest [timed out behind gaps](#calls-that-timed-out-behind-gaps), which is fixed |
+| Some of the flood is neither applied nor refused | Too | Partly the generator, which gave a call up 15 s after it fell due, even if it had only just sent it. In 0.4.0 these two runs let a refusal within 15 s of the sending count, which was weaker than their first condition. That condition is back, and the report counts such refusals apart, so a miss can be told from a call that never got a verdict. The rest [timed out behind gaps](#calls-that-timed-out-behind-gaps), which is fixed |
 
 [Having the audit give way](H-audit-delays-payments.md) did not mend the second or the third. With `SCHED_IDLE`, which leaves it no floor, one run still refused 1% of the others.
 

@@ -128,15 +128,16 @@ fn no_limit_on_threads_ends_a_start() {
         faults.limit_threads(*spare);
         nodes.start_node(id);
         let deadline = Instant::now() + Duration::from_secs(15);
-        eventually("it begins again, or waits", || {
+        eventually(&format!("with {spare} threads it begins again, or has started"), || {
             let has_said = shortages(&nodes, id) > before;
-            (has_said || Instant::now() > deadline).then_some(has_said)
+            // Only a node whose parts have all started knows its term.
+            let status = || nodes.client(id).try_call("forewarn_status", json!([]));
+            let has_started = || status().is_ok_and(|it| it["term"] != 0);
+            (has_said || Instant::now() > deadline && has_started()).then_some(has_said)
         })
     };
     let enough = (0..).find(|spare| !begins_again(spare)).unwrap();
-    let said = fs::read_to_string(nodes.node_dir(id).join("node.log")).unwrap();
-    // The audit is among the last to start.
-    assert!(said.contains("cannot start the audit"), "it fell silent with {enough} threads");
+    assert!(enough > 20, "it started with {enough} threads");
     // The same process.
     faults.end();
     nodes.wait_until_serving(id);

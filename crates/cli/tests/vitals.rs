@@ -176,23 +176,19 @@ fn a_leader_that_payments_cannot_reach_hands_over() {
                 scope.spawn(move || client.send(&raw));
             }
         });
-        let log = std::fs::read_to_string(devnet.node_dir(leader).join("node.log")).unwrap();
-        log.contains("unfit to lead: payments cannot pass").then_some(())
+        has_left_for_a_jam(&devnet, leader).then_some(())
     });
 }
 
-/// A successor could commit none of its own clients' large payments, and would be replaced in its turn.
-#[test]
-#[should_panic(expected = "known bug H-narrow-network")]
-fn a_leader_stays_if_large_packets_reach_no_node() {
-    let (devnet, faults) = start_with_faults();
-    let (leader, began) = (devnet.leader(), Instant::now());
-    let term = || devnet.client(leader).call("forewarn_status", json!([]))["term"].take();
-    let first = term();
-    faults.narrow(0);
-    while term() == first && began.elapsed() < PATIENCE {
+/// Sends large payments through the `followers` until `is_done`, or for `time`. Returns whether it is.
+fn jam(devnet: &Devnet, followers: &[u8], time: Duration, is_done: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !is_done() {
+        if began.elapsed() > time {
+            return false;
+        }
         thread::scope(|scope| {
-            for id in devnet.ids().into_iter().filter(|id| *id != leader) {
+            for &id in followers {
                 let raw = hex::encode_prefixed(large_payment(&mut Wallet::new(id.into())));
                 let client = devnet.client(id);
                 scope.spawn(move || {
@@ -201,5 +197,42 @@ fn a_leader_stays_if_large_packets_reach_no_node() {
             }
         });
     }
-    assert_eq!(term(), first, "known bug H-narrow-network");
+    true
+}
+
+fn has_left_for_a_jam(devnet: &Devnet, id: u8) -> bool {
+    let log = std::fs::read_to_string(devnet.node_dir(id).join("node.log")).unwrap();
+    log.contains("unfit to lead: payments cannot pass")
+}
+
+#[test]
+#[should_panic(expected = "known bug H-idle-links")]
+fn a_leader_hands_over_if_every_link_that_carries_payments_is_jammed() {
+    let (devnet, faults) = start_with_faults();
+    // On a busy machine an election may come first, and then its winner is tried.
+    let has_left = eventually("a leader hands over, or stays though it knows", || {
+        let leader = devnet.leader();
+        let status = || devnet.client(leader).call("forewarn_status", json!([]));
+        let (term, used) = (status()["term"].take(), [1, 2].map(|step| (leader + step) % 5));
+        faults.end();
+        faults.narrow(devnet.ports.base() + 33 + u16::from(leader));
+        // Over twice what the rule takes.
+        jam(&devnet, &used, Duration::from_secs(40), || status()["term"] != term);
+        let (has_left, status) = (has_left_for_a_jam(&devnet, leader), status());
+        let knows = status["alarm"].as_str().is_some_and(|it| it.contains("payments cannot pass"));
+        (has_left || knows && status["term"] == term).then_some(has_left)
+    });
+    assert!(has_left, "known bug H-idle-links: it stays");
+}
+
+/// A successor could commit none of its own clients' large payments, and would be replaced in its turn.
+#[test]
+#[should_panic(expected = "known bug H-narrow-network")]
+fn a_leader_stays_if_large_packets_reach_no_node() {
+    let (devnet, faults) = start_with_faults();
+    let (leader, mut followers) = (devnet.leader(), devnet.ids());
+    followers.retain(|id| *id != leader);
+    faults.narrow(0);
+    let one_has_left = || (0..5).any(|id| has_left_for_a_jam(&devnet, id));
+    assert!(!jam(&devnet, &followers, PATIENCE, one_has_left), "known bug H-narrow-network");
 }

@@ -226,19 +226,19 @@ impl Cluster {
     /// Lets everyone talk, and times each node out in turn, until all have announced a new entry.
     /// They may instead wait for a damaged entry that has no copy.
     fn heal(&self, mut state: State) -> Option<State> {
-        let before = state.committed.len();
+        let (before, mut stopped) = (state.committed.len(), Vec::new());
         for id in (0..self.nodes).cycle().take(6 * usize::from(self.nodes)) {
             state.talk(self, Cause::Timeout(id), ALL, u8::MAX);
             state.talk(self, Cause::Proposal(id), ALL, u8::MAX);
             // As the node asks, the operator starts the lost ones on empty disks.
             if let Some(Wait::NoMajority(lost)) = state.nodes[usize::from(id)].core.status().waiting
             {
-                for id in lost {
+                for id in lost.into_iter().filter(|id| !stopped.contains(id)) {
                     Arc::make_mut(&mut state.nodes[usize::from(id)]).gone = false;
                     state.restart(self, id, |disk| *disk = Image::default());
                 }
             }
-            // And chooses the side that has the receipts.
+            // And stops and names the side that lacks receipts. It returns later, with its disks as they are.
             if let Some(Wait::Rival { newest, rival }) =
                 state.nodes[usize::from(id)].core.status().waiting
             {
@@ -246,7 +246,15 @@ impl Cluster {
                 assert!(!log.contains(state.nodes[usize::from(rival)].disk.shape().last()));
                 let loser =
                     if state.committed.iter().all(|id| log.contains(*id)) { rival } else { newest };
-                state.restart(self, loser, |disk| *disk = Image::default());
+                Arc::make_mut(&mut state.nodes[usize::from(loser)]).gone = true;
+                state.restart(self, loser, |_| {});
+                state.force.as_mut().expect("it is being forced").lost.push(loser);
+                stopped.push(loser);
+            }
+            if state.committed.len() > before {
+                for id in stopped.drain(..) {
+                    Arc::make_mut(&mut state.nodes[usize::from(id)]).gone = false;
+                }
             }
             let settled = |node: &Arc<Node>| {
                 node.gone || node.announced > before && node.role() != Role::Recovering

@@ -28,8 +28,6 @@ enum Must {
     AllRefusedAtOnce,
     /// Every awkward one is applied or refused.
     Decided,
-    /// The same, in a time that counts from its sending: its sender's queue outlasts the timeout.
-    DecidedOnceSent,
     SomeApplied,
     SomeShed,
     /// An awkward one is refused only with the error for a long transaction.
@@ -44,7 +42,6 @@ const DELAYED: Must = Ordinary(P99_LIMIT_MS + 100.0);
 const IN_ORDER: &[Must] = &[Ordinary(1e3), AllWithin(1e3)];
 const SERVED_AGAIN: &[Must] = &[Overloaded, AllWithin(1e3)];
 const SHED: &[Must] = &[UNHARMED, SomeShed, SomeApplied, Decided];
-const SHED_LATE: &[Must] = &[UNHARMED, SomeShed, SomeApplied, DecidedOnceSent];
 const HARMLESS: &[Must] = &[UNHARMED, Decided];
 const SERVED: &[Must] = &[UNHARMED, Decided, SomeApplied];
 
@@ -66,8 +63,8 @@ const ROWS: &[Row] = {
         (Bank, "after-3s-http", OVERLOAD, "--resend-after 3000", SERVED_AGAIN),
         (Flood, "in-order", CHECKOUT, "--beside bulk:80000 --lone --queue 8000", SHED),
         (Flood, "far-nonce", CHECKOUT, "--beside bulk:80000 --lone --queue 8000 --ahead 16000", SHED),
-        (Flood, "uncapped", CHECKOUT, "--beside bulk:80000 --lone", SHED_LATE),
-        (Flood, "uncapped-far-nonce", CHECKOUT, "--beside bulk:80000 --lone --ahead 16000", SHED_LATE),
+        (Flood, "uncapped", CHECKOUT, "--beside bulk:80000 --lone", SHED),
+        (Flood, "uncapped-far-nonce", CHECKOUT, "--beside bulk:80000 --lone --ahead 16000", SHED),
         (Neighbours, "early-nonces", CHECKOUT, "--beside penniless:8000 --ahead 1 --apart", HARMLESS),
         (Neighbours, "authorizations-unfunded", CHECKOUT, "--beside authorizations-unfunded:600 --apart", HARMLESS),
         (Neighbours, "authorizations-funded", CHECKOUT, "--beside authorizations:150 --apart", SERVED),
@@ -123,10 +120,6 @@ pub(super) fn judge(report: &Report, judge: &mut Judge) {
             }
             Decided => {
                 judge.at_most("neither applied nor refused", report.checked.undecided as f64, 0.0)
-            }
-            DecidedOnceSent => {
-                let undecided = report.checked.undecided - report.checked.refused_late;
-                judge.at_most("neither applied nor refused", undecided as f64, 0.0)
             }
             SomeApplied => judge.at_least("awkward ones receipted", awkward.receipted as f64, 1.0),
             // Otherwise it was no flood.

@@ -252,9 +252,7 @@ fn a_dead_founder_is_replaced_in_a_cluster_that_grew_to_an_even_size() {
     succeeds(cluster.nodes.command(&replace).arg("--create-only"));
     cluster.run([6]);
     let output = cluster.nodes.command(&replace).output().unwrap();
-    assert!(
-        output.status.success(),
-        "known bug P-replace: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!error.contains("node 0 must catch up, or be removed"), "known bug P-replace: {error}");
+    assert!(output.status.success(), "{error}");
 }

@@ -14,7 +14,7 @@ pub fn with_faults(mut cluster: Cluster) -> (Cluster, ReadFaults) {
     (cluster, faults)
 }
 
-fn await_replaced(faults: &ReadFaults, files: &[PathBuf]) {
+pub fn await_replaced(faults: &ReadFaults, files: &[PathBuf]) {
     eventually("each is replaced", || files.iter().all(|it| faults.is_replaced(it)).then_some(()));
 }
 
@@ -22,7 +22,7 @@ fn await_calm(cluster: &Cluster) {
     eventually("nothing is wrong", || cluster.devnet.problems().is_empty().then_some(()));
 }
 
-fn holds_within(seconds: u64, condition: impl Fn() -> bool) -> bool {
+pub fn holds_within(seconds: u64, condition: impl Fn() -> bool) -> bool {
     let deadline = Instant::now() + Duration::from_secs(seconds);
     while !condition() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(100));
@@ -57,7 +57,7 @@ fn segments_with_bad_sectors_are_replaced_on_every_node_while_it_serves() {
 }
 
 /// A segment ends only between writes, and nodes may have stored different runs of entries with one.
-fn cut_entry_by_entry(data: &Path, segment: ByteSize) {
+pub fn cut_entry_by_entry(data: &Path, segment: ByteSize) {
     let (mut writer, log) = Log::open(&data.join("log"), Disk::cached().unwrap()).unwrap();
     let entry = |index| log.entries(index, 1).unwrap().remove(0);
     let entries = Vec::from_iter((2..=log.end().index).map(entry));

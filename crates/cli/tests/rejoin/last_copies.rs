@@ -133,3 +133,35 @@ fn a_forced_start_gives_up_an_unreadable_file_only_by_name_and_keeps_it() {
     cluster.devnet.wait_until_serving(0);
     assert!(holds_inode(&cluster.data(0).join("log/given-up-1"), inode));
 }
+
+/// A file's name then shows that its node has the best log, so the node does not wait for the reads to work.
+#[test]
+fn a_fault_that_passes_costs_no_block_of_two_files_that_began_among_the_last_payments() {
+    let (mut cluster, mut faults) = with_faults(Cluster::start(|_, _| {}));
+    succeeds(&mut cluster.devnet.command(&["move-leader", "--to", "0"]));
+    [3, 4].into_iter().for_each(|id| cluster.devnet.end_node(id, Signal::TERM));
+    cluster.pay(2);
+    let before = cluster.devnet.client(0).call("forewarn_status", json!([]))["head"].take();
+    cluster.pay(1);
+    cluster.devnet.stop();
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    for id in [0, 1] {
+        let (mut writer, log) = Log::open(&cluster.data(id).join("log"), Disk::plain()).unwrap();
+        let kept = log.index_of_block(before.as_u64().unwrap()).unwrap();
+        let entry = |index| log.entries(index, 1).unwrap().remove(0);
+        let rest = Vec::from_iter((kept + 1..=log.end().index).map(entry));
+        writer.truncate_after(kept).unwrap();
+        writer.set_segment_bytes(1);
+        writer.append(&rest).unwrap();
+        faults.spoil(&log.segment_path(kept + 1), 0..u64::MAX);
+    }
+    (0..5).for_each(|id| cluster.devnet.start_node(id));
+    eventually("one stops waiting", || {
+        (0..2).find_map(|id| cluster.log(id).find("has bad sectors; what"))
+    });
+    faults.end();
+    // Three disks may count as empty by now.
+    force(&cluster, "2");
+    cluster.check(3);
+    cluster.check(0);
+}

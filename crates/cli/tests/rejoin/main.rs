@@ -13,6 +13,7 @@ mod moves;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
 mod shaped;
+mod uneven;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -203,9 +203,11 @@ fn damaged_copies_mend_each_other_once_the_old_path_leads_to_them() {
 #[should_panic(expected = "known bug L-stand-in")]
 fn files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged() {
     let (mut cluster, damaged, _) = with_damaged_copy(in_another_record);
-    // Several rounds of repairs.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    assert!(damaged.iter().all(|it| it.0.exists()), "known bug L-stand-in: no copy is used");
+    if !bad_sectors::holds_within(30, || damaged.iter().any(|it| it.0.exists())) {
+        let problems = cluster.devnet.problems();
+        let waits = |id| problems.contains(&format!("node-{id}, so keep that"));
+        assert!(!(0..5).all(waits), "known bug L-stand-in: every node waits for the old folder");
+    }
     await_return(&cluster, &damaged);
     cluster.check(0);
 }

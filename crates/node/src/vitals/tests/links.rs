@@ -13,8 +13,6 @@ fn unfit(links: &mut Links, seconds: Range<u64>, peers: &str) -> Vec<u64> {
                 'x' => [0, 0],
                 'D' => [60, 0],
                 'J' => [60, second % 3],
-                // It has no clients, so no large packet has tried its link.
-                'i' => [60, 60],
                 // Reset twice; and paused again and again, which resets both.
                 'r' => [60, if second < 4 { second } else { second - 4 }],
                 'p' => [second % 12, 0],
@@ -44,13 +42,6 @@ fn no_faults_of_a_minority_and_no_brief_ones_make_a_node_unfit() {
         let jammed = (0..).zip(peers.chars()).filter(|it| "DJ".contains(it.1)).map(|it| it.0);
         assert_eq!(links.jammed, Vec::from_iter(jammed), "{peers}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known bug H-idle-links")]
-fn a_leader_is_unfit_if_every_link_that_carries_payments_is_jammed() {
-    let seconds = unfit(&mut Links::default(), 0..16, "JJJJiiii");
-    assert_eq!(seconds, [15], "known bug H-idle-links");
 }
 
 #[test]
