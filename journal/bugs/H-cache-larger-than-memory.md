@@ -11,3 +11,6 @@ and such nodes run today. A container's own limit is not read.
 **Test.** `settings_that_would_take_a_node_out_are_refused`, in `crates/cli/tests/operator/restarts.rs`, failed without the fix.
 
 **Cost.** None.
+
+**S5: the same check passed a cache of all the memory, and ignored containers.** The tester of outside assumptions found both. The limit is now the cgroup's, where there is one, and the trial counts the memory beside the cache.
+A start still counts only the cache: refusing there takes down a node that may have run for years, and refusing a restart costs nothing. The same test has the new case.

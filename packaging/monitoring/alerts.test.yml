@@ -123,6 +123,8 @@ tests:
       - {series: 'forewarn_disk_free_bytes{job="forewarn", instance="a"}', values: 90x100}
       - {series: 'forewarn_disk_size_bytes{job="forewarn", instance="b"}', values: 1000x100}
       - {series: 'forewarn_disk_free_bytes{job="forewarn", instance="b"}', values: 450-1x100}
+      - {series: 'forewarn_archive_size_bytes{job="forewarn", instance="a"}', values: 1000x100}
+      - {series: 'forewarn_archive_free_bytes{job="forewarn", instance="a"}', values: 90x100}
     promql_expr_test:
       - expr: *firing
         eval_time: 5m
@@ -130,6 +132,7 @@ tests:
       - expr: *firing
         eval_time: 15m
         exp_samples:
+          - {labels: '{alertname="ForewarnArchiveNearlyFull", instance="a"}', value: 1}
           - {labels: '{alertname="ForewarnDiskNearlyFull", instance="a"}', value: 1}
           - {labels: '{alertname="ForewarnDiskNearlyFull", instance="b"}', value: 1}
 

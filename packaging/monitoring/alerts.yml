@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its disk free, or will fill it within a day."
 
+      - alert: ForewarnArchiveNearlyFull
+        expr: forewarn_archive_free_bytes < 0.1 * forewarn_archive_size_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under a tenth of its archive's volume free."
+
       - alert: ForewarnNodeDown
         expr: up{job=~"forewarn.*"} == 0
         for: 1m

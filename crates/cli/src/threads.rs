@@ -1,4 +1,4 @@
-//! A command that has failed for want of a thread.
+//! A command that has failed for want of a thread, or of a context for asynchronous reads.
 
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
@@ -20,12 +20,25 @@ pub fn is_shortage(error: &anyhow::Error) -> bool {
     format!("{error:#}").contains(&io::Error::from_raw_os_error(libc::EAGAIN).to_string())
 }
 
+/// The kernel gives one error for both.
+fn cause(error: &anyhow::Error) -> &'static str {
+    match format!("{error:#}").contains("fs.aio-max-nr") {
+        true => "this machine has no contexts left for asynchronous reads",
+        false => SHORTAGE,
+    }
+}
+
 pub fn name_shortage(error: anyhow::Error) -> anyhow::Error {
-    if is_shortage(&error) { error.context(SHORTAGE) } else { error }
+    if is_shortage(&error) {
+        let cause = cause(&error);
+        error.context(cause)
+    } else {
+        error
+    }
 }
 
 pub fn announce_retry(error: &anyhow::Error) {
-    say(format_args!("{SHORTAGE}, and will start again: {error:#}"));
+    say(format_args!("{}, and will start again: {error:#}", cause(error)));
 }
 
 /// Runs `retry` in place of this program if a library panics because it was refused a thread.

@@ -155,3 +155,14 @@ fn a_node_that_can_start_no_more_threads_still_serves_every_kind_of_read() {
     assert_eq!(client.call("eth_call", json!([{"to": PAYEE}, "0x0"])), "0x");
     assert_eq!(client.call("eth_getLogs", json!([{"fromBlock": "0x0"}])), json!([]));
 }
+
+#[test]
+fn a_lack_of_aio_contexts_is_not_blamed_on_threads() {
+    let mut nodes = Devnet::start(4, &[]);
+    nodes.stop();
+    let mut strace = std::process::Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=io_setup:error=EAGAIN"]);
+    strace.arg(harness::program()).args(["verify", "--dir"]).arg(nodes.node_dir(0));
+    let error = harness::fails(&mut strace);
+    assert!(error.contains("fs.aio-max-nr") && !error.contains("thread"), "{error}");
+}

@@ -8,6 +8,7 @@ use std::{io, thread};
 use forewarn_peers::Channel;
 use forewarn_rpc::{Backend, Role};
 use metrics::gauge;
+use rustix::fs::{StatVfs, statvfs};
 
 use crate::Node;
 
@@ -19,6 +20,9 @@ const WORKING_INTERVALS: usize = 10;
 pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
     gauge!("forewarn_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
     gauge!("forewarn_start_time_seconds").set(node.started_ms as f64 / 1000.0);
+    // They stay so unless there is an archive.
+    gauge!("forewarn_archive_free_bytes").set(0);
+    gauge!("forewarn_archive_size_bytes").set(0);
     let mut commits = VecDeque::new();
     // So that the first scrape already has them all.
     node.set_gauges(&mut commits);
@@ -62,9 +66,11 @@ impl Node {
         gauge!("forewarn_members").set(members.0.len() as f64);
         gauge!("forewarn_members_reachable").set(members.ids().filter(reaches).count() as f64);
 
-        // `data/` may be a volume of its own, and is missing before a rejoin.
-        let volume = rustix::fs::statvfs(self.folder.data());
-        if let Ok(volume) = volume.or_else(|_| rustix::fs::statvfs(self.folder.dir())) {
+        // Each may be a volume of its own, or be missing.
+        let volumes = self.folder.data_folders().into_iter().flat_map(statvfs);
+        let free_share = |it: &StatVfs| it.f_bavail as f64 / it.f_blocks as f64;
+        let fullest = volumes.min_by(|a, b| free_share(a).total_cmp(&free_share(b)));
+        if let Some(volume) = fullest.or_else(|| statvfs(self.folder.dir()).ok()) {
             let bytes = |blocks: u64| blocks as f64 * volume.f_frsize as f64;
             gauge!("forewarn_disk_free_bytes").set(bytes(volume.f_bavail));
             gauge!("forewarn_disk_size_bytes").set(bytes(volume.f_blocks));

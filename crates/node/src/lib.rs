@@ -11,6 +11,7 @@ mod clock;
 mod correction;
 mod filters;
 mod gauges;
+mod memory;
 mod note_file;
 mod orders;
 #[cfg(feature = "planted-bugs")]
@@ -48,6 +49,7 @@ use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
+pub use crate::memory::machine_memory;
 use crate::remembered::Remembered;
 use crate::replica::Replica;
 pub use crate::signals::StopSignals;
@@ -117,7 +119,7 @@ pub enum Exit {
 pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exit> {
     let folder = NodeFolder::new(dir);
     let (config, lock) = folder.open()?;
-    check_memory(&config)?;
+    memory::check_cache(config.cache)?;
     // Only the end of the process closes the store, so only that may let another process in.
     let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();
@@ -140,23 +142,6 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
     result
-}
-
-/// In bytes.
-pub fn machine_memory() -> u64 {
-    let system = rustix::system::sysinfo();
-    system.totalram * u64::from(system.mem_unit)
-}
-
-/// The system may grant more than it has, and the node would then end as it fills its cache.
-fn check_memory(NodeConfig { cache, .. }: &NodeConfig) -> anyhow::Result<()> {
-    let memory = machine_memory();
-    anyhow::ensure!(
-        cache.as_u64() <= memory,
-        "cache is {cache}, which is more than this machine's memory of {} MiB",
-        memory >> 20
-    );
-    Ok(())
 }
 
 impl Node {

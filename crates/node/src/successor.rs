@@ -129,7 +129,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     );
     let folder = NodeFolder::new(dir);
     let config = folder.load_config()?;
-    crate::check_memory(&config)?;
+    crate::memory::check_cache_and_rest(config.cache)?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
     keys.check(config.id).context("cannot load the node's keys")?;
     if let Some(Place { id, authority, listen_peers }) = place {

@@ -14,11 +14,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use forewarn_config::is_mount_point;
-use forewarn_disk::{Disk, Priority};
+use forewarn_disk::{Disk, Fault, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_store::Checkpoint;
 use forewarn_types::Position;
+use metrics::gauge;
 
 use crate::pace::Pace;
 use crate::{Site, folder};
@@ -81,7 +82,8 @@ impl Site {
             if is_needed(after, end)? {
                 log.hold(after)?;
             }
-            log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))?;
+            log.archive_one(&archive, &tag, committed, kept, |it| pace.pay(it))
+                .map_err(with_advice)?;
         }
         Ok(())
     }
@@ -215,18 +217,36 @@ impl Site {
         let (disk, root) = (self.disk.clone(), volume.clone());
         let reach = move || {
             ensure_mounted(&disk, &root, &note)?;
+            if let Ok(room) = rustix::fs::statvfs(&root) {
+                let bytes = |blocks: u64| blocks as f64 * room.f_frsize as f64;
+                gauge!("forewarn_archive_free_bytes").set(bytes(room.f_bavail));
+                gauge!("forewarn_archive_size_bytes").set(bytes(room.f_blocks));
+            }
             // On a volume that is frozen, even a folder that exists cannot be made without a wait.
             if dir.is_dir() {
                 return Ok(Some(dir));
             }
             // Not its parents: they are the operator's word that the volume is there.
             match fs::create_dir(&dir) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                    Err(with_advice(error.into()))
+                }
                 _ => Ok(Some(dir)),
             }
         };
         let reached = self.far.run(reach).unwrap_or_else(|hung| Err(anyhow::Error::new(hung)));
         reached.with_context(|| format!("the archive {} is unusable", volume.display()))
+    }
+}
+
+/// systemd applies `ReadWritePaths` only when it starts the unit, and only to folders that exist then.
+fn with_advice(error: forewarn_log::Error) -> anyhow::Error {
+    match error.fault() {
+        Some(Fault::ReadOnly) => anyhow::Error::new(error).context(
+            "it cannot be written (under systemd, list it in ReadWritePaths, and run `systemctl restart \
+             forewarn` once it exists)",
+        ),
+        _ => error.into(),
     }
 }
 

@@ -62,6 +62,8 @@ fn settings_that_would_take_a_node_out_are_refused() {
     is_refused(&|it| it.listen.peers = stranger.host(0), "peers dial this node at");
     is_refused(&|it| it.listen.peers = it.listen.peers.replace(".1:", ".2:"), "peers dial");
     is_refused(&|it| it.cache = "1PB".parse().unwrap(), "more than this machine's memory");
+    let nearly_all = forewarn_config::ByteSize(forewarn_node::machine_memory() - (1 << 20));
+    is_refused(&|it| it.cache = nearly_all, "more than this machine's memory");
     is_refused(&|_| take_keys(&stranger.node_dir(1)), "keys are of another cluster");
     let become_another = |it: &mut NodeConfig| {
         take_keys(&devnet.node_dir(2));

@@ -9,6 +9,11 @@ use super::*;
 
 const NOT_MOUNTED: &str = "is not mounted";
 
+fn move_and_link(dir: &Path, volume: &Path) {
+    succeeds(Command::new("mv").args([dir, volume]));
+    std::os::unix::fs::symlink(volume, dir).unwrap();
+}
+
 impl Cluster {
     /// Has the name of what is not at its place in the node's folder: the volume, or the folder below it.
     fn hidden(&self, id: u8) -> PathBuf {
@@ -28,9 +33,7 @@ impl Cluster {
         let (volumes, mut cluster) = (TempDir::new_in("/dev/shm").unwrap(), Self::create(5));
         for id in 0..5 {
             let dir = cluster.nodes.node_dir(id).join(part);
-            let volume = volumes.path().join(id.to_string());
-            succeeds(Command::new("mv").args([&dir, &volume]));
-            std::os::unix::fs::symlink(volume, dir).unwrap();
+            move_and_link(&dir, &volumes.path().join(id.to_string()));
         }
         cluster.run(0..5);
         cluster.check();
@@ -81,6 +84,25 @@ fn a_node_whose_volume_goes_waits_until_it_is_told_to_do_without() {
     cluster.await_alarm(1, "data-mount");
     fs::remove_file(cluster.nodes.node_dir(1).join("data-mount")).unwrap();
     cluster.check();
+}
+
+#[test]
+fn the_gauges_of_room_are_of_the_fuller_volume() {
+    // Both ways round, so that the log is once on the fuller.
+    for part in ["data/log", "data"] {
+        let (volumes, mut cluster) = Cluster::on_volumes(part);
+        if part == "data" {
+            cluster.kill([0]);
+            move_and_link(&cluster.data(0).join("log"), &cluster.hidden(0));
+            cluster.run([0]);
+            cluster.check();
+        }
+        let room = |dir: &Path| rustix::fs::statvfs(dir).unwrap();
+        let both = [room(volumes.path()), room(cluster.nodes.scratch())];
+        let fuller = both.iter().min_by_key(|it| it.f_bavail * 100_000 / it.f_blocks).unwrap();
+        let size = cluster.nodes.client(0).metric("forewarn_disk_size_bytes");
+        assert_eq!(size as u64, fuller.f_blocks * fuller.f_frsize);
+    }
 }
 
 /// As at the first start after an upgrade, when no node has noted that it has a volume.

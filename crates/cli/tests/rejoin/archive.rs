@@ -64,6 +64,17 @@ fn old_segments_are_still_served_and_a_rejoin_archives_as_it_copies() {
 }
 
 #[test]
+fn an_archive_shows_its_room_and_says_how_to_make_it_writable() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let volume = rustix::fs::statvfs(archive(&cluster, 0)).unwrap();
+    let size = || cluster.devnet.client(0).metric("forewarn_archive_size_bytes") as u64;
+    eventually("it has a size", || (size() == volume.f_blocks * volume.f_frsize).then_some(()));
+    faults.make_read_only(&archive(&cluster, 0));
+    cluster.pay(60);
+    eventually("it advises", || cluster.devnet.problems().find("systemctl restart"));
+}
+
+#[test]
 fn a_lost_file_or_folder_is_copied_again_unasked() {
     let mut cluster = start();
     let id = cluster.devnet.follower();
