@@ -72,6 +72,15 @@ pub(crate) fn request(
     request
 }
 
+/// Whether a quarter of `fs.aio-max-nr`, which all processes share, is still free.
+pub(crate) fn is_plentiful() -> io::Result<bool> {
+    let number = |name| -> io::Result<u64> {
+        let text = std::fs::read_to_string(format!("/proc/sys/fs/{name}"))?;
+        text.trim().parse().map_err(io::Error::other)
+    };
+    Ok(number("aio-nr")? < number("aio-max-nr")? / 4 * 3)
+}
+
 /// The default is none: the kernel refuses every call on it.
 #[derive(Default)]
 pub(crate) struct Context(c_ulong);

@@ -73,7 +73,12 @@ impl Direct {
         Ok(Self(shared))
     }
 
+    /// A worker can do without a lane, but no node or command on this machine can start without a
+    /// context. So lanes leave some of the kernel's for those.
     pub fn lane(&self) -> io::Result<Lane<u32>> {
+        if self.0.spare.lock().is_empty() && matches!(aio::is_plentiful(), Ok(false)) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         Lane::new(self.0.clone(), PLACES, false)
     }
 

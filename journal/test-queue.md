@@ -1,0 +1,19 @@
+# One queue and one build for the tests
+
+`.ci/run` took 24 to 33 minutes on 32 cores, and never ran the program that is shipped.
+
+| Cause | Change | Gain |
+|---|---|---|
+| 72 test programs ran one after another, so each waited for its slowest test | `cargo-nextest` runs all from one queue, with at most 16 clusters | All 1,358 Rust tests took 279 s |
+| Tests were built with four sets of features | One build with planted bugs, which do nothing until a test names one | Three partial builds fewer. Not timed alone |
+| Lints and client suites waited for the Rust tests | With eight cores or more they run beside the queue | The client suites alone take about 7 minutes, and are now the longest job |
+| Only the release build ends at a panic, and only it lacks the tests' features | One fault run uses it, and a node's panic hook aborts in every build | It adds a minute. The build runs beside the tests, at the lowest priority |
+
+The simulation and the conformance tests use many cores and no clock. They run at the lowest priority, so that they do not starve clusters that run in real time.
+
+The experiments stay in the lint, though a review advised taking them out: beside the tests they cost no time, and they would otherwise stop compiling.
+
+## What the mixing found
+
+- [Busy nodes took every aio context](bugs/H-workers-take-every-aio-context.md). The benchmark's tests had only ever run beside each other.
+- `a_write_that_fails_leaves_nothing_for_the_next_run` set a limit on a file's size while a write could be in flight. By reasoning, such a write ends past the limit, and was taken for the remains of a failed one. The test now sets the limit again once writes are failing. Its assertion is the same.
