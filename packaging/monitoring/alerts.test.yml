@@ -67,7 +67,7 @@ tests:
     input_series:
       - {series: 'forewarn_role{job="forewarn", instance="a", role="leader"}', values: 1x300}
       - {series: 'forewarn_head{job="forewarn", instance="a"}', values: 0+15x8 120x40}
-      - {series: 'forewarn_halted{job="forewarn", instance="a"}', values: 0x8 1x40}
+      - {series: 'forewarn_refusing_payments{job="forewarn", instance="a"}', values: 0x8 1x40}
       - {series: 'forewarn_alarm{job="forewarn", instance="a"}', values: 0x8 1x40}
     promql_expr_test:
       - expr: *firing
@@ -161,7 +161,7 @@ tests:
     input_series:
       - {series: 'forewarn_clock_skew_seconds{job="forewarn", instance="a"}', values: -3x40}
       - {series: 'forewarn_alarm{job="forewarn", instance="a"}', values: 1x40}
-      - {series: 'forewarn_halted{job="forewarn", instance="a"}', values: 0x40}
+      - {series: 'forewarn_refusing_payments{job="forewarn", instance="a"}', values: 0x40}
     promql_expr_test:
       - expr: *firing
         eval_time: 6m

@@ -27,7 +27,7 @@ groups:
           summary: Only {{ $value }} members store the leader's entries, itself included. The cluster stops if it loses another.
 
       - alert: ForewarnNodeHalted
-        expr: forewarn_halted == 1
+        expr: forewarn_refusing_payments == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -96,7 +96,7 @@ groups:
           summary: "{{ $labels.instance }} is still recovering, and counts as a failed member until it is done."
 
       - alert: ForewarnNodeAlarm
-        expr: forewarn_alarm == 1 and forewarn_halted == 0
+        expr: forewarn_alarm == 1 and forewarn_refusing_payments == 0
         for: 2m
         labels: {severity: warning}
         annotations:

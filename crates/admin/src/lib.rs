@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use forewarn_peers::{Connection, Operator};
+use forewarn_types::alarm::Conditions;
 use forewarn_types::{Member, Members, NodeId, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -138,9 +139,11 @@ pub struct Report {
     pub term: u64,
     /// Committed log entries that it has yet to apply.
     pub lag: u64,
-    /// Why it takes no transactions.
+    #[serde(default)]
+    pub alarms: Conditions,
+    /// The words of those for which it takes no transactions.
     pub alarm: Option<String>,
-    /// An alarm that leaves it working, such as a wrong clock or a lost archive.
+    /// The words of the others, such as a wrong clock or a lost archive.
     pub warning: Option<String>,
     /// It knows of no leader.
     #[serde(default)]

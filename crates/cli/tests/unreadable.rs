@@ -122,7 +122,8 @@ fn a_refused_permission_is_not_taken_for_a_full_disk() {
     let is_of_disk = |it: &&str| it.contains("disk");
     let alarm =
         eventually("it has an alarm", || alarm().as_str().filter(is_of_disk).map(String::from));
-    assert!(alarm.contains("Permission denied") && !alarm.contains("full"), "{alarm}");
+    assert!(alarm.contains("lacks a permission") && !alarm.contains("full"), "{alarm}");
+    assert!(nodes.problems().contains("Permission denied"));
     faults.end();
     await_health(&nodes, id);
 }

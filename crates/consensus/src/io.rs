@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{Entry, LogId, Member, Members, NodeId};
+use forewarn_types::alarm::{Code, Public};
+use forewarn_types::{Entry, LogId, Member, Members, NodeId, alarm};
 
 use crate::{LogShape, Message};
 
@@ -259,6 +260,25 @@ pub enum Wait {
          up what only it holds, stop it, and name it in `forewarn resume --lost`"
     )]
     Stranger(NodeId),
+}
+
+impl Public for Wait {}
+
+impl Wait {
+    pub fn alarm(&self) -> alarm::Alarm {
+        let code = match self {
+            Self::Members(_) => Code::MembersSilent,
+            Self::NoMajority(_) => Code::NoMajority,
+            Self::Unable(_) | Self::NewestUnable(_) => Code::MembersUnable,
+            Self::Rival { .. } => Code::RivalLogs,
+            Self::EmptyDisks(_) | Self::Unwitnessed { .. } => Code::DisksLost,
+            Self::Forgotten { .. } => Code::EntryLost,
+            Self::Word => Code::ResumeNeeded,
+            Self::OtherHistory { .. } => Code::OtherHistory,
+            Self::Stranger(_) => Code::StrangerAhead,
+        };
+        alarm!(code = code, "no leader: {}", *self)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

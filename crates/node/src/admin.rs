@@ -11,6 +11,7 @@ use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Credentials, serve_operators};
 use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
+use forewarn_types::alarm::{Audience, Effect};
 use forewarn_types::wire::Wire;
 use forewarn_types::{AgreedClock, Entry, Moment, Payload, Versions};
 use serde_json::{Value, json};
@@ -153,7 +154,7 @@ impl Node {
             }
             Request::HaltForRoot => {
                 let auditor = &replica()?.auditor;
-                let is_halted = auditor.alarm().is_some();
+                let is_halted = auditor.wrong_block().is_some();
                 if !is_halted {
                     auditor.halt_for_root();
                 }
@@ -217,9 +218,8 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        let forewarn_rpc::Status { role, head, term, lag, alarm, is_halted, leader, nodes, .. } =
-            self.status();
-        let (alarm, warning) = if is_halted { (alarm, None) } else { (None, alarm) };
+        let forewarn_rpc::Status { role, head, term, lag, leader, nodes, .. } = self.status();
+        let alarms = self.conditions(Audience::Operator);
         let role = match role {
             forewarn_rpc::Role::Leader => Role::Leader,
             forewarn_rpc::Role::Follower => Role::Follower,
@@ -236,8 +236,9 @@ impl Node {
             head,
             term,
             lag,
-            alarm,
-            warning,
+            alarm: alarms.text(Effect::refuses_payments),
+            warning: alarms.text(|effect| !effect.refuses_payments()),
+            alarms,
             leaderless: leader.is_none(),
             unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),

@@ -10,11 +10,11 @@ use forewarn_peers::{Channel, Incoming};
 use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
+use forewarn_types::alarm::Audience;
 use forewarn_types::{Moment, NodeId};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
-use crate::removal::REMOVED;
 use crate::replica::Replica;
 use crate::{Node, filters};
 
@@ -43,15 +43,10 @@ impl Backend for Node {
 
     fn status(&self) -> Status {
         let (id, cluster_version) = (self.config.id, self.cluster_version());
+        let alarms = self.conditions(Audience::Client);
+        let alarm = alarms.text(|_| true);
         let Some(replica) = self.replica.get() else {
-            let alarm = self.is_removed().then(|| REMOVED.into()).or_else(|| self.site.waiting());
-            return Status {
-                id,
-                cluster_version,
-                is_halted: alarm.is_some(),
-                alarm,
-                ..Status::default()
-            };
+            return Status { id, cluster_version, alarms, alarm, ..Status::default() };
         };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
         let role = match consensus.role {
@@ -69,16 +64,6 @@ impl Backend for Node {
             (role == Role::Leader).then_some(NodeStatus { id, role, reachable: true, lag: 0 });
         let mut nodes: Vec<_> = followers.chain(own).collect();
         nodes.sort_by_key(|node| node.id);
-        let warnings = replica.timekeeper.alarm().into_iter().chain(self.site.warnings());
-        let warnings = replica
-            .auditor
-            .conditions()
-            .map(|it| it.to_string())
-            .chain(warnings)
-            .chain(replica.vitals.alarm());
-        let (alarm, warning) =
-            (replica.alarm(), warnings.reduce(|all, next| format!("{all}; {next}")));
-        let waiting = consensus.waiting.map(|wait| format!("no leader: {wait}"));
         Status {
             role,
             head: position.block,
@@ -87,12 +72,12 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             lag: consensus.heard_committed.saturating_sub(position.index),
-            is_halted: alarm.is_some(),
             is_starved: replica.vitals.is_relieved(),
             is_unlinked: consensus
                 .leader
                 .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),
-            alarm: alarm.or(waiting).or(warning),
+            alarm,
+            alarms,
             nodes,
         }
     }
@@ -113,7 +98,7 @@ impl Backend for Node {
         arrival: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
-        match self.serving().filter(|replica| replica.alarm().is_none()) {
+        match self.serving().filter(|_| !self.alarms.refuse_payments()) {
             Some(replica) => {
                 let (vitals, arrived) = (replica.vitals.clone(), Instant::now());
                 let tally = move |answer: &Answer| {

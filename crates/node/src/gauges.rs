@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use forewarn_peers::Channel;
 use forewarn_rpc::{Backend, Role};
+use forewarn_types::alarm::Code;
 use metrics::gauge;
 use rustix::fs::{StatVfs, statvfs};
 
@@ -50,7 +51,14 @@ impl Node {
         gauge!("forewarn_lag_entries").set(status.lag as f64);
         gauge!("forewarn_has_leader").set(u8::from(status.leader.is_some()));
         gauge!("forewarn_alarm").set(u8::from(status.alarm.is_some()));
-        gauge!("forewarn_halted").set(u8::from(status.is_halted));
+        gauge!("forewarn_refusing_payments").set(u8::from(status.refuses_payments()));
+        // Its older name, which users' alerts have.
+        gauge!("forewarn_halted").set(u8::from(status.refuses_payments()));
+        for &code in Code::ALL {
+            let labels = [("code", code.to_string()), ("effect", code.effect().to_string())];
+            let since_ms = status.alarms.get(code).map_or(0, |it| it.since);
+            gauge!("forewarn_alarm_start_time_seconds", &labels).set(since_ms as f64 / 1000.0);
+        }
 
         let consensus = self.replica.get().map(|replica| replica.replication.status());
         commits.push_back(consensus.as_ref().map_or(0, |it| it.committed));

@@ -3,6 +3,7 @@
 //! The public port opens first, and says "recovering" until the [`Replica`] has caught up.
 
 mod admin;
+mod alarms;
 mod applier;
 mod audit;
 mod backend;
@@ -90,6 +91,7 @@ struct Node {
     /// Unix time.
     started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
+    alarms: alarms::Alarms,
 }
 
 /// What a run of a node is given, besides its folder.
@@ -192,6 +194,7 @@ impl Node {
             vouched_program: Mutex::default(),
             started_ms,
             replica: OnceLock::new(),
+            alarms: Default::default(),
         })
     }
 
@@ -210,6 +213,7 @@ async fn serve(
     lock: &FolderLock,
 ) -> anyhow::Result<Exit> {
     admin::start(&node)?;
+    alarms::watch(node.clone())?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;
     // Caught, a limit on file sizes fails a write as a full disk does. Otherwise it kills the node.

@@ -10,11 +10,11 @@ use forewarn_log::LogReader;
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_rejoin::{Opened, Server, Standing};
 use forewarn_replication::{Abstention, Events, Replication, Role, StandIn};
+use forewarn_types::alarm::Alarm;
 use parking_lot::Mutex;
 
 use crate::clock::Timekeeper;
 use crate::orders::Orders;
-use crate::removal::REMOVED;
 use crate::router::Router;
 use crate::vitals::Vitals;
 use crate::{Node, audit, workers};
@@ -31,11 +31,8 @@ pub(crate) struct Replica {
     pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
-    /// The applier is waiting out a fault.
-    pub stuck: AtomicBool,
-    /// The last such fault.
-    pub stuck_on: Mutex<String>,
-    removed: Arc<AtomicBool>,
+    /// The fault that the applier is waiting out.
+    pub stuck_on: Mutex<Option<Alarm>>,
     /// A block, and the lattice that a majority's scans gave after it, against its state root.
     pub correction: Mutex<Option<(u64, Lattice)>>,
 }
@@ -127,22 +124,10 @@ impl Replica {
                 vitals,
                 donor,
                 caught_up: false.into(),
-                stuck: false.into(),
                 stuck_on: Mutex::default(),
-                removed: node.removed.clone(),
                 correction: Mutex::default(),
             },
             events,
         ))
-    }
-
-    /// Why this node can give no receipts, and so takes no transactions.
-    pub fn alarm(&self) -> Option<String> {
-        let audit = self.auditor.alarm().map(|alarm| match self.auditor.program_alarm() {
-            Some(programs) => format!("{alarm}; {programs}"),
-            None => alarm.to_string(),
-        });
-        let removed = self.removed.load(Ordering::Relaxed).then(|| REMOVED.into());
-        removed.or(audit).or_else(|| self.stall())
     }
 }

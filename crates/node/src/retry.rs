@@ -1,6 +1,5 @@
 //! Waiting out the faults of the ledger that pass: a full disk, and a log under repair.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -16,8 +15,7 @@ pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T
     loop {
         match work() {
             Err(error) if error.may_pass() => {
-                *replica.stuck_on.lock() = crate::stall::of_ledger(&error);
-                if !replica.stuck.swap(true, Relaxed) {
+                if replica.stuck_on.lock().replace(crate::stall::of_ledger(&error)).is_none() {
                     tracing::error!("the ledger cannot go on, and will keep trying: {error}");
                     // Only once: when every disk is full, leadership would go round without end.
                     let _ = replica.replication.transfer_leadership(None);
@@ -25,7 +23,7 @@ pub(crate) fn patiently<T>(replica: &Replica, mut work: impl FnMut() -> Result<T
                 thread::sleep(RETRY_DELAY);
             }
             result => {
-                if replica.stuck.swap(false, Relaxed) && result.is_ok() {
+                if replica.stuck_on.lock().take().is_some() && result.is_ok() {
                     tracing::info!("the ledger goes on");
                 }
                 return result;

@@ -1,56 +1,47 @@
-//! Why a node can store or apply nothing, in words for its operator.
-
-use std::io::ErrorKind;
-use std::sync::atomic::Ordering;
+//! Why a node can store or apply nothing.
 
 use forewarn_ledger::Error;
+use forewarn_rejoin::disk_alarm;
+use forewarn_types::alarm;
+use forewarn_types::alarm::Alarm;
 
 use crate::replica::Replica;
 
 impl Replica {
-    /// It takes no lock unless there is a cause.
-    pub(crate) fn stall(&self) -> Option<String> {
-        let stuck = self.stuck.load(Ordering::Relaxed).then(|| self.stuck_on.lock().clone());
-        let stalled = || {
-            let unread =
-                || self.vitals.read_fault().map(|it| format!("the disk fails reads: {it}"));
-            let cause = self.replication.write_failure(of_log).or_else(unread);
-            cause.unwrap_or_else(|| "the disk is hung".into())
-        };
-        stuck.or_else(|| self.replication.is_stalled().then(stalled))
+    /// Of the applier, the log's writer and the readers, which may all have met one fault.
+    pub(crate) fn stalls(&self) -> Vec<Alarm> {
+        let unwritten = self.replication.is_stalled().then(|| {
+            let failure = self.replication.write_failure(of_log);
+            failure.unwrap_or_else(|| alarm!(DiskHung, "the disk is hung"))
+        });
+        let unread = |fault| alarm!(DiskUnreadable, "the disk fails reads").because(fault);
+        let mut all = Vec::from_iter(self.stuck_on.lock().clone());
+        all.extend(unwritten.into_iter().chain(self.vitals.read_fault().map(unread)));
+        all.dedup_by_key(|alarm| alarm.code());
+        all
     }
 }
 
-pub(crate) fn of_ledger(error: &Error) -> String {
+pub(crate) fn of_ledger(error: &Error) -> Alarm {
     match error {
         Error::Log(error) => of_log(error),
-        Error::Store(forewarn_store::Error::Io(cause)) => of_disk(cause),
-        _ => format!("the ledger cannot go on: {error}"),
+        Error::Store(forewarn_store::Error::Io(cause)) => disk_alarm(cause),
+        _ => alarm!(StorageFailing, "the ledger cannot go on").because(error),
     }
 }
 
-fn of_log(error: &forewarn_log::Error) -> String {
+fn of_log(error: &forewarn_log::Error) -> Alarm {
     match error {
-        forewarn_log::Error::Io(cause) => of_disk(cause),
-        _ => format!("the log on this disk cannot be used: {error}"),
+        forewarn_log::Error::Io(cause) => disk_alarm(cause),
+        _ => alarm!(StorageFailing, "the log on this disk cannot be used").because(error),
     }
-}
-
-fn of_disk(error: &std::io::Error) -> String {
-    let cause = match error.kind() {
-        kind if forewarn_disk::is_out_of_room(kind) => "the disk is full",
-        ErrorKind::PermissionDenied => "the node's user lacks a permission on its disk",
-        ErrorKind::ReadOnlyFilesystem => "the disk is read-only",
-        _ => "the disk cannot be used",
-    };
-    format!("{cause}: {error}")
 }
 
 #[test]
 fn an_applier_that_is_stuck_names_the_cause() {
     let named = |code| {
         let error = std::io::Error::from_raw_os_error(code);
-        of_ledger(&Error::Store(error.into()))
+        of_ledger(&Error::Store(error.into())).detail().to_owned()
     };
     for code in [libc::ENOSPC, libc::EDQUOT, libc::EFBIG] {
         assert!(named(code).starts_with("the disk is full"), "{}", named(code));

@@ -242,10 +242,10 @@ impl Site {
 /// systemd applies `ReadWritePaths` only when it starts the unit, and only to folders that exist then.
 fn with_advice(error: forewarn_log::Error) -> anyhow::Error {
     match error.fault() {
-        Some(Fault::ReadOnly) => anyhow::Error::new(error).context(
+        Some(Fault::ReadOnly) => anyhow::Error::new(error).context(forewarn_types::alarm!(ArchiveFailing,
             "it cannot be written (under systemd, list it in ReadWritePaths, and run `systemctl restart \
              forewarn` once it exists)",
-        ),
+        )),
         _ => error.into(),
     }
 }

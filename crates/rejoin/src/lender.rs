@@ -8,11 +8,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use forewarn_log::LogReader;
 use forewarn_types::Entry;
+use forewarn_types::alarm::Code;
 
 use crate::donor::Donor;
 use crate::{Site, log};
 
-const JOB: &str = "reading the log for a follower";
+const JOB: crate::upkeep::Job = (Code::LogUnreadable, "reading the log for a follower");
 
 pub struct Lender {
     site: Arc<Site>,

@@ -24,6 +24,7 @@
 
 #![forbid(unsafe_code)]
 
+mod alarms;
 mod archive;
 mod backup;
 mod donor;
@@ -47,6 +48,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+pub use alarms::disk_alarm;
 use alloy_primitives::B256;
 pub use backup::{back_up, read_backup_log, restore};
 pub use donor::DonorFailed;
@@ -56,6 +58,8 @@ use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
 use forewarn_log::{Far, Log, LogReader, Remains};
 use forewarn_peers::Peers;
+use forewarn_types::alarm;
+use forewarn_types::alarm::Alarm;
 use forewarn_types::{LogId, NodeId};
 pub use lender::Lender;
 pub use open::Opened;
@@ -78,8 +82,8 @@ pub struct Site {
     /// Once a copy has archived it, and so may be waiting for the archive.
     copied_log: OnceLock<LogReader>,
     /// Why each job of upkeep failed, if it did the last time.
-    failing: Mutex<BTreeMap<&'static str, String>>,
-    waiting: Mutex<Option<String>>,
+    failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
+    waiting: Mutex<Option<Alarm>>,
     /// The log's last entry, while [`Self::open`] waits.
     waits_at: Mutex<Option<LogId>>,
     /// The operator's order, and when it was last given.
@@ -131,8 +135,11 @@ impl Site {
     }
 
     /// What keeps [`Self::open`] from going on, if anything does.
-    pub fn waiting(&self) -> Option<String> {
-        let hang = || Some(self.copied_log.get()?.check_archive().err()?.to_string());
+    pub fn waiting(&self) -> Option<Alarm> {
+        let hang = || {
+            let error = self.copied_log.get()?.check_archive().err()?;
+            Some(alarm!(DataIncomplete, "the archive does not answer").in_full(error))
+        };
         self.waiting.lock().clone().or_else(hang)
     }
 

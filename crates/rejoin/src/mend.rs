@@ -17,6 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use forewarn_block::Block;
 use forewarn_consensus::{Claim, Joint, Piece, Route};
 use forewarn_log::{LogReader, LogWriter, Remains};
+use forewarn_types::alarm;
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 use metrics::counter;
 use parking_lot::RwLock;
@@ -150,27 +151,13 @@ impl<'a> Mender<'a> {
             );
             return Ok(());
         }
-        let advice = match absent.is_empty() {
-            true if unread.is_empty() => format!(
-                "To give up this log's blocks after {}, run `forewarn resume --lost {own_id}`",
-                end.block
-            ),
-            true => format!(
-                "The members {unread:?} may have it in sectors that they cannot read, and keep \
-                 trying. To give up this log's blocks after {}, name them in `forewarn resume --lost`",
-                end.block
-            ),
-            false => format!(
-                "Start the members {absent:?}, or name those that are gone for good in \
-                 `forewarn resume --lost`"
-            ),
-        };
-        bail!(
-            "the log reached entry {}, and no member that answers has a sound copy of entry {}. \
-             {advice}",
+        bail!(alarm!(
+            NoSoundCopy,
+            "the log reached entry {}, and no member that answers has a sound copy of entry {}. {}",
             claim.best().index,
-            end.index + 1
-        );
+            end.index + 1,
+            crate::alarms::Advice { own_id, kept: end.block, absent, unread }
+        ));
     }
 
     /// For a store that has applied more than the log holds, while the cluster is stopped. No peer
@@ -180,7 +167,12 @@ impl<'a> Mender<'a> {
         let absent = self.absent(&sources, self.site.forced_by().as_ref());
         ensure!(
             absent.is_empty(),
-            "the log lacks the store's entry {applied}, and the members {absent:?} do not answer"
+            alarm!(
+                DataIncomplete,
+                "the log lacks the store's entry {}, and the members {:?} do not answer",
+                applied,
+                absent
+            )
         );
         let lasts = sources.iter().flat_map(|it| &it.pieces).map(Piece::last);
         let own = self.fresh_claim()?;
@@ -345,12 +337,13 @@ fn is_true(Joint { last, next }: Joint, remains: &Remains, sources: &mut [Source
         (None, Payload::Block { bytes, .. }, Some(next)) => Ok(Block::follows(&next, bytes)?),
         _ => {
             let holders = sources.iter().filter(|it| it.holds(last)).map(|it| it.donor.id);
-            bail!(
+            bail!(alarm!(
+                DataIncomplete,
                 "too little is left of entry {} to tell whether the members {:?} have a copy of it, \
                  or a rival. To give up what follows it, stop this node, and move its data aside",
                 last.index,
                 Vec::from_iter(holders)
-            )
+            ))
         }
     }
 }

@@ -243,7 +243,7 @@ impl Site {
 
     /// Says what is lacking, unless that is no news, and pauses before the next attempt.
     pub fn pause(&self, error: &anyhow::Error) {
-        let failure = format!("the data folder is not whole yet: {error:#}");
+        let failure = crate::alarms::of_start(error);
         if self.waiting.lock().replace(failure.clone()).as_ref() != Some(&failure) {
             tracing::warn!("{failure}");
         }
@@ -355,9 +355,13 @@ fn failing() -> ErrorKind {
 }
 
 fn io_kind(error: &anyhow::Error) -> Option<ErrorKind> {
+    io_cause(error).map(io::Error::kind)
+}
+
+pub(crate) fn io_cause(error: &anyhow::Error) -> Option<&io::Error> {
     use {forewarn_log::Error as LogError, forewarn_store::Error as StoreError};
     let of_ledger = error.downcast_ref::<ledger::Error>();
-    let cause = match (of_ledger, error.downcast_ref(), error.downcast_ref()) {
+    match (of_ledger, error.downcast_ref(), error.downcast_ref()) {
         (Some(ledger::Error::Log(LogError::Io(it))), ..) | (_, Some(LogError::Io(it)), _) => {
             Some(it)
         }
@@ -366,8 +370,7 @@ fn io_kind(error: &anyhow::Error) -> Option<ErrorKind> {
         }
         (Some(ledger::Error::Genesis { cause, .. }), ..) => Some(cause),
         _ => error.downcast_ref::<io::Error>(),
-    };
-    cause.map(io::Error::kind)
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_store::Checkpoint;
+use forewarn_types::alarm::{Alarm, Code};
 use metrics::gauge;
 
 use crate::archive::Patrol;
@@ -32,8 +33,16 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// Indexing a byte of log costs the store's flushes and merges more than copying it costs anyone.
 const COPY_RATE_PER_INDEX_RATE: u64 = 4;
 
-pub(crate) const ARCHIVING: &str = "archiving the log";
-const SCRUBBING: &str = "looking for damage";
+/// The code of its alarm, and what it does.
+pub(crate) type Job = (Code, &'static str);
+
+pub(crate) const ARCHIVING: Job = (Code::ArchiveFailing, "archiving the log");
+const SCRUBBING: Job = (Code::ScrubFailing, "looking for damage");
+const REPAIRING: Job = (Code::RepairFailing, "repairing the log");
+const REPLACING: Job = (Code::RepairFailing, "replacing a file");
+const ROLL_CALL: Job = (Code::ScrubFailing, "looking for missing files");
+const PATROL: Job = (Code::ScrubFailing, "looking for lost files");
+const INDEXING: Job = (Code::IndexingFailing, "indexing old state");
 
 enum File<'a> {
     Part { dir: &'a Path, part: Part },
@@ -76,14 +85,14 @@ impl Site {
         ledger.store().on_damage(move |error| alarm(error));
 
         let reader = log.with_priority(Priority::Query);
-        self.repeat("log-repair", "repairing the log", REPAIR_POLL, move |site| {
+        self.repeat("log-repair", REPAIRING, REPAIR_POLL, move |site| {
             while let Some(index) = reader.damage() {
                 log::repair(site, &reader, index)?;
             }
             Ok(())
         })?;
         let mut watch = Watch::new(self);
-        self.repeat("bad-sectors", "replacing a file", REPAIR_POLL, move |site| {
+        self.repeat("bad-sectors", REPLACING, REPAIR_POLL, move |site| {
             if site.has_found_entries()? || watch.look(site)? {
                 restart();
             }
@@ -91,7 +100,7 @@ impl Site {
         })?;
         let log = log.with_priority(Priority::Background);
         let (reader, report) = (log.clone(), on_damage.clone());
-        self.repeat("roll-call", "looking for missing files", POLL, move |site| {
+        self.repeat("roll-call", ROLL_CALL, POLL, move |site| {
             if reader.has_lost_its_end()? {
                 tracing::error!("the log's last file is gone; it will be copied from peers");
                 reopen();
@@ -99,7 +108,7 @@ impl Site {
             site.call_roll(&*report)
         })?;
         let (reader, mut patrol) = (log.clone(), Patrol::default());
-        self.repeat("log-patrol", "looking for lost files", POLL, move |_| patrol.round(&reader))?;
+        self.repeat("log-patrol", PATROL, POLL, move |_| patrol.round(&reader))?;
         // Files may be held for an archive that is no longer set.
         let (applier, reader) = (ledger.clone(), log.clone());
         self.repeat("log-archive", ARCHIVING, POLL, move |site| {
@@ -122,9 +131,7 @@ impl Site {
         }
         if ledger.history_lacking() > 0 {
             let ledger = ledger.clone();
-            self.repeat("history", "indexing old state", POLL, move |site| {
-                site.restore_history(&ledger)
-            })?;
+            self.repeat("history", INDEXING, POLL, move |site| site.restore_history(&ledger))?;
         }
         if self.upkeep.scrub_rate.as_u64() > 0 {
             self.repeat("scrub", SCRUBBING, POLL, move |site| {
@@ -135,19 +142,19 @@ impl Site {
     }
 
     /// What is failing, for the operator. The node still commits, and serves what it can read.
-    pub fn warnings(&self) -> Vec<String> {
-        self.failing.lock().iter().map(|(job, cause)| format!("{job} fails: {cause}")).collect()
+    pub fn warnings(&self) -> Vec<Alarm> {
+        self.failing.lock().values().cloned().collect()
     }
 
     /// Keeps a job's failure among the warnings until the job works, and logs each new one once.
-    pub(crate) fn note(&self, job: &'static str, outcome: Result<()>) {
+    pub(crate) fn note(&self, job: Job, outcome: Result<()>) {
         let mut failing = self.failing.lock();
-        match outcome.map_err(|error| format!("{error:#}")) {
-            Ok(()) => drop(failing.remove(job)),
-            Err(cause) if failing.get(job) == Some(&cause) => {}
-            Err(cause) => {
-                tracing::error!("{job} fails, and will be tried again: {cause}");
-                failing.insert(job, cause);
+        match outcome.map_err(|error| crate::alarms::of_job(job, &error)) {
+            Ok(()) => drop(failing.remove(&job)),
+            Err(alarm) if failing.get(&job) == Some(&alarm) => {}
+            Err(alarm) => {
+                tracing::error!("{alarm}. It will be tried again");
+                failing.insert(job, alarm);
             }
         }
         gauge!("forewarn_upkeep_failing").set(failing.len() as f64);
@@ -157,7 +164,7 @@ impl Site {
     fn repeat(
         self: &Arc<Self>,
         thread_name: &str,
-        job: &'static str,
+        job: Job,
         pause: Duration,
         mut work: impl FnMut(&Self) -> Result<()> + Send + 'static,
     ) -> std::io::Result<()> {

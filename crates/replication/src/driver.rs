@@ -40,8 +40,7 @@ pub struct Driver {
     pub write_failure: Mutex<Option<forewarn_log::Error>>,
     /// What the node has said of itself. They change only under the lock.
     pub has_wrong_clock: AtomicBool,
-    pub cannot_read: AtomicBool,
-    pub is_unlinked: AtomicBool,
+    pub is_unfit: AtomicBool,
     pub wake: Wakers,
 }
 
@@ -116,8 +115,7 @@ impl Driver {
             stalled_at_ms: u64::MAX.into(),
             write_failure: Mutex::default(),
             has_wrong_clock: false.into(),
-            cannot_read: false.into(),
-            is_unlinked: false.into(),
+            is_unfit: false.into(),
             wake,
         }
     }

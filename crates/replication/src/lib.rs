@@ -172,15 +172,14 @@ impl Replication {
         self.driver.state.lock().core.register()
     }
 
-    /// Whether the disk is full, failing or hung, so that nothing more can be applied or read here.
+    /// Whether the disk is full, failing or hung, so that nothing more can be stored here.
     /// It takes no lock.
     pub fn is_stalled(&self) -> bool {
         self.driver.stalled_at_ms.load(Relaxed) <= self.driver.now_ms()
-            || self.driver.cannot_read.load(Relaxed)
     }
 
     /// Describes why the log's last write failed, if it did.
-    pub fn write_failure(&self, describe: fn(&forewarn_log::Error) -> String) -> Option<String> {
+    pub fn write_failure<T>(&self, describe: fn(&forewarn_log::Error) -> T) -> Option<T> {
         self.driver.write_failure.lock().as_ref().map(describe)
     }
 
@@ -195,21 +194,16 @@ impl Replication {
         self.set_defect(&self.driver.has_wrong_clock, !agreed);
     }
 
-    /// So does one whose reads fail or hang. It still stores entries, and votes.
-    pub fn set_readable(&self, is_readable: bool) {
-        self.set_defect(&self.driver.cannot_read, !is_readable);
-    }
-
-    /// And one that the others cannot hand payments to.
-    pub fn set_linked(&self, is_linked: bool) {
-        self.set_defect(&self.driver.is_unlinked, !is_linked);
+    /// So does one with an alarm that makes it unfit. It still stores entries, and votes.
+    pub fn set_fit(&self, is_fit: bool) {
+        self.set_defect(&self.driver.is_unfit, !is_fit);
     }
 
     fn set_defect(&self, defect: &AtomicBool, has_it: bool) {
-        let (mut state, Driver { has_wrong_clock, cannot_read, is_unlinked, .. }) =
+        let (mut state, Driver { has_wrong_clock, is_unfit, .. }) =
             (self.driver.state.lock(), &*self.driver);
         defect.store(has_it, Relaxed);
-        let defects = [has_wrong_clock, cannot_read, is_unlinked];
+        let defects = [has_wrong_clock, is_unfit];
         state.core.set_clock_agreed(!defects.iter().any(|it| it.load(Relaxed)));
     }
 

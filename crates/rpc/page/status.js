@@ -133,8 +133,15 @@ function showChart(id, field) {
     <text x="${right}" y="${bottom + 16}" text-anchor="end">now</text>`;
 }
 
+const isGrave = ({ effect }) => !["warning", "unfit-to-lead"].includes(effect);
+
+function alarmLine(alarm) {
+  const text = `${alarm.code} since ${new Date(alarm.since).toLocaleString()}: ${alarm.detail}`;
+  return element("div", `alarm ${isGrave(alarm) ? "bad" : "warn"}`, text);
+}
+
 function row(id, node, leader) {
-  const role = node?.alarm ? `alarm: ${node.alarm}` : (node?.role ?? "unreachable");
+  const role = node?.role ?? "unreachable";
   const look = { leader: "leader", follower: "", recovering: "warn" }[role] ?? "bad";
   // The leader knows what a node has not received, and the node what it has not applied.
   const lags = [leader?.nodes.find((seen) => seen.id === id)?.lag, node?.lag];
@@ -142,7 +149,7 @@ function row(id, node, leader) {
   const { used, wasted, ignored, all } = hints(leader, id === leader?.id ? [id, "self"] : [id]);
   const cells = [
     [`${id}`],
-    [element("span", look, role)],
+    [element("span", look, role), ...(node?.alarms ?? []).map(alarmLine)],
     [format(node?.head)],
     [format(Math.max(...lags.filter(Number.isFinite)))],
     [format(rate(node, `${RECEIPTS}_count`))],
@@ -164,13 +171,13 @@ function show(reports) {
   const named = leader?.nodes.map(({ id }) => id) ?? [...members, nodes[0].leader];
   members = [...new Set([...named, nodes[0].id])].filter(Number.isInteger).sort((a, b) => a - b);
 
-  const serving = nodes.filter((node) => node.role !== "recovering" && !node.alarm).length;
-  const alarmed = nodes.find((node) => node.alarm);
-  const count = `${serving} of ${members.length} nodes serving`;
-  if (alarmed) showSummary("bad", `Alarm on node ${alarmed.id}: ${alarmed.alarm}`);
-  else if (!leader) showSummary("bad", `No leader · ${count}`);
+  const serving = nodes.filter((it) => it.role !== "recovering" && !it.alarms.some(isGrave)).length;
+  const alarms = nodes.flatMap((node) => node.alarms);
+  const codes = [...new Set(alarms.map(({ code }) => code))].join(", ");
+  const count = `${serving} of ${members.length} nodes serving${codes && ` · Alarms: ${codes}`}`;
+  if (!leader) showSummary("bad", `No leader · ${count}`);
   else {
-    const look = serving < members.length ? "warn" : "good";
+    const look = alarms.some(isGrave) ? "bad" : codes || serving < members.length ? "warn" : "good";
     showSummary(look, `Node ${leader.id} leads in term ${leader.term} · ${count}`);
   }
   document.getElementById("via").textContent = `via node ${nodes[0].id} ·`;

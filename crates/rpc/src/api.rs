@@ -19,7 +19,7 @@ use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
-use crate::{Backend, Limits, Status};
+use crate::{Backend, Limits};
 
 pub(crate) struct Api {
     pub backend: Arc<dyn Backend>,
@@ -75,12 +75,6 @@ impl Api {
         }))
     }
 
-    /// The node's status, less the folders that its alarm names, which are no business of a client's.
-    pub fn status(&self) -> Status {
-        let status = self.backend.status();
-        Status { alarm: status.alarm.as_deref().map(without_folders), ..status }
-    }
-
     /// Refuses a block that is known to be wrong, or to follow one that is. Whatever shows a client a block,
     /// or the state after it, asks this first.
     pub fn vouch(&self, number: u64) -> Result<()> {
@@ -116,19 +110,6 @@ impl Api {
         };
         pool.run(work).await?.0
     }
-}
-
-/// Leaves only the last name of each absolute path.
-fn without_folders(text: &str) -> String {
-    let shorten = |word: &str| match (word.find('/'), word.rfind('/')) {
-        (Some(first), Some(last))
-            if first < last && !word[..first].contains(char::is_alphanumeric) =>
-        {
-            format!("{}...{}", &word[..first], &word[last..])
-        }
-        _ => word.into(),
-    };
-    text.split_inclusive(' ').map(shorten).collect()
 }
 
 /// A block at or below the head. May block.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::{Answer, Arrival, Batch};
 use forewarn_types::NodeId;
+use forewarn_types::alarm::{Conditions, Effect};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -99,10 +100,10 @@ pub struct Status {
     /// Log entries that this node knows to be committed and has not applied yet.
     pub lag: u64,
     /// What is wrong, and needs an operator.
+    #[serde(default)]
+    pub alarms: Conditions,
+    /// All their details.
     pub alarm: Option<String>,
-    /// Whether the alarm keeps the node from taking transactions. One about a clock does not.
-    #[serde(skip)]
-    pub is_halted: bool,
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,
@@ -111,6 +112,12 @@ pub struct Status {
     pub is_unlinked: bool,
     /// Every member, as the leader sees it. Empty on other nodes.
     pub nodes: Vec<NodeStatus>,
+}
+
+impl Status {
+    pub fn refuses_payments(&self) -> bool {
+        self.alarms.any(Effect::refuses_payments)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -193,7 +193,7 @@ impl Alarm {
     pub fn and_io(self, error: &std::io::Error) -> Self {
         let detail = match error.raw_os_error() {
             Some(_) => format!("{}: {error}", self.detail),
-            None => self.detail.clone(),
+            None => format!("{}: {}", self.detail, error.kind()),
         };
         Self { detail, ..self.because(error) }
     }

@@ -19,6 +19,7 @@ use anyhow::{Context, Result, bail};
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
 use forewarn_rejoin::DonorFailed;
+use forewarn_types::alarm::Code;
 use forewarn_types::{NodeId, Versions};
 
 use self::notes::Notes;
@@ -228,7 +229,9 @@ impl Cluster {
         let mut notes = notes.context(DonorFailed(donor.id))?;
         let survey = self.survey();
         // One that is cut off may not know that its halt is over.
-        let alarmed = survey.reports().filter(|(_, it)| it.alarm.is_some() && !it.leaderless);
+        let alarmed = survey
+            .reports()
+            .filter(|(_, it)| it.alarms.get(Code::Halted).is_some() && !it.leaderless);
         let known = alarmed.filter_map(|(host, _)| self.wrong_block(host));
         notes.wrong_block = known.chain(notes.wrong_block).min();
         Ok(notes)

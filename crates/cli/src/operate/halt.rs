@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::{Declined, Request, Scan};
 use forewarn_config::Host;
+use forewarn_types::alarm::Code;
 use forewarn_types::{Members, NodeId};
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
@@ -37,13 +38,14 @@ pub struct Args {
 pub fn clear(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
     let (_, leader) = cluster.list_members()?;
+    let halt = leader.alarms.get(Code::Halted);
     if args.check_root {
-        if let Some(alarm) = leader.alarm {
-            bail!("the leader has an alarm already: {alarm}");
+        if let Some(halt) = halt {
+            bail!("there is no need for --check-root: {}", halt.detail);
         }
         return cluster.check_root(&leader.members);
     }
-    if leader.alarm.is_none() {
+    if halt.is_none() {
         ensure!(
             cluster.acknowledge_programs()?,
             "commits are not halted. If copies of the state do not match its root, add --check-root"

@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
+use forewarn_types::alarm::Code;
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::{print, say};
@@ -119,8 +120,7 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn asks_for_force(report: &Report) -> bool {
-    report.members.0.is_empty()
-        && report.alarm.as_ref().is_some_and(|it| it.contains("forewarn resume --lost"))
+    report.members.0.is_empty() && report.alarms.get(Code::NoSoundCopy).is_some()
 }
 
 /// Gives the word once, for the nodes that the folder lists now, and does not wait for a leader.

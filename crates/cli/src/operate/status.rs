@@ -99,11 +99,7 @@ impl Survey {
     /// What the nodes that answer say that they wait for.
     pub(super) fn waits(&self) -> impl Iterator<Item = String> {
         self.reports().filter_map(|(host, report)| {
-            Some(format!(
-                "node {}: {}",
-                host.id,
-                report.alarm.as_ref().or(report.warning.as_ref())?
-            ))
+            Some(format!("node {}: {}", host.id, report.alarms.text(|_| true)?))
         })
     }
 
@@ -122,11 +118,11 @@ impl Survey {
                 } else {
                     "its log"
                 };
-                let alarm = report.alarm.as_ref().or(report.warning.as_ref());
+                let alarm = alarms(report);
                 let alarm = alarm.map(|it| format!(", and has an alarm: {it}")).unwrap_or_default();
                 Some(format!("node {id} waits ({log} ends at entry {index} of term {term}){alarm}"))
             }
-            Ok(Report { alarm: Some(alarm), .. } | Report { warning: Some(alarm), .. }) => {
+            Ok(report) if let Some(alarm) = alarms(report) => {
                 Some(format!("node {id} has an alarm: {alarm}"))
             }
             Ok(Report { role: Role::Recovering, .. }) => Some(format!("node {id} is recovering")),
@@ -147,6 +143,19 @@ impl Survey {
             )
             .collect()
     }
+}
+
+/// Each with its code and its age, by the node's own clock.
+fn alarms(report: &Report) -> Option<String> {
+    let each = report.alarms.iter().map(|it| {
+        format!(
+            "{} [{}, for {} s]",
+            it.detail,
+            it.code,
+            report.wall_ms.saturating_sub(it.since) / 1000
+        )
+    });
+    each.reduce(|all, next| format!("{all}; {next}"))
 }
 
 fn describe(host: &Host, report: Option<&Report>) -> String {

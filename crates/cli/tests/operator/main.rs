@@ -1,5 +1,6 @@
 //! Operators' commands under faults, on real processes: each does what it says, or fails.
 
+mod alarms;
 mod backups;
 mod deployments;
 mod durable;

@@ -81,7 +81,7 @@ fn a_node_whose_volume_goes_waits_until_it_is_told_to_do_without() {
     cluster.pay(2);
     cluster.toggle_mount([1], "data");
     cluster.await_alarm(1, NOT_MOUNTED);
-    cluster.await_alarm(1, "data-mount");
+    assert!(cluster.nodes.problems().contains("data-mount"));
     fs::remove_file(cluster.nodes.node_dir(1).join("data-mount")).unwrap();
     cluster.check();
 }

@@ -22,6 +22,8 @@ use std::time::Duration;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_replication::{Replication, Witnessed};
+use forewarn_types::alarm;
+use forewarn_types::alarm::Alarm;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{AgreedClock, Members, Moment, NodeId};
 use metrics::gauge;
@@ -46,7 +48,7 @@ pub(crate) struct Timekeeper {
     /// When this machine booted, by the median of the members' clocks.
     median_origin_ms: AtomicI64,
     /// Apart from the state, so that asking for it never waits for consensus.
-    alarm: Mutex<Option<String>>,
+    alarm: Mutex<Option<Alarm>>,
 }
 
 struct State {
@@ -88,7 +90,7 @@ impl Timekeeper {
     }
 
     /// What is wrong with this node's time, or with the chain's.
-    pub fn alarm(&self) -> Option<String> {
+    pub fn alarm(&self) -> Option<Alarm> {
         self.alarm.lock().clone()
     }
 
@@ -170,13 +172,16 @@ impl Timekeeper {
         let head_ms = self.ledger.head().timestamp_ms;
         let chain_ahead_ms = self.clock.now_ms().map_or(0, |now_ms| head_ms.saturating_sub(now_ms));
         let alarm = match verdict {
-            Verdict::Disputed { agreeing, ahead_ms } => Some(format!(
-                "this node's clock agrees with only {agreeing} of the {} members', so it cannot \
+            Verdict::Disputed { agreeing, ahead_ms } => Some(alarm!(
+                ClockDisputed,
+                "this node's clock agrees with only {} of the {} members', so it cannot \
                  lead: it is {:+.1} s from their median",
+                agreeing,
                 members.0.len(),
                 ahead_ms as f64 / 1000.0,
             )),
-            _ if chain_ahead_ms > CHAIN_AHEAD_MS_MAX => Some(format!(
+            _ if chain_ahead_ms > CHAIN_AHEAD_MS_MAX => Some(alarm!(
+                BlockTimeAhead,
                 "block time is {} s ahead of the members' clocks, and stands still until they \
                  reach it",
                 chain_ahead_ms / 1000,

@@ -28,6 +28,8 @@ use forewarn_disk::Disk;
 use forewarn_peers::{Channel, Peers};
 use forewarn_replication::{Replication, Role, Status};
 use forewarn_state::State;
+use forewarn_types::alarm;
+use forewarn_types::alarm::{Alarm, Code};
 use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
@@ -124,12 +126,14 @@ impl Vitals {
     }
 
     /// With whom it cannot exchange payments.
-    pub fn alarm(&self) -> Option<String> {
-        let jammed = &self.links.lock().jammed;
-        (!jammed.is_empty()).then(|| {
-            format!(
-                "payments cannot pass between this node and nodes {jammed:?}, though small \
-                 messages do; check the network's MTU"
+    pub fn alarm(&self) -> Option<Alarm> {
+        let links = self.links.lock();
+        (!links.jammed.is_empty()).then(|| {
+            alarm!(
+                code = if links.is_unfit { Code::MostLinksJammed } else { Code::LinksJammed },
+                "payments cannot pass between this node and nodes {:?}, though small messages do; \
+                 check the network's MTU",
+                links.jammed
             )
         })
     }
@@ -186,7 +190,6 @@ impl Vitals {
             let mut reading = self.watch(&mut probe);
             let fault = self.disk.fault();
             if std::mem::replace(&mut is_readable, fault.is_none()) != is_readable {
-                self.replication.set_readable(is_readable);
                 match fault {
                     Some(fault) => tracing::error!("this node cannot read its data: {fault}"),
                     None => tracing::info!("this node can read its data again"),
@@ -245,7 +248,6 @@ impl Vitals {
                 Some(alarm) => tracing::error!("unfit to lead: {alarm}"),
                 None => tracing::info!("payments can reach this node from enough others again"),
             }
-            self.replication.set_linked(!is_unfit);
         }
     }
 
@@ -274,7 +276,8 @@ impl Vitals {
                 is_able: self.has_time.load(Relaxed)
                     && !self.is_leaving.load(Relaxed)
                     && !self.links.lock().is_unfit
-                    && !self.replication.is_stalled(),
+                    && !self.replication.is_stalled()
+                    && self.read_fault().is_none(),
                 has_room: self.has_room(),
             },
             ill,

@@ -11,12 +11,14 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
 use forewarn_log::LogReader;
+use forewarn_types::alarm::Code;
 
 use super::relink;
 use crate::Site;
 use crate::pace::Pace;
+use crate::upkeep::Job;
 
-pub(crate) const MOVING: &str = "keeping every old file in the archive";
+pub(crate) const MOVING: Job = (Code::ArchiveMoving, "keeping every old file in the archive");
 /// For a start's look at the links, of which there may be a million.
 const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 const UNSEEN: &str = "it has yet to see where they all are, so keep any older folder";

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use forewarn_audit::{Progress, check_store};
 use forewarn_block::Genesis;
 use forewarn_ledger::decode_block;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_store::Store;
+use forewarn_types::alarm;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, start_thread};
 
@@ -141,7 +142,14 @@ impl Site {
         if let Some(cause) = error.downcast_ref().or(audit.and_then(store_error)) {
             self.discard_damaged(cause);
         }
-        bail!("the copied store is rejected: {error:#}")
+        let rejected = "the copied store is rejected";
+        let alarm = match audit {
+            Some(forewarn_audit::Error::State { .. }) => {
+                alarm!(CopyRejected, "{}: it does not match its state root", rejected)
+            }
+            _ => alarm!(CopyRejected, "{}", rejected),
+        };
+        Err(alarm.in_full(format_args!("{rejected}: {error:#}")).into())
     }
 }
 

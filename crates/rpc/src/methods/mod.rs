@@ -91,7 +91,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         false => params.required(0).map(BlockId::Number),
     };
     match method {
-        "forewarn_status" => constant(Json::of(request.api.status())),
+        "forewarn_status" => constant(Json::of(request.api.backend.status())),
         "forewarn_report" => node::report(request, params).await,
         "web3_clientVersion" => constant(Json::of(CLIENT_VERSION)),
         "web3_sha3" => Ok(Json::of(keccak256(params.at_most(1)?.required::<Bytes>(0)?))),

@@ -24,7 +24,7 @@ pub(super) async fn report(request: &Request<'_>, params: &Params<'_>) -> Result
         return answer
             .ok_or_else(|| Error::unavailable(format_args!("node {node} is unreachable")))?;
     }
-    let (status, started) = (api.status(), api.started);
+    let (status, started) = (api.backend.status(), api.started);
     let report = move || {
         let (metrics, uptime) = (prometheus::render(), started.elapsed().as_millis());
         Ok(Json::of(json!({"status": status, "metrics": metrics, "uptimeMillis": uptime})))

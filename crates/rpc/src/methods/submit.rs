@@ -57,7 +57,7 @@ async fn screen(request: &Request<'_>, raw: &[u8]) -> std::result::Result<(), Su
         return Ok(());
     }
     // A node with a higher cap may have taken it, and a refusal would invite a second payment.
-    if request.api.backend.status().is_halted || request.api.leader_head.is_unanswered() {
+    if request.api.backend.status().refuses_payments() || request.api.leader_head.is_unanswered() {
         return Err(SubmitError::Unavailable);
     }
     match Box::pin(time::timeout(LEADER_WAIT, request.find_transaction(keccak256(raw)))).await {

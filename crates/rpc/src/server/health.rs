@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use forewarn_types::alarm::Effect;
 use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -39,7 +40,9 @@ impl Server {
     /// Why a load balancer should send its clients elsewhere.
     pub(super) fn problem(&self, status: &Status) -> Option<String> {
         Some(match status {
-            Status { alarm: Some(alarm), is_halted: true, .. } => format!("alarm: {alarm}"),
+            _ if let Some(alarm) = status.alarms.text(Effect::refuses_payments) => {
+                format!("alarm: {alarm}")
+            }
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
@@ -56,7 +59,7 @@ impl Server {
     /// For a balancer that closes the connections of a node which fails its check, and only drains one
     /// that answers 404. Most problems pass, and few libraries outlive their WebSocket.
     pub(super) fn status_to_drain(&self, status: &Status) -> StatusCode {
-        let is_out = status.is_halted || status.role == Role::Recovering;
+        let is_out = status.refuses_payments() || status.role == Role::Recovering;
         match self.progress.unwell.lock().map_or(Duration::ZERO, |since| since.elapsed()) {
             age if is_out || age > FEED_SILENCE_MAX => StatusCode::SERVICE_UNAVAILABLE,
             age if age > DRAIN_DELAY || self.stopping.load(Relaxed) => StatusCode::NOT_FOUND,

@@ -80,7 +80,7 @@ impl Server {
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
             HEALTH | DRAIN => {
-                let status = self.api.status();
+                let status = self.api.backend.status();
                 let problem = self.problem(&status);
                 let code = match problem {
                     None => StatusCode::OK,

@@ -14,6 +14,7 @@ use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, Limits, PeerHandler, Role, Status, SubmitError,
 };
 use forewarn_types::NodeId;
+use forewarn_types::alarm::{Alarm, Audience, Board};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -74,7 +75,7 @@ pub struct Script {
     pub lag: u64,
     /// The newest block that any node has answered from.
     pub answered: u64,
-    pub alarm: Option<String>,
+    pub alarms: Vec<Alarm>,
     pub wrong_block: Option<u64>,
     /// By the last node that stopped, for the next that starts.
     pub left_filters: Option<Vec<u8>>,
@@ -193,6 +194,7 @@ impl Backend for Member {
 
     fn status(&self) -> Status {
         let script = self.shared.script.lock();
+        let alarms = Board::default().update(7, script.alarms.clone(), Audience::Client);
         Status {
             role: match () {
                 _ if script.recovering => Role::Recovering,
@@ -204,8 +206,8 @@ impl Backend for Member {
             id: self.id,
             leader: (!script.leaderless).then_some(script.term),
             lag: script.lag,
-            alarm: script.alarm.clone(),
-            is_halted: script.alarm.is_some(),
+            alarm: alarms.text(|_| true),
+            alarms,
             is_unlinked: script.unlinked,
             ..Status::default()
         }

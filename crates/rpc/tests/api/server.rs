@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
+use forewarn_types::alarm;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -132,7 +133,10 @@ async fn health_names_what_is_wrong() {
         (Script { leaderless: true, ..Script::default() }, "no leader is known"),
         (Script { unlinked: true, ..Script::default() }, "no link to the leader"),
         (Script { recovering: true, ..Script::default() }, "recovering"),
-        (Script { alarm: Some("damaged".into()), ..Script::default() }, "alarm: damaged"),
+        (
+            Script { alarms: vec![alarm!(ReplicaDamaged, "damaged")], ..Script::default() },
+            "alarm: damaged",
+        ),
     ] {
         *cluster.script() = script;
         let response = node.get("/health").await;
@@ -162,9 +166,11 @@ async fn a_balancer_is_told_to_wait_out_a_problem_then_to_drain_the_node_and_the
 async fn a_public_alarm_names_no_folders() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
-    cluster.script().alarm =
-        Some("cannot read \"/srv/bank/7.log\" or /mnt/old: empty data/log/".into());
-    let shown = "cannot read \".../7.log\" or .../old: empty data/log/";
+    let shown = "the disk fails reads";
+    cluster.script().alarms =
+        vec![alarm!(DiskUnreadable, "{}", shown).because("/srv/my bank/7.log")];
+    let listed = json!([{"code": "disk-unreadable", "effect": "out-of-service", "since": 7, "detail": shown}]);
+    assert_eq!(node.ask("forewarn_status", json!([])).await["alarms"], listed);
     assert_eq!(node.ask("forewarn_status", json!([])).await["alarm"], shown);
     assert_eq!(node.ask("forewarn_report", json!([])).await["status"]["alarm"], shown);
     let health: Value = node.get("/health").await.json().await.unwrap();

@@ -116,7 +116,7 @@ async fn a_fee_over_one_ether_is_refused_unless_the_cap_is_lifted() {
     // It cannot tell whether a node with a higher cap has taken it.
     for script in [
         Script { recovering: true, ..Script::default() },
-        Script { alarm: Some("removed".into()), ..Script::default() },
+        Script { alarms: vec![forewarn_types::alarm!(Removed, "removed")], ..Script::default() },
         Script { leaderless: true, ..Script::default() },
     ] {
         *capped.script() = script;

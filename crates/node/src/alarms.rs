@@ -1,0 +1,72 @@
+//! Gathers the alarms of the node's parts into one set, and gives them their effects.
+//!
+//! Whoever asks for the set takes a new look, so an alarm that has been reported is in effect. A thread
+//! looks too, for when nobody asks.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{io, thread};
+
+use forewarn_types::alarm::{Alarm, Audience, Board, Conditions, Effect};
+use forewarn_types::{Moment, Niceness, alarm};
+use parking_lot::Mutex;
+
+use crate::Node;
+use crate::removal::REMOVED;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct Alarms {
+    /// Held through a look, so that an older one cannot undo a newer.
+    board: Mutex<Board>,
+    refuse_payments: AtomicBool,
+}
+
+impl Alarms {
+    pub fn refuse_payments(&self) -> bool {
+        self.refuse_payments.load(Relaxed)
+    }
+}
+
+pub(crate) fn watch(node: Arc<Node>) -> io::Result<()> {
+    let look = move || {
+        // It takes the lock of consensus.
+        Niceness::Urgent.set();
+        loop {
+            node.conditions(Audience::Client);
+            thread::sleep(LOOK_PERIOD);
+        }
+    };
+    thread::Builder::new().name("alarms".into()).spawn(look).map(drop)
+}
+
+impl Node {
+    pub(crate) fn conditions(&self, audience: Audience) -> Conditions {
+        let mut board = self.alarms.board.lock();
+        let all = board.update(Moment::now().wall_ms, self.holding(), audience);
+        self.alarms.refuse_payments.store(all.any(Effect::refuses_payments), Relaxed);
+        if let Some(replica) = self.replica.get() {
+            replica.replication.set_fit(!all.any(Effect::is_unfit_to_lead));
+        }
+        all
+    }
+
+    /// Every source of alarms is here. None may touch the disk, or wait for what does.
+    fn holding(&self) -> Vec<Alarm> {
+        let mut all = self.site.warnings();
+        all.extend(self.is_removed().then(|| alarm!(Removed, "{}", REMOVED)));
+        let Some(replica) = self.replica.get() else {
+            all.extend(self.site.waiting());
+            return all;
+        };
+        all.extend(replica.auditor.conditions());
+        all.extend(replica.stalls());
+        all.extend(replica.replication.status().waiting.map(|wait| wait.alarm()));
+        all.extend(replica.timekeeper.alarm());
+        all.extend(replica.vitals.alarm());
+        all
+    }
+}
