@@ -150,12 +150,13 @@ impl Cluster {
     /// Locks the folder, which must be new or this cluster's backup. Every migration comes after this.
     fn claim_folder(&self, BackupArgs { to, .. }: &BackupArgs) -> Result<FolderLock> {
         let (dir, own) = (to.display(), self.authority.certificate());
-        let version = self.survey().reports().map(|(_, it)| it.cluster_version).max().unwrap_or(0);
-        if version > Versions::SUPPORTED.newest {
-            bail!(
-                "the cluster is at version {version}, and this program supports {}",
-                Versions::SUPPORTED
-            );
+        let version = self.survey().reports().map(|(_, it)| it.cluster_version).max();
+        let (version, supported) = (version.unwrap_or(Versions::FIRST), Versions::SUPPORTED);
+        if version < Versions::FIRST {
+            // The backup would be migrated, and the cluster's own program could not restore it.
+            bail!("the cluster runs Forewarn 0.4.0 or earlier: back it up with that program");
+        } else if version > supported.newest {
+            bail!("the cluster is at version {version}, and this program supports {supported}");
         }
         make_folder(to).with_context(|| format!("cannot make {dir}"))?;
         let lock = FolderLock::take(to)?;
