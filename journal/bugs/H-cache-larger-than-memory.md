@@ -14,3 +14,4 @@ and such nodes run today. A container's own limit is not read.
 
 **S5: the same check passed a cache of all the memory, and ignored containers.** The tester of outside assumptions found both. The limit is now the cgroup's, where there is one, and the trial counts the memory beside the cache.
 A start still counts only the cache: refusing there takes down a node that may have run for years, and refusing a restart costs nothing. The same test has the new case.
+The script that showed it, `memory-check-passes-too-large-a-cache`, speaks the trial of 0.4.0 and no longer runs. That case replaces it: a real `restart` must refuse a cache of 1 MiB under all the memory. No test makes a cgroup.

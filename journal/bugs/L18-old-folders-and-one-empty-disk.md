@@ -99,7 +99,7 @@ The set is a fourth line of `remembered`, and is synced whenever it changes. A m
 The honest case that now waits: members are away for over 5 s, the rest stop, and other disks come back empty or torn, so that they are a majority together. A shutdown of one machine after another, and then one lost disk, is such a case.
 `resume --lost` then loses nothing, as a test shows.
 
-**A later member whose disk hangs.** It now shows what it remembers as soon as its peers' port is open. The earlier attempt at a test had timed out, and the likely cause is now plain: the first read of `data/` was not in the opening of the log,
+**A later member whose disk hangs.** It now shows what it remembers as soon as its peers' port is open. The earlier attempt at a test had timed out, and the new test, run against 0.4.0, shows why: the first read of `data/` was not in the opening of the log,
 but on the main thread before any port was open, where the node read `data/unpacked` and the commit mark. Starting the stand-in first in `Site::open`, as planned, would have fixed nothing. Both reads now come later.
 
 **What still remains** needs every machine whose disk went back to have rebooted, and either a majority of snapshots with no empty disk, or snapshots from within 5 s of the others' stopping. The proof holds for both, since each is a tolerated power cut byte for byte.
