@@ -21,7 +21,7 @@ An unreadable `data/unpacked` or `settled` still counts as a damaged one, which 
 | Option | Outcome |
 |---|---|
 | Look at the paths once a second, as a running node did | A copy of a young chain takes less than that |
-| Compare each folder's inode before and after every open for writing, and refuse | Built, and passed the log's tests. Dropped for descriptors, which leave no instant between the check and a rename |
+| Compare each folder's inode before and after every open for writing, and refuse | [Built](../../experiments/checked-paths), and passed the log's tests. Dropped for descriptors, which leave no instant between the check and a rename |
 | Tell a mount point by its device, as the archive did | It misses a bind mount from the same device, which one of the two reproductions uses. `statx` says it, and the archive now asks that too |
 | Let a node without its volume vote as an empty disk | A majority of them would raise the alarm that advises `resume --lost`, with every block safe on a volume that only needs mounting |
 | Go on if the bare folder holds a log | That is the old folder which was copied to the volume |
