@@ -34,8 +34,9 @@ pub struct Shown {
 }
 
 impl StandIn {
-    /// Between its [polls](Self::poll).
-    pub const POLL_MS: u64 = 500;
+    /// Between its [polls](Self::poll). Less than [`Config::patience_ms`](crate::Config::patience_ms), since a
+    /// core that has just started may have missed all the earlier ones.
+    pub const POLL_MS: u64 = 100;
 
     /// A removed node is given no copy, so this is how an emptied one learns why. It is also how old
     /// disks that do not name this node hear of its log. Only what is committed is shown, since a node

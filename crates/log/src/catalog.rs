@@ -47,6 +47,8 @@ pub struct Shared {
     pub cutting: Mutex<Option<(Position, Table)>>,
     /// See [`crate::LogReader::next_to_rebuild`].
     pub wants_seal: AtomicBool,
+    /// Whether the commit mark's name is known to be durable.
+    pub has_named_mark: AtomicBool,
     /// See [`crate::LogReader::judge_by`].
     pub judge: RwLock<Option<Judge>>,
     pub far: Arc<Far>,
@@ -91,6 +93,7 @@ impl Shared {
             damage: Mutex::default(),
             cutting: Mutex::default(),
             wants_seal: false.into(),
+            has_named_mark: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),
             rebuilding: Mutex::default(),

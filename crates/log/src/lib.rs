@@ -28,6 +28,8 @@ mod mark;
 mod reader;
 mod remains;
 mod segment;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod upkeep;
 mod writer;
 

@@ -10,6 +10,7 @@
 //! mark only claims less.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_disk::{Access, Disk, Handle};
 use forewarn_types::LogId;
@@ -65,7 +66,12 @@ impl LogReader {
     /// page clean, and another would pass without storing it.
     pub fn sync_commit_mark(&self) -> Result<()> {
         let unread = || std::io::Error::other("the commit mark cannot be read");
-        Ok(self.write_commit_mark(self.commit_mark().ok_or_else(unread)?)?.sync()?)
+        self.write_commit_mark(self.commit_mark().ok_or_else(unread)?)?.sync()?;
+        if !self.shared.has_named_mark.load(Relaxed) {
+            self.shared.disk.sync_dir(&self.shared.dir)?;
+            self.shared.has_named_mark.store(true, Relaxed);
+        }
+        Ok(())
     }
 }
 
@@ -81,7 +87,7 @@ pub fn is_readable(disk: &Disk, dir: &Path) -> bool {
     }
 }
 
-fn encode(id: LogId) -> Vec<u8> {
+pub fn encode(id: LogId) -> Vec<u8> {
     let mut out = [MAGIC, id.term.to_le_bytes(), id.index.to_le_bytes()].concat();
     out.extend(crc32fast::hash(&out).to_le_bytes());
     out

@@ -190,7 +190,16 @@ impl Remains {
             tracing::warn!("the log's old end stays in {}", kept.display());
         }
         self.ends.clear();
-        Ok(self.log.shared.disk.volume().remove_dir_all(&self.log.shared.dir.join(REMAINS_DIR))?)
+        // All at once, since a part of them would look like a log that has lost its end.
+        let Shared { dir, disk, .. } = &*self.log.shared;
+        let (volume, folder) = (disk.volume(), dir.join(REMAINS_DIR));
+        let discarded = folder.with_added_extension("tmp");
+        if volume.exists(&folder)? {
+            volume.remove_dir_all(&discarded)?;
+            volume.rename(&folder, &discarded)?;
+            disk.sync_dir(dir)?;
+        }
+        Ok(volume.remove_dir_all(&discarded)?)
     }
 
     /// Drops their claim, and returns the folder that they are kept in from now on. The commit mark

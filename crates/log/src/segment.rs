@@ -316,7 +316,7 @@ impl<'a> Walk<'a> {
         Ok(false)
     }
 
-    fn record(&mut self, offset: u64) -> Result<Option<(Entry, Header)>> {
+    pub fn record(&mut self, offset: u64) -> Result<Option<(Entry, Header)>> {
         let parse = |(record, header)| Some((format::parse_record(&record, offset)?, header));
         Ok(self.framed(offset)?.and_then(parse))
     }

@@ -145,7 +145,11 @@ impl Shared {
     /// Records that the node has caught up, so its log is its own again.
     pub fn caught_up(&self) -> Result<()> {
         self.is_unmarked_empty.store(false, SeqCst);
-        let removed = self.marks().iter().try_for_each(|mark| self.disk.volume().remove_file(mark));
+        let removed = self.marks().iter().try_for_each(|mark| {
+            self.disk.volume().remove_file(mark)?;
+            // Or a power cut would bring it back, and count against a disk that is sound.
+            self.disk.sync_dir(mark.with_file_name("."))
+        });
         let remains = self.unread.lock().take().filter(Remains::is_claim_met);
         self.note_unread(false);
         remains.map_or(Ok(()), |mut it| it.discard())?;

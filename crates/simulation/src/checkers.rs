@@ -66,12 +66,12 @@ pub struct History {
     /// Each term's leader and its nonce.
     leaders: BTreeMap<u64, (NodeId, u64)>,
     /// Every entry ever written, with a bit for each node that has flushed it.
-    flushed_by: BTreeMap<LogId, u64>,
+    flushed_by: BTreeMap<LogId, (Entry, u64)>,
 }
 
 impl History {
     pub fn new(first: Entry, members: Members) -> Self {
-        let flushed_by = BTreeMap::from([(first.id, u64::MAX)]);
+        let flushed_by = BTreeMap::from([(first.id, (first.clone(), u64::MAX))]);
         Self { committed: vec![(first, 0)], members, leaders: BTreeMap::new(), flushed_by }
     }
 
@@ -121,8 +121,12 @@ impl History {
 
     pub fn flushed(&mut self, node: NodeId, entries: &[Entry]) {
         for entry in entries {
-            *self.flushed_by.entry(entry.id).or_default() |= 1 << node;
+            self.flushed_by.entry(entry.id).or_insert_with(|| (entry.clone(), 0)).1 |= 1 << node;
         }
+    }
+
+    pub fn flushed_entry(&self, id: LogId) -> Entry {
+        self.flushed_by[&id].0.clone()
     }
 
     /// `node`, in `term`, announced `entry` as committed. `stored` is its durable log.
@@ -147,7 +151,7 @@ impl History {
             Payload::Members(members) => members.majority(),
             _ => self.members.0.len().saturating_sub(1).max(Members::VOTERS_MIN) / 2 + 1,
         };
-        let copies = self.flushed_by.get(&id).copied().unwrap_or(0);
+        let copies = self.flushed_by.get(&id).map_or(0, |it| it.1);
         let on_leader =
             self.leaders.range(id.term..=term).any(|(_, (it, _))| copies >> it & 1 == 1);
         require(on_leader && copies.count_ones() as usize >= needed, Promise::Durable, || {

@@ -11,6 +11,7 @@ use forewarn_types::{Entry, LogId, NodeId};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
+use crate::disk::{STORE, write_store};
 use crate::node::{Input, Node, Process};
 use crate::payments::Term;
 use crate::world::World;
@@ -84,12 +85,14 @@ impl World {
         }
         host.process().applier = applier;
         let checked = host.checked;
-        let Node { disk, process, .. } = &mut self.nodes[usize::from(id)];
+        let Node { disk, run, process, .. } = &mut self.nodes[usize::from(id)];
         let process = process.as_mut().expect("it runs");
         let applied = process.mailbox.note_applied();
         process.core.applied(applied);
-        if self.rng.random_bool(0.2) {
-            disk.durable.applied = applied.min(process.announced);
+        if self.rng.random_bool(0.2)
+            && let Some(last) = disk.written.log[..applied.min(process.announced) as usize].last()
+        {
+            let _ = write_store(run.as_ref().expect("it runs").disk(), STORE, last.id);
         }
         self.books.check_served(&process.replica).and(checked)?;
         self.check_verdicts(id)

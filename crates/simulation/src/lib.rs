@@ -2,7 +2,9 @@
 //!
 //! | The product's own code | Simulated |
 //! |---|---|
-//! | The consensus core, its codec, and the choice of how to mend a log | Clocks, disks, the network, and the threads of the driver |
+//! | The consensus core and its codec | Clocks, the network, and the threads of the driver |
+//! | The log, down to its bytes and its repairs | The volume, in memory |
+//! | Start-up and recovery | Calls to peers, and the store's files: one that names a position |
 //! | The applier and the herald | Their threads |
 //! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
 //! | The EVM, sealing, the block codec, the cache, and the sums that check witnesses | The state store: a map in memory |
@@ -20,17 +22,19 @@
 #![cfg(test)]
 
 mod checkers;
+mod damage;
 mod disk;
 mod host;
-mod mending;
 mod model;
 mod network;
 mod node;
 mod payments;
 mod rivals;
+mod start;
 mod storm;
 mod tests;
 mod traffic;
+mod upkeep;
 mod world;
 
 /// Threads for a long run. More would crowd out the other tests.

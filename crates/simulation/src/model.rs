@@ -17,6 +17,7 @@
 //! ```
 
 mod checks;
+mod mending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_consensus::{
-    Alarm, Core, Event, LogWrite, Message, Origin, Output, StandIn, Status, Wait, Witnessed,
+    Alarm, Core, Event, LogWrite, Message, Origin, Output, Status, Wait, Witnessed,
 };
+use forewarn_log::{LogReader, LogWriter};
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, NodeId, Payload};
@@ -17,11 +18,15 @@ use crate::checkers::{Checked, Promise, require};
 use crate::disk::Disk;
 use crate::host::Waiter;
 use crate::payments::{Memory, Replica, Station, Term, WiringBug};
+use crate::start::Run;
 use crate::world::{Crash, World};
+
+const WRITE_RETRY_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct Node {
     pub disk: Disk,
+    pub run: Option<Run>,
     pub process: Option<Process>,
     pub alarm: Option<Alarm>,
     /// Recorded with its keys, so no change of disk undoes it.
@@ -40,9 +45,11 @@ pub struct Note {
     pub witnessed: BTreeMap<NodeId, Witnessed>,
 }
 
-/// Everything that a crash loses.
+/// What a run has once its data is open.
 pub struct Process {
     pub core: Core,
+    pub writer: LogWriter,
+    pub reader: LogReader,
     pub nonce: u64,
     pub paused_until_ms: u64,
     pub applier_stalled_until_ms: u64,
@@ -64,12 +71,11 @@ pub struct Process {
 
 pub enum Input {
     Timer,
-    /// For a node that is mending its log, and has no process yet.
-    Mend,
-    /// The same, for one that has been copying the chain.
-    Copied(StandIn),
-    /// For one that still is.
-    Poll(StandIn),
+    /// For a node that has no core yet.
+    Wake,
+    /// Likewise.
+    Poll,
+    Upkeep,
     /// Encoded, so that the codec is under test too.
     Message {
         from: NodeId,
@@ -101,26 +107,13 @@ pub enum Input {
 impl World {
     pub fn handle(&mut self, id: NodeId, input: Input) -> Checked {
         let now_ms = self.now_ms;
-        match (&input, self.copying.get(&id)) {
-            (Input::Mend, _) => self.mend(id),
-            (Input::Timer, _) => self.borrow_end(id),
-            (Input::Copied(done), Some(stand_in)) if done == stand_in => {
-                self.copying.remove(&id);
-                self.boot(id);
-            }
-            (&Input::Poll(due), Some(stand_in)) if due == *stand_in => {
-                let poll = StandIn::poll(
-                    self.nodes[usize::from(id)].disk.durable.shown().committed,
-                    due.remembered,
-                );
-                self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
-                self.schedule(now_ms + StandIn::POLL_MS, id, Input::Poll(due));
-            }
-            (Input::Message { from, bytes }, Some(stand_in)) => {
-                let message = Message::from_bytes(bytes).expect("a core encoded it");
-                let reply =
-                    stand_in.reply(&message, self.nodes[usize::from(id)].disk.durable.shown());
-                reply.iter().for_each(|reply| self.send(id, *from, reply));
+        match &input {
+            Input::Wake => return self.wake(id),
+            Input::Upkeep => self.keep_up(id),
+            Input::Timer => self.borrow_end(id),
+            Input::Poll if !self.is_up(id) => self.poll(id),
+            Input::Message { from, bytes } if !self.is_up(id) => {
+                self.stand_in(id, *from, &Message::from_bytes(bytes).expect("a core encoded it"));
             }
             _ => {}
         }
@@ -138,7 +131,7 @@ impl World {
                 }
                 self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
             }
-            Input::Mend | Input::Copied(_) | Input::Poll(_) => {}
+            Input::Wake | Input::Poll | Input::Upkeep => return Ok(()),
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }
@@ -153,15 +146,23 @@ impl World {
                 return Ok(());
             }
             Input::Flush { ticket } => {
-                while let Some(write) = disk.sync_one(ticket) {
-                    if let LogWrite::Append(entries) = write {
-                        self.history.flushed(id, &entries);
+                process.flushing = loop {
+                    match disk.sync_one(&mut process.writer, ticket) {
+                        Ok(Some((ticket, write))) => {
+                            if let LogWrite::Append(entries) = write {
+                                self.history.flushed(id, &entries);
+                            }
+                            core.flushed(now_ms, ticket);
+                        }
+                        outcome => break outcome.is_err(),
                     }
-                }
-                process.flushing = false;
-                core.flushed(now_ms, ticket);
+                };
                 if self.setup.wiring_bug == Some(WiringBug::ReadUncommitted) {
-                    process.mailbox.hear(&Event::Committed(disk.durable.log.len() as u64));
+                    process.mailbox.hear(&Event::Committed(disk.flushed.len() as u64));
+                }
+                if process.flushing {
+                    core.write_failed(now_ms);
+                    self.schedule(now_ms + WRITE_RETRY_MS, id, input);
                 }
             }
             Input::WriteFailed if process.flushing => core.write_failed(now_ms),
@@ -186,9 +187,9 @@ impl World {
         else {
             return;
         };
-        let (log, now_ms) = (&self.nodes[usize::from(from)].disk.durable.log, self.now_ms);
-        let rest = log.iter().skip_while(|entry| entry.id != last).skip(1);
-        let entries = rest.take(8).cloned().collect();
+        let source = self.source_in_reach(id, from).filter(|it| it.pieces()[0].holds(last));
+        let rest = source.and_then(|it| it.entries(last.index + 1, None).ok());
+        let (entries, now_ms) = (rest.into_iter().flatten().take(8).collect(), self.now_ms);
         self.process(id).expect("it runs").core.extend_log(now_ms, last, entries);
     }
 
@@ -227,7 +228,7 @@ impl World {
         Ok(())
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
+    pub fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
         self.messages += 1;
         let connection = (from, to, message.is_ordered());
         let arrivals = self.network.arrivals(connection, self.now_ms, &self.weather, &mut self.rng);
@@ -251,7 +252,8 @@ impl World {
     }
 
     fn read(&mut self, id: NodeId, to: NodeId, first: u64, bytes_max: u64) {
-        let rest = &self.nodes[usize::from(id)].disk.written.log[first as usize - 1..];
+        let Node { disk, process, .. } = &self.nodes[usize::from(id)];
+        let rest = &disk.written.log[first as usize - 1..];
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let had_room = bytes < bytes_max;
@@ -267,6 +269,11 @@ impl World {
         }
         // The newest entries are in memory.
         if rest.len() > 4 {
+            if disk.flushed.get(first as usize - 1).is_some_and(|it| it.id == rest[0].id) {
+                let read =
+                    process.as_ref().expect("it runs").reader.entries(first, bytes_max as usize);
+                entries = read.unwrap_or_default().into_iter().take(entries.len()).collect();
+            }
             let at_ms = self.now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
             self.schedule(at_ms, id, Input::Loaded { to, entries });
         } else if let Some(process) = self.process(id) {
@@ -301,14 +308,14 @@ impl World {
             eprintln!("{:>6} node {id}: {event:?}", self.now_ms);
         }
         let node = &mut self.nodes[usize::from(id)];
-        let Some(process) = &mut node.process else { return Ok(()) };
+        let (Some(run), Some(process)) = (&node.run, &mut node.process) else { return Ok(()) };
         process.mailbox.hear(&event);
         match event {
             Event::Committed(index) => {
-                let Disk { written, durable, .. } = &node.disk;
+                let Disk { written, flushed, .. } = &node.disk;
                 for entry in &written.log[process.announced as usize..index as usize] {
                     let is_news = entry.id.index > self.history.last_index();
-                    self.history.announced(id, written.term, entry, &durable.log)?;
+                    self.history.announced(id, written.term, entry, flushed)?;
                     if is_news {
                         self.books.commit(entry, self.now_ms)?;
                     }
@@ -316,7 +323,8 @@ impl World {
                 process.announced = index;
                 let (mark, syncs) = (written.log[index as usize - 1].id, self.rng.random_bool(0.2));
                 if syncs {
-                    node.disk.durable.commit_mark = Some(mark);
+                    let log = &process.reader;
+                    let _ = log.set_commit_mark(index).and_then(|()| log.sync_commit_mark());
                 }
                 if process.is_serving {
                     self.remember(id, mark, syncs);
@@ -335,7 +343,8 @@ impl World {
                 require(has >= needs, Promise::CaughtUpFirst, || {
                     format!("node {id} recovered at entry {has}, but {needs} predates its boot")
                 })?;
-                (node.disk.durable.copied, node.origin) = (false, Origin::Original);
+                let _ = run.shared.caught_up();
+                node.origin = Origin::Original;
                 self.recovered.insert(id);
                 // At once, as a real node does, or it would pass for a snapshot still.
                 if self.setup.takes_snapshots {
@@ -346,7 +355,8 @@ impl World {
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),
             Event::Halted(alarm) => {
                 node.alarm = Some(alarm);
-                node.process = None;
+                node.disk.unsynced.clear();
+                self.crash(id, Crash::Kill);
                 require(self.overridden, Promise::NeverLost, || format!("node {id}: {alarm}"))?;
             }
         }

@@ -62,10 +62,6 @@ impl World {
         })
     }
 
-    fn runs(&self, id: NodeId) -> bool {
-        self.is_up(id) || self.copying.contains_key(&id) || self.mending.contains(&id)
-    }
-
     /// Goes by the receipts that the clients hold. The question must have been one that no running
     /// member's disk could answer.
     fn choose_loser(&self, newest: NodeId, rival: NodeId) -> Result<NodeId, Violation> {

@@ -22,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 use forewarn_consensus::Origin;
+use forewarn_disk::simulated::Snapshot;
 use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -29,7 +30,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 pub use self::loss::run_with_loss;
 pub use self::snapshots::run_with_snapshots;
 use crate::checkers::{Checked, Promise, Violation, require};
-use crate::disk::Image;
+use crate::disk::Files;
 use crate::network::Weather;
 use crate::node::Note;
 use crate::payments::Load;
@@ -132,7 +133,7 @@ struct Storm {
     out_until_ms: BTreeMap<NodeId, u64>,
     /// The members, and nodes that may have become members.
     invited: BTreeSet<NodeId>,
-    backups: Vec<Vec<Image>>,
+    backups: Vec<Vec<Snapshot>>,
     /// Each node's note at the time of each backup.
     notes: Vec<Vec<Note>>,
     report: Report,
@@ -181,6 +182,7 @@ impl Storm {
         }
         setup.load.slowness = [0.0, 0.1, 0.5][pick(3, 9 << 40) as usize];
         setup.copy_ms_max = [0, 1_500][pick(2, 10 << 40) as usize];
+        setup.segment_bytes = [u64::MAX, 64_000, 8_000][pick(3, 11 << 40) as usize];
         adjust(&mut setup);
 
         let mut world = World::new(setup);
@@ -201,7 +203,7 @@ impl Storm {
             cut_off: BTreeSet::new(),
             out_until_ms: BTreeMap::new(),
             invited: world.history.members.ids().collect(),
-            backups: world.ids().map(|id| vec![world.backup(id)]).collect(),
+            backups: world.nodes.iter().map(|node| vec![node.disk.snapshot()]).collect(),
             notes: world.ids().map(|_| vec![Note::default()]).collect(),
             report: Report::default(),
             world,
@@ -379,7 +381,7 @@ impl Storm {
             }
             Act::Backup => {
                 for (id, node) in self.world.nodes.iter().enumerate() {
-                    self.backups[id].push(node.disk.durable.clone());
+                    self.backups[id].push(node.disk.snapshot());
                     self.notes[id].push(node.note.clone());
                 }
             }
@@ -429,12 +431,12 @@ impl Storm {
                 }
             }
             Act::OldDisk => {
-                let image = self.old_image(id);
-                self.roll_back(id, image);
+                let data = self.old_data(id);
+                self.roll_back(id, data);
             }
             Act::Damage => {
                 // Half the time near the end, where the copies are fewest.
-                let last = self.world.nodes[usize::from(id)].disk.durable.log.len() as u64;
+                let last = self.world.files(id).records().last().map_or(0, |it| it.entry.id.index);
                 let back = self.world.rng.random_range(0..=if coin { 8 } else { last });
                 self.world.damage(id, last.saturating_sub(back));
             }
@@ -452,7 +454,7 @@ impl Storm {
     }
 
     /// Only cuts the power, if a minority of the disks is old already.
-    fn roll_back(&mut self, id: NodeId, image: Image) {
+    fn roll_back(&mut self, id: NodeId, data: Snapshot) {
         let old_max = (self.world.history.members.0.len().min(self.size) - 1) / 2;
         if !self.old.contains(&id) && self.old.len() >= old_max {
             return self.world.crash(id, Crash::PowerLoss);
@@ -463,11 +465,12 @@ impl Storm {
             self.world.nodes[usize::from(id)].origin = Origin::Copy;
         }
         if self.world.setup.takes_snapshots {
+            let image = Files::of(&data).image();
             let fits = |note: &&Note| image.copy_of(note.remembered).is_some();
             let note = self.notes[usize::from(id)].iter().rfind(fits);
             self.world.nodes[usize::from(id)].note = note.cloned().unwrap_or_default();
         }
-        self.world.restore(id, image);
+        self.world.swap_disk(id, &data);
     }
 
     /// The members of some earlier time are cut off from the rest, and restarted. As many as may
@@ -476,7 +479,8 @@ impl Storm {
         // Half the time the first after the start, when the members were fewest.
         let (rng, times) = (&mut self.world.rng, self.backups[0].len());
         let time = if rng.random() { 1.min(times - 1) } else { rng.random_range(0..times) };
-        let mut members: Vec<_> = self.backups[0][time].shape().voters().ids().collect();
+        let mut members: Vec<_> =
+            Files::of(&self.backups[0][time]).image().shape().voters().ids().collect();
         members.sort_by_key(|&id| Reverse(self.world.backup(id).shape().last()));
         self.split(&members, false);
         for id in members {
@@ -486,16 +490,18 @@ impl Storm {
         self.world.run_for(for_ms / 2)
     }
 
-    fn old_image(&mut self, id: NodeId) -> Image {
-        let mut image = self.world.backup(id);
-        let (rng, backups) = (&mut self.world.rng, &self.backups[usize::from(id)]);
-        match rng.random_range(0..4) {
-            0 => image = Image::default(),
-            1 => image.cut_after(rng.random_range(0..=image.log.len() as u64)),
-            2 => image = backups[backups.len() - 1].clone(),
-            _ => image = backups[rng.random_range(0..backups.len())].clone(),
+    fn old_data(&mut self, id: NodeId) -> Snapshot {
+        let (world, backups) = (&mut self.world, &self.backups[usize::from(id)]);
+        match world.rng.random_range(0..4) {
+            0 => Snapshot::default(),
+            1 => {
+                let mut image = world.backup(id);
+                image.cut_after(world.rng.random_range(0..=image.log.len() as u64));
+                Files::holding(&image, world.setup.segment_bytes).snapshot()
+            }
+            2 => backups[backups.len() - 1].clone(),
+            _ => backups[world.rng.random_range(0..backups.len())].clone(),
         }
-        image
     }
 
     /// Cuts `side` off from the rest.

@@ -3,20 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{
-    Alarm, Boot, Config, Core, Event, Force, LogWrite, Role, StandIn, Status,
-};
+use forewarn_consensus::{Alarm, Boot, Bug, Config, Core, Event, Force, Role, Status};
+use forewarn_disk::simulated::{Faults, Snapshot, Tearing};
 use forewarn_pipeline::planted::PLANTED;
+use forewarn_recovery::Opened;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::checkers::{Checked, History, Promise, Violation, require};
-use crate::disk::{Disk, Image};
+use crate::disk::{DATA, Disk, Files, Image, STORE, write_store};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
 use crate::payments::{Books, Load, Replica, Station, WiringBug};
+use crate::start::Run;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -25,6 +26,7 @@ pub struct Setup {
     /// Further machines, with empty disks, that can be added as members.
     pub spares: NodeId,
     pub block_gap_ms_max: u64,
+    pub segment_bytes: u64,
     /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
     pub copy_ms_max: u64,
     /// Whether some disks that have a log do so too, as if they had lost their stores.
@@ -52,6 +54,7 @@ impl Setup {
             members: 9,
             spares: 0,
             block_gap_ms_max: 20,
+            segment_bytes: u64::MAX,
             copy_ms_max: 0,
             copies_stores: false,
             remembers: false,
@@ -68,7 +71,7 @@ impl Setup {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {
-    /// The process dies: peers see their links reset, and unsynced writes survive.
+    /// The process dies: peers see their links reset, and what it has written survives.
     Kill,
     /// The machine dies: peers hear nothing, and unsynced writes may be lost.
     PowerLoss,
@@ -85,9 +88,6 @@ pub struct World {
     pub books: Books,
     /// Running nodes that have reported `CaughtUp`.
     pub recovered: BTreeSet<NodeId>,
-    /// Nodes that have been started, but whose logs are not whole yet.
-    pub mending: BTreeSet<NodeId>,
-    pub copying: BTreeMap<NodeId, StandIn>,
     pub mended: u64,
     pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
@@ -111,14 +111,16 @@ impl World {
         forewarn_types::PLANTED_HERE.set(match setup.wiring_bug {
             Some(WiringBug::StaleFill) => "no-lease-check",
             Some(WiringBug::TrustWitness) => "trusted-witness",
+            _ if setup.consensus.bug == Some(Bug::VoteWithCutLog) => "vote-with-cut-log",
             _ => "",
         });
         let members = Members((0..setup.members).map(Self::member).collect());
         let id = LogId { term: 0, index: 1 };
         let first = Entry { id, payload: Payload::Members(members.clone()) };
-        let node = |id| {
+        let node = |id: NodeId| {
             let log = if id < setup.members { vec![first.clone()] } else { Vec::new() };
-            Node { disk: Disk::holding(Image { log, ..Image::default() }), ..Node::default() }
+            let data = Files::holding(&Image { log, ..Image::default() }, u64::MAX).snapshot();
+            Node { disk: Disk::new(setup.seed << 8 | u64::from(id), &data), ..Node::default() }
         };
         Self {
             weather: Weather::CALM,
@@ -129,8 +131,6 @@ impl World {
             history: History::new(first, members),
             books: Books::default(),
             recovered: BTreeSet::new(),
-            mending: BTreeSet::new(),
-            copying: BTreeMap::new(),
             mended: 0,
             changes_reported: 0,
             damaged: BTreeSet::new(),
@@ -176,6 +176,15 @@ impl World {
         self.nodes[usize::from(id)].process.is_some()
     }
 
+    /// Whether it has been started, though it may have no core yet.
+    pub fn runs(&self, id: NodeId) -> bool {
+        self.nodes[usize::from(id)].run.is_some()
+    }
+
+    pub fn is_starting(&self, id: NodeId) -> bool {
+        self.runs(id) && !self.is_up(id)
+    }
+
     pub fn is_recovered(&self, id: NodeId) -> bool {
         self.recovered.contains(&id)
     }
@@ -185,7 +194,7 @@ impl World {
     pub fn force_without(&mut self, lost: &[NodeId]) {
         let members: Vec<_> = self.history.members.ids().collect();
         let held = |&id: &NodeId| {
-            let disk = &self.nodes[usize::from(id)].disk.durable;
+            let disk = self.backup(id);
             let shared = self.history.entries().zip(&disk.log).take_while(|(a, b)| a == b).count();
             (disk.is_whole() && !lost.contains(&id)).then_some(shared as u64)
         };
@@ -193,8 +202,10 @@ impl World {
         (self.overridden, self.force) = (true, Some(Force { members, lost: lost.into() }));
         // A store that is ahead of its damaged log is copied again.
         for id in self.ids().filter(|id| !lost.contains(id)) {
-            let disk = &mut self.nodes[usize::from(id)].disk.durable;
-            disk.applied = disk.applied.min(kept);
+            let last = self.history.entries().nth(kept as usize - 1).expect("it was committed").id;
+            if self.files(id).store().is_some_and(|applied| applied.index > kept) {
+                let _ = write_store(&self.nodes[usize::from(id)].disk.memory.disk(), STORE, last);
+            }
         }
         self.history.forget_after(kept);
         // Its hash would show a note to be of a lost block.
@@ -209,51 +220,29 @@ impl World {
         }
     }
 
-    pub fn start(&mut self, id: NodeId) {
-        let node = &self.nodes[usize::from(id)];
-        let (disk, is_idle) = (&node.disk.durable, node.process.is_none() && !node.removed);
-        let lacks_store = self.setup.copies_stores && disk.log.len().is_multiple_of(3);
-        let copies =
-            (disk.log.is_empty() || lacks_store) && disk.is_whole() && !self.mending.contains(&id);
-        if !copies || self.setup.copy_ms_max == 0 || !is_idle {
-            self.boot(id);
-        } else if !self.copying.contains_key(&id) {
-            let copy_ms = self.rng.random_range(0..=self.setup.copy_ms_max);
-            self.copy_for(id, copy_ms);
-        }
-    }
-
-    /// Starts a node that has only a stand-in for so long.
-    pub fn copy_for(&mut self, id: NodeId, copy_ms: u64) {
-        let Node { note, origin, .. } = &self.nodes[usize::from(id)];
-        let stand_in =
-            StandIn { nonce: self.rng.random(), remembered: note.remembered, origin: *origin };
-        self.copying.insert(id, stand_in);
-        self.schedule(self.now_ms + copy_ms, id, Input::Copied(stand_in));
-        self.schedule(self.now_ms, id, Input::Poll(stand_in));
-    }
-
-    pub fn boot(&mut self, id: NodeId) {
+    /// Gives a node its core.
+    pub fn boot(&mut self, id: NodeId, Opened { writer, reader, store: applied }: Opened<u64>) {
         let node = &mut self.nodes[usize::from(id)];
-        if node.process.is_some() || node.removed || self.mending.contains(&id) {
-            return;
+        let (shape, mut entries) = (reader.shape(), Vec::new());
+        while let next = entries.len() as u64 + 1
+            && next <= shape.last_index
+        {
+            // The replica needs even those that a store would have applied before they were damaged.
+            let damaged = |_| vec![self.history.flushed_entry(shape.id_at(next))];
+            entries.extend(reader.entries(next, usize::MAX).unwrap_or_else(damaged));
         }
-        node.disk.durable.copied |=
-            node.disk.durable.log.is_empty() && node.disk.durable.remains.is_empty();
-        if !node.disk.durable.is_whole() {
-            self.mending.insert(id);
-            return self.schedule(self.now_ms, id, Input::Mend);
-        }
-        let (image, nonce) = (&node.disk.durable, self.rng.random());
-        let applied = image.applied;
+        self.history.flushed(id, &entries);
+        let (term, nonce) = (writer.term(), self.rng.random());
+        node.disk.written = Image { term, log: entries.clone(), ..Image::default() };
+        node.disk.flushed = entries;
         let boot = Boot {
             id,
             nonce,
-            term: image.term,
-            log: image.shape(),
+            term,
+            log: shape,
             applied,
-            commit_mark: image.commit_mark,
-            copied: image.copied,
+            commit_mark: reader.commit_mark(),
+            copied: node.run.as_ref().expect("it runs").shared.is_emptied(),
             origin: node.origin,
             remembered: node.note.remembered,
             missed: Default::default(),
@@ -269,6 +258,8 @@ impl World {
         }
         node.process = Some(Process {
             core,
+            writer,
+            reader,
             nonce,
             paused_until_ms: 0,
             applier_stalled_until_ms: 0,
@@ -295,23 +286,27 @@ impl World {
     }
 
     pub fn crash(&mut self, id: NodeId, how: Crash) {
-        self.mending.remove(&id);
-        self.copying.remove(&id);
         let node = &mut self.nodes[usize::from(id)];
-        if node.process.take().is_none() {
+        if let Some(process) = &mut node.process {
+            // It may have come any way through the writes that it had begun.
+            node.disk
+                .memory
+                .kill_after(self.rng.random_range(0..=3 * node.disk.unsynced.len() as u32));
+            while let Ok(Some(_)) = node.disk.sync_one(&mut process.writer, u64::MAX) {}
+        }
+        match how {
+            Crash::Kill => node.disk.memory.restart(),
+            Crash::PowerLoss => node.disk.memory.cut_power(Tearing::Ordered),
+        }
+        node.process = None;
+        if node.run.take().is_none() {
             return;
         }
         if how == Crash::PowerLoss {
-            node.disk.cut_power(&mut self.rng);
             // The note is never synced.
             node.memory.settled *= self.now_ms % 2;
         }
-        while let Some(write) = node.disk.sync_one(u64::MAX) {
-            if let LogWrite::Append(entries) = write {
-                self.history.flushed(id, &entries);
-            }
-        }
-        node.disk = Disk::holding(std::mem::take(&mut node.disk.durable));
+        node.disk = Disk::idle(node.disk.memory.clone());
         self.recovered.remove(&id);
         // Messages under way may still reach the node's next run.
         self.agenda.retain(|_, (to, input)| {
@@ -328,14 +323,27 @@ impl World {
         self.schedule(at_ms, id, Input::LinkReset(peer));
     }
 
+    /// A copy of what is durable on a node's disk.
+    pub fn files(&self, id: NodeId) -> Files {
+        Files::of(&self.nodes[usize::from(id)].disk.snapshot())
+    }
+
     pub fn backup(&self, id: NodeId) -> Image {
-        self.nodes[usize::from(id)].disk.durable.clone()
+        self.files(id).image()
     }
 
     /// Cuts a node's power, if it runs, and swaps its disk.
-    pub fn restore(&mut self, id: NodeId, image: Image) {
+    pub fn swap_disk(&mut self, id: NodeId, data: &Snapshot) {
         self.crash(id, Crash::PowerLoss);
-        self.nodes[usize::from(id)].disk = Disk::holding(image);
+        let disk = &mut self.nodes[usize::from(id)].disk;
+        disk.memory.restore(DATA.as_ref(), data);
+        disk.memory.set_faults(Faults::default());
+        *disk = Disk::idle(disk.memory.clone());
+    }
+
+    /// The same, for one that holds `image`.
+    pub fn restore(&mut self, id: NodeId, image: Image) {
+        self.swap_disk(id, &Files::holding(&image, self.setup.segment_bytes).snapshot());
     }
 
     pub fn pause(&mut self, id: NodeId, for_ms: u64) {
@@ -425,16 +433,14 @@ impl World {
     /// Requires every running member to recover and announce an entry made from now on, within
     /// `limit_ms`. Returns how long that took.
     pub fn settle(&mut self, limit_ms: u64) -> Result<u64, Violation> {
-        let newest = self
-            .nodes
-            .iter()
-            .map(|node| node.disk.written.log.last())
-            .max_by_key(|it| it.map(|it| it.id));
-        let newest = newest.flatten().map(|entry| entry.id);
+        let last = |id| match self.is_up(id) {
+            true => self.nodes[usize::from(id)].disk.written.log.last().map(|it| it.id),
+            false => self.backup(id).log.last().map(|it| it.id),
+        };
+        let newest = self.ids().filter_map(last).max();
         let settled = |world: &Self, id: NodeId| {
             let node = &world.nodes[usize::from(id)];
-            !world.mending.contains(&id)
-                && !world.copying.contains_key(&id)
+            !world.is_starting(id)
                 && node.process.as_ref().is_none_or(|process| {
                     let announced = node.disk.written.log[..process.announced as usize].last();
                     let leads = process.core.status().role == Role::Leader;
@@ -446,13 +452,30 @@ impl World {
         let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
         let took_ms = self.run_until(limit_ms, all_settled)?;
         require(took_ms.is_some(), Promise::Live, || {
-            let describe = |id| match self.mending.contains(&id) {
-                true => format!("\n  node {id}: mending, at {}", self.backup(id).log.len()),
-                false => format!("\n  node {id}: {:?}", self.status(id)),
-            };
+            let describe = |id| format!("\n  node {id}: {}", self.describe(id));
             format!("not settled in {limit_ms} ms{}", self.ids().map(describe).collect::<String>())
         })?;
         Ok(took_ms.unwrap_or(limit_ms))
+    }
+
+    pub fn describe(&self, id: NodeId) -> String {
+        match (self.status(id), &self.nodes[usize::from(id)].run) {
+            (Some(Status { role, term, last, committed, members, waiting, emptied, .. }), _) => {
+                let (members, emptied) =
+                    (Vec::from_iter(members.ids()), if emptied { ", emptied" } else { "" });
+                format!(
+                    "{role:?} in term {term} of {members:?}, at {last:?}, committed {committed}, waiting for {waiting:?}{emptied}"
+                )
+            }
+            (None, Some(Run { shared, .. })) => {
+                format!(
+                    "{:?}: {}",
+                    shared.phase(),
+                    shared.waiting().map_or(String::new(), |it| it.to_string())
+                )
+            }
+            (None, None) => "stopped".into(),
+        }
     }
 
     pub fn process(&mut self, id: NodeId) -> Option<&mut Process> {
@@ -461,16 +484,7 @@ impl World {
 
     /// Only a message outlasts the run of the node that it was meant for.
     pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
-        if self.is_up(id)
-            || matches!(
-                input,
-                Input::Message { .. }
-                    | Input::Payments { .. }
-                    | Input::Mend
-                    | Input::Copied(_)
-                    | Input::Poll(_)
-            )
-        {
+        if self.runs(id) || matches!(input, Input::Message { .. } | Input::Payments { .. }) {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));
         }

@@ -48,6 +48,12 @@ pub fn planted(bug: &str) -> bool {
     *CHOSEN == bug || PLANTED_HERE.get() == bug
 }
 
+#[cfg(not(feature = "planted-bugs"))]
+#[inline]
+pub fn planted(_: &str) -> bool {
+    false
+}
+
 #[cfg(feature = "planted-bugs")]
 thread_local! {
     /// A bug for this thread alone, which runs a simulation.

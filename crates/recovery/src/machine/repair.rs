@@ -4,6 +4,7 @@
 //! copy. So an attempt that meets any other failure proves nothing, and is made again.
 
 use forewarn_disk::Fault;
+use forewarn_types::planted;
 
 use super::{Ballot, Recovery};
 use crate::{Action, Failure, Finding, Order, Result};
@@ -12,6 +13,9 @@ impl Recovery {
     pub(super) fn repairing_log(&mut self, done: Action, outcome: Result<Finding>) -> Action {
         let is_met = self.log.claim.is_met(&self.log.shape);
         match (done, outcome) {
+            (Action::Mend { claim, .. }, _) if !is_met && planted("vote-with-cut-log") => {
+                Action::GiveUp(claim)
+            }
             // This node's own records come first, so that its peers need send only the rest. What
             // fails here is tried again with them.
             (Action::Mend { with_peers: false, .. }, _) if !is_met => Action::AskLogs,

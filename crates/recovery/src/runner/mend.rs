@@ -103,7 +103,9 @@ impl OpenLog {
     }
 
     pub fn give_up<P>(&self, shared: &Shared, claim: Claim, holders: &[Holder<P>]) -> Result<()> {
-        shared.mark(Loss::GivenUp)?;
+        if !forewarn_types::planted("vote-with-cut-log") {
+            shared.mark(Loss::GivenUp)?;
+        }
         let committed = claim.committed_within(&self.own.log.shape(), &self.pieces(holders));
         let kept = self.own.remains.write().give_up(committed)?;
         shared.note_unread(false);

@@ -1,11 +1,11 @@
 //! An ending in which a majority of the machines goes back to snapshots, notes and all.
 
 use forewarn_consensus::Wait;
+use forewarn_disk::simulated::Snapshot;
 use forewarn_types::NodeId;
 
 use super::{DRAIN_MS_MAX, Report, SETTLE_MS_MAX, Storm};
 use crate::checkers::{Checked, Promise, Violation, require};
-use crate::disk::Image;
 use crate::node::{Node, Note};
 use crate::world::{Setup, World};
 
@@ -25,7 +25,7 @@ pub fn run_with_snapshots(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<
 impl Storm {
     fn go_back(&mut self) -> Checked {
         let world = &mut self.world;
-        let machine = |node: &Node| (node.disk.durable.clone(), node.note.clone());
+        let machine = |node: &Node| (node.disk.snapshot(), node.note.clone());
         let snapshots = Vec::from_iter(world.nodes.iter().map(machine));
         let members = world.history.members.clone();
         let has_noted = world.run_until(DRAIN_MS_MAX, |world| {
@@ -39,8 +39,8 @@ impl Storm {
         let excess = &holders[(members.0.len() - 1) / 2..];
         let true_ones =
             Vec::from_iter(excess.iter().map(|&id| (id, machine(&world.nodes[usize::from(id)]))));
-        let put = |world: &mut World, id: NodeId, (disk, note): (Image, Note)| {
-            world.restore(id, disk);
+        let put = |world: &mut World, id: NodeId, (disk, note): (Snapshot, Note)| {
+            world.swap_disk(id, &disk);
             world.nodes[usize::from(id)].note = note;
         };
         holders.iter().for_each(|&id| put(world, id, snapshots[usize::from(id)].clone()));

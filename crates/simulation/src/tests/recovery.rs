@@ -1,7 +1,7 @@
 //! Histories too particular for a storm to draw often. Each loses nothing, and is shown to lose a
 //! committed entry once the rule that it is about is taken away.
 
-use forewarn_consensus::{Bug, ChangeError, Force, Origin, StandIn, Wait};
+use forewarn_consensus::{Bug, ChangeError, Force, Wait};
 use forewarn_types::{Entry, LogId, NodeId, Payload};
 
 use crate::checkers::{Checked, Promise, Violation};
@@ -399,9 +399,9 @@ fn an_unused_disk_takes_no_entries_from_a_node_that_cannot_lead() -> Checked {
     world.restore(0, unused.clone());
     (1..4).for_each(|id| world.restore(id, behind.clone()));
     world.restore(4, newest);
-    let stand_in = StandIn { nonce: 1, remembered: LogId::default(), origin: Origin::Unknown };
-    world.copying.insert(4, stand_in);
+    world.copy_for(4, 60_000);
     (0..4).for_each(|id| world.start(id));
+    world.run_until(100, |world| (0..4).all(|id| world.is_up(id)))?;
     let status = |world: &World, id| world.status(id).expect("it runs");
     world.run_until(5_000, |world| status(world, 1).last.index > behind.log.len() as u64 + 8)?;
     assert_eq!(status(&world, 0).waiting, Some(Wait::NewestUnable(4)));
@@ -626,6 +626,7 @@ fn a_cold_start_does_not_wait_while_four_empty_disks_copy_the_chain() -> Checked
     world.ids().for_each(|id| world.start(id));
     let committed = world.committed();
     world.run_until(1_000, |world| world.committed() > committed + 5)?.expect("it goes on");
-    assert_eq!((world.leader(), world.copying.len()), (Some(4), 4));
+    let copying = world.ids().filter(|&id| world.is_starting(id)).count();
+    assert_eq!((world.leader(), copying), (Some(4), 4));
     Ok(())
 }

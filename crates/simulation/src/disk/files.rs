@@ -1,0 +1,120 @@
+//! A machine's files, as seen from outside its process. The log is the product's. The store is one file,
+//! which names the last entry that it has applied.
+
+use std::io;
+use std::path::Path;
+
+use forewarn_consensus::LogWrite;
+use forewarn_disk::simulated::{Memory, Snapshot};
+use forewarn_disk::{Disk, Priority};
+use forewarn_log::Log;
+use forewarn_log::testing::{self, Located};
+use forewarn_types::wire::{Reader, Wire};
+use forewarn_types::{Entry, LogId};
+
+use super::Image;
+
+pub const DATA: &str = "/data";
+pub const LOG: &str = "/data/log";
+pub const STORE: &str = "/data/store";
+
+/// A copy of a node's `data/`, on a volume of its own that has no faults.
+pub struct Files(Memory);
+
+impl Files {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let memory = Memory::new(0);
+        memory.restore(DATA.as_ref(), snapshot);
+        Self(memory)
+    }
+
+    /// Those of a node that has written `image`, one entry at a time. Its remains are left out.
+    pub fn holding(image: &Image, segment_bytes: u64) -> Self {
+        let this = Self::of(&Snapshot::default());
+        let write = || -> forewarn_log::Result<_> {
+            let (dir, disk) = (Path::new(LOG), this.0.disk());
+            Log::create_on(dir, &disk, None)?;
+            let (mut writer, reader) = Log::open(dir, disk.clone())?;
+            writer.set_segment_bytes(segment_bytes);
+            image.log.chunks(1).try_for_each(|entry| writer.append(entry))?;
+            let marks =
+                [(image.term > 0, LogWrite::Term(image.term)), (image.copied, LogWrite::Copied)];
+            marks.iter().filter(|it| it.0).try_for_each(|it| writer.apply(&it.1))?;
+            Ok(reader.shape().id_at(image.applied))
+        };
+        if *image != Image::default() {
+            this.set_store(write().expect("nothing fails here"));
+            this.set_commit_mark(image.commit_mark);
+        }
+        this
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.0.snapshot(DATA.as_ref())
+    }
+
+    pub fn image(&self) -> Image {
+        let (dir, disk) = (Path::new(LOG), self.0.disk());
+        let entries =
+            |dir: &Path| Vec::from_iter(self.records_in(dir).into_iter().map(|it| it.entry));
+        let folders = disk.volume().list(&dir.join("remains")).unwrap_or_default();
+        let mut remains =
+            Vec::from_iter(folders.iter().map(|it| entries(&dir.join("remains").join(it))));
+        let mut log = entries(dir);
+        let sound = (1..).zip(&log).take_while(|(index, it)| it.id.index == *index).count();
+        remains.push(log.split_off(sound));
+        let in_order = |a: &Entry, b: &Entry| a.id < b.id;
+        let remains = remains.iter().flat_map(|it| it.chunk_by(in_order)).map(Vec::from).collect();
+        Image {
+            term: testing::term(dir, &disk),
+            log,
+            applied: self.store().unwrap_or_default().index,
+            commit_mark: self.commit_mark(),
+            remains,
+            copied: disk.volume().exists(&Log::garbled_mark(dir)).expect("nothing fails here"),
+        }
+    }
+
+    /// The sound ones in the log's own segments.
+    pub fn records(&self) -> Vec<Located> {
+        self.records_in(LOG.as_ref())
+    }
+
+    pub fn commit_mark(&self) -> Option<LogId> {
+        Log::commit_mark(LOG.as_ref(), &self.0.disk())
+    }
+
+    pub fn store(&self) -> Option<LogId> {
+        read_store(&self.0.disk(), STORE).ok()?
+    }
+
+    pub fn set_store(&self, applied: LogId) {
+        write_store(&self.0.disk(), STORE, applied).expect("nothing fails here");
+    }
+
+    pub fn set_commit_mark(&self, mark: Option<LogId>) {
+        testing::set_commit_mark(LOG.as_ref(), &self.0.disk(), mark).expect("nothing fails here");
+    }
+
+    fn records_in(&self, dir: &Path) -> Vec<Located> {
+        testing::records(dir, &self.0.disk()).unwrap_or_default()
+    }
+}
+
+/// `None` if it is lost.
+pub fn read_store(disk: &Disk, path: &str) -> io::Result<Option<LogId>> {
+    match disk.volume().read(path.as_ref()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => Ok(Reader::new(&bytes?).read().ok()),
+    }
+}
+
+/// It fits in a sector, so it is never torn.
+pub fn write_store(disk: &Disk, path: &str, applied: LogId) -> io::Result<()> {
+    let mut bytes = Vec::from(applied.to_bytes());
+    bytes.resize(32, 0);
+    match disk.open_for_write(path, Priority::Background) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.replace(path, &bytes),
+        file => file.and_then(|it| it.write_all_at(&bytes, 0).and_then(|()| it.sync())),
+    }
+}

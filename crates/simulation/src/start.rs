@@ -1,0 +1,161 @@
+//! From a process's start until it has a core: the product's recovery, polled from the agenda.
+
+mod host;
+
+use std::path::Path;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use forewarn_consensus::{Message, StandIn};
+use forewarn_disk::Disk;
+use forewarn_recovery::{Opened, Order, Phase, Result, Settings, Shared, Source};
+use forewarn_types::NodeId;
+use rand::RngExt;
+
+use self::host::{Host, Wish};
+use crate::checkers::{Checked, Promise, require};
+use crate::disk::{DATA, LOG, STORE};
+use crate::node::Input;
+use crate::world::{Crash, World};
+
+/// One run of a node, with or without a core.
+pub struct Run {
+    pub shared: Rc<Shared>,
+    host: Host,
+    /// Its nonce also tells this run from the node's others.
+    stand_in: StandIn,
+    /// Ends with the index that the store has applied.
+    start: Option<Start>,
+    has_mended: bool,
+}
+
+type Start = Pin<Box<dyn Future<Output = Result<Opened<u64>>>>>;
+
+impl Run {
+    pub fn id(&self) -> u64 {
+        self.stand_in.nonce
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.host.0.disk
+    }
+
+    /// `None` until its log is open.
+    pub fn source(&self) -> Option<Source> {
+        self.host.0.source.borrow().clone()
+    }
+}
+
+impl World {
+    pub fn start(&mut self, id: NodeId) {
+        if !self.runs(id) && !self.nodes[usize::from(id)].removed {
+            let lacks_parts =
+                self.setup.copies_stores && self.backup(id).log.len().is_multiple_of(3);
+            let copy_ms = self.rng.random_range(0..=self.setup.copy_ms_max);
+            self.begin_run(id, lacks_parts, copy_ms);
+        }
+    }
+
+    /// Starts a node whose store is not whole for so long.
+    pub fn copy_for(&mut self, id: NodeId, copy_ms: u64) {
+        self.begin_run(id, true, copy_ms);
+    }
+
+    pub fn restart(&mut self, id: NodeId, how: Crash) {
+        self.crash(id, how);
+        self.start(id);
+    }
+
+    fn begin_run(&mut self, id: NodeId, lacks_parts: bool, copy_ms: u64) {
+        let node = &mut self.nodes[usize::from(id)];
+        let disk = [DATA, LOG].map(Path::new).iter().fold(node.disk.memory.disk(), |disk, dir| {
+            let _ = disk.volume().create_dir(dir);
+            disk.pinned(dir).unwrap_or(disk)
+        });
+        let shared = Rc::new(Shared::new(id, disk.clone(), LOG.as_ref()));
+        // Its settings are from when it joined.
+        let joined = self.history.rosters().find(|it| it.contains(id));
+        let members = joined.unwrap_or(&self.history.members).clone();
+        let host = Host::new(id, members.clone(), disk, lacks_parts, self.now_ms + copy_ms);
+        let (remembered, segment_bytes) = (node.note.remembered, self.setup.segment_bytes);
+        let settings = Settings { id, members, remembered, segment_bytes };
+        let setup = forewarn_recovery::Setup { settings, manifests: vec![STORE.into()] };
+        let own = (host.clone(), shared.clone());
+        let start = Box::pin(async move { forewarn_recovery::start(&own.0, &own.1, setup).await });
+        let stand_in = StandIn { nonce: self.rng.random(), remembered, origin: node.origin };
+        node.run = Some(Run { shared, host, stand_in, start: Some(start), has_mended: false });
+        for input in [Input::Wake, Input::Poll, Input::Upkeep] {
+            self.schedule(self.now_ms, id, input);
+        }
+    }
+
+    /// Lets a start go on until it next waits.
+    pub fn wake(&mut self, id: NodeId) -> Checked {
+        let before = self.setup.trace.then(|| self.describe(id));
+        let run = self.nodes[usize::from(id)].run.as_mut().expect("it runs");
+        let (mut start, host, shared) =
+            (run.start.take().expect("it waits"), run.host.clone(), run.shared.clone());
+        host.0.now_ms.set(self.now_ms);
+        if let Some(force) = self.force.clone() {
+            shared.force(self.now_ms, Order { force, running: Vec::new() });
+        }
+        let ended = loop {
+            if let Poll::Ready(ended) = start.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+            {
+                break Some(ended);
+            }
+            match host.0.wish.take().expect("it awaits only its host") {
+                Wish::Look(look) => look(self),
+                Wish::Sleep { ms } => {
+                    self.schedule(self.now_ms + ms, id, Input::Wake);
+                    break None;
+                }
+            }
+        };
+        let node = &mut self.nodes[usize::from(id)];
+        let run = node.run.as_mut().expect("it runs");
+        run.has_mended |= shared.phase() == Phase::RepairingLog;
+        match ended {
+            _ if node.disk.memory.is_dead() => {}
+            None => run.start = Some(start),
+            Some(Ok(opened)) => {
+                self.mended += u64::from(run.has_mended);
+                host.0.source.replace(Some(shared.source(&opened.reader)));
+                self.boot(id, opened);
+            }
+            Some(Err(failure)) => {
+                let is_displaced = run.disk().volume().check_in_place().is_err();
+                require(is_displaced, Promise::Live, || {
+                    format!("node {id} cannot start: {failure}")
+                })?;
+                self.restart(id, Crash::Kill);
+            }
+        }
+        if before.is_some_and(|it| it != self.describe(id)) {
+            eprintln!("{:>6} node {id}: {}", self.now_ms, self.describe(id));
+        }
+        Ok(())
+    }
+
+    /// For a node with no core yet.
+    pub fn poll(&mut self, id: NodeId) {
+        let run = self.nodes[usize::from(id)].run.as_ref().expect("it runs");
+        let committed = run.shared.shown(self.now_ms).unwrap_or_default().committed;
+        let poll = StandIn::poll(committed, run.stand_in.remembered);
+        self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
+        self.schedule(self.now_ms + StandIn::POLL_MS, id, Input::Poll);
+    }
+
+    /// Likewise.
+    pub fn stand_in(&mut self, id: NodeId, from: NodeId, message: &Message) {
+        let node = &self.nodes[usize::from(id)];
+        if let Some(run) = &node.run
+            && let Some(reply) =
+                run.shared.shown(self.now_ms).and_then(|it| run.stand_in.reply(message, it))
+        {
+            let reply = StandIn::testify(reply, &node.note.witnessed, &Default::default());
+            self.send(id, from, &reply);
+        }
+    }
+}
