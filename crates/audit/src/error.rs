@@ -1,9 +1,10 @@
-//! Why a check failed, and how a block differs from its execution.
+//! Why a check failed.
 
 use std::io;
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
+use forewarn_check::Difference;
 use forewarn_types::Position;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -49,12 +50,4 @@ impl Error {
     pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { path: path.into(), cause }
     }
-}
-
-/// A way in which a block is not what it should be.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("block {block} differs: {what}")]
-pub struct Difference {
-    pub block: u64,
-    pub what: String,
 }

@@ -3,8 +3,7 @@
 //!
 //! Followers apply the leader's write sets without executing, so nothing else would notice a
 //! leader's mistake. [`verify`] and [`replay`] check a stopped node in full. The [`Auditor`] checks
-//! a share of blocks on a running cluster, and all that a retired program may have served. Replay
-//! and the auditor judge a block by the same code, in `execute`.
+//! this node's share of each block on a running cluster, and acts on a difference.
 
 #![forbid(unsafe_code)]
 
@@ -15,7 +14,8 @@ mod progress;
 mod rotation;
 mod suspects;
 
-pub use error::{Difference, Error, Result};
+pub use error::{Error, Result};
+pub use forewarn_check::Difference;
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{

@@ -259,3 +259,13 @@ fn replay_refuses_a_transaction_that_was_applied_twice() {
     let error = replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap_err().to_string();
     assert!(error.starts_with("block 2 differs") && error.contains("nonce too low"), "{error}");
 }
+
+#[test]
+fn replay_names_a_wrong_value_that_a_later_transaction_of_its_block_overwrote() {
+    let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
+    let ((words, mistake), calls) = (support::MISTAKES[3], [1, 2].map(|it| wallet.register(1, it)));
+    let entry = support::seal(&mut chain, 0, calls, mistake);
+    chain.commit_entries(&[entry]);
+    let error = replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap_err().to_string();
+    assert!(error.contains("transaction 0") && error.contains(words), "{error}");
+}

@@ -1,4 +1,4 @@
-//! The rotating audit on five replicas in one process. Node 0 leads, and the test seals for it.
+//! The audit on five replicas in one process. Node 0 leads, and the test seals for it.
 
 mod support;
 
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::U256;
 use bytes::Bytes;
 use forewarn_audit::{Alarm, Auditor, Cluster, Message, check_retirements, inherit_retirements};
-use forewarn_block::{Block, Body, Lattice, Tip, seal_correction};
+use forewarn_block::{Alone, Block, Body, Changes, Lattice, Shares, Tip, seal_correction};
 use forewarn_config::NodeConfig;
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
@@ -18,7 +18,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Account, BlockEnv, Entry, Key, LogId, NodeId, Payload, Value, Write};
 use parking_lot::RwLock;
 use proptest::prelude::*;
-use support::{MISTAKES, Mistake};
+use support::{MISTAKES, Mistake, seal};
 
 const NODES: NodeId = 5;
 
@@ -72,7 +72,8 @@ impl Replicas {
         let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
         let (ledger, programs) = (chain.ledger.clone(), Programs::new(chain.ledger.spec()));
         let auditor = Auditor::start(id, self.share, &data_dir, disk, ledger, programs, links);
-        *self.auditors[usize::from(id)].write() = Some(auditor.unwrap());
+        *self.auditors[usize::from(id)].write() =
+            Some(auditor.inspect(Auditor::caught_up).unwrap());
     }
 
     fn stop(&self, id: NodeId) {
@@ -80,8 +81,27 @@ impl Replicas {
         drop(auditor);
     }
 
-    /// Block `n` is the turn of node `1 + n % 4`.
+    /// Leaves them as a restore does, with no record of how far the audit had come.
+    fn stop_and_forget(&self) {
+        (0..NODES).for_each(|id| self.stop(id));
+        self.chains
+            .iter()
+            .for_each(|it| std::fs::remove_file(it.data_dir().join("checked")).unwrap());
+    }
+
+    /// Block `n`'s transaction is the share of node `1 + n % 4`.
     fn commit(&mut self, mistake: Mistake) {
+        let call = self.wallet.register(1, self.wallet.nonce + 1);
+        self.commit_calls([call], mistake);
+    }
+
+    fn commit_calls(&mut self, calls: impl IntoIterator<Item = Bytes>, mistake: Mistake) {
+        let entry = seal(&mut self.chains[0], 0, calls, mistake);
+        self.commit_entry(entry);
+    }
+
+    /// A block as 0.4.0 would check it, with no shares.
+    fn commit_whole(&mut self, mistake: Mistake) {
         let value = self.wallet.nonce + 1;
         let (mut transactions, mut writes) =
             self.chains[0].execute([self.wallet.register(1, value)]);
@@ -90,11 +110,17 @@ impl Replicas {
         self.commit_entry(entry);
     }
 
+    fn checked(&self, id: NodeId) -> Option<u64> {
+        self.auditors[usize::from(id)].read().as_ref()?.checked()
+    }
+
     fn commit_entry(&mut self, entry: Entry) {
         let Payload::Block { number, bytes } = &entry.payload else { panic!() };
         for (chain, auditor) in self.chains.iter_mut().zip(&*self.auditors) {
             if let Some(auditor) = &*auditor.read() {
-                auditor.before_apply(&chain.ledger.decode(*number, bytes).unwrap());
+                let block = chain.ledger.decode(*number, bytes).unwrap();
+                auditor.take(&block, true, |_| Vec::new());
+                auditor.before_apply(&block);
             }
             chain.commit_entries(std::slice::from_ref(&entry));
             // So that the next turn's values come from the disk.
@@ -191,7 +217,17 @@ fn a_wrong_state_root_in_a_block_without_a_lattice_halts_every_node() {
     while ledger.head_number() == 0 || ledger.head().lattice.is_none() {
         let (head, index) = (ledger.head(), ledger.position().index + 1);
         let env = BlockEnv { number: head.number() + 1, ..head.env() };
-        let (_, bytes) = tip.seal(Body::new(env, head.timestamp_ms, Vec::new(), Vec::new()));
+        let (shares, changes) =
+            (Shares::deal(env.number, 0, Vec::new(), &[1, 2]), Changes::default());
+        let (_, bytes) = tip.seal(Body::shared(
+            env,
+            head.timestamp_ms,
+            Vec::new(),
+            Vec::new(),
+            shares,
+            changes,
+            &Alone,
+        ));
         let payload = Payload::Block { number: env.number, bytes };
         replicas.commit_entry(Entry { id: LogId { term: 1, index }, payload });
     }
@@ -199,7 +235,7 @@ fn a_wrong_state_root_in_a_block_without_a_lattice_halts_every_node() {
 }
 
 #[test]
-fn the_turn_of_a_follower_that_is_down_is_taken_late_by_another() {
+fn the_share_of_a_follower_that_is_down_is_checked_by_another() {
     for (words, mistake) in [MISTAKES[0], MISTAKES[6]] {
         let mut replicas = Replicas::new();
         replicas.commit(SOUND);
@@ -210,7 +246,7 @@ fn the_turn_of_a_follower_that_is_down_is_taken_late_by_another() {
 }
 
 #[test]
-fn turns_that_every_follower_missed_are_taken_after_a_restart() {
+fn shares_that_every_follower_missed_are_checked_after_a_restart() {
     let (words, mistake) = MISTAKES[6];
     let mut replicas = Replicas::new();
     replicas.commit(SOUND);
@@ -222,33 +258,110 @@ fn turns_that_every_follower_missed_are_taken_after_a_restart() {
 
 /// Later saves come every ten seconds.
 #[test]
-fn where_the_audit_began_is_saved_with_its_first_turn() {
-    let began = std::time::SystemTime::now();
+fn where_the_audit_began_is_saved_at_once() {
     let mut replicas = Replicas::new();
-    replicas.commit(SOUND);
-    let path = replicas.chains[2].data_dir().join("audited");
+    replicas.stop_and_forget();
+    replicas.commit(MISTAKES[0].1);
+    let began = std::time::SystemTime::now();
+    (0..NODES).for_each(|id| replicas.start(id));
+    let path = replicas.chains[1].data_dir().join("checked");
     await_that("it is saved", || path.exists());
-    assert!(path.metadata().unwrap().modified().unwrap() < began + Duration::from_millis(9_900));
+    assert!(path.metadata().unwrap().modified().unwrap() < began + Duration::from_millis(8_900));
+    assert_eq!((replicas.checked(1), replicas.alarm(1)), (Some(1), None));
 }
 
-/// After a crash the ledger opens at the store's last flush, before the head that the file names.
 #[test]
-fn a_first_turn_after_a_crash_does_not_replace_an_earlier_beginning() {
-    let path = |replicas: &Replicas, id: usize| replicas.chains[id].data_dir().join("audited");
-    let mut before = Replicas::new();
-    before.commit(SOUND);
-    let read = |replicas: &Replicas, id| std::fs::read(path(replicas, id)).unwrap_or_default();
-    await_that("block 1 is saved", || read(&before, 2).get(9) == Some(&1));
+fn nodes_that_have_lost_their_record_do_not_replace_an_earlier_beginning() {
+    let (words, mistake) = MISTAKES[0];
+    let mut replicas = Replicas::new();
+    (0..NODES).for_each(|id| replicas.stop(id));
+    [mistake, SOUND].into_iter().for_each(|mistake| replicas.commit(mistake));
+    for id in [0, 1] {
+        std::fs::remove_file(replicas.chains[id].data_dir().join("checked")).unwrap();
+    }
+    (0..NODES).for_each(|id| replicas.start(id));
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, words));
+}
 
-    let mut after = Replicas::new();
-    (0..NODES).for_each(|id| after.stop(id));
-    let old = read(&before, 2);
-    std::fs::write(path(&after, 3), &old).unwrap();
-    after.start(3);
-    (0..2).for_each(|_| after.commit(SOUND));
-    await_that("it is saved again", || read(&after, 3) != old);
-    // After the magic, and the head's number and hash.
-    assert_eq!(read(&after, 3)[9 + 1 + 32], 0, "the audit no longer begins at the genesis");
+/// What 0.4.0 saved when its audit had begun at the genesis, and left only this block.
+fn record_of_turns(head: &Block, left: u8) -> Vec<u8> {
+    let number = head.number() as u8;
+    let stripes = (0..64).map(|stripe| if stripe == left { 0 } else { number });
+    let mut file = [b"FWAUDITS\x02", &[number][..], head.hash.as_slice(), &[0, 0]].concat();
+    file.extend(stripes);
+    file.extend(*blake3::hash(&file).as_bytes());
+    file
+}
+
+#[test]
+fn an_upgrade_checks_the_blocks_from_the_first_that_the_old_audit_had_left() {
+    for (words, mistake) in [MISTAKES[0], MISTAKES[6], ("", SOUND)] {
+        let mut replicas = Replicas::new();
+        replicas.stop_and_forget();
+        // Block 2 would be found too, if it were checked again.
+        [SOUND, MISTAKES[1].1, mistake, SOUND].into_iter().for_each(|it| replicas.commit_whole(it));
+        let old = replicas.chains[0].data_dir().join("audited");
+        std::fs::write(&old, record_of_turns(&replicas.chains[0].ledger.head(), 3)).unwrap();
+        (0..NODES).for_each(|id| replicas.start(id));
+        if words.is_empty() {
+            await_that("all are checked", || (0..NODES).all(|id| replicas.checked(id) == Some(4)));
+            await_that("the old record is gone", || !old.exists());
+        } else {
+            (0..NODES).for_each(|id| replicas.await_halt(id, 3, words));
+        }
+    }
+}
+
+/// Node 2 has the first block's share, and node 3 the second's.
+#[test]
+fn a_call_may_be_answered_once_its_check_has_passed_which_needs_no_commit() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (mut replicas, mut leader) = (Replicas::new(), TestChain::default());
+    let entries = [SOUND, MISTAKES[6].1].map(|mistake| {
+        let entry =
+            seal(&mut leader, 0, [replicas.wallet.register(1, replicas.wallet.nonce + 1)], mistake);
+        leader.commit_entries(std::slice::from_ref(&entry));
+        entry
+    });
+    let [sound, wrong] = [1, 2].map(|number| {
+        let block = leader.ledger.committed_block(number).unwrap();
+        for auditor in &*replicas.auditors {
+            auditor.read().as_ref().unwrap().take(&block, false, |_| Vec::new());
+        }
+        replicas.auditors[1 + number as usize].read().as_ref().unwrap().wait_for_check(&block, 0)
+    });
+    assert!(sound.is_none_or(|check| runtime.block_on(check)));
+    entries.into_iter().for_each(|entry| replicas.commit_entry(entry));
+    assert!(!runtime.block_on(wrong.unwrap()));
+}
+
+#[test]
+fn a_wrong_block_that_never_commits_raises_no_alarm() {
+    let mut replicas = Replicas::new();
+    let mut lost = TestChain::default();
+    let entry = seal(&mut lost, 0, [Wallet::new(0).register(1, 1)], MISTAKES[0].1);
+    lost.commit_entries(&[entry]);
+    replicas.auditors[2].read().as_ref().unwrap().take(&lost.ledger.head(), false, |_| Vec::new());
+    (0..9).for_each(|_| replicas.commit(SOUND));
+    await_that("all are checked", || (0..NODES).all(|id| replicas.checked(id) == Some(9)));
+    assert!((0..NODES).all(|id| replicas.alarm(id).is_none()));
+}
+
+/// The first block only reads the value, and the second names it as its old one. History would agree with both.
+#[test]
+fn a_stale_value_that_a_later_block_repeats_is_laid_to_the_first_and_not_to_its_checker() {
+    let mut replicas = Replicas::new();
+    (0..NODES).for_each(|id| replicas.stop(id));
+    let ledger = &replicas.chains[0].ledger;
+    let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::ONE) };
+    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    (0..2).for_each(|_| replicas.commit(SOUND));
+    (0..NODES).for_each(|id| replicas.start(id));
+    let block = replicas.chains[0].ledger.committed_block(1).unwrap();
+    assert!(block.write(&register_slot(1)).is_none());
+    let question = Bytes::from([&[0, 1], block.hash.as_slice(), &[2, 0]].concat());
+    replicas.auditors[3].read().as_ref().unwrap().receive(2, &question);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, "gas"));
 }
 
 /// A restore leaves a file that lists no program.
@@ -278,11 +391,8 @@ fn a_lost_nodes_audit_of_its_own_history_counts_for_no_block_of_ours() {
     let ((words, mistake), others) = (MISTAKES[0], [0, 1, 2, 4]);
     let mut replicas = Replicas::new();
     let [first, second] = [1, 2].map(|value| replicas.wallet.register(1, value));
-    let seal = |chain: &mut TestChain, call: &Bytes, mistake: Mistake| {
-        let (mut transactions, mut writes) = chain.execute([call.clone()]);
-        mistake(&mut transactions[0], &mut writes);
-        chain.seal(transactions, writes)
-    };
+    let seal =
+        |chain: &mut TestChain, call: &Bytes, mistake| seal(chain, 0, [call.clone()], mistake);
     let [common, _] = [0, 3].map(|id| seal(&mut replicas.chains[id], &first, SOUND));
     replicas.commit_entry(common);
     others.into_iter().for_each(|id| replicas.stop(id));
@@ -291,7 +401,7 @@ fn a_lost_nodes_audit_of_its_own_history_counts_for_no_block_of_ours() {
     kept.id.term += 1;
     let Payload::Block { bytes, .. } = &lost.payload else { panic!() };
     let block = replicas.chains[3].ledger.decode(2, bytes).unwrap();
-    replicas.auditors[3].read().as_ref().unwrap().before_apply(&block);
+    replicas.auditors[3].read().as_ref().unwrap().take(&block, true, |_| Vec::new());
     for (id, chain) in replicas.chains.iter_mut().enumerate() {
         chain.commit_entries(std::slice::from_ref(if id == 3 { &lost } else { &kept }));
     }
@@ -346,15 +456,13 @@ fn a_wrong_old_balance_in_a_plain_transfer_of_a_sound_leader_halts_every_node_an
  {
     let mut replicas = Replicas::new();
     let payment = replicas.wallet.pay(Wallet::new(3).address, 1);
-    let (transactions, mut writes) = replicas.chains[0].execute([payment]);
-    let sender = Key::Account(replicas.wallet.address);
-    let sender = writes.iter_mut().find(|it| it.key == sender).unwrap();
-    for value in [&mut sender.old, &mut sender.new] {
-        let balance = value.account().balance + U256::ONE;
-        *value = Value::Account(Account { balance, ..value.account() });
-    }
-    let entry = replicas.chains[0].seal(transactions, writes);
-    replicas.commit_entry(entry);
+    replicas.commit_calls([payment], |included, writes| {
+        let sender = writes.iter_mut().find(|it| it.key == Key::Account(included.sender)).unwrap();
+        for value in [&mut sender.old, &mut sender.new] {
+            let balance = value.account().balance + U256::ONE;
+            *value = Value::Account(Account { balance, ..value.account() });
+        }
+    });
     for id in 0..NODES {
         replicas.await_halt(id, 1, "the block takes it to hold");
         replicas.await_program_alarm(id, &["with 0 bytes of data", "is retired (block 1"]);
@@ -364,7 +472,8 @@ fn a_wrong_old_balance_in_a_plain_transfer_of_a_sound_leader_halts_every_node_an
 #[test]
 fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
     let mut replicas = Replicas::new();
-    replicas.commit(SOUND);
+    // A check takes a value that a recent block wrote from that block, so this one writes another.
+    replicas.commit_calls([Wallet::new(1).register(2, 1)], SOUND);
     let ledger = &replicas.chains[3].ledger;
     let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::MAX) };
     ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
@@ -410,7 +519,7 @@ fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_fir
     let (words, mistake) = MISTAKES[3];
     let mut replicas = Replicas::new();
     // Block 6 comes before the audit begins. It is in a stripe of node 3, which is down throughout.
-    (0..NODES).for_each(|id| replicas.stop(id));
+    replicas.stop_and_forget();
     (1..40).for_each(|block| replicas.commit(if block == 6 { mistake } else { SOUND }));
     [0, 1, 2, 4].into_iter().for_each(|id| replicas.start(id));
     replicas.commit(mistake);
@@ -429,12 +538,9 @@ fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_fir
 fn a_wrong_result_has_the_same_contracts_other_functions_checked_too() {
     let mut replicas = Replicas::new();
     // Block 1 comes before the audit begins, and has the same mistake under another selector.
-    (0..NODES).for_each(|id| replicas.stop(id));
+    replicas.stop_and_forget();
     let other = Wallet::new(1).sign(REGISTER.into(), U256::ZERO, &[1; 64]);
-    let (mut transactions, mut writes) = replicas.chains[0].execute([other]);
-    MISTAKES[0].1(&mut transactions[0], &mut writes);
-    let entry = replicas.chains[0].seal(transactions, writes);
-    replicas.commit_entry(entry);
+    replicas.commit_calls([other], MISTAKES[0].1);
     (2..40).for_each(|_| replicas.commit(SOUND));
     (0..NODES).for_each(|id| replicas.start(id));
     replicas.commit(MISTAKES[0].1);
@@ -457,10 +563,7 @@ fn a_wrong_old_value_of_a_slot_retires_the_program_that_read_it() {
     let (words, mistake) = MISTAKES[6];
     let mut replicas = leader_that_has_read_the_slot();
     let calls = [replicas.wallet.register(1, 2), Wallet::new(2).pay(Wallet::new(3).address, 1)];
-    let (mut transactions, mut writes) = replicas.chains[0].execute(calls);
-    mistake(&mut transactions[0], &mut writes);
-    let entry = replicas.chains[0].seal(transactions, writes);
-    replicas.commit_entry(entry);
+    replicas.commit_calls(calls, mistake);
     for id in 0..NODES {
         replicas.await_halt(id, 2, words);
         replicas.await_program_alarm(id, &["with 64 bytes of data", "is retired (block 2", words]);
@@ -526,7 +629,7 @@ fn a_wrong_old_value_that_the_leaders_own_state_held_retires_no_program() {
 fn the_check_of_a_retired_program_does_not_believe_old_values() {
     let mut replicas = Replicas::new();
     // Nobody audits these. The second is consistent with itself, and the third with the second.
-    (0..NODES).for_each(|id| replicas.stop(id));
+    replicas.stop_and_forget();
     [SOUND, MISTAKES[6].1, SOUND].into_iter().for_each(|mistake| replicas.commit(mistake));
     (0..NODES).for_each(|id| replicas.start(id));
 
@@ -545,10 +648,7 @@ fn the_check_of_a_retired_program_does_not_believe_old_values() {
 fn only_the_programs_that_touch_a_wrong_key_are_retired() {
     let mut replicas = Replicas::new();
     let calls = [Wallet::new(1).register(1, 1), Wallet::new(2).pay(Wallet::new(3).address, 1)];
-    let (mut transactions, mut writes) = replicas.chains[0].execute(calls);
-    MISTAKES[3].1(&mut transactions[0], &mut writes);
-    let entry = replicas.chains[0].seal(transactions, writes);
-    replicas.commit_entry(entry);
+    replicas.commit_calls(calls, MISTAKES[3].1);
     replicas.await_program_alarm(0, &["with 64 bytes of data", "is retired (block 1"]);
 }
 
@@ -563,7 +663,7 @@ proptest! {
 }
 
 /// Block 1 is wrong, but right by the store of its `maker`, which is by now a follower.
-fn with_a_block_of_a_former_leader(maker: NodeId) -> Replicas {
+fn with_a_block_of_a_former_leader(maker: NodeId, has_shares: bool) -> Replicas {
     let mut replicas = Replicas::new();
     let chain = &mut replicas.chains[usize::from(maker)];
     // The call only reads this, so the block has no old value that would give it away.
@@ -571,9 +671,19 @@ fn with_a_block_of_a_former_leader(maker: NodeId) -> Replicas {
     let [_, (_, stop)] = contract(REGISTER, &[0]);
     let rot = Write { key: Key::Code(account.code_hash), old: Value::Absent, new: stop };
     chain.ledger.state().apply(chain.ledger.position(), &[rot], &[]).unwrap();
-    let (transactions, writes) = chain.execute([replicas.wallet.register(1, 1)]);
-    let entry = chain.seal(transactions, writes);
-    replicas.auditors[usize::from(maker)].read().as_ref().unwrap().leads(entry.id.term);
+    let call = replicas.wallet.register(1, 1);
+    let entry = if has_shares {
+        seal(chain, maker, [call], SOUND)
+    } else {
+        let led = b"FWLEADER\x01\x01\x01";
+        std::fs::write(
+            chain.data_dir().join("led"),
+            [&led[..], blake3::hash(led).as_bytes()].concat(),
+        )
+        .unwrap();
+        let (transactions, writes) = chain.execute([call]);
+        chain.seal(transactions, writes)
+    };
     replicas.stop(maker);
     replicas.start(maker);
     replicas.commit_entry(entry);
@@ -581,14 +691,18 @@ fn with_a_block_of_a_former_leader(maker: NodeId) -> Replicas {
 }
 
 #[test]
-fn a_former_leaders_turn_at_its_own_block_goes_to_another() {
-    let replicas = with_a_block_of_a_former_leader(2);
-    (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
+fn a_former_leaders_share_of_its_own_block_goes_to_another() {
+    for (maker, has_shares) in [(2, true), (1, false)] {
+        let replicas = with_a_block_of_a_former_leader(maker, has_shares);
+        (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
+    }
 }
 
 #[test]
 fn a_former_leader_is_no_second_opinion_on_its_own_block() {
-    // The turn is node 2's, which asks node 3 first.
-    let replicas = with_a_block_of_a_former_leader(3);
-    (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
+    // The first checker asks the next follower first.
+    for (maker, has_shares) in [(3, true), (2, false)] {
+        let replicas = with_a_block_of_a_former_leader(maker, has_shares);
+        (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
+    }
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use foldhash::fast::RandomState;
 use forewarn_block::{Block, Trail};
 use forewarn_types::Key;
-use forewarn_types::wire::DecodeError;
 use hashbrown::HashTable;
 
 use crate::Difference;
@@ -25,11 +24,16 @@ impl<'a> Hashed<'a> {
     }
 }
 
+/// Of a block that has shares.
+pub fn unfold_trail(block: &Block) -> Result<Trail, Difference> {
+    Trail::unfold(block).map_err(|error| Difference::of(block, format!("its trail is {error}")))
+}
+
 /// Each index is built by the first check that needs it, so a node with no share pays for neither.
 pub struct Claims {
     block: Arc<Block>,
     places: OnceLock<HashTable<u32>>,
-    trail: OnceLock<Result<Trail, DecodeError>>,
+    trail: OnceLock<Result<Trail, Difference>>,
 }
 
 impl Claims {
@@ -42,8 +46,7 @@ impl Claims {
     }
 
     pub fn trail(&self) -> Result<&Trail, Difference> {
-        let trail = self.trail.get_or_init(|| Trail::unfold(&self.block)).as_ref();
-        trail.map_err(|error| Difference::of(&self.block, format!("its trail is {error}")))
+        self.trail.get_or_init(|| unfold_trail(&self.block)).as_ref().map_err(Difference::clone)
     }
 
     /// The key's index in the write set.

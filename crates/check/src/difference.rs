@@ -2,6 +2,7 @@
 
 use forewarn_block::Block;
 use forewarn_evm::differences::{name_key, name_value};
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Key, Value, Write};
 
 /// A way in which a block is not what it should be.
@@ -19,6 +20,17 @@ impl Difference {
 
     pub fn of_transaction(block: &Block, index: usize, what: impl std::fmt::Display) -> Self {
         Self::of(block, format!("transaction {index}, {}: {what}", block.transactions[index].hash))
+    }
+}
+
+impl Wire for Difference {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.block);
+        self.what.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { block: reader.varint()?, what: reader.read()? })
     }
 }
 

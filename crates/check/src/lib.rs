@@ -27,7 +27,7 @@ mod subject;
 mod votes;
 mod window;
 
-pub use claims::Claims;
+pub use claims::{Claims, unfold_trail};
 pub use difference::{Difference, Finding, check_old};
 pub use roots::{check_header, check_state_root};
 pub use schedule::{Schedule, Timing};

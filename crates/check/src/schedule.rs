@@ -41,6 +41,7 @@ pub struct Schedule {
     checked: Checked,
     /// The blocks after that, each with whether some of it is let by without a check.
     blocks: VecDeque<(Mark, bool)>,
+    passed: u64,
     left: BTreeMap<Task, Left>,
     early: BTreeMap<(Task, NodeId), Verdict>,
     peers: BTreeMap<NodeId, Peer>,
@@ -71,13 +72,18 @@ struct Peer {
 
 impl Schedule {
     pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
-        let (blocks, left, early, peers, slow_until) = Default::default();
+        let (blocks, passed, left, early, peers, slow_until) = Default::default();
         let unheard = Peer { present_until: now + timing.silence, first: 0, last: 0, slow_until };
-        Self { timing, checked, blocks, left, early, peers, unheard }
+        Self { timing, checked, blocks, passed, left, early, peers, unheard }
     }
 
     pub fn checked(&self) -> Checked {
         self.checked
+    }
+
+    /// How many blocks have passed whole since the last call.
+    pub fn take_passed(&mut self) -> u64 {
+        std::mem::take(&mut self.passed)
     }
 
     /// The block to [add](Self::add) next, if there is room.
@@ -169,6 +175,7 @@ impl Schedule {
         while let Some((block, is_let_by)) = self.blocks.pop_front_if(|it| it.0.number < first_left)
         {
             let sound_after = if is_let_by { block.number } else { self.checked.sound_after };
+            self.passed += u64::from(!is_let_by);
             self.checked = Checked { through: block, sound_after };
         }
     }

@@ -23,6 +23,8 @@ pub struct Groundwork {
     pub transaction: Arc<Transaction>,
     pub sender: Address,
     pub reads: Option<Reads>,
+    /// It is likely to take far longer than a payment.
+    pub is_costly: bool,
 }
 
 /// Values from this node's own state.
@@ -100,6 +102,10 @@ impl Subject {
             check_sender(block, subjects[*at].index, sender)?;
         }
         Ok(subjects)
+    }
+
+    pub fn index(&self) -> usize {
+        self.index
     }
 
     /// The keys that a transaction is said to write, and that its check will ask the state for. Once the
@@ -210,6 +216,6 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        self.lineage.block_hash(number).map_or_else(|| self.state.block_hash(number), Ok)
+        self.lineage.get(number).map_or_else(|| self.state.block_hash(number), |it| Ok(it.hash))
     }
 }

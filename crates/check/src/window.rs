@@ -53,11 +53,11 @@ impl Window {
         true
     }
 
-    /// Takes every committed block, in order, before it is applied. False if it has had that one.
+    /// Takes every committed block, in order, before it is applied. False if it has had that one, or
+    /// if it is not the next of this chain, which the ledger will refuse.
     pub fn commit(&mut self, block: &Arc<Block>) -> bool {
         let (number, is_new) = (block.number(), self.append(block));
-        if number > self.committed {
-            assert!(self.place(number, block.hash).is_some(), "a committed block was left out");
+        if number > self.committed && self.place(number, block.hash).is_some() {
             self.committed = number;
         }
         is_new
@@ -116,8 +116,9 @@ impl Lineage {
         ancestors.find_map(|claims| Some(&claims.block().writes[claims.place(key)?].new))
     }
 
-    pub(crate) fn block_hash(&self, number: u64) -> Option<B256> {
-        let child = self.0.iter().map(|it| it.block()).find(|it| it.number() == number + 1)?;
-        Some(child.header.parent_hash)
+    /// The block itself, or one of these ancestors.
+    pub fn get(&self, number: u64) -> Option<&Arc<Block>> {
+        let place = usize::try_from(number.checked_sub(self.0[0].block().number())?).ok()?;
+        Some(self.0.get(place)?.block())
     }
 }

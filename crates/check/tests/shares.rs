@@ -193,6 +193,7 @@ impl Chain {
             transaction: transaction.into(),
             sender,
             reads,
+            is_costly: false,
         })
     }
 

@@ -1,4 +1,4 @@
-//! The rotating audit on real nodes, one of which holds a balance that the chain never gave it.
+//! The audit on real nodes, one of which holds a balance that the chain never gave it.
 
 mod harness;
 

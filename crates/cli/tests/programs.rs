@@ -7,7 +7,7 @@ mod harness;
 
 use std::fs;
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, U256, hex};
 use forewarn_config::NodeFolder;
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
 use serde_json::{Value, json};
@@ -164,6 +164,8 @@ fn a_program_stays_retired_although_every_nodes_record_of_it_is_damaged() {
 #[test]
 fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
     let mut bank = Bank::start(&[]);
+    // Only the leader gives a receipt for a wrong result.
+    bank.lead_with(0);
     let backup = bank.devnet.scratch().join("backup");
     bank.teach();
     succeeds(bank.devnet.command(&["backup"]).arg("--to").arg(&backup));
@@ -195,12 +197,28 @@ fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
 #[test]
 fn a_program_that_reads_a_wrong_value_is_retired() {
     let mut bank = Bank::start(&[]);
+    bank.lead_with(0);
     bank.teach();
     let wrong = bank.pay(MISREAD);
     let found = format!("has found is {wrong}");
     bank.await_alarms(&["halted", "the block takes it to hold", "is retired", &found]);
     bank.clear();
     bank.assert_revm_serves();
+}
+
+#[test]
+fn a_follower_gives_no_receipt_for_a_result_that_it_computes_otherwise() {
+    for wei in [UNSAMPLED, MISREAD] {
+        let mut bank = Bank::start(&[]);
+        bank.lead_with(1);
+        bank.teach();
+        let (client, raw) = (bank.devnet.client(0), bank.wallet.pay(PAYEE, wei));
+        assert!(client.metric(r#"forewarn_audit_transactions_total{values="hint"}"#) > 0.0);
+        let sent =
+            client.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)]));
+        assert_eq!(sent.unwrap_err()["code"], 4);
+        bank.await_alarms(&["halted", "is retired", &PAYEE.to_string()]);
+    }
 }
 
 #[test]

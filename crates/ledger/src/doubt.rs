@@ -64,9 +64,9 @@ impl Ledger {
         self.0.doubt.audited.store(number, SeqCst);
     }
 
-    /// Whether block `number` is within [`Self::doubt_through`].
-    pub fn is_doubted_by_audit(&self, number: u64) -> bool {
-        number <= self.0.doubt.audited.load(SeqCst)
+    /// See [`Self::doubt_through`].
+    pub fn doubted_by_audit(&self) -> u64 {
+        self.0.doubt.audited.load(SeqCst)
     }
 
     /// What the keys that `block` wrote held just before it: none, if its word is in doubt.

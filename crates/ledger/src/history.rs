@@ -171,6 +171,13 @@ impl View {
         }
     }
 
+    /// Whether a later block has written the key, one that is being applied included.
+    pub fn is_overwritten(&self, key: &Key) -> Result<bool> {
+        let tag = self.ledger.0.salt.key_tag(key);
+        let before = self.ledger.before(key, tag, self.number + 1, self.priority)?;
+        Ok(matches!(before, Before::Written { .. }))
+    }
+
     /// The value just before `block`, which claims that it was `old`.
     fn value_before(&self, key: &Key, block: u64, old: Value) -> Result<Value> {
         if self.ledger.0.doubt.covers(block) {

@@ -71,7 +71,9 @@ impl<Rest> Audience for Wiring<'_, Rest> {
     type Error = anyhow::Error;
 
     fn decode(&mut self, id: LogId, number: u64, bytes: &Bytes) -> Result<Arc<Block>> {
-        self.replica.ledger.decode(number, bytes).with_context(|| cannot_apply(id))
+        let block = self.replica.ledger.decode(number, bytes).with_context(|| cannot_apply(id))?;
+        self.replica.check(&block, false);
+        Ok(block)
     }
 
     fn memory_bytes(block: &Arc<Block>) -> usize {
@@ -79,6 +81,8 @@ impl<Rest> Audience for Wiring<'_, Rest> {
     }
 
     fn tell_gateway(&mut self, block: &Arc<Block>) {
+        // First, since the gateway then forgets what its hints read.
+        self.replica.check(block, true);
         self.replica.router.gateway().committed(block, self.learnt);
     }
 }
@@ -94,7 +98,6 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<()> {
         let replica @ Replica { ledger, auditor, caught_up, .. } = self.replica;
-        // Blocks from before this node caught up had their turn, or missed it, long ago.
         if let Some(block) = block.filter(|_| caught_up.load(Ordering::Relaxed)) {
             auditor.before_apply(block);
         }
@@ -129,7 +132,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn lead(&mut self, term: u64) -> Result<()> {
         let Replica { ledger, replication, auditor, .. } = self.replica;
-        auditor.leads(term);
+        auditor.caught_up();
         loop {
             let tip = patiently(self.replica, || ledger.tip()).context("cannot start leading")?;
             let Err(error) = lead(self.rest.0, self.replica, term, tip) else { break };
@@ -165,6 +168,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         node.remembered.clone().keep(log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
+        self.replica.auditor.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");
         Ok(())
@@ -176,7 +180,7 @@ fn cannot_apply(id: LogId) -> String {
 }
 
 fn lead(node: &Node, replica: &Replica, term: u64, tip: Tip) -> io::Result<()> {
-    let Replica { ledger, replication, router, .. } = replica;
+    let Replica { ledger, replication, router, auditor, .. } = replica;
     let options = LeaderOptions {
         term,
         warming: node.config.warming,
@@ -185,7 +189,12 @@ fn lead(node: &Node, replica: &Replica, term: u64, tip: Tip) -> io::Result<()> {
         lessons: router.gateway().lessons().clone(),
     };
     let clock = replica.timekeeper.clock.clone();
-    let cluster =
-        Arc::new(Term { term, router: router.clone(), replication: replication.clone(), clock });
+    let cluster = Arc::new(Term {
+        term,
+        router: router.clone(),
+        replication: replication.clone(),
+        auditor: auditor.clone(),
+        clock,
+    });
     router.lead(|| LeaderDriver::start(options, ledger.clone(), tip, node.disk.clone(), cluster))
 }

@@ -1,4 +1,4 @@
-//! Connects the rotating audit to the node's peers, and acts on its alarms.
+//! Connects the audit to the node's peers, and acts on its alarms.
 //!
 //! While there is an alarm, gateways take no transactions and a leader refuses those forwarded to
 //! it, so commits end once its pipeline has drained. A damaged replica also leaves the cluster,
@@ -6,20 +6,28 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
 use forewarn_admin::BackupNotes;
 use forewarn_audit::{Alarm, Auditor, Cluster};
+use forewarn_block::Block;
 use forewarn_config::{Faults, NodeConfig};
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_pipeline::{Answer, SubmitError};
 use forewarn_replication::Replication;
 use forewarn_types::NodeId;
+use futures::TryFutureExt;
 
 use crate::Node;
 use crate::replica::Replica;
 use crate::router::Router;
+
+/// A call whose transaction commits just as its time ends has been chosen to succeed, and no equal call
+/// can. So it waits this much longer for its check.
+const CHECK_GRACE: Duration = Duration::from_secs(1);
 
 struct Links {
     peers: Peers,
@@ -41,6 +49,29 @@ impl Cluster for Links {
 }
 
 impl Replica {
+    /// See [`Auditor::take`].
+    pub fn check(&self, block: &Arc<Block>, is_committed: bool) {
+        self.auditor.take(block, is_committed, |own| self.router.gateway().groundwork(block, own));
+    }
+
+    /// Holds a success back until this node has computed the same result, if that is its share.
+    pub fn once_checked<A: Future<Output = Answer>>(
+        &self,
+        answer: A,
+        deadline: Instant,
+    ) -> impl Future<Output = Answer> + use<A> {
+        let auditor = self.auditor.clone();
+        answer.and_then(async move |(block, index)| {
+            if let Some(check) = auditor.wait_for_check(&block, index) {
+                let deadline = deadline.max(Instant::now() + CHECK_GRACE);
+                if Box::pin(tokio::time::timeout_at(deadline.into(), check)).await != Ok(true) {
+                    return Err(SubmitError::Unknown);
+                }
+            }
+            Ok((block, index))
+        })
+    }
+
     pub fn backup_notes(&self, config: &NodeConfig) -> anyhow::Result<BackupNotes> {
         let wrong_block = self.auditor.wrong_block();
         let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();

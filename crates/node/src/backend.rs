@@ -106,7 +106,8 @@ impl Backend for Node {
                         .iter()
                         .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
                 };
-                replica.router.gateway().submit(raw, batch, arrival, timeout).inspect(tally).boxed()
+                let answer = replica.router.gateway().submit(raw, batch, arrival, timeout);
+                replica.once_checked(answer.inspect(tally), arrived + timeout).boxed()
             }
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

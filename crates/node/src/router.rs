@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use forewarn_audit::Auditor;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_pipeline::drive::{Cluster, GatewayDriver, LeaderDriver, Link};
 use forewarn_pipeline::protocol::Message;
@@ -101,6 +102,7 @@ pub(crate) struct Term {
     pub term: u64,
     pub router: Arc<Router>,
     pub replication: Replication,
+    pub auditor: Arc<Auditor>,
     pub clock: AgreedClock,
 }
 
@@ -122,7 +124,7 @@ impl Cluster for Term {
     }
 
     fn checkers(&self) -> Vec<NodeId> {
-        self.members().into_iter().filter(|id| *id != self.id()).collect()
+        self.auditor.checkers()
     }
 
     fn propose(&self, number: u64, block: Bytes) {

@@ -139,6 +139,9 @@ impl Audience for Wiring<'_> {
     fn tell_gateway(&mut self, block: &Arc<Block>) {
         let now_ms = self.world.now_ms;
         self.checked = self.checked.clone().and(self.world.books.check_told(block));
+        let Process { station, replica, .. } = self.process();
+        let found = station.check_share(block, replica);
+        self.checked = self.checked.clone().and(found);
         let (station, memory) = self.world.station(self.id);
         station.committed(block, memory, now_ms);
     }

@@ -10,7 +10,7 @@ use forewarn_types::{ChainSpec, Entry, Payload, Position};
 use rayon::prelude::*;
 
 use crate::Result;
-use crate::execute::{check_header, check_state_root, difference};
+use forewarn_check::{Difference, check_header, check_state_root};
 
 /// A batch ends once its decoded blocks take this much memory.
 const BATCH_BYTES: usize = 128 << 20;
@@ -113,7 +113,7 @@ impl Chain {
     fn link(&mut self, block: &Arc<Block>, change: &Lattice) -> Result<()> {
         check_parent(&self.last, block)?;
         if block.header.timestamp < self.last.header.timestamp {
-            return Err(difference(block, "its timestamp is before its parent's").into());
+            return Err(Difference::of(block, "its timestamp is before its parent's").into());
         }
         match block.correction() {
             // The scan of the newest state judges it.

@@ -68,7 +68,7 @@ impl<'a> Rerun<'a> {
         let verdicts =
             executed.par_iter().map_init(start, |(machine, view), block| -> Result<()> {
                 view.number = block.number();
-                let verdict = check_execution(self.spec, machine, &mut *view, block, || ());
+                let verdict = check_execution(self.spec, machine, &mut *view, block);
                 view.error.take().map_or_else(|| Ok(verdict?), |error| Err(error.into()))
             });
         verdicts.find_first(Result::is_err).unwrap_or(Ok(()))?;

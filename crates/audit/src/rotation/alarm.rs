@@ -131,17 +131,6 @@ impl Wire for Halt {
     }
 }
 
-impl Wire for Difference {
-    fn encode(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.block);
-        self.what.encode(out);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { block: reader.varint()?, what: reader.read()? })
-    }
-}
-
 /// Keeps the record on disk, and its alarm in the ledger, the logs, the metrics and a watch.
 pub(super) struct AlarmFile {
     dir: PathBuf,

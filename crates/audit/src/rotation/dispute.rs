@@ -12,7 +12,7 @@ use crate::Difference;
 const ASKS_BEFORE_YIELDING: u32 = 8;
 
 pub(super) enum Event {
-    /// In this node's own turn, or against its memory.
+    /// In a share that this node checked, or against its memory.
     Found {
         question: Question,
         difference: Difference,
@@ -36,10 +36,6 @@ pub(super) enum Event {
     Retired,
     /// By the scans of a majority.
     Confirmed(Difference),
-    /// The audit has no record of an earlier turn than this node's present one.
-    Began,
-    /// This node has begun a term.
-    Leading,
     Tick,
 }
 
@@ -97,7 +93,7 @@ impl Dispute {
                 self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
-            Event::Found { .. } | Event::Retired | Event::Leading | Event::Began => {}
+            Event::Found { .. } | Event::Retired => {}
             Event::Confirmed(difference) | Event::Examined { difference: Some(difference), .. } => {
                 self.record.halt.confirm(difference);
             }
@@ -147,8 +143,8 @@ impl Dispute {
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
             Message::Retired(_)
-            | Message::Audited { .. }
-            | Message::Made(_)
+            | Message::Report(_)
+            | Message::Orders(_)
             | Message::Inquiry { .. }
             | Message::Account { .. } => None,
         }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
+use forewarn_check::check_old;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_types::{Value, Write};
@@ -19,7 +20,6 @@ use parking_lot::Mutex;
 use super::dispute::Event;
 use super::examiner::Errand;
 use super::message::Question;
-use super::old_values::check_old;
 
 /// The leader's, in each second. A cache that is too small to keep a key from its run to its commit
 /// must not cost the leader the reads that witnesses spare it. The rest are left to the followers.

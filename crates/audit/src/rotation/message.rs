@@ -5,19 +5,18 @@
 //! 1 sound   varint block
 //! 2 halt    varint accepted block, list of at most two: varint wrong block, text
 //! 3 retired as in `retirements`
-//! 4 audited varint head, its last applied entry's id, list of at most one `coverage`
+//! 4 report  as in `forewarn_check`
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
-//! 9 made    list of varint first and last blocks
+//! 7 orders  varint the schedule's name, checked, list of tasks
 //! ```
 
 use alloy_primitives::B256;
+use forewarn_check::{Checked, Report, Task};
+use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{Key, LogId};
 
 use super::alarm::Halt;
-use super::coverage::Coverage;
-use super::makers::{Span, TERMS_MAX};
 use super::retirements::Retirements;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,13 +29,8 @@ pub enum Message {
     },
     Halt(Halt),
     Retired(Box<Retirements>),
-    /// Sent at each tick by a node that would take its turns.
-    Audited {
-        head: u64,
-        /// Says which history the coverage is of.
-        applied: LogId,
-        coverage: Option<Box<Coverage>>,
-    },
+    Report(Report),
+    Orders(Orders),
     /// To the leader, about a block with a wrong old value.
     Inquiry {
         block: u64,
@@ -46,8 +40,16 @@ pub enum Message {
         block: u64,
         agreed: bool,
     },
-    /// The sender made these blocks, so its turns at them go to others.
-    Made(Vec<Span>),
+}
+
+/// From the leader to a follower.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Orders {
+    /// When this changes, the leader lacks the votes so far.
+    pub schedule: u64,
+    pub checked: Checked,
+    /// What the follower is to stand in for.
+    pub tasks: Vec<Task>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,11 +85,9 @@ impl Wire for Message {
                 out.push(3);
                 retirements.encode(out);
             }
-            Self::Audited { head, applied, coverage } => {
+            Self::Report(report) => {
                 out.push(4);
-                put_varint(out, *head);
-                applied.encode(out);
-                Vec::from_iter(coverage.as_deref().cloned()).encode(out);
+                report.encode(out);
             }
             Self::Inquiry { block } => {
                 out.push(5);
@@ -98,9 +98,11 @@ impl Wire for Message {
                 put_varint(out, *block);
                 out.push((*agreed).into());
             }
-            Self::Made(spans) => {
-                out.push(9);
-                spans.encode(out);
+            Self::Orders(Orders { schedule, checked, tasks }) => {
+                out.push(7);
+                put_varint(out, *schedule);
+                checked.encode(out);
+                tasks.encode(out);
             }
         }
     }
@@ -116,14 +118,14 @@ impl Wire for Message {
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
             3 => Self::Retired(Box::new(reader.read()?)),
-            4 => Self::Audited {
-                head: reader.varint()?,
-                applied: reader.read()?,
-                coverage: reader.list(1)?.pop().map(Box::new),
-            },
+            4 => Self::Report(reader.read()?),
             5 => Self::Inquiry { block: reader.varint()? },
             6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
-            9 => Self::Made(reader.list(TERMS_MAX)?),
+            7 => Self::Orders(Orders {
+                schedule: reader.varint()?,
+                checked: reader.read()?,
+                tasks: reader.list(Report::VOTES_MAX)?,
+            }),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

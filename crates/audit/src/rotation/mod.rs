@@ -1,25 +1,20 @@
-//! The rotating audit: followers take turns executing the committed blocks again.
+//! The audit of a running cluster.
 //!
 //! ```text
-//! applier -- a block whose turn is ours --> reader --> examiners -- a difference --> dispute
-//!            (starts reading our own        (old       (execute)                     (asks a second
-//!             values of the keys it writes)  values)       ^                         follower; keeps
-//!                                                          +--- a peer's question --- the alarm)
+//! each block --> shares -- a difference --> dispute <-- a second opinion -- examiner
+//!                (checks this node's        (asks a second follower;
+//!                 share of it)               keeps the alarm)
 //! ```
 //!
 //! A difference that a second follower also finds is the leader's, and halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
 //! restart. Every node also compares each block's old values with those in its cache (`lookout`).
 //!
-//! The audit never holds up the applier. A turn that is missed is taken late (`rota`), and the nodes
-//! tell each other which turns are left (`coverage`, `turns`). No node passes a block that it made (`makers`).
-//!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
 
 mod alarm;
-mod cores;
-mod coverage;
+mod before;
 mod dispute;
 mod examiner;
 mod file;
@@ -28,12 +23,11 @@ mod inquiry;
 mod lookout;
 mod makers;
 mod message;
-mod old_values;
 mod recall;
 mod retirements;
-mod rota;
+mod shares;
 mod sweeper;
-mod turns;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -47,6 +41,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
 pub use findings::{read_wrong_block, write_wrong_block};
 use forewarn_block::Block;
+use forewarn_check::{Groundwork, Mark};
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
@@ -58,14 +53,13 @@ use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
-use self::examiner::{EXAMINERS, Errand, Examiner};
+use self::examiner::{Errand, Examiner};
 use self::inquiry::{Account, Inquiry};
 use self::lookout::Lookout;
 use self::makers::Makers;
-use self::old_values::{Queue, Reader};
 use self::recall::Recall;
+use self::shares::{Courier, Desk, Lane, Worker};
 use self::sweeper::Sweeper;
-use self::turns::{Clerk, Turns};
 use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
@@ -98,10 +92,13 @@ pub trait Cluster: Send + Sync + 'static {
 
 /// Its threads stop when it is dropped.
 pub struct Auditor {
+    id: NodeId,
+    cluster: Arc<dyn Cluster>,
     ledger: Ledger,
     recall: Arc<Recall>,
-    turns: Arc<Turns>,
-    queue: Queue,
+    desk: Arc<Desk>,
+    /// For the courier.
+    letters: Sender<(NodeId, Message)>,
     lookout: Arc<Lookout>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
@@ -125,25 +122,30 @@ impl Auditor {
     ) -> Result<Self> {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let alarm = file.subscribe();
-        let makers = Makers::open(id, data_dir, disk.clone());
-        let turns = Arc::new(Turns::new(id, share, cluster.clone(), alarm.clone(), makers));
-        let clerk = Clerk::open(data_dir, disk.clone(), ledger.clone(), turns.clone());
+        let makers = Arc::new(Makers::open(id, data_dir));
+        let desk = Arc::new(Desk::new(id, share, ledger.clone()));
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
         let waker = events.clone();
         programs.watch(move || drop(waker.try_send(Event::Retired)));
+        let (courier, letters) = Courier::new(
+            desk.clone(),
+            (data_dir, disk.clone()),
+            cluster.clone(),
+            alarm.clone(),
+            events.clone(),
+        );
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
         let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
-            Examiner::new(ledger.clone(), recall.clone(), turns.clone(), inquiry, events.clone());
+            Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
         let lookout = Lookout::new(errands.clone(), contradictions);
-        let (reader, queue) = Reader::new(examiner.clone());
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
             recall: recall.clone(),
-            turns: turns.clone(),
+            desk: desk.clone(),
             cluster: cluster.clone(),
             alarm: alarm.clone(),
             events: events.clone(),
@@ -155,7 +157,6 @@ impl Auditor {
             id,
             dispute,
             file,
-            clerk,
             recall: recall.clone(),
             cluster: peers,
             errands,
@@ -167,26 +168,31 @@ impl Auditor {
         let spawn = || -> io::Result<_> {
             let named = |name: &str| thread::Builder::new().name(name.into());
             let mut threads = Vec::new();
-            for (examiner, stopped) in vec![(examiner.clone(), stopped.clone()); EXAMINERS] {
-                threads.push(named("audit").spawn(move || examiner.take_turns(&stopped))?);
+            for lane in Lane::ALL {
+                let (name, count) = lane.threads();
+                for (desk, makers) in vec![(desk.clone(), makers.clone()); count] {
+                    threads.push(named(name).spawn(move || Worker::run(desk, makers, lane))?);
+                }
             }
             let errands_stopped = stopped.clone();
             let run_errands = move || examiner.run_errands(&errands_stopped);
             threads.push(named("audit-errand").spawn(run_errands)?);
-            let (reader_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
-            threads.push(named("audit-read").spawn(move || reader.run(&reader_stopped))?);
+            let (courier_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
+            threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
             Ok(threads)
         };
-        let threads = spawn().map_err(Error::io(data_dir))?;
+        let threads = spawn().inspect_err(|_| desk.close()).map_err(Error::io(data_dir))?;
         let stop = Some(stop);
         Ok(Self {
             ledger,
             recall,
-            turns,
-            queue,
+            id,
+            cluster,
+            desk,
+            letters,
             lookout,
             events,
             alarm,
@@ -196,27 +202,68 @@ impl Auditor {
         })
     }
 
+    /// Takes a block as soon as it is in the log, and begins to check this node's share. Every block must
+    /// also come once it is committed, in order, and before it is applied. `groundwork` gives what the
+    /// gateway has of the transactions at some indexes. Never waits for the disk.
+    pub fn take(
+        &self,
+        block: &Arc<Block>,
+        is_committed: bool,
+        groundwork: impl FnOnce(&[usize]) -> Vec<Option<Groundwork>>,
+    ) {
+        self.desk.take(block, is_committed, groundwork);
+    }
+
+    /// This node checks its share of the blocks that come from now on. Others have seen to the rest.
+    pub fn caught_up(&self) {
+        self.desk.caught_up();
+    }
+
+    /// `None` if the call for this transaction of a committed block may be answered now. Otherwise a
+    /// wait for its check, which gives false if the result may be wrong.
+    pub fn wait_for_check(
+        &self,
+        block: &Block,
+        index: usize,
+    ) -> Option<impl Future<Output = bool> + use<>> {
+        let (passed, mut alarm) = (self.desk.unpassed.wait(Mark::of(block), index)?, self.alarms());
+        Some(async move {
+            tokio::select! {
+                biased;
+                has_passed = passed => has_passed,
+                _ = alarm.wait_for(Option::is_some) => false,
+            }
+        })
+    }
+
+    /// The block up to which the cluster has no share left to check, if this node has heard. It is applied.
+    pub fn checked(&self) -> Option<u64> {
+        self.desk.news.read().checked.map(|checked| checked.through.number)
+    }
+
+    /// On a leader, the followers to whom a new block should give its roots, and the leader's own
+    /// transactions.
+    pub fn checkers(&self) -> Vec<NodeId> {
+        let fit = self.desk.news.read().fit.clone();
+        if fit.is_empty() { self.cluster.followers() } else { fit }
+    }
+
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        let (followers, is_leader) = (self.turns.colleagues(), self.turns.checks_own_blocks());
-        if followers.is_some() || is_leader {
+        // The leader even in a halt, which a follower may raise before the leader has applied the block.
+        let is_leader = self.cluster.leader() == Some(self.id);
+        if self.desk.is_on() && (is_leader || self.alarm.borrow().is_none()) {
             self.lookout.check(&self.ledger, block, is_leader);
         }
-        if followers.is_some_and(|followers| self.turns.is_ours(block.number(), &followers)) {
-            self.queue.offer(&self.ledger, block, self.turns.is_drawn(block));
-        }
-    }
-
-    /// Call before this node makes a block of `term`. Never blocks.
-    pub fn leads(&self, term: u64) {
-        self.turns.makers.note_leading(term);
-        let _ = self.events.try_send(Event::Leading);
     }
 
     /// Takes a message that another node's auditor sent. Never blocks.
     pub fn receive(&self, from: NodeId, message: &Bytes) {
         match Message::from_bytes(message) {
+            Ok(message @ (Message::Report(_) | Message::Orders(_))) => {
+                drop(self.letters.try_send((from, message)))
+            }
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),
         }
@@ -276,7 +323,8 @@ impl Auditor {
 
     /// All that the audit adds to the node's alarms.
     pub fn conditions(&self) -> impl Iterator<Item = forewarn_types::alarm::Alarm> + use<> {
-        alarm::conditions(self.alarm(), self.program_alarm()).chain(self.turns.warning())
+        alarm::conditions(self.alarm(), self.program_alarm())
+            .chain(self.desk.news.read().warning.clone())
     }
 
     /// That a program is retired, and what revm has found of its calls. The node works on.
@@ -303,19 +351,19 @@ impl Auditor {
 impl Drop for Auditor {
     fn drop(&mut self) {
         self.stop = None;
+        self.desk.close();
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }
 }
 
-/// Does the I/O of the dispute, the recall and the rota.
+/// Does the I/O of the dispute and the recall.
 struct Driver {
     id: NodeId,
     dispute: Dispute,
     is_informed: Arc<AtomicBool>,
     file: AlarmFile,
-    clerk: Clerk,
     recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
@@ -349,22 +397,13 @@ impl Driver {
             };
             let members = self.cluster.members();
             self.spread_retirements(&event, &members);
-            match &event {
-                Event::Tick => self.clerk.tick(&members),
-                Event::Began => self.clerk.save(),
-                Event::Leading => self.clerk.turns.makers.save(),
-                Event::Message { from, message: Message::Made(spans) } => {
-                    self.clerk.turns.makers.hear(*from, spans);
-                }
-                Event::Message { from, message: Message::Audited { head, applied, coverage } } => {
-                    self.clerk.hear(*from, *head, *applied, coverage.as_deref());
-                }
-                &Event::Message { from, message: Message::Inquiry { block } } => {
+            match event {
+                Event::Message { from, message: Message::Inquiry { block } } => {
                     if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {
                         self.cluster.send(from, Message::Account { block, agreed }.to_bytes());
                     }
                 }
-                &Event::Message { message: Message::Account { block, agreed }, .. } => {
+                Event::Message { message: Message::Account { block, agreed }, .. } => {
                     let _ = self.accounts.try_send((block, agreed));
                 }
                 _ => {}
@@ -386,8 +425,6 @@ impl Driver {
         }
         self.recall.collect();
         self.recall.save();
-        self.clerk.save();
-        self.clerk.turns.makers.save();
     }
 
     /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.

@@ -13,14 +13,12 @@ use forewarn_ledger::Ledger;
 use forewarn_types::{Niceness, NodeId};
 use tokio::sync::watch;
 
-use super::coverage::Coverage;
 use super::dispute::Event;
-use super::examiner::execute_again;
 use super::message::Question;
-use super::old_values::check_old_values;
 use super::recall::Recall;
 use super::retirements::{STRIPES, Verdict};
-use super::turns::Turns;
+use super::shares::Desk;
+use super::whole::{check_old_values, execute_again};
 use super::{Alarm, Cluster, TICK};
 use crate::{Error, Result};
 
@@ -31,7 +29,7 @@ pub(super) struct Sweeper {
     pub id: NodeId,
     pub ledger: Ledger,
     pub recall: Arc<Recall>,
-    pub turns: Arc<Turns>,
+    pub desk: Arc<Desk>,
     pub cluster: Arc<dyn Cluster>,
     pub alarm: watch::Receiver<Option<Alarm>>,
     pub events: Sender<Event>,
@@ -76,7 +74,7 @@ impl Sweeper {
     /// `None` if the block must be looked at again.
     fn judge(&self, machine: &mut Machine, number: u64) -> Option<Verdict> {
         use forewarn_ledger::Error::{Doubted, OutsideWindow};
-        let sound = self.turns.rota.lock().coverage().map(Coverage::sound);
+        let sound = self.desk.news.read().checked.map(|it| it.sound_after + 1..=it.through.number);
         if let Some(sound) = sound.filter(|sound| sound.contains(&number)) {
             return Some(Verdict::SoundFrom(*sound.start()));
         }
@@ -89,15 +87,15 @@ impl Sweeper {
             let block = self.ledger.committed_block(number)?;
             hash = block.hash;
             if number > 0 {
-                check_old_values(&self.ledger, &block, &mut doubted, None)?;
-                execute_again(&self.ledger, machine, &block, None)?;
+                check_old_values(&self.ledger, &block, &mut doubted)?;
+                execute_again(&self.ledger, machine, &block)?;
             }
             Ok(())
         };
         match check() {
             Ok(()) => Some(Verdict::SoundFrom(number)),
             // The cluster has halted, or an operator has accepted the block.
-            Err(Error::Difference(difference)) if self.ledger.is_doubted_by_audit(number) => {
+            Err(Error::Difference(difference)) if number <= self.ledger.doubted_by_audit() => {
                 tracing::error!("a retired program may have served a wrong block: {difference}");
                 Some(Verdict::Wrong)
             }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_block::Block;
+use forewarn_check::Groundwork;
 use forewarn_config::Faults;
 use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
@@ -114,6 +115,7 @@ impl Shared {
                     checked,
                     since,
                     testify,
+                    read_since: Some(u64::MAX),
                     progress: None,
                 });
             }
@@ -318,6 +320,11 @@ impl GatewayDriver {
             // Sending the verdicts publishes it.
             self.answered.store(gateway.answered(), Relaxed);
         });
+    }
+
+    /// See [`Gateway::groundwork`].
+    pub fn groundwork(&self, block: &Block, indexes: &[usize]) -> Vec<Option<Groundwork>> {
+        self.shared.gateway.lock().groundwork(block, indexes, &self.shared.lessons.costs)
     }
 
     /// Reports that this node has applied an entry of `term`.

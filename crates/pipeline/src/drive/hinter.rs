@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use forewarn_check::Reads;
 use forewarn_store::Store;
 use forewarn_types::HintFault;
 use metrics::{Counter, counter};
@@ -28,6 +29,8 @@ pub(super) struct Wanted {
     pub since: Instant,
     /// The size of the leader's buckets, if it wants witnesses.
     pub testify: Option<u8>,
+    /// The head before its first read. `None` if it may have been given values that are older still.
+    pub read_since: Option<u64>,
     pub progress: Option<Box<Progress>>,
 }
 
@@ -39,6 +42,9 @@ pub(super) struct Hinter {
     /// How long its last hint was in its hands.
     took: Duration,
     hints: Vec<(u64, Hint)>,
+    reads: Vec<(u64, Reads)>,
+    /// When it last pretended to lag.
+    lagged_at: Option<Instant>,
     /// Transactions that wait in vain for a hint, under [`HintFault::Late`].
     late: VecDeque<(Instant, u64)>,
     skipped: Counter,
@@ -54,33 +60,46 @@ impl Hinter {
             warmer.reader_mut().share_reads(move |errands| shared.errands.push(errands));
         }
         let skipped = counter!("forewarn_hints_skipped_total");
-        let (took, hints, late) = Default::default();
+        let (took, hints, reads, lagged_at, late) = Default::default();
         let in_hand_max = IN_HAND_MAX[tier.pool()] / threads;
-        Self { shared, tier, warmer, in_hand_max, took, hints, late, skipped }
+        Self { shared, tier, warmer, in_hand_max, took, hints, reads, lagged_at, late, skipped }
     }
 
     /// Returns how many it has in hand.
     pub fn turn(&mut self, batch: Vec<Wanted>) -> usize {
         let (shared, now) = (self.shared.clone(), Instant::now());
         let fault = shared.spoiler.fault(now);
-        batch.into_iter().for_each(|wanted| self.start(wanted, fault, now));
+        let head = shared.ledger.head_number();
+        for wanted in batch {
+            self.start(
+                Wanted { read_since: wanted.read_since.min(Some(head)), ..wanted },
+                fault,
+                now,
+            );
+        }
         let old_state = shared.spoiler.old_state(fault, &shared.ledger);
+        self.lagged_at = old_state.as_ref().map(|_| now).or(self.lagged_at);
         self.warmer.turn(&Chain { ledger: &shared.ledger, old_state }, |mut warmed| {
+            let (Wanted { ticket, ref mut read_since, .. }, begun) = warmed.tag;
+            read_since.take_if(|_| self.lagged_at >= Some(begun));
             let is_unfinished = matches!(warmed.warmth, Warmth::OutOfTime | Warmth::ColdCode);
             if is_unfinished && self.tier == Tier::Ordinary {
                 let ((wanted, _), progress) = warmed.into_progress();
                 let wanted = Wanted { progress: Some(Box::new(progress)), ..wanted };
                 return shared.hinters[Tier::Large.pool()].push([wanted]);
             }
-            self.took = now - warmed.tag.1;
+            self.took = now - begun;
             shared.spoiler.spoil(fault, &mut warmed, &shared.ledger);
-            self.hints.push((warmed.tag.0.ticket, warmed.hint()));
+            self.hints.push((ticket, warmed.hint()));
+            let reads = |since| (ticket, Reads::new(since, warmed.pack.into_values()));
+            self.reads.extend(warmed.tag.0.read_since.map(reads));
         });
         while let Some((_, ticket)) = self.late.pop_front_if(|(due, _)| *due <= now) {
             self.hints.push((ticket, Hint::default()));
         }
         let has_outbox = !self.hints.is_empty() && {
             shared.with_gateway(|gateway, now, _| {
+                self.reads.drain(..).for_each(|(ticket, reads)| gateway.keep_reads(ticket, reads));
                 for (ticket, mut hint) in self.hints.drain(..) {
                     // Keys that the leader would ignore must not crowd witnesses off the link.
                     if hint.asks() > gateway.wishes().asks_max {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use forewarn_check::Reads;
 use forewarn_types::Transaction;
 
 use super::batch::Gap;
@@ -26,6 +27,8 @@ pub(super) struct Kept<C> {
     pub checked: Checked,
     pub call: Call<C>,
     pub hint: HintState,
+    /// What its hint was made from, for its check.
+    pub reads: Option<Reads>,
     /// The rounds that it was forwarded in.
     pub copies: u8,
     pub behind: Option<Gap>,

@@ -16,6 +16,7 @@
 mod answer;
 mod batch;
 mod credit;
+mod groundwork;
 mod kept;
 mod outbox;
 mod recall;
@@ -112,6 +113,8 @@ pub struct Gateway<C> {
     credits: Credits<C>,
     next_ticket: u64,
     bytes: usize,
+    /// Of the values that are kept for checks.
+    read_bytes: usize,
     room: Room<u64>,
     swept_at: Duration,
     learnt: Learnt,
@@ -147,6 +150,7 @@ impl<C: Client> Gateway<C> {
             credits: Credits::default(),
             next_ticket: 0,
             bytes: 0,
+            read_bytes: 0,
             room: Room::default(),
             swept_at: now,
             learnt: Learnt::new(head, now),
@@ -201,7 +205,7 @@ impl<C: Client> Gateway<C> {
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty()
             && self.tickets.is_empty()
-            && self.bytes == 0
+            && self.bytes + self.read_bytes == 0
             && !self.credits.has_claims()
     }
 
@@ -219,7 +223,15 @@ impl<C: Client> Gateway<C> {
         self.tickets.entry(checked.transaction.hash).or_default().push(ticket);
         let join = |batch: &Batch| batch.join(checked.sender, checked.transaction.nonce(), ticket);
         let (behind, hint) = (call.batch.as_ref().and_then(join), HintState::Unbegun);
-        let mut kept = Box::new(Kept { checked, call, hint, copies: 0, behind, is_outdone: false });
+        let mut kept = Box::new(Kept {
+            checked,
+            call,
+            hint,
+            reads: None,
+            copies: 0,
+            behind,
+            is_outdone: false,
+        });
         if self.wants_hints() && !self.wishes.is_wary {
             kept.begin_hint(ticket, out);
         }
@@ -474,6 +486,7 @@ impl<C: Client> Gateway<C> {
             }
         }
         self.bytes -= size(&kept.checked.transaction) + kept.hint_bytes();
+        self.read_bytes -= kept.reads.as_ref().map_or(0, |reads| reads.bytes());
         kept
     }
 }

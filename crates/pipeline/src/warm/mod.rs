@@ -106,6 +106,13 @@ impl Pack {
         }
     }
 
+    pub fn into_values(self) -> Vec<(Key, Value)> {
+        match self {
+            Self::Run(run) => run.into_reads(),
+            Self::Values(values) => values.into_iter().collect(),
+        }
+    }
+
     /// Roughly.
     pub fn bytes(&self) -> usize {
         match self {

@@ -4,6 +4,7 @@
 mod books;
 mod gaps;
 mod replica;
+mod share;
 mod station;
 mod term;
 mod workload;

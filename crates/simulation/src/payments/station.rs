@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::Block;
+use forewarn_check::Reads;
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::Tier;
@@ -23,6 +24,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::books::Submission;
+use super::share::Checker;
 use super::workload::{NONCES, WORKLOAD};
 use super::{Books, Load, Replica, pipeline_time};
 use crate::checkers::{Checked, Promise, require};
@@ -35,7 +37,9 @@ pub(super) const BUCKET_BITS: u8 = 3;
 
 pub struct Station {
     gateway: Gateway<Caller>,
-    warmer: Warmer<u64, Simulated>,
+    /// A transaction's tag is its ticket, and the head before its first read.
+    warmer: Warmer<(u64, u64), Simulated>,
+    checker: Checker,
     pub(super) state: State<Simulated>,
     pub(super) lessons: Lessons,
     effects: Effects<Caller>,
@@ -110,6 +114,7 @@ impl Station {
         Self {
             gateway: Gateway::new(id, boot, 0, pipeline_time(now_ms)),
             warmer,
+            checker: Checker::new(id),
             state,
             lessons,
             effects: Effects::default(),
@@ -171,7 +176,7 @@ impl Station {
             self.warmer.start(Order {
                 transaction: checked.transaction.clone(),
                 sender: checked.sender,
-                tag: ticket,
+                tag: (ticket, replica.head().number()),
                 hint: Hint::default(),
                 heeds_funds: true,
                 reads_much_code: true,
@@ -190,7 +195,9 @@ impl Station {
                     5 if rng.random_ratio(1, 4) => warmed.cost.0 = rng.random_range(0..70_000),
                     _ => {}
                 }
-                self.gateway.hinted(warmed.tag, warmed.hint(), pipeline_time(now_ms));
+                let (ticket, since) = warmed.tag;
+                self.gateway.hinted(ticket, warmed.hint(), pipeline_time(now_ms));
+                self.gateway.keep_reads(ticket, Reads::new(since, warmed.pack.into_values()));
             });
         }
         self.gateway.end_waits(pipeline_time(now_ms), &mut self.effects);
@@ -231,6 +238,13 @@ impl Station {
 
     pub fn note_settled(&self, memory: &mut Memory, now_ms: u64) {
         memory.settled = self.gateway.settled(pipeline_time(now_ms));
+    }
+
+    /// Comes just before [`Self::committed`].
+    pub fn check_share(&mut self, block: &Arc<Block>, replica: &Replica) -> Checked {
+        let groundwork = |own: &[usize]| self.gateway.groundwork(block, own, &self.lessons.costs);
+        let found = self.checker.check(block, replica, groundwork);
+        require(found.is_ok(), Promise::Replayable, || format!("a follower found {found:?}"))
     }
 
     pub fn committed(&mut self, block: &Arc<Block>, memory: &mut Memory, now_ms: u64) {

@@ -128,6 +128,12 @@ impl Run {
         &self.keys.entries[..self.keys.wanted]
     }
 
+    /// Those of [`Self::reads`] that have been supplied.
+    pub fn into_reads(mut self) -> Vec<(Key, Value)> {
+        self.keys.entries.truncate(self.keys.supplied);
+        self.keys.entries
+    }
+
     /// The index of the first read that has no value. The reads from there on are wanted now.
     pub fn supplied(&self) -> usize {
         self.keys.supplied

@@ -1,0 +1,162 @@
+//! This node's own values from before a block, whether or not that block is applied by now.
+//!
+//! A read of the newest state will do, unless the block or a later one has written the key. That is
+//! asked *after* the read, so whichever block's value the read met is found. The value then comes from
+//! the last write before the block, at several disk reads. A block's word for it is never taken.
+
+use std::thread;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use crossbeam_channel::{Receiver, bounded};
+use foldhash::{HashMap, HashSet};
+use forewarn_disk::Priority;
+use forewarn_evm::{StateView, Unavailable};
+use forewarn_ledger::{Error, Ledger, Result};
+use forewarn_state::{Loaded, Reader, Use, Want};
+use forewarn_types::{Key, Value, Witnesses};
+
+/// About half of a disk read.
+const NAP: Duration = Duration::from_micros(250);
+/// Of code that is kept for a piece's other transactions. One can read hundreds of megabytes of it.
+const CODE_KEPT_BYTES_MAX: usize = 4 << 20;
+/// Keys of one round of reads, and values that are kept.
+const MISSES_MAX: usize = 8192;
+const KNOWN_MAX: usize = 32_768;
+
+/// Reads that began before their block was applied.
+pub(super) struct Early(Receiver<(Key, Value)>);
+
+impl Early {
+    /// No block that writes these keys may be applied during the call, but for the lineage's ancestors.
+    pub fn start(ledger: &Ledger, keys: &[&Key], priority: Priority) -> Self {
+        let (answers, values) = bounded(keys.len());
+        for &&key in keys {
+            let value = ledger.state().resident(&key, Use::Speculative).or_else(|| {
+                let answers = answers.clone();
+                // The store answers as of this call, however long the read takes. One that fails is
+                // made again when the key is needed.
+                ledger.store().get(&key, priority, move |value| {
+                    value.into_iter().for_each(|value| drop(answers.try_send((key, value))));
+                })
+            });
+            value.into_iter().for_each(|value| drop(answers.try_send((key, value))));
+        }
+        Self(values)
+    }
+}
+
+pub(super) struct Before<'a> {
+    ledger: &'a Ledger,
+    block: u64,
+    priority: Priority,
+    known: HashMap<Key, Value>,
+    code_room: usize,
+    /// While this is set, a value that memory lacks is noted and taken to be absent. So one run shows
+    /// all the cold keys that no cold value picks, and they are read together.
+    pub may_guess: bool,
+    has_guessed: bool,
+    misses: HashSet<Key>,
+    error: Option<Error>,
+}
+
+impl<'a> Before<'a> {
+    /// Waits for `early`.
+    pub fn new(ledger: &'a Ledger, block: u64, priority: Priority, early: Option<Early>) -> Self {
+        let known = early.into_iter().flat_map(|early| early.0).collect();
+        let (code_room, (may_guess, has_guessed, misses, error)) =
+            (CODE_KEPT_BYTES_MAX, <_>::default());
+        Self { ledger, block, priority, known, code_room, may_guess, has_guessed, misses, error }
+    }
+
+    /// Whether every value since the last call was a true one.
+    pub fn was_exact(&mut self) -> Result<bool> {
+        self.error.take().map_or(Ok(!std::mem::take(&mut self.has_guessed)), Err)
+    }
+
+    pub fn read_misses(&mut self, reader: &mut Reader) -> Result<()> {
+        let (priority, witnesses) = (self.priority, &Witnesses::default());
+        let want = |(token, key)| Want {
+            key,
+            token,
+            priority,
+            usage: Use::Real,
+            witnesses,
+            testify: None,
+        };
+        let (wants, mut loaded) =
+            (Vec::from_iter((0..).zip(self.misses.drain()).map(want)), Vec::new());
+        reader.read(&wants, |it| loaded.push(it));
+        while reader.in_flight() > 0 {
+            thread::sleep(NAP);
+            reader.poll(|it| loaded.push(it));
+        }
+        for Loaded { token, value, .. } in loaded {
+            self.keep(&wants[token as usize].key, value?)?;
+        }
+        Ok(())
+    }
+
+    /// `newest` has just been read. Returns the value to use.
+    fn keep(&mut self, key: &Key, newest: Value) -> Result<Value> {
+        let value = self.overwritten(key)?.unwrap_or(newest);
+        let code = if let Value::Code(code) = &value { code.len() } else { 0 };
+        if let Some(room) =
+            self.code_room.checked_sub(code).filter(|_| self.known.len() < KNOWN_MAX)
+        {
+            self.code_room = room;
+            self.known.insert(*key, value.clone());
+        }
+        Ok(value)
+    }
+
+    /// The value, if the state may no longer have it.
+    fn overwritten(&self, key: &Key) -> Result<Option<Value>> {
+        if self.ledger.head_number() + 1 < self.block {
+            return Ok(None);
+        }
+        let parent = self.ledger.at(self.block - 1)?.with_priority(self.priority);
+        if !parent.is_overwritten(key)? {
+            return Ok(None);
+        }
+        match self.ledger.written_before(key, self.block, self.priority) {
+            // That write is from before this node's history, so only the next one's word is left.
+            Err(Error::Doubted { .. }) => parent.value(key).map(Some),
+            value => value.map(Some),
+        }
+    }
+
+    fn read(&mut self, key: &Key) -> Result<Value> {
+        let state = self.ledger.state();
+        let newest = match state.resident(key, Use::Speculative) {
+            Some(value) => value,
+            // No run goes on past missing code.
+            None if self.may_guess && !matches!(key, Key::Code(_)) => {
+                self.has_guessed = true;
+                self.misses.extend((self.misses.len() < MISSES_MAX).then_some(*key));
+                return Ok(Value::Absent);
+            }
+            None => state.load_blocking(*key, self.priority)?,
+        };
+        self.keep(key, newest)
+    }
+
+    fn fail(&mut self, error: Error) -> Unavailable {
+        self.error = Some(error);
+        Unavailable
+    }
+}
+
+impl StateView for Before<'_> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        match self.known.get(key) {
+            Some(value) => Ok(value.clone()),
+            None => self.read(key).map_err(|error| self.fail(error)),
+        }
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        let read = || Ok(self.ledger.committed_block(number)?.hash);
+        self.ledger.block_hash(number).map_or_else(read, Ok).map_err(|error| self.fail(error))
+    }
+}

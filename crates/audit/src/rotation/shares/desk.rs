@@ -1,0 +1,242 @@
+//! Takes in blocks, and cuts this node's shares of them into pieces for the workers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use forewarn_block::Block;
+use forewarn_check::{Checked, Groundwork, Lineage, Mark, Part, Subject, Task, Window};
+use forewarn_ledger::Ledger;
+use forewarn_types::NodeId;
+use forewarn_types::alarm::Alarm;
+use parking_lot::{Mutex, RwLock};
+
+use super::lane::{Lane, Queue};
+use super::unpassed::Unpassed;
+use super::worker::Outcome;
+use crate::rotation::before::Early;
+
+/// About a millisecond of work. A larger share is checked by several threads.
+const PIECE_TRANSACTIONS_MAX: usize = 32;
+/// A transaction that used more is a piece by itself, in the costly lane.
+const ORDINARY_GAS_MAX: u64 = 1_000_000;
+/// Of the blocks that own shares, and those of others, keep in memory while they wait. Beyond it a share
+/// is declined, and goes to a stand-in. The ledger holds the newest blocks anyway.
+const QUEUED_BYTES_MAX: [usize; 2] = [128 << 20, 32 << 20];
+
+pub struct Desk {
+    pub(super) id: NodeId,
+    /// The part of all blocks that is checked.
+    share: f64,
+    pub(super) ledger: Ledger,
+    /// Held while a block's early reads begin, so that it is not applied meanwhile.
+    intake: Mutex<Intake>,
+    pub(super) queues: [Queue<Piece>; Lane::ALL.len()],
+    books: Arc<Books>,
+    pub unpassed: Unpassed,
+    /// What the courier has learnt.
+    pub news: RwLock<News>,
+}
+
+#[derive(Default)]
+pub struct News {
+    pub checked: Option<Checked>,
+    /// On a leader, the followers that keep up with their shares.
+    pub fit: Vec<NodeId>,
+    pub warning: Option<Alarm>,
+}
+
+struct Intake {
+    window: Window,
+    /// The first block of which this node takes its share. `None` until it has caught up.
+    first: Option<u64>,
+}
+
+#[derive(Default)]
+struct Books {
+    queued_bytes: [AtomicUsize; 2],
+    running: Mutex<BTreeSet<Task>>,
+    /// For the courier, which takes them many times a second.
+    finished: Mutex<Vec<(Task, Outcome)>>,
+}
+
+/// A task that is under way. It ends when its last piece is dropped.
+pub(super) struct Job {
+    pub task: Task,
+    pub lineage: Lineage,
+    is_late: bool,
+    pieces_left: AtomicUsize,
+    outcome: Mutex<Outcome>,
+    books: Arc<Books>,
+}
+
+pub(super) struct Piece {
+    pub job: Arc<Job>,
+    pub work: Work,
+}
+
+pub(super) enum Work {
+    Transactions(Vec<(usize, Option<Groundwork>)>, Option<Early>),
+    Roots,
+    Whole,
+}
+
+impl Job {
+    pub fn end_piece(&self, outcome: Outcome) {
+        self.outcome.lock().join(outcome);
+        self.pieces_left.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let mut outcome = std::mem::replace(self.outcome.get_mut(), Outcome::Declined);
+        if *self.pieces_left.get_mut() > 0 {
+            outcome.join(Outcome::Declined);
+        }
+        let bytes = self.lineage.block().memory_bytes();
+        self.books.queued_bytes[usize::from(self.is_late)].fetch_sub(bytes, Relaxed);
+        self.books.finished.lock().push((self.task, outcome));
+    }
+}
+
+impl Desk {
+    pub fn new(id: NodeId, share: f64, ledger: Ledger) -> Self {
+        let intake = Mutex::new(Intake { window: Window::new(ledger.head()), first: None });
+        let (queues, books, unpassed, news) = Default::default();
+        Self { id, share, ledger, intake, queues, books, unpassed, news }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.share > 0.0
+    }
+
+    /// By its hash, so that no rhythm in the traffic can fall between checks.
+    pub(super) fn is_drawn(&self, block: &Block) -> bool {
+        let draw = u32::from_be_bytes(*block.hash.first_chunk().expect("a hash has 32 bytes"));
+        f64::from(draw) < self.share * 2f64.powi(32) || self.is_on() && block.correction().is_some()
+    }
+
+    /// It takes its share of every block after those that it has had.
+    pub fn caught_up(&self) {
+        let Intake { window, first } = &mut *self.intake.lock();
+        first.get_or_insert(window.last() + 1);
+    }
+
+    /// The first and the last of a [`Report`](forewarn_check::Report), once it has caught up.
+    pub(super) fn span(&self) -> Option<(u64, u64)> {
+        let intake = self.intake.lock();
+        Some((intake.first?, intake.window.last()))
+    }
+
+    /// See [`Auditor::take`](crate::Auditor::take).
+    pub fn take(
+        &self,
+        block: &Arc<Block>,
+        is_committed: bool,
+        groundwork: impl FnOnce(&[usize]) -> Vec<Option<Groundwork>>,
+    ) {
+        let Intake { window, first } = &mut *self.intake.lock();
+        window.applied(self.ledger.head_number());
+        let is_new = if is_committed { window.commit(block) } else { window.append(block) };
+        let is_due = is_new && first.is_some() && self.is_drawn(block);
+        let Some(shares) = block.shares.as_ref().filter(|it| is_due && it.maker != self.id) else {
+            return;
+        };
+        let indexes = Vec::from_iter(shares.transactions_of(self.id));
+        let task = Task { block: Mark::of(block), part: Part::Share(self.id) };
+        let groundwork = match indexes.is_empty() {
+            true if shares.roots != self.id => return,
+            true => Vec::new(),
+            false => {
+                self.unpassed.add(task.block, indexes.clone());
+                groundwork(&indexes)
+            }
+        };
+        let lineage = window.lineage(block.number(), block.hash).expect("it was just added");
+        self.begin(task, lineage, Some(groundwork));
+    }
+
+    /// Begins a task that the leader has ordered, unless it is under way. It may read the log.
+    pub(super) fn stand_in(&self, task: Task) {
+        if self.books.running.lock().contains(&task) {
+            return;
+        }
+        let Mark { number, hash } = task.block;
+        let recent = self.intake.lock().window.lineage(number, hash);
+        let logged = || {
+            let block = self.ledger.block(number).map_err(|it| Outcome::failed(number, it.into()));
+            block.ok()?.filter(|block| block.hash == hash).map(Lineage::alone)
+        };
+        match recent.or_else(logged).filter(|_| number > 0) {
+            Some(lineage) => self.begin(task, lineage, None),
+            None => self.books.finished.lock().push((task, Outcome::Declined)),
+        }
+    }
+
+    /// `groundwork` is there if the block is not yet applied, and stays so during the call.
+    fn begin(&self, task: Task, lineage: Lineage, groundwork: Option<Vec<Option<Groundwork>>>) {
+        let (is_late, books) = (groundwork.is_none(), self.books.clone());
+        let bytes = lineage.block().memory_bytes();
+        let queued = books.queued_bytes[usize::from(is_late)].fetch_add(bytes, Relaxed);
+        books.running.lock().insert(task);
+        let (pieces_left, outcome) = (AtomicUsize::new(0), Mutex::new(Outcome::Passed));
+        let job = Arc::new(Job { task, lineage, is_late, pieces_left, outcome, books });
+        let (block, has_room) =
+            (job.lineage.block(), queued <= QUEUED_BYTES_MAX[usize::from(is_late)]);
+        let (share, shares) = match (task.part, &block.shares) {
+            (Part::Share(share), Some(shares)) if has_room => (share, shares),
+            (Part::Whole, _) if has_room => return self.queue(&job, Lane::Late, Work::Whole),
+            _ => return job.outcome.lock().join(Outcome::Declined),
+        };
+        let mut groundwork = groundwork.into_iter().flatten();
+        let all = shares.transactions_of(share).map(|index| (index, groundwork.next().flatten()));
+        let (costly, mut ordinary): (Vec<_>, Vec<_>) = all.partition(|(index, groundwork)| {
+            block.transactions[*index].outcome.gas_used > ORDINARY_GAS_MAX
+                || groundwork.as_ref().is_some_and(|it| it.is_costly)
+        });
+        for left in (1..=ordinary.len().div_ceil(PIECE_TRANSACTIONS_MAX)).rev() {
+            let piece = ordinary.split_off(ordinary.len() - ordinary.len() / left);
+            self.queue_transactions(&job, Lane::Ordinary, piece);
+        }
+        costly.into_iter().for_each(|it| self.queue_transactions(&job, Lane::Costly, vec![it]));
+        if shares.roots == share {
+            self.queue(&job, Lane::Roots, Work::Roots);
+        }
+    }
+
+    fn queue_transactions(
+        &self,
+        job: &Arc<Job>,
+        lane: Lane,
+        wanted: Vec<(usize, Option<Groundwork>)>,
+    ) {
+        let unread = wanted.iter().filter(|_| !job.is_late).flat_map(|(index, groundwork)| {
+            Subject::unread_writes(&job.lineage, *index, groundwork.as_ref())
+        });
+        let mut unread = Vec::from_iter(unread);
+        unread.sort_unstable();
+        unread.dedup();
+        let early =
+            (!unread.is_empty()).then(|| Early::start(&self.ledger, &unread, lane.priority()));
+        self.queue(job, lane, Work::Transactions(wanted, early));
+    }
+
+    fn queue(&self, job: &Arc<Job>, lane: Lane, work: Work) {
+        job.pieces_left.fetch_add(1, Relaxed);
+        let lane = if job.is_late { Lane::Late } else { lane };
+        self.queues[lane as usize].push(Piece { job: job.clone(), work });
+    }
+
+    pub(super) fn take_finished(&self) -> Vec<(Task, Outcome)> {
+        let finished = std::mem::take(&mut *self.books.finished.lock());
+        let mut running = self.books.running.lock();
+        finished.iter().for_each(|(task, _)| _ = running.remove(task));
+        finished
+    }
+
+    /// Ends the workers.
+    pub fn close(&self) {
+        self.queues.iter().for_each(Queue::close);
+    }
+}

@@ -1,0 +1,143 @@
+//! A thread that checks the pieces of one lane.
+
+use std::sync::Arc;
+
+use forewarn_check::{Finding, Groundwork, Subject, check_header};
+use forewarn_evm::Machine;
+use forewarn_state::Reader;
+use metrics::{Counter, counter};
+
+use super::desk::{Desk, Job, Piece, Work};
+use super::lane::Lane;
+use crate::Error;
+use crate::rotation::before::{Before, Early};
+use crate::rotation::makers::Makers;
+use crate::rotation::whole::{StateRoots, check_old_values, count, examine};
+
+/// A transaction is run this often to find its cold keys. After that it waits for each in turn.
+const GUESSING_ROUNDS: usize = 4;
+
+pub(super) enum Outcome {
+    Passed,
+    Skipped,
+    Declined,
+    Differed(Box<Finding>),
+}
+
+impl Outcome {
+    /// A task's is the gravest of its pieces'.
+    pub fn join(&mut self, other: Self) {
+        let gravity = |outcome: &Self| match outcome {
+            Self::Passed => 0,
+            Self::Skipped => 1,
+            Self::Declined => 2,
+            Self::Differed(_) => 3,
+        };
+        if gravity(&other) > gravity(self) {
+            *self = other;
+        }
+    }
+
+    pub fn failed(block: u64, error: Error) -> Self {
+        match error {
+            Error::Difference(difference) => Self::Differed(Box::new(difference.into())),
+            Error::Ledger(forewarn_ledger::Error::OutsideWindow { .. }) => {
+                tracing::warn!("block {block} has left this node's history without its audit");
+                count("skipped");
+                Self::Skipped
+            }
+            error => {
+                tracing::warn!("could not audit block {block}: {error}");
+                count("failed");
+                Self::Declined
+            }
+        }
+    }
+}
+
+pub struct Worker {
+    desk: Arc<Desk>,
+    makers: Arc<Makers>,
+    lane: Lane,
+    machine: Option<Machine>,
+    reader: Reader,
+    roots: StateRoots,
+    /// Transactions without their hint's values, and with them.
+    checked: [Counter; 2],
+}
+
+impl Worker {
+    /// Returns when the desk is closed.
+    pub fn run(desk: Arc<Desk>, makers: Arc<Makers>, lane: Lane) {
+        lane.niceness().set();
+        let checked = ["read", "hint"]
+            .map(|it| counter!("forewarn_audit_transactions_total", "values" => it));
+        let (reader, roots) = (desk.ledger.state().reader(), StateRoots::default());
+        let mut worker = Self { desk, makers, lane, machine: None, reader, roots, checked };
+        while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
+            let outcome = worker.check(&job, work);
+            job.end_piece(
+                outcome.unwrap_or_else(|error| Outcome::failed(job.task.block.number, error)),
+            );
+            // A machine keeps the memory of its largest transaction.
+            worker.machine.take_if(|_| lane != Lane::Ordinary);
+        }
+    }
+
+    fn check(&mut self, job: &Job, work: Work) -> Result<Outcome, Error> {
+        let (ledger, block) = (&self.desk.ledger, job.lineage.block());
+        match work {
+            Work::Transactions(wanted, early) => {
+                return self.check_transactions(job, wanted, early);
+            }
+            Work::Roots => {
+                check_header(block)?;
+                self.roots.check(ledger, &job.lineage)?;
+            }
+            Work::Whole if self.makers.is_own(ledger, block)? => return Ok(Outcome::Declined),
+            Work::Whole => {
+                let mut doubted = None;
+                match check_old_values(ledger, block, &mut doubted) {
+                    Err(Error::Difference(difference)) => {
+                        return Ok(Outcome::Differed(Finding { difference, doubted }.into()));
+                    }
+                    old_values => old_values.and_then(|()| examine(ledger, block))?,
+                }
+            }
+        }
+        Ok(Outcome::Passed)
+    }
+
+    fn check_transactions(
+        &mut self,
+        Job { task, lineage, .. }: &Job,
+        wanted: Vec<(usize, Option<Groundwork>)>,
+        early: Option<Early>,
+    ) -> Result<Outcome, Error> {
+        let ledger = &self.desk.ledger;
+        let hinted = wanted.iter().filter_map(|it| it.1.as_ref()?.reads.as_ref()).count();
+        self.checked[0].increment((wanted.len() - hinted) as u64);
+        self.checked[1].increment(hinted as u64);
+        let mut subjects = Subject::identify(ledger.spec().chain_id, lineage, wanted)?;
+        let mut before = Before::new(ledger, task.block.number, self.lane.priority(), early);
+        let machine = self.machine.get_or_insert_with(|| Machine::new(ledger.spec()));
+        for round in 0.. {
+            // A guess may send a costly transaction a long way, and a stand-in has many threads instead.
+            before.may_guess = round < GUESSING_ROUNDS && self.lane != Lane::Late;
+            let mut passed = Vec::with_capacity(subjects.len());
+            for subject in std::mem::take(&mut subjects) {
+                match (subject.check(lineage, machine, &mut before), before.was_exact()?) {
+                    (_, false) => subjects.push(subject),
+                    (Ok(()), true) => passed.push(subject.index()),
+                    (Err(finding), true) => return Ok(Outcome::Differed(finding.into())),
+                }
+            }
+            self.desk.unpassed.pass(task.block, &passed);
+            if subjects.is_empty() {
+                break;
+            }
+            before.read_misses(&mut self.reader)?;
+        }
+        Ok(Outcome::Passed)
+    }
+}

@@ -1,0 +1,121 @@
+//! Checks a whole block that is already applied, on this replica's history. That is for a second
+//! opinion, for the sweep, and for a block that has no shares.
+//!
+//! Execution starts from the block's own old values, so a leader that executed on a stale one would
+//! agree with itself. They are checked apart, against the writes before them. That is slow, so a
+//! second opinion checks only the one that the first checker doubts.
+
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
+use forewarn_block::{Block, Lattice};
+use forewarn_check::{Lineage, check_header, check_old, check_state_root};
+use forewarn_disk::Priority;
+use forewarn_evm::{Machine, StateView, Unavailable};
+use forewarn_ledger::Ledger;
+use forewarn_types::{Key, Value};
+use metrics::counter;
+
+use super::before::Before;
+use crate::execute::check_execution;
+use crate::{Difference, Result};
+
+pub(super) fn count(outcome: &'static str) {
+    counter!("forewarn_audit_blocks_total", "outcome" => outcome).increment(1);
+}
+
+/// The newest applied block that an operator has accepted, unless there is a halt.
+pub(super) fn last_accepted(ledger: &Ledger) -> Option<u64> {
+    let doubted = Some(ledger.doubted_by_audit()).filter(|it| (1..u64::MAX).contains(it))?;
+    Some(doubted.min(ledger.head_number()))
+}
+
+/// All but its old values.
+pub(super) fn examine(ledger: &Ledger, block: &Arc<Block>) -> Result<()> {
+    check_header(block)?;
+    if block.correction().is_some() {
+        // One that an operator asked for lies within what `clear-halt` accepts.
+        return Err(Difference::of(block, "it replaces the state root").into());
+    }
+    // A machine keeps the memory of its largest transaction, so none outlives a block.
+    execute_again(ledger, &mut Machine::new(ledger.spec()), block)?;
+    StateRoots::default().check(ledger, &Lineage::alone(block.clone()))
+}
+
+/// `doubted` gets the key that differs.
+pub(super) fn check_old_values(
+    ledger: &Ledger,
+    block: &Block,
+    doubted: &mut Option<Key>,
+) -> Result<()> {
+    // Then execution does not believe them either.
+    if block.number() <= ledger.doubted_by_audit() {
+        return Ok(());
+    }
+    for write in &block.writes {
+        match ledger.written_before(&write.key, block.number(), Priority::Audit) {
+            // It was last written before this node's history.
+            Err(forewarn_ledger::Error::Doubted { .. }) => {}
+            held => check_old(block, write, &held?).inspect_err(|_| *doubted = Some(write.key))?,
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn execute_again(ledger: &Ledger, machine: &mut Machine, block: &Block) -> Result<()> {
+    let view = Before::new(ledger, block.number(), Priority::Audit, None);
+    let mut before = Believing { claimed: ledger.old_values(block).collect(), view };
+    let verdict = check_execution(ledger.spec(), machine, &mut before, block);
+    before.view.was_exact()?;
+    Ok(verdict?)
+}
+
+/// The state before a block, but for the keys that it writes, where its own word is taken.
+struct Believing<'a> {
+    claimed: HashMap<Key, Value>,
+    view: Before<'a>,
+}
+
+impl StateView for Believing<'_> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        self.claimed.get(key).cloned().map_or_else(|| self.view.get(key), Ok)
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.view.block_hash(number)
+    }
+}
+
+/// Checks state roots. It keeps the lattice after the last block that passed, so the next costs only
+/// its own writes.
+#[derive(Default)]
+pub(super) struct StateRoots(Option<(B256, Box<Lattice>)>);
+
+impl StateRoots {
+    /// That of the lineage's block, and those of its ancestors since one whose lattice is known.
+    pub fn check(&mut self, ledger: &Ledger, lineage: &Lineage) -> Result<()> {
+        let block = |number| {
+            lineage.get(number).cloned().map_or_else(|| ledger.committed_block(number), Ok)
+        };
+        let last = lineage.block().number();
+        let mut first = last;
+        let mut lattice = loop {
+            let parent = block(first - 1)?;
+            let kept = self.0.take_if(|(hash, _)| *hash == parent.hash).map(|(_, lattice)| lattice);
+            match kept.or_else(|| parent.lattice.clone()) {
+                Some(lattice) => break lattice,
+                None => first -= 1,
+            }
+        };
+        for number in first..=last {
+            let block = block(number)?;
+            lattice.apply(&block.writes);
+            if Some(number) > last_accepted(ledger) {
+                check_state_root(&block, &lattice)?;
+            }
+        }
+        self.0 = Some((lineage.block().hash, lattice));
+        Ok(())
+    }
+}
