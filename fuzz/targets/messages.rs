@@ -13,7 +13,17 @@ fn check<T: Wire>(bytes: &Bytes) {
     }
 }
 
-const DECODERS: [fn(&Bytes); 12] = [
+/// No orders make the cluster's state panic, or leave one that cannot be saved.
+fn apply_orders(bytes: &Bytes) {
+    let mut state = forewarn_cluster::ClusterState::default();
+    for (index, order) in (1..).zip(Vec::from_bytes(bytes).unwrap_or_default()) {
+        let _ = state.apply(index, &order);
+        state.disabled_paths().unchecked(index);
+    }
+    assert_eq!(Wire::from_bytes(&state.to_bytes()), Ok(state));
+}
+
+const DECODERS: [fn(&Bytes); 13] = [
     check::<Key>,
     check::<Value>,
     check::<forewarn_pipeline::protocol::Forward>,
@@ -23,6 +33,7 @@ const DECODERS: [fn(&Bytes); 12] = [
     check::<forewarn_block::Genesis>,
     check::<forewarn_cluster::ClusterState>,
     check::<forewarn_cluster::Order>,
+    apply_orders,
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
     check::<forewarn_pipeline::protocol::Message>,

@@ -19,6 +19,5 @@ pub use forewarn_check::Difference;
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{
-    Alarm, Auditor, Cluster, Message, check_retirements, inherit_retirements, read_wrong_block,
-    write_wrong_block,
+    Alarm, Auditor, Cluster, Message, inherit_retirements, read_wrong_block, write_wrong_block,
 };

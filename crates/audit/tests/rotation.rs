@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use bytes::Bytes;
-use forewarn_audit::{Alarm, Auditor, Cluster, Message, check_retirements, inherit_retirements};
+use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
 use forewarn_block::{Alone, Block, Body, Changes, Lattice, Shares, Tip, seal_correction};
+use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_config::NodeConfig;
 use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Programs;
@@ -128,6 +129,23 @@ impl Replicas {
         }
     }
 
+    /// Commits a command, as a leader would.
+    fn order(&mut self, by: Orderer, command: Command) {
+        let id = LogId { term: 1, index: self.chains[0].ledger.position().index + 1 };
+        let payload = Payload::Command(Order { by, at_ms: 0, command }.to_bytes());
+        for (chain, auditor) in self.chains.iter_mut().zip(&*self.auditors) {
+            chain.commit_entries(&[Entry { id, payload: payload.clone() }]);
+            auditor.read().iter().for_each(Auditor::after_order);
+        }
+    }
+
+    fn commit_reports(&mut self) {
+        for id in 0..NODES {
+            let report = self.auditors[usize::from(id)].read().as_ref().and_then(Auditor::report);
+            report.into_iter().for_each(|command| self.order(Orderer::Node(id), command));
+        }
+    }
+
     fn alarm(&self, id: NodeId) -> Option<Alarm> {
         self.auditors[usize::from(id)].read().as_ref()?.alarm()
     }
@@ -146,10 +164,11 @@ impl Replicas {
     }
 
     #[track_caller]
-    fn await_program_alarm(&self, id: NodeId, words: &[&str]) {
+    fn await_program_alarm(&mut self, id: NodeId, words: &[&str]) {
         let deadline = Instant::now() + Duration::from_secs(30);
         while !self.program_alarm(id).is_some_and(|it| words.iter().all(|word| it.contains(word))) {
             assert!(Instant::now() < deadline, "node {id} has {:?}", self.program_alarm(id));
+            self.commit_reports();
             thread::sleep(Duration::from_millis(2));
         }
     }
@@ -366,14 +385,24 @@ fn a_stale_value_that_a_later_block_repeats_is_laid_to_the_first_and_not_to_its_
 
 /// A restore leaves a file that lists no program.
 #[test]
-fn a_damaged_record_of_retired_programs_is_replaced_once_a_majority_knows_of_none() {
-    let replicas = Replicas::new();
-    let path = replicas.chains[1].data_dir().join("retired");
-    replicas.stop(1);
-    std::fs::write(&path, b"noise").unwrap();
-    replicas.start(1);
-    [0, 2, 3].into_iter().for_each(|id| replicas.auditors[id].read().as_ref().unwrap().linked(1));
-    await_that("it is sound", || check_retirements(&std::fs::read(&path).unwrap()).is_ok());
+fn the_retired_programs_of_0_4_0_move_to_the_log_and_a_damaged_copy_then_goes_too() {
+    let (mut replicas, old) = (Replicas::new(), &include_bytes!("support/retired-0.4.0")[..]);
+    (0..NODES).for_each(|id| replicas.stop(id));
+    (0..42).for_each(|_| replicas.commit(SOUND));
+    let [damaged, sound] = [1, 2].map(|id| replicas.chains[id].data_dir().join("retired"));
+    std::fs::write(&damaged, &old[1..]).and_then(|()| std::fs::write(&sound, old)).unwrap();
+    let noted = |replicas: &Replicas| replicas.auditors[1].read().as_ref().unwrap().retirements();
+    [0, 1, 3, 4].into_iter().for_each(|id| replicas.start(id));
+    replicas.commit_reports();
+    assert!(damaged.exists() && noted(&replicas).is_none());
+
+    replicas.start(2);
+    let words = ["is retired (block 40", "has checked its calls up to block 40", "found is 6"];
+    (0..NODES).for_each(|id| replicas.await_program_alarm(id, &words));
+    replicas.commit_reports();
+    assert!(!damaged.exists() && !sound.exists() && noted(&replicas).is_some());
+    assert_eq!(replicas.chains[4].ledger.cluster().records().count(), 1);
+    assert!(matches!(inherit_retirements(old), Ok(Some(Command::DisablePaths(_)))));
 }
 
 #[track_caller]
@@ -577,7 +606,7 @@ fn a_wrong_old_value_of_a_slot_that_has_left_the_leaders_cache_retires_the_progr
     let mut replicas = Replicas::new();
     [SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    assert!(retires_a_program(&replicas), "no program is retired");
+    assert!(retires_a_program(&mut replicas), "no program is retired");
 }
 
 /// Only the leader's state just before the block can tell a wrong program from a wrong store.
@@ -589,7 +618,7 @@ fn a_wrong_old_value_retires_the_program_although_the_leader_did_not_compare_its
     replicas.commit(mistake);
     replicas.start(0);
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    assert!(retires_a_program(&replicas), "no program is retired");
+    assert!(retires_a_program(&mut replicas), "no program is retired");
 }
 
 #[test]
@@ -603,8 +632,9 @@ fn a_wrong_old_value_retires_the_program_before_the_halt_although_the_leader_sta
     (1..NODES).for_each(|id| replicas.await_program_alarm(id, &["with 64 bytes of data"]));
 }
 
-fn retires_a_program(replicas: &Replicas) -> bool {
+fn retires_a_program(replicas: &mut Replicas) -> bool {
     (0..60).any(|_| {
+        replicas.commit_reports();
         thread::sleep(Duration::from_millis(100));
         (0..NODES).all(|id| replicas.program_alarm(id).is_some())
     })
@@ -638,9 +668,7 @@ fn the_check_of_a_retired_program_does_not_believe_old_values() {
     other.commit(MISTAKES[3].1);
     other.await_program_alarm(0, &["is retired"]);
     let exported = other.auditors[0].read().as_ref().unwrap().retirements().unwrap();
-    replicas.stop(0);
-    inherit_retirements(&exported, &replicas.chains[0].data_dir(), 3).unwrap();
-    replicas.start(0);
+    replicas.order(Orderer::Operator, inherit_retirements(&exported).unwrap().unwrap());
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, "the block takes it to hold 0x29b"));
 }
 

@@ -1,4 +1,4 @@
-//! The cluster's version and its state, on running nodes. Most need a program that has two versions:
+//! The cluster's version and its state, on running nodes. One needs a program that has two versions:
 //!
 //! ```sh
 //! cargo test -p forewarn --features next-version --test upgrades
@@ -6,8 +6,73 @@
 
 mod harness;
 
-use harness::{Devnet, eventually, succeeds};
-use serde_json::json;
+use std::fs;
+use std::path::Path;
+
+use alloy_primitives::Address;
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use serde_json::{Value, json};
+
+/// One retired program, for which revm has found block 6 wrong.
+const RETIRED: &[u8] = include_bytes!("../../audit/tests/support/retired-0.4.0");
+
+fn orders(devnet: &Devnet) -> String {
+    succeeds(&mut devnet.command(&["orders"]))
+}
+
+fn restore(backup: &Path, flags: &[&str]) -> Devnet {
+    let mut new = Devnet::unstarted();
+    let hosts = Vec::from_iter((0..5).map(|id| new.host(id))).join(",");
+    let mut restore = new.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
+    succeeds(restore.args(flags).arg("--from").arg(backup));
+    (0..5).for_each(|id| new.start_node(id));
+    (0..5).for_each(|id| new.wait_until_serving(id));
+    new
+}
+
+/// Kills every node, and starts them again. Node 3 has lost its data, and then leads.
+fn restart_and_lead_from_a_copy(devnet: &mut Devnet) {
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(devnet.node_dir(3).join("data")).unwrap();
+    (0..5).for_each(|id| devnet.start_node(id));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    succeeds(&mut devnet.command(&["move-leader", "--to", "3"]));
+}
+
+fn await_retired(devnet: &Devnet) {
+    for id in devnet.ids() {
+        let count = || devnet.client(id).metric("forewarn_programs_retired");
+        eventually("the program is retired", || (count() == 1.0).then_some(()));
+    }
+}
+
+#[test]
+fn a_program_that_0_4_0_retired_on_one_node_or_in_a_backup_stays_retired() {
+    let mut devnet = Devnet::start(5, &[]);
+    let (backup, file) = (devnet.scratch().join("backup"), devnet.node_dir(2).join("data/retired"));
+    succeeds(devnet.command(&["backup", "--no-verify"]).arg("--to").arg(&backup));
+    devnet.end_node(2, Signal::TERM);
+    fs::write(&file, RETIRED).unwrap();
+    devnet.start_node(2);
+    devnet.wait_until_serving(2);
+    await_retired(&devnet);
+    eventually("the file is gone", || (!file.exists()).then_some(()));
+    assert!(succeeds(&mut devnet.command(&["clear-halt"])).contains("has found is 6"));
+    let listed = orders(&devnet);
+    assert!(listed.contains("node 2    retire") && listed.contains("operator  end"), "{listed}");
+
+    restart_and_lead_from_a_copy(&mut devnet);
+    await_retired(&devnet);
+    assert_eq!(orders(&devnet), listed);
+    eventually("no node has an alarm", || devnet.problems().is_empty().then_some(()));
+    devnet.stop();
+
+    let path = backup.join("notes.json");
+    let notes: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let old = json!({"settings": notes["settings"], "retirements": RETIRED, "wrong_block": null});
+    fs::write(path, old.to_string()).unwrap();
+    await_retired(&restore(&backup, &[]));
+}
 
 fn await_version(devnet: &Devnet, version: u32) {
     for id in devnet.ids() {
@@ -30,16 +95,9 @@ fn a_cluster_with_no_later_version_has_nothing_to_finalize() {
 
 #[cfg(feature = "next-version")]
 mod next_version {
-    use std::fs;
-
-    use alloy_primitives::Address;
-    use harness::{Signal, Wallet, fails};
+    use harness::fails;
 
     use super::*;
-
-    fn orders(devnet: &Devnet) -> String {
-        succeeds(&mut devnet.command(&["orders"]))
-    }
 
     #[test]
     fn the_state_outlasts_restarts_a_rejoin_and_a_restore_to_an_earlier_block() {
@@ -65,11 +123,8 @@ mod next_version {
             .for_each(|id| assert!(listed.contains(&format!("node {id}    announce")), "{listed}"));
         pay(&devnet);
 
-        (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
-        fs::remove_dir_all(devnet.node_dir(3).join("data")).unwrap();
-        (0..5).for_each(|id| devnet.start_node(id));
+        restart_and_lead_from_a_copy(&mut devnet);
         await_version(&devnet, 6);
-        succeeds(&mut devnet.command(&["move-leader", "--to", "3"]));
         assert_eq!(orders(&devnet), listed);
 
         let backup = devnet.scratch().join("backup");
@@ -77,11 +132,7 @@ mod next_version {
         assert_eq!(forewarn_config::NodeFolder::new(&backup).version(), 6);
         devnet.stop();
         for flags in [&[][..], &["--to-block", "1"]] {
-            let mut new = Devnet::unstarted();
-            let hosts = Vec::from_iter((0..5).map(|id| new.host(id))).join(",");
-            let mut restore = new.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
-            succeeds(restore.args(flags).arg("--from").arg(&backup));
-            (0..5).for_each(|id| new.start_node(id));
+            let new = restore(&backup, flags);
             await_version(&new, 6);
             assert!(orders(&new).contains(raised));
             new.client(1).send(&Wallet::new(1).pay(Address::ZERO, 1));

@@ -2,7 +2,10 @@
 
 use std::fmt;
 
+use forewarn_types::tagged::Raw;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
+
+use crate::{DisabledPaths, PathId, Progress};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -34,6 +37,14 @@ pub enum Command {
     /// Ends an upgrade. No program without this version can run in the cluster again.
     #[n(1)]
     RaiseVersion(#[n(0)] Version),
+    /// Adds to those that are disabled.
+    #[n(2)]
+    DisablePaths(#[n(0)] Box<DisabledPaths>),
+    #[n(3)]
+    NoteSweep(#[n(0)] Box<Progress>),
+    /// An operator has seen the alarm about these. They stay disabled.
+    #[n(4)]
+    AcknowledgePaths(#[n(0)] Vec<Raw<PathId>>),
 }
 
 tagged_wire!(Order, Command);
@@ -47,14 +58,17 @@ impl Command {
     pub fn since(&self) -> Version {
         match self {
             Self::Announce(_) | Self::RaiseVersion(_) => Versions::FIRST,
+            Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
+                Versions::FIRST
+            }
         }
     }
 
     /// Whether a node's keys are enough to order it.
     pub fn is_for_nodes(&self) -> bool {
         match self {
-            Self::Announce(_) => true,
-            Self::RaiseVersion(_) => false,
+            Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
+            Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
         }
     }
 
@@ -63,7 +77,14 @@ impl Command {
         match self {
             // A later command may need the version, and that the announcements.
             Self::Announce(_) | Self::RaiseVersion(_) => true,
+            Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
+            Self::NoteSweep(_) => false,
         }
+    }
+
+    /// Whether it comes so often that its records would crowd out the others. It is never refused.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::NoteSweep(_))
     }
 }
 
@@ -73,6 +94,9 @@ impl fmt::Display for Command {
         match self {
             Self::Announce(versions) => write!(out, "announce support for {versions}"),
             Self::RaiseVersion(version) => write!(out, "raise the cluster's version to {version}"),
+            Self::DisablePaths(all) => write!(out, "retire programs, {} in all", all.iter().len()),
+            Self::NoteSweep(_) => write!(out, "note the check of retired programs' calls"),
+            Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
         }
     }
 }

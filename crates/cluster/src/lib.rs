@@ -22,9 +22,13 @@
 
 mod command;
 mod nodes;
+mod paths;
 mod state;
+mod sweep;
 mod versions;
 
 pub use command::{Command, Order, Orderer};
 pub use nodes::Nodes;
+pub use paths::{DisabledPaths, PathId, Progress, Reason};
 pub use state::{ClusterState, Outcome, Record, Stamp};
+pub use sweep::{STRIPES, Sweep, Verdict};

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::versions::Versioning;
-use crate::{Command, Nodes, Order, Orderer};
+use crate::{Command, DisabledPaths, Nodes, Order, Orderer};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -22,6 +22,8 @@ pub struct ClusterState {
     records: VecDeque<Record>,
     #[n(1)]
     versioning: Versioning,
+    #[cbor(n(2), default)]
+    disabled_paths: DisabledPaths,
 }
 
 /// Who ordered something, and when.
@@ -65,6 +67,10 @@ impl ClusterState {
         &self.nodes
     }
 
+    pub fn disabled_paths(&self) -> &DisabledPaths {
+        &self.disabled_paths
+    }
+
     /// The newest orders, oldest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.records.iter()
@@ -73,6 +79,7 @@ impl ClusterState {
     /// For each entry that changes the log's lists, and for a state that has been decoded.
     pub fn set_nodes(&mut self, nodes: Nodes) {
         self.versioning.forget_all_but(&nodes);
+        self.disabled_paths.refound(nodes.founded_at);
         self.nodes = nodes;
     }
 
@@ -81,7 +88,11 @@ impl ClusterState {
         let stamp = Stamp::of(order, index);
         let outcome = self.after(&order.command, &stamp).map(|next| *self = next);
         let (command, refusal) = (order.command.to_string(), outcome.clone().err());
-        self.records.push_back(Record { stamp, command, refusal });
+        self.records.extend((!order.command.is_routine()).then_some(Record {
+            stamp,
+            command,
+            refusal,
+        }));
         self.records.drain(..self.records.len().saturating_sub(RECORDS_MAX));
         outcome
     }
@@ -102,6 +113,9 @@ impl ClusterState {
         match command {
             Command::Announce(versions) => next.versioning.announce(*versions, stamp, nodes)?,
             Command::RaiseVersion(to) => next.versioning.raise(*to, stamp, nodes)?,
+            Command::DisablePaths(paths) => next.disabled_paths.add(paths),
+            Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
+            Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
         }
         Ok(next)
     }

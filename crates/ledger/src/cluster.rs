@@ -21,6 +21,11 @@ impl Ledger {
         self.0.cluster.subscribe()
     }
 
+    /// The same as [`Nodes::founded_at`] once the whole log is applied.
+    pub fn logged_founding(&self) -> u64 {
+        self.0.log.shape().founding().index
+    }
+
     /// For an entry that is no block. `advance` moves the store past it.
     pub(crate) fn apply_to_cluster(
         &self,

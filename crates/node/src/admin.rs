@@ -167,7 +167,7 @@ impl Node {
                     .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
             }
             Request::AcknowledgePrograms => {
-                return Ok(json!(replica()?.auditor.acknowledge_programs()));
+                return Ok(json!(replica()?.acknowledge_programs()?));
             }
             Request::BackupNotes => {
                 return replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good);

@@ -12,7 +12,7 @@ use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
 use forewarn_replication::Role;
 use forewarn_replication::apply::{Applier, Audience, Event, Herald, Host};
 use forewarn_state::Urgency;
-use forewarn_types::{Entry, LogId, Niceness, NodeId};
+use forewarn_types::{Entry, LogId, Niceness, NodeId, Payload};
 
 use crate::removal::REMOVED;
 use crate::replica::Replica;
@@ -104,6 +104,9 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         patiently(replica, || ledger.apply(entry, block.cloned()))
             .with_context(|| cannot_apply(entry.id))?;
         replica.router.gateway().applied(entry.id.term);
+        if matches!(entry.payload, Payload::Command(_)) {
+            auditor.after_order();
+        }
         if block.is_some_and(|block| block.correction().is_some()) {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
             patiently(replica, || Ok(ledger.store().flush()?))

@@ -10,18 +10,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
-use forewarn_admin::BackupNotes;
+use forewarn_admin::{BackupNotes, Declined};
 use forewarn_audit::{Alarm, Auditor, Cluster};
 use forewarn_block::Block;
+use forewarn_cluster::{Command, Orderer};
 use forewarn_config::{Faults, NodeConfig};
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_pipeline::{Answer, SubmitError};
 use forewarn_replication::Replication;
 use forewarn_types::NodeId;
+use forewarn_types::tagged::Raw;
+use forewarn_types::wire::Wire;
 use futures::TryFutureExt;
 
 use crate::Node;
+use crate::orders::Orders;
 use crate::replica::Replica;
 use crate::router::Router;
 
@@ -72,12 +76,21 @@ impl Replica {
         })
     }
 
+    /// On the leader. The alarm about retired programs then ends on every node, once all blocks are
+    /// checked. Returns it, if there was one.
+    pub fn acknowledge_programs(&self) -> Result<Option<String>, Declined> {
+        let seen = self.ledger.cluster().disabled_paths().iter().map(|(id, _)| Raw(*id)).collect();
+        let alarm = self.auditor.program_alarm();
+        self.orders.take(Orderer::Operator, &Command::AcknowledgePaths(seen).to_bytes())?;
+        Ok(alarm)
+    }
+
     pub fn backup_notes(&self, config: &NodeConfig) -> anyhow::Result<BackupNotes> {
         let wrong_block = self.auditor.wrong_block();
         let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
         let retirements = self.auditor.retirements().context(
-            "its data/retired is damaged, and no peer has said which programs are retired. If every \
-             node has lost that file, delete it and restart the node",
+            "its data/retired is damaged, and the cluster names no retired program. If none is \
+             retired, delete that file and restart the node",
         )?;
         Ok(BackupNotes { settings, retirements, wrong_block })
     }
@@ -88,6 +101,7 @@ pub(crate) fn start(
     ledger: &Ledger,
     replication: &Replication,
     router: &Arc<Router>,
+    orders: &Arc<Orders>,
 ) -> anyhow::Result<Arc<Auditor>> {
     let Node { folder, config, disk, peers, .. } = node;
     let links = Arc::new(Links { peers: peers.clone(), replication: replication.clone() });
@@ -96,6 +110,9 @@ pub(crate) fn start(
     let auditor = Auditor::start(config.id, share, &data, disk.clone(), ledger, programs, links)
         .context("cannot start the audit")?;
     let auditor = Arc::new(auditor);
+    let (reporter, waker) = (auditor.clone(), orders.clone());
+    orders.pursue(move |_| reporter.report());
+    router.gateway().programs().watch(move || waker.wake());
     let receiver = auditor.clone();
     peers.on(Channel::Audit, move |from, incoming| match incoming {
         Incoming::Message(message) => receiver.receive(from, &message),

@@ -268,7 +268,10 @@ async fn serve(
             served?;
             // The API has answered its last client, so nothing is lost by handing over now.
             if let Some(replica) = node.replica.get() {
-                tokio::task::block_in_place(|| replica.replication.stop());
+                tokio::task::block_in_place(|| {
+                    replica.orders.send_wishes().iter().for_each(|it| tracing::warn!("{it}"));
+                    replica.replication.stop();
+                });
             }
         }
     }

@@ -33,18 +33,19 @@ pub(crate) struct Orders {
     /// One order at a time, so that each is tried on the state that it will meet.
     turn: Mutex<()>,
     wishes: Mutex<Vec<Wish>>,
+    waker: mpsc::SyncSender<()>,
 }
 
 impl Orders {
     pub fn start(peers: Peers, replication: Replication, ledger: Ledger) -> io::Result<Arc<Self>> {
-        let (turn, wishes) = Default::default();
-        let orders = Arc::new(Self { ledger, replication, peers, turn, wishes });
+        let ((turn, wishes), (waker, woken)) = (Default::default(), mpsc::sync_channel(1));
+        let orders = Arc::new(Self { ledger, replication, peers, turn, wishes, waker });
         let (server, pursuer) = (orders.clone(), orders.clone());
         orders.peers.serve_for(Service::Orders, move |from, call| {
             let reply = server.take(Orderer::Node(from), &call.receive()?);
             call.send(&[serde_json::to_vec(&reply)?])
         });
-        thread::Builder::new().name("orders".into()).spawn(move || pursuer.run())?;
+        thread::Builder::new().name("orders".into()).spawn(move || pursuer.run(&woken))?;
         Ok(orders)
     }
 
@@ -52,6 +53,7 @@ impl Orders {
     /// sent to the leader. So it outlasts elections and lost messages, by asking until the state has it.
     pub fn pursue(&self, wish: impl FnMut(&ClusterState) -> Option<Command> + Send + 'static) {
         self.wishes.lock().push(Box::new(wish));
+        self.wake();
     }
 
     /// On the leader. Returns whether the encoded `command` changed anything, once it is applied here.
@@ -75,6 +77,9 @@ impl Orders {
         self.replication.propose_command(term, order.to_bytes(), move |at| _ = sender.send(at));
         let unsure = || Declined::ForNow("the order has not committed, though it may yet".into());
         let index = applied.recv_timeout(PATIENCE).map_err(|_| unsure())?;
+        if order.command.is_routine() {
+            return Ok(true);
+        }
         let state = self.ledger.cluster();
         let record = state.records().rfind(|it| it.stamp.index == index).ok_or_else(unsure)?;
         tracing::info!(index, refusal = record.refusal, "{} orders: {}", order.by, order.command);
@@ -90,21 +95,30 @@ impl Orders {
         current.recv_timeout(PATIENCE).map_err(unsure)
     }
 
-    fn run(&self) {
-        let mut last_refusal = None;
+    /// Has the wishes asked before their time. Never blocks.
+    pub fn wake(&self) {
+        let _ = self.waker.try_send(());
+    }
+
+    /// Asks each wish once, and returns why any is unmet.
+    pub fn send_wishes(&self) -> Vec<String> {
+        let state = self.ledger.cluster();
+        let wanted = Vec::from_iter(self.wishes.lock().iter_mut().filter_map(|it| it(&state)));
+        let refusal = |command: Command| {
+            let status = self.replication.status();
+            let leader = status.leader.filter(|_| status.role != Role::Recovering)?;
+            Some(format!("cannot {command} yet: {}", self.send(leader, &command).err()?))
+        };
+        wanted.into_iter().filter_map(refusal).collect()
+    }
+
+    fn run(&self, woken: &mpsc::Receiver<()>) {
+        let mut said = Vec::new();
         loop {
-            thread::sleep(TICK);
-            let state = self.ledger.cluster();
-            let wanted = Vec::from_iter(self.wishes.lock().iter_mut().filter_map(|it| it(&state)));
-            for command in wanted {
-                let status = self.replication.status();
-                let leader = status.leader.filter(|_| status.role != Role::Recovering);
-                let Some(Err(error)) = leader.map(|it| self.send(it, &command)) else { continue };
-                let refusal = format!("cannot {command} yet: {error}");
-                if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {
-                    tracing::warn!("{refusal}");
-                }
-            }
+            let _ = woken.recv_timeout(TICK);
+            let refusals = self.send_wishes();
+            refusals.iter().filter(|it| !said.contains(*it)).for_each(|it| tracing::warn!("{it}"));
+            said = refusals;
         }
     }
 

@@ -111,7 +111,7 @@ impl Replica {
         });
         let orders = Orders::start(peers.clone(), replication.clone(), ledger.clone())?;
         crate::versions::follow(node, &orders);
-        let auditor = audit::start(node, &ledger, &replication, &router)?;
+        let auditor = audit::start(node, &ledger, &replication, &router, &orders)?;
         Ok((
             Self {
                 ledger,

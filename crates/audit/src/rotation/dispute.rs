@@ -32,8 +32,6 @@ pub(super) enum Event {
     Clear {
         head: u64,
     },
-    /// This node has retired a program, or an operator has acknowledged one.
-    Retired,
     /// By the scans of a majority.
     Confirmed(Difference),
     Tick,
@@ -93,7 +91,7 @@ impl Dispute {
                 self.open = Some(Open { question, difference, last_asked: self.id, asks: 0 });
                 ask = true;
             }
-            Event::Found { .. } | Event::Retired => {}
+            Event::Found { .. } => {}
             Event::Confirmed(difference) | Event::Examined { difference: Some(difference), .. } => {
                 self.record.halt.confirm(difference);
             }
@@ -142,8 +140,7 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
-            Message::Retired(_)
-            | Message::Report(_)
+            Message::Report(_)
             | Message::Orders(_)
             | Message::Inquiry { .. }
             | Message::Account { .. } => None,

@@ -15,7 +15,6 @@ use super::inquiry::Inquiry;
 use super::makers::Makers;
 use super::message::Question;
 use super::recall::Recall;
-use super::retirements::Retirements;
 use super::whole::{count, examine};
 use crate::suspects::suspects;
 use crate::{Difference, Error, Result};
@@ -123,9 +122,7 @@ impl Examiner {
         before.apply(truths);
         let suspects = suspects(&mut Machine::new(self.ledger.spec()), before, block).into_iter();
         let mismatches = suspects.map(|program| Mismatch { program, what: difference.to_string() });
-        if self.recall.merge(&Retirements::of(mismatches)) {
-            let _ = self.events.send(Event::Retired);
-        }
+        self.recall.update(mismatches);
     }
 }
 

@@ -4,7 +4,6 @@
 //! 0 ask     varint block, 32 its hash, varint head, list of at most one key
 //! 1 sound   varint block
 //! 2 halt    varint accepted block, list of at most two: varint wrong block, text
-//! 3 retired as in `retirements`
 //! 4 report  as in `forewarn_check`
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
@@ -17,7 +16,6 @@ use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
-use super::retirements::Retirements;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -28,7 +26,6 @@ pub enum Message {
         block: u64,
     },
     Halt(Halt),
-    Retired(Box<Retirements>),
     Report(Report),
     Orders(Orders),
     /// To the leader, about a block with a wrong old value.
@@ -81,10 +78,6 @@ impl Wire for Message {
                 out.push(2);
                 halt.encode(out);
             }
-            Self::Retired(retirements) => {
-                out.push(3);
-                retirements.encode(out);
-            }
             Self::Report(report) => {
                 out.push(4);
                 report.encode(out);
@@ -117,7 +110,6 @@ impl Wire for Message {
             }),
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
-            3 => Self::Retired(Box::new(reader.read()?)),
             4 => Self::Report(reader.read()?),
             5 => Self::Inquiry { block: reader.varint()? },
             6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },

@@ -42,13 +42,14 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 pub use findings::{read_wrong_block, write_wrong_block};
 use forewarn_block::Block;
 use forewarn_check::{Groundwork, Mark};
+use forewarn_cluster::Command;
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 pub use message::Message;
-pub use recall::{check_retirements, inherit_retirements};
+pub use retirements::inherit_retirements;
 use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};
@@ -66,7 +67,7 @@ use crate::{Difference, Error, Result};
 /// dropped.
 const EVENTS_MAX: usize = 256;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
-/// and the retired programs are announced again.
+/// is announced again.
 const TICK: Duration = Duration::from_secs(1);
 /// A peer's halt for a block further past this node's head waits until the chain is near it. Halts
 /// only rise, so clearing one for a block that is never reached would end them for good.
@@ -127,16 +128,14 @@ impl Auditor {
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
-        let waker = events.clone();
-        programs.watch(move || drop(waker.try_send(Event::Retired)));
         let (courier, letters) = Courier::new(
             desk.clone(),
-            (data_dir, disk.clone()),
+            (data_dir, disk),
             cluster.clone(),
             alarm.clone(),
             events.clone(),
         );
-        let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
+        let recall = Arc::new(Recall::open(data_dir, ledger.clone(), programs));
         let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
             Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
@@ -154,10 +153,8 @@ impl Auditor {
         let is_informed = Arc::<AtomicBool>::default();
         let driver = Driver {
             is_informed: is_informed.clone(),
-            id,
             dispute,
             file,
-            recall: recall.clone(),
             cluster: peers,
             errands,
             lookout: lookout.clone(),
@@ -332,19 +329,20 @@ impl Auditor {
         self.recall.alarm()
     }
 
-    /// An operator has seen [`Self::program_alarm`], which then ends on every node once all blocks
-    /// are checked. Returns it, if there was one. The programs stay retired.
-    pub fn acknowledge_programs(&self) -> Option<String> {
-        let alarm = self.program_alarm()?;
-        self.recall.retirements.lock().acknowledge();
-        self.recall.save();
-        let _ = self.events.send(Event::Retired);
-        Some(alarm)
+    /// Call on the applier's thread, after each order. So a node has disabled every
+    /// path that the log names before it leads.
+    pub fn after_order(&self) {
+        self.recall.update([]);
+    }
+
+    /// What the cluster has yet to hear of the paths that this node has found wrong, and of its sweep.
+    pub fn report(&self) -> Option<Command> {
+        self.recall.report(self.cluster.leader() == Some(self.id))
     }
 
     /// What a backup must keep, for [`inherit_retirements`]. `None` while this node does not know.
     pub fn retirements(&self) -> Option<Vec<u8>> {
-        (!self.recall.is_unsure()).then(|| self.recall.export())
+        self.recall.export()
     }
 }
 
@@ -358,13 +356,11 @@ impl Drop for Auditor {
     }
 }
 
-/// Does the I/O of the dispute and the recall.
+/// Does the I/O of the dispute.
 struct Driver {
-    id: NodeId,
     dispute: Dispute,
     is_informed: Arc<AtomicBool>,
     file: AlarmFile,
-    recall: Arc<Recall>,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
     lookout: Arc<Lookout>,
@@ -396,7 +392,6 @@ impl Driver {
                 recv(stopped) -> _ => break,
             };
             let members = self.cluster.members();
-            self.spread_retirements(&event, &members);
             match event {
                 Event::Message { from, message: Message::Inquiry { block } } => {
                     if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {
@@ -423,8 +418,6 @@ impl Driver {
                 }
             }
         }
-        self.recall.collect();
-        self.recall.save();
     }
 
     /// Returns `event` unless it is a distant halt, and the halts that are no longer distant.
@@ -439,31 +432,5 @@ impl Driver {
         let near = self.distant.extract_if(.., |_, halt| halt.reach() <= reach);
         events.extend(near.map(|(from, it)| Event::Message { from, message: Message::Halt(it) }));
         events
-    }
-
-    /// News is saved and told at once, and the sweep's progress at each tick.
-    fn spread_retirements(&self, event: &Event, members: &[NodeId]) {
-        let told = match event {
-            Event::Message { from, message: Message::Retired(theirs) } => {
-                let is_news = self.recall.hear(*from, theirs, members);
-                if !is_news {
-                    return;
-                }
-                members
-            }
-            Event::Retired | Event::Tick => members,
-            Event::Linked(peer) => std::slice::from_ref(peer),
-            _ => return,
-        };
-        self.recall.collect();
-        let retirements = self.recall.retirements.lock().clone();
-        // Before the save, so that a slow disk does not keep a leader from hearing.
-        let is_asked = matches!(event, Event::Linked(_)) && !self.recall.is_unsure();
-        if is_asked || !retirements.programs().is_empty() {
-            let message = Message::Retired(Box::new(retirements)).to_bytes();
-            let others = told.iter().filter(|id| **id != self.id);
-            others.for_each(|&to| self.cluster.send(to, message.clone()));
-        }
-        self.recall.save();
     }
 }

@@ -1,138 +1,156 @@
-//! Keeps this node's [`Retirements`] in step with its programs, its peers and `data/retired`.
+//! Keeps this node's compiled paths in step with those that the cluster has disabled.
+//!
+//! A path that this node finds wrong is disabled here at once. It reaches the others through the log, as
+//! does the sweep's progress. Until then it is only in memory.
 
-use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use forewarn_disk::Disk;
-use forewarn_evm::{Mismatch, Programs};
+use forewarn_cluster::{Command, DisabledPaths, PathId, Reason, Sweep};
+use forewarn_evm::{Mismatch, ProgramId, Programs};
 use forewarn_ledger::Ledger;
-use forewarn_types::NodeId;
+use forewarn_types::wire::{Reader, Wire};
 use metrics::gauge;
 use parking_lot::Mutex;
 
-use super::file::{self, Magic};
-use super::retirements::Retirements;
-use crate::{Error, Result};
+use super::retirements;
 
-const FILE_NAME: &str = "retired";
-const MAGIC: Magic = *b"FWRETIRE\x01";
+/// Each report is an entry of the log. A follower that stops loses this much of its sweep.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+const _: () = assert!(DisabledPaths::MAX == Programs::RETIRED_MAX);
 
 pub(super) struct Recall {
-    /// Never held during I/O.
-    pub retirements: Mutex<Retirements>,
-    /// `None` if the file is lost.
-    saved: Mutex<Option<Retirements>>,
-    /// From then until this node knows which programs are retired: the peers that know of none.
-    deniers: Mutex<Option<BTreeSet<NodeId>>>,
+    /// The cluster's, and what this node has yet to report. Never held during I/O.
+    pub paths: Mutex<DisabledPaths>,
+    reported_at: Mutex<Instant>,
+    /// `data/retired`, until the cluster has what it holds, and whether it is sound.
+    old_file: Mutex<Option<(PathBuf, bool)>>,
     programs: Programs,
     ledger: Ledger,
-    path: PathBuf,
-    disk: Disk,
 }
 
 impl Recall {
-    pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger, programs: Programs) -> Self {
-        let path = data_dir.join(FILE_NAME);
-        let saved = file::read(MAGIC, &path).map(Option::unwrap_or_default).inspect_err(|error| {
+    pub fn open(data_dir: &Path, ledger: Ledger, programs: Programs) -> Self {
+        let path = data_dir.join(retirements::FILE_NAME);
+        let old = retirements::read(&path, ledger.logged_founding()).transpose();
+        if let Some(Err(error)) = &old {
             tracing::error!(
-                "{}: {error}; no program is used until peers have said which are retired",
+                "{}: {error}. No program is used until the cluster names those that are retired. If \
+                 none is, delete the file and restart the node",
                 path.display()
             );
-        });
-        programs.suspend(saved.is_err());
-        let (deniers, saved) = (Mutex::new(saved.is_err().then(BTreeSet::new)), saved.ok());
-        let retirements: Retirements = saved.clone().unwrap_or_default();
-        retirements.programs().into_iter().for_each(|program| _ = programs.retire(program));
-        let (retirements, saved) = (Mutex::new(retirements), Mutex::new(saved));
-        let recall = Self { retirements, saved, deniers, programs, ledger, path, disk };
-        recall.save();
+            programs.suspend(true);
+        }
+        let old_file = old.as_ref().map(|it| (path, it.is_ok())).into();
+        let mut paths = ledger.cluster().disabled_paths().clone();
+        old.iter().flatten().for_each(|old| paths.merge(old));
+        let (paths, reported_at) = (paths.into(), Instant::now().into());
+        let recall = Self { paths, reported_at, old_file, programs, ledger };
+        recall.update([]);
         recall
     }
 
-    /// Takes in what this node's own programs have met. Returns whether any of it is news.
-    pub fn collect(&self) -> bool {
-        self.merge(&Retirements::of(self.programs.take_mismatches()))
+    /// Takes in the cluster's paths, what this node's own have met, and those `found` by the audit.
+    /// Returns the last block that any disabled path has served in this process.
+    pub fn update(&self, found: impl IntoIterator<Item = Mismatch>) -> u64 {
+        let (mut paths, state) = (self.paths.lock(), self.ledger.cluster());
+        let found = found.into_iter().chain(self.programs.take_mismatches()).map(|it| {
+            let id = it.program.to_bytes()[..].try_into().expect("an id has one length");
+            (id, Reason { why: it.what, is_acknowledged: false })
+        });
+        let before = std::mem::replace(&mut *paths, state.disabled_paths().clone());
+        paths.merge(&before);
+        paths.merge(&DisabledPaths::new(found, state.nodes().founded_at, Sweep::default()));
+        for (id, Reason { why, .. }) in paths.iter().filter(|(id, _)| !before.contains(id)) {
+            tracing::error!("{} is retired on every node: {why}", program(id));
+        }
+        paths.iter().map(|(id, _)| self.programs.retire(program(id))).max().unwrap_or(0)
     }
 
-    pub fn is_unsure(&self) -> bool {
-        self.deniers.lock().is_some()
+    /// The command that would tell the cluster what only this node knows. Also sets the metrics.
+    pub fn report(&self, is_leader: bool) -> Option<Command> {
+        // In this order. Whoever leads after these paths have committed disables them first, so every
+        // block that they served is in this leader's log by now, or is one of its own.
+        let (state, served) = (self.ledger.cluster(), self.update([]));
+        let (agreed, mut paths) = (state.disabled_paths(), self.paths.lock());
+        let (count, is_agreed) = (paths.iter().len(), paths.has_the_paths_of(agreed));
+        if is_leader && is_agreed && count > 0 {
+            paths.sweep.through.get_or_insert(served.max(self.ledger.last_logged()));
+        }
+        let own = paths.clone();
+        drop(paths);
+
+        let left = own.unchecked(self.ledger.head_number());
+        gauge!("forewarn_programs_retired").set(count as f64);
+        gauge!("forewarn_program_alarm").set(u8::from(self.alarm().is_some()));
+        gauge!("forewarn_program_blocks_unchecked").set(left as f64);
+        if !is_agreed {
+            return Some(Command::DisablePaths(own.into()));
+        }
+        self.remove_old_file(count > 0);
+        let news = |sweep: &Sweep| (sweep.through, sweep.first_wrong);
+        let mut reported_at = self.reported_at.lock();
+        let is_due = left == 0
+            || news(&own.sweep) != news(&agreed.sweep)
+            || reported_at.elapsed() >= REPORT_INTERVAL;
+        (count > 0 && own.sweep != agreed.sweep && is_due).then(|| {
+            *reported_at = Instant::now();
+            Command::NoteSweep(own.progress().into())
+        })
     }
 
-    /// Merges a peer's word. That none is retired takes a majority's, since an empty disk says so too.
-    pub fn hear(&self, from: NodeId, theirs: &Retirements, members: &[NodeId]) -> bool {
-        let is_news = self.merge(theirs);
-        let is_settled = |deniers: &mut BTreeSet<NodeId>| {
-            deniers.insert(from);
-            !theirs.programs().is_empty()
-                || 2 * members.iter().filter(|id| deniers.contains(id)).count() > members.len()
+    /// A damaged one stays until another node's has reached the cluster.
+    fn remove_old_file(&self, has_paths: bool) {
+        let is_removed = |(path, is_sound): &mut (PathBuf, bool)| {
+            (*is_sound || has_paths)
+                && !std::fs::remove_file(path).is_err_and(|it| it.kind() != ErrorKind::NotFound)
         };
-        if self.deniers.lock().take_if(is_settled).is_some() {
+        if self.old_file.lock().take_if(is_removed).is_some() {
             self.programs.suspend(false);
         }
-        is_news
     }
 
-    /// Returns whether a program is newly retired.
-    pub fn merge(&self, other: &Retirements) -> bool {
-        let mut retirements = self.retirements.lock();
-        let new = retirements.merge(other);
-        for Mismatch { program, .. } in &new {
-            retirements.reach(self.programs.retire(*program));
-        }
-        // Only this node knows what it sealed before it heard, perhaps before a restart. One that
-        // hears long after, as a new member does, adds nothing.
-        if !new.is_empty() && !retirements.is_acknowledged() {
-            retirements.reach(self.ledger.last_logged());
-        }
-        drop(retirements);
-        for Mismatch { program, what } in &new {
-            tracing::error!("{program} is retired on every node: {what}");
-        }
-        !new.is_empty()
+    /// For a backup's notes. `None` while this node does not know.
+    pub fn export(&self) -> Option<Vec<u8>> {
+        let is_sure = !matches!(*self.old_file.lock(), Some((_, false)));
+        is_sure.then(|| retirements::export(&self.paths.lock()))
     }
 
+    /// It stands until every block is checked and an operator has seen it.
     pub fn alarm(&self) -> Option<String> {
-        self.retirements.lock().alarm(self.ledger.head_number())
-    }
-
-    /// Also sets the metrics. If the disk fails, the next call tries again.
-    pub fn save(&self) {
-        let mut saved = self.saved.lock();
-        let (now, head) = (self.retirements.lock().clone(), self.ledger.head_number());
-        gauge!("forewarn_programs_retired").set(now.programs().len() as f64);
-        gauge!("forewarn_program_alarm").set(u8::from(now.alarm(head).is_some()));
-        gauge!("forewarn_program_blocks_unchecked").set(now.unchecked(head) as f64);
-        // A lost file stays until then, so that a restart forgets no doubt.
-        if saved.as_ref() != Some(&now) && !self.is_unsure() {
-            match self.disk.replace(&self.path, &file::encode(MAGIC, &now)) {
-                Ok(()) => *saved = Some(now),
-                Err(error) => tracing::error!("could not save the retired programs: {error}"),
+        let (paths, head) = (self.paths.lock(), self.ledger.head_number());
+        let (left, sweep) = (paths.unchecked(head), &paths.sweep);
+        let unseen = paths.iter().find(|(_, reason)| !reason.is_acknowledged);
+        let (id, Reason { why, .. }) = unseen.or(paths.iter().next().filter(|_| left > 0))?;
+        let others = match paths.iter().len() {
+            1 => String::new(),
+            DisabledPaths::MAX.. => ", with all others".into(),
+            count => format!(", with {} more", count - 1),
+        };
+        let through = sweep.through.map_or(head, |through| through.min(head));
+        let progress = match left {
+            0 => format!("revm has checked its calls up to block {through}"),
+            _ => {
+                format!("revm is checking its calls up to block {through}, with {left} blocks left")
             }
-        }
+        };
+        let found = match sweep.first_wrong {
+            Some(block) => format!("the first wrong block that it has found is {block}"),
+            None => "it has found no wrong block".into(),
+        };
+        let gap = match sweep.beyond_history {
+            0 => String::new(),
+            block => format!(", but blocks up to {block} need `forewarn replay`"),
+        };
+        Some(format!(
+            "{} disagreed with revm and is retired{others} ({why}); {progress}, and {found}{gap}",
+            program(id)
+        ))
     }
-
-    /// For [`inherit_retirements`].
-    pub fn export(&self) -> Vec<u8> {
-        file::encode(MAGIC, &*self.retirements.lock())
-    }
 }
 
-/// Retires in a restored `data_dir`, whose chain ends at `head`, the programs that the old cluster
-/// had retired. `exported` is from [`Auditor::retirements`](super::Auditor::retirements).
-pub fn inherit_retirements(exported: &[u8], data_dir: &Path, head: u64) -> Result<()> {
-    let path = data_dir.join(FILE_NAME);
-    let write = || {
-        let old = import(exported)?;
-        std::fs::write(&path, file::encode(MAGIC, &old.inherit(head)))
-    };
-    write().map_err(Error::io(&path))
-}
-
-/// Fails if [`inherit_retirements`] could not read `exported`.
-pub fn check_retirements(exported: &[u8]) -> std::io::Result<()> {
-    import(exported).map(drop)
-}
-
-fn import(exported: &[u8]) -> std::io::Result<Retirements> {
-    file::decode(MAGIC, exported).map_err(std::io::Error::other)
+fn program(id: &PathId) -> ProgramId {
+    Reader::new(id).read().expect("any bytes of that length are an id")
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use forewarn_cluster::{STRIPES, Verdict};
 use forewarn_evm::Machine;
 use forewarn_ledger::Ledger;
 use forewarn_types::{Niceness, NodeId};
@@ -16,7 +17,6 @@ use tokio::sync::watch;
 use super::dispute::Event;
 use super::message::Question;
 use super::recall::Recall;
-use super::retirements::{STRIPES, Verdict};
 use super::shares::Desk;
 use super::whole::{check_old_values, execute_again};
 use super::{Alarm, Cluster, TICK};
@@ -42,10 +42,13 @@ impl Sweeper {
         while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             pause = match self.next() {
                 None => IDLE,
-                Some((number, programs)) => match self.judge(&mut machine, number) {
+                Some((number, round)) => match self.judge(&mut machine, number) {
                     None => TICK,
                     Some(verdict) => {
-                        self.recall.retirements.lock().note(number, verdict, programs);
+                        let mut paths = self.recall.paths.lock();
+                        if paths.round() == round {
+                            paths.sweep.note(number, verdict);
+                        }
                         Duration::ZERO
                     }
                 },
@@ -54,21 +57,21 @@ impl Sweeper {
     }
 
     /// From this follower's own stripes, and then from those that others have not finished. It
-    /// comes with the number of retired programs.
-    fn next(&self) -> Option<(u64, usize)> {
+    /// comes with the sweep's round.
+    fn next(&self) -> Option<(u64, (usize, u64))> {
         let head = self.ledger.head_number();
-        if self.recall.retirements.lock().unchecked(head) == 0
+        if self.recall.paths.lock().unchecked(head) == 0
             || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))
         {
             return None;
         }
         let followers = self.cluster.followers();
         let rank = followers.iter().position(|id| *id == self.id)?;
-        let retirements = self.recall.retirements.lock();
+        let paths = self.recall.paths.lock();
         let candidates = (0..STRIPES).filter_map(|stripe| {
-            Some((stripe % followers.len() == rank, retirements.next_in(stripe, head)?))
+            Some((stripe % followers.len() == rank, paths.sweep.next_in(stripe, head)?))
         });
-        Some((candidates.max()?.1, retirements.programs().len()))
+        Some((candidates.max()?.1, paths.round()))
     }
 
     /// `None` if the block must be looked at again.

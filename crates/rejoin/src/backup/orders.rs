@@ -2,16 +2,21 @@
 //! not bring back what an operator has ended since.
 
 use anyhow::{Context, Result};
-use forewarn_cluster::Order;
+use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_log::LogReader;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Payload};
+use forewarn_types::{Entry, LogId, Moment, Payload};
 
 const READ_BYTES: usize = 16 << 20;
 
 /// The entries of `term` that follow `index` in place of those of `source`. They include its lists of
-/// nodes, so that each order meets the state that it met then.
-pub fn carried_over(source: &LogReader, index: u64, term: u64) -> Result<Vec<Entry>> {
+/// nodes, so that each order meets the state that it met then. The operator's `added` commands come last.
+pub fn carried_over(
+    source: &LogReader,
+    index: u64,
+    term: u64,
+    added: &[Command],
+) -> Result<Vec<Entry>> {
     // A list that opened the term would pass for a founding.
     let (mut kept, mut next) = (vec![Payload::Blank], index + 1);
     while next <= source.end().index {
@@ -37,6 +42,8 @@ pub fn carried_over(source: &LogReader, index: u64, term: u64) -> Result<Vec<Ent
             }
         }
     }
+    let order = |command| Order { by: Orderer::Operator, at_ms: Moment::now().wall_ms, command };
+    kept.extend(added.iter().cloned().map(|it| Payload::Command(order(it).to_bytes())));
     let last = kept.iter().rposition(|it| matches!(it, Payload::Command(_)));
     kept.truncate(last.map_or(0, |last| last + 1));
     let entry = |(index, payload)| Entry { id: LogId { term, index }, payload };

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use forewarn_cluster::Command;
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, Ledger};
@@ -19,18 +20,19 @@ const READ_BYTES: usize = 16 << 20;
 
 /// Makes each of `targets` the `data/` of a node in a new cluster of `members`, which goes on from
 /// the backup's block `head`. The first must pass `check`. The targets share what never changes by
-/// hard links.
+/// hard links. The operator's `commands` hold from the start.
 pub fn restore(
     backup: &Path,
     head: u64,
     targets: &[PathBuf],
     members: &Members,
+    commands: &[Command],
     check: impl Fn() -> Result<()>,
 ) -> Result<()> {
     let Some((first, others)) = targets.split_first() else { return Ok(()) };
     let (from, to) = (Folders::new(backup), Folders::new(first));
     copy_genesis(&from, &to)?;
-    let log = copy_log(&from.log, &to.log, head, members)?;
+    let log = copy_log(&from.log, &to.log, head, members, commands)?;
     let start_from = |store: &Path| {
         folder::remove_all(&Disk::plain(), &to.store)?;
         copy_store(store, &to.store, &to.genesis)?;
@@ -49,7 +51,13 @@ pub fn restore(
 }
 
 /// Makes a log of the entries before block `head + 1`, and one that names the new members.
-fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogReader> {
+fn copy_log(
+    from: &Path,
+    to: &Path,
+    head: u64,
+    members: &Members,
+    commands: &[Command],
+) -> Result<LogReader> {
     let disk = Disk::cached()?;
     let (source, _) = Log::read_sound(from, disk.clone())?;
     Log::create_empty(to)?;
@@ -81,7 +89,12 @@ fn copy_log(from: &Path, to: &Path, head: u64, members: &Members) -> Result<LogR
     }
     ensure!(has_head(), "the backup's log ends before block {head}");
     let last_term = source.shape().last().term;
-    writer.append(&super::orders::carried_over(&source, log.end().index, last_term + 1)?)?;
+    writer.append(&super::orders::carried_over(
+        &source,
+        log.end().index,
+        last_term + 1,
+        commands,
+    )?)?;
     let id = LogId { term: last_term.max(log.shape().last().term) + 1, index: log.end().index + 1 };
     writer.set_term(id.term)?;
     writer.append(&[Entry { id, payload: Payload::Members(members.clone()) }])?;

@@ -81,17 +81,14 @@ impl Restoration<'_> {
         let data: Vec<_> = nodes.iter().map(NodeFolder::data).collect();
         // The copy reports its progress to the log.
         start_logging(&Logging::default());
-        forewarn_rejoin::restore(self.data, self.head, &data, members, || {
+        let noted =
+            self.retirements.as_deref().map_or(Ok(None), forewarn_audit::inherit_retirements)?;
+        forewarn_rejoin::restore(self.data, self.head, &data, members, noted.as_slice(), || {
             if self.verifies {
                 say(check::run(forewarn_audit::verify, nodes[0].dir())?);
             }
             Ok(())
         })?;
-        if let Some(retirements) = &self.retirements {
-            for data in &data {
-                forewarn_audit::inherit_retirements(retirements, data, self.head)?;
-            }
-        }
         Ok(forewarn_ledger::read_genesis(self.data)?)
     }
 }

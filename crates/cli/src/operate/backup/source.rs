@@ -43,7 +43,7 @@ impl Source {
         })?;
         if notes.is_none() {
             say(format_args!(
-                "{dir} has no {NOTES_FILE}: settings, retired programs and any halt that 0.4.0 or earlier noted are unknown"
+                "{dir} has no {NOTES_FILE}: settings, and any retired program or halt that 0.4.0 or earlier noted, are unknown"
             ));
         }
         let (log, damage) = forewarn_rejoin::read_backup_log(&folders, &Disk::cached()?)?;
@@ -106,7 +106,7 @@ fn read_notes(from: &Path) -> Result<(Option<Notes>, Option<NodeConfig>)> {
     let path = from.join(NOTES_FILE);
     let settings = NodeConfig::parse(&notes.settings, false)
         .map_err(|mistake| anyhow!("the settings in {}, {mistake}", path.display()))?;
-    forewarn_audit::check_retirements(&notes.retirements)
+    forewarn_audit::inherit_retirements(&notes.retirements)
         .with_context(|| format!("the retired programs in {} are damaged", path.display()))?;
     Ok((Some(notes), Some(settings)))
 }
