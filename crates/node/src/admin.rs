@@ -132,8 +132,12 @@ impl Node {
             }
             Request::Force { members, lost, running } => {
                 let force = Force { members: members.clone(), lost: lost.clone() };
-                self.site.force(force.clone(), running.clone());
-                let replica = self.replica.get().filter(|_| !self.site.abstains_from_force());
+                let (recovery, now_ms) = (&self.site.recovery, self.site.now_ms());
+                recovery.force(
+                    now_ms,
+                    forewarn_recovery::Order { force: force.clone(), running: running.clone() },
+                );
+                let replica = self.replica.get().filter(|_| !recovery.abstains_from_force(now_ms));
                 replica.inspect(|replica| replica.replication.force(force));
                 return Ok(Value::Null);
             }
@@ -227,7 +231,8 @@ impl Node {
         };
         let consensus = self.replica.get().map(|replica| replica.replication.status());
         let last = consensus.as_ref().map(|it| (it.last, it.emptied));
-        let last = last.or_else(|| Some((self.site.waits_at()?, self.site.is_emptied())));
+        let last = last
+            .or_else(|| Some((self.site.recovery.waits_at()?, self.site.recovery.is_emptied())));
         let last_entry =
             last.map(|(id, emptied)| LastEntry { term: id.term, index: id.index, emptied });
         let version = env!("CARGO_PKG_VERSION").into();
@@ -248,7 +253,7 @@ impl Node {
             newest_version: Versions::SUPPORTED.newest,
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
-            has_unread: self.site.has_unread(),
+            has_unread: self.site.recovery.has_unread(),
             has_room: self
                 .replica
                 .get()

@@ -166,7 +166,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn serve(&mut self) -> Result<()> {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
-        node.site.caught_up();
+        node.site.recovery.caught_up().unwrap_or_else(|error| tracing::warn!("{error}"));
         router.gateway().applied(log.shape().id_at(ledger.position().index).term);
         node.remembered.clone().keep(log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());

@@ -1,14 +1,15 @@
 //! The parts of a node that need its data: the ledger, replication and the gateway.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
-use forewarn_rejoin::{Opened, Server, Standing};
+use forewarn_recovery::{Opened, Standing};
+use forewarn_rejoin::Server;
 use forewarn_replication::{Abstention, Events, Replication, Role, StandIn};
 use forewarn_types::alarm::Alarm;
 use parking_lot::Mutex;
@@ -48,20 +49,18 @@ impl Replica {
         };
         node.prepare_folder()?;
         if node.remembered.is_unread {
-            site.count_as_emptied();
+            site.recovery.count_as_emptied();
         }
         let (origin, own) = (node.remembered.origin(&node.folder), site.clone());
-        let abstention = Abstention::when(move || own.abstains_from_force());
+        let abstention = Abstention::when(move || own.recovery.abstains_from_force(own.now_ms()));
         let past = forewarn_replication::Options { origin, abstention, ..node.remembered.past() };
-        let (remembered, mut stand_in) = (past.remembered, node.witness.lock().take());
-        let Opened { writer, reader, ledger, copied } =
-            site.open(&options, remembered, |disk| {
-                let (removed, dismissed) = (node.removed.clone(), node.clone());
-                let shown = move || disk.shown().filter(|_| !removed.load(Ordering::SeqCst));
-                drop(stand_in.take());
-                stand_in =
-                    Some(StandIn::start(peers, &past, shown, move || dismissed.take_dismissal()))
-            })?;
+        let (own, dismissed) = (node.clone(), node.clone());
+        let shown =
+            move || own.site.recovery.shown(own.site.now_ms()).filter(|_| !own.is_removed());
+        drop(node.witness.lock().take());
+        let stand_in = StandIn::start(peers, &past, shown, move || dismissed.take_dismissal());
+        let Opened { writer, reader, store: ledger } = site.recover(&options, past.remembered)?;
+        let copied = site.recovery.is_emptied();
         drop(stand_in);
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {

@@ -1,7 +1,7 @@
 //! Why a node can store or apply nothing.
 
 use forewarn_ledger::Error;
-use forewarn_rejoin::disk_alarm;
+use forewarn_recovery::disk_alarm;
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use forewarn_config::{ConfigError, NodeFolder};
 use forewarn_disk::{Disk, Fault};
+use forewarn_recovery::Failure;
+use forewarn_types::alarm;
 
 use crate::Node;
 
@@ -122,9 +124,12 @@ impl Node {
     ) -> Result<T, ConfigError> {
         loop {
             match attempt() {
-                Err(error) if is_waited_for(&error) => self.site.pause(&error.into()),
+                Err(error) if is_waited_for(&error) => {
+                    self.site.recovery.hold_up(Some(failure(error)));
+                    thread::sleep(RETRY_DELAY);
+                }
                 outcome => {
-                    self.site.end_pause();
+                    self.site.recovery.hold_up(None);
                     return outcome;
                 }
             }
@@ -137,5 +142,15 @@ fn may_pass(error: &ConfigError) -> bool {
         ConfigError::NotMounted { .. } => true,
         ConfigError::Io { error, .. } => Fault::of(error) == Some(Fault::Unreadable),
         _ => false,
+    }
+}
+
+fn failure(error: ConfigError) -> Failure {
+    match error {
+        ConfigError::NotMounted { .. } => {
+            alarm!(VolumeNotMounted, "one of its volumes is not mounted").in_full(error).into()
+        }
+        ConfigError::Io { path, error } => Failure::from(error).context(path.display()),
+        error => Failure::other(error),
     }
 }

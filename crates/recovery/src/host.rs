@@ -23,7 +23,7 @@ pub trait Host {
 
     /// The peers that answer, and stand no worse than `worst`. Any order of equals is kept.
     async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<Self::Peer>;
-    /// Whom to call from now on, besides any node that has dialled this one.
+    /// Whom to call from now on, besides those in the settings and any node that has dialled this one.
     fn set_members(&self, members: Members);
     /// Answer peers' calls from `source`, as [`Standing::Opening`].
     fn serve_log(&self, source: Source);

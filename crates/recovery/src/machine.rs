@@ -21,6 +21,7 @@ mod stall;
 mod store;
 
 use forewarn_consensus::Claim;
+use forewarn_types::alarm::Alarm;
 use forewarn_types::{LogId, Members, NodeId};
 
 use self::fetch::Fetch;
@@ -83,8 +84,19 @@ pub(crate) struct Outlook {
     pub ballot: Ballot,
     /// The index that the store has applied, if the node remembers less. No vote may name less.
     pub unnoted: u64,
-    pub waiting: Option<Failure>,
+    pub waiting: Option<Alarm>,
     pub waits_at: Option<LogId>,
+}
+
+impl Outlook {
+    /// Logs what is lacking, unless that is no news.
+    pub fn report(&mut self, failure: Option<Failure>) {
+        let alarm = failure.map(|it| it.alarm());
+        if let Some(news) = alarm.as_ref().filter(|_| alarm != self.waiting) {
+            tracing::warn!("{news}");
+        }
+        self.waiting = alarm;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -187,7 +199,7 @@ impl Recovery {
     /// `failure`, after the setback that led to it.
     fn compound(&mut self, failure: Option<Failure>) -> Failure {
         match (self.setback.take(), failure) {
-            (Some(setback), Some(failure)) => failure.context(setback),
+            (Some(setback), Some(failure)) => failure.after(&setback),
             (setback, failure) => setback.or(failure).expect("something has failed"),
         }
     }

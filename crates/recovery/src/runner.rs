@@ -168,7 +168,7 @@ impl<H: Host> Runner<'_, H> {
             }
             opened => opened,
         };
-        let (mut writer, reader) = opened.context("cannot open the log")?;
+        let (mut writer, reader) = opened.step("cannot open the log")?;
         // Before any peer can repair its log by this one. Any other failure is met again later.
         if let Err(seam @ Failure { cause: Cause::Seam(number), .. }) =
             self.host.check_seam(&reader)
@@ -183,7 +183,7 @@ impl<H: Host> Runner<'_, H> {
                 return Err(seam);
             }
         }
-        let remains = Remains::open(&reader).context("cannot read the log's remains")?;
+        let remains = Remains::open(&reader).step("cannot read the log's remains")?;
         writer.set_segment_bytes(self.setup.settings.segment_bytes);
         Ok(OpenLog::new(writer, self.shared.source_with(&reader, remains)))
     }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use forewarn_consensus::{Force, Shown};
 use forewarn_disk::Disk;
 use forewarn_log::{Log, LogReader, Remains};
+use forewarn_types::alarm::Alarm;
 use forewarn_types::{LogId, NodeId};
 use parking_lot::{Mutex, RwLock};
 
@@ -65,8 +66,13 @@ impl Shared {
     }
 
     /// What keeps the start from going on, if anything does.
-    pub fn waiting(&self) -> Option<Failure> {
+    pub fn waiting(&self) -> Option<Alarm> {
         self.outlook.lock().0.waiting.clone()
+    }
+
+    /// For what the node waits for before its start can begin.
+    pub fn hold_up(&self, failure: Option<Failure>) {
+        self.outlook.lock().0.report(failure);
     }
 
     /// Where the log ended when the start last had to wait.

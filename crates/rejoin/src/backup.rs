@@ -28,15 +28,16 @@ use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, decode_block};
 use forewarn_log::{Log, LogReader, LogWriter};
 use forewarn_peers::Connection;
+use forewarn_recovery::{Standing, copy_log};
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId, Payload, Position};
 pub use restore::restore;
 
-use crate::donor::Donor;
+use crate::donor::{Donor, blocking};
+use crate::folder;
 use crate::pool::Pool;
 use crate::protocol::{Listing, Offer, Part};
-use crate::{folder, log};
 
 /// A block's place in the log, and its hash.
 type Tip = (Position, B256);
@@ -103,7 +104,7 @@ pub fn back_up(
     let damage = if mends { Damage::find(&disk, &folders, &held)? } else { Damage::default() };
 
     let held_end = held.end().index;
-    let dial = || Donor::over(call()?, id, held_end, bytes_per_second);
+    let dial = || Ok(Donor::over(call()?, id, held_end, bytes_per_second)?);
     let mut donor = dial()?;
     let mut offer = donor.offer()?;
     let genesis = Genesis::from_bytes(&offer.genesis_record)?;
@@ -167,7 +168,7 @@ fn mend_log(
     // A call ends if it is idle for as long as writing the sound records may take.
     let mut fetch = |first| match donor.as_mut().map(|it| it.entries(first, true)) {
         Some(Ok(entries)) => Ok(entries),
-        _ => donor.insert(dial()?).entries(first, true),
+        _ => anyhow::Ok(donor.insert(dial()?).entries(first, true)?),
     };
     for &segment in segments {
         let mut fetch = |first| fetch(first).map_err(io::Error::other);
@@ -212,11 +213,11 @@ impl Update {
         let pool = Pool::open(disk, pool, &folders, &wanted)?;
         pool.distrust(doubted)?;
         pool.fill(donor, &wanted, Vec::new)?;
-        log::copy(donor, writer, reader, reader.end().index, drop)?;
+        blocking(copy_log(donor, writer, reader, reader.end().index, |_, _| ()))?;
         // A node that is still starting has applied less than it knows to be committed. But if
         // others lead without it, a forced start may have given that up.
         while self.is_leaderless
-            && donor.description.standing == crate::Standing::Recovering
+            && donor.description.standing == Standing::Recovering
             && let entries = donor.entries(reader.end().index + 1, true)?
             && !entries.is_empty()
         {
@@ -253,14 +254,14 @@ impl Update {
         remove_unlisted(&self.disk, &folders.genesis, &self.offer.genesis)?;
         folder::remove_rebuilds(&self.disk, &folders.log, "")?;
         folder::remove_all(&self.disk, &self.candidate())?;
-        folder::remove_all(&self.disk, &self.pool())
+        Ok(folder::remove_all(&self.disk, &self.pool())?)
     }
 
     fn assemble(&self, folders: &Folders) -> Result<()> {
         let (disk, Offer { genesis_record, genesis, store }) = (&self.disk, &self.offer);
         folder::assemble(disk, &self.pool(), &folders.genesis, genesis)?;
         disk.replace(folders.genesis_record(), genesis_record)?;
-        folder::assemble(disk, &self.pool(), &folders.store, store)
+        Ok(folder::assemble(disk, &self.pool(), &folders.store, store)?)
     }
 
     fn pool(&self) -> PathBuf {
@@ -304,11 +305,11 @@ fn tip(genesis: &Genesis, log: &LogReader, block: u64) -> Result<Tip> {
 
 fn remove_unlisted(disk: &Disk, dir: &Path, listing: &Listing) -> Result<()> {
     let parts = listing.parts.iter().map(|part| &*part.name);
-    folder::remove_files(
+    Ok(folder::remove_files(
         disk,
         dir,
         &Vec::from_iter(parts.chain([folder::MANIFEST, Folders::RECORD])),
-    )
+    )?)
 }
 
 fn files(dir: &Path) -> Result<Vec<PathBuf>> {

@@ -1,13 +1,15 @@
 //! The asker's side of a call: finding donors, and fetching from one at the configured pace.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::io::{self, ErrorKind};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_consensus::Piece;
 use forewarn_peers::{Connection, Peers};
+use forewarn_recovery::{
+    CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
+};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
 use metrics::{Counter, counter};
@@ -15,9 +17,7 @@ use rand::seq::SliceRandom;
 
 use crate::Site;
 use crate::pace::Pace;
-use crate::protocol::{
-    CHUNK_BYTES, Chunk, Description, Flag, Offer, Part, Reply, Request, Standing,
-};
+use crate::protocol::{Chunk, Flag, Offer, Part, Reply, Request};
 
 /// Long enough for a donor to flush its store, or for the asker to check a part.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,25 +37,6 @@ pub struct Donor {
     call: Connection,
     pace: Pace,
     copied_bytes: Counter,
-}
-
-/// In the error of a request that a donor did not answer, or could not.
-#[derive(Debug)]
-pub struct DonorFailed(pub NodeId);
-
-impl fmt::Display for DonorFailed {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "cannot copy from node {}", self.0)
-    }
-}
-
-/// Whom a search waits for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Reach {
-    /// Enough for a first attempt.
-    Near,
-    /// Every peer that answers at all, however distant.
-    All,
 }
 
 /// The peers that answer, best first. Equals come in random order.
@@ -84,22 +65,32 @@ impl Turns {
     ) -> Result<()> {
         let reach = if self.failures.is_empty() { Reach::Near } else { Reach::All };
         let donors = search(site, applied, Standing::Recovering, reach).into_iter();
-        let donor = donors.min_by_key(|it| self.failures.get(&it.id)).context("no peer answers")?;
+        let donor = donors.min_by_key(|it| self.failures.get(&it.id));
+        let donor = donor.ok_or_else(|| Failure::other("no peer answers"))?;
         // Counted even if it works, since the next attempt shows that it was not enough.
         *self.failures.entry(donor.id).or_default() += 1;
         attempt(donor)
     }
 }
 
-fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor> {
+pub fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor> {
     let (sender, answers) = mpsc::channel();
     for id in site.peers.known() {
         let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
-        let call = move || match Donor::call(&peers, id, applied, rate.as_u64()) {
-            Ok(donor) if donor.description.standing > worst => {}
-            Ok(donor) => drop(sender.send(donor)),
-            Err(error) if is_refusal(&error) => tracing::error!(peer = id, "refused: {error}"),
-            Err(error) => tracing::debug!(peer = id, "no donor: {error:#}"),
+        let call = move || {
+            let is_refusal = |error: &&io::Error| error.kind() == ErrorKind::PermissionDenied;
+            let call = peers.call(id);
+            if let Some(error) = call.as_ref().err().filter(is_refusal) {
+                tracing::error!(peer = id, "refused: {error}");
+            }
+            match call
+                .map_err(broken(id))
+                .and_then(|it| Donor::over(it, id, applied, rate.as_u64()))
+            {
+                Ok(donor) if donor.description.standing > worst => {}
+                Ok(donor) => drop(sender.send(donor)),
+                Err(error) => tracing::debug!(peer = id, "no donor: {error}"),
+            }
         };
         if let Err(error) = std::thread::Builder::new().spawn(call) {
             tracing::warn!(peer = id, "cannot ask for a copy: {error}");
@@ -116,21 +107,13 @@ fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor
         donors.push(donor);
     }
     donors.shuffle(&mut rand::rng());
-    donors.sort_by_key(|Donor { description, .. }| {
-        let recovering = description.standing == Standing::Recovering;
-        (description.standing, std::cmp::Reverse(recovering.then_some(description.position)))
-    });
+    donors.sort_by_key(|it| it.description.rank());
     donors
-}
-
-fn is_refusal(error: &anyhow::Error) -> bool {
-    let kind = error.downcast_ref().map(std::io::Error::kind);
-    kind == Some(std::io::ErrorKind::PermissionDenied)
 }
 
 impl Donor {
     pub fn call(peers: &Peers, id: NodeId, applied: u64, bytes_per_second: u64) -> Result<Self> {
-        Self::over(peers.call(id)?, id, applied, bytes_per_second)
+        Self::over(peers.call(id).map_err(broken(id))?, id, applied, bytes_per_second)
     }
 
     pub fn over(
@@ -139,9 +122,9 @@ impl Donor {
         applied: u64,
         bytes_per_second: u64,
     ) -> Result<Self> {
-        call.send(&[Request::Describe { applied }.to_bytes()])?;
-        let (description, _) = receive(&mut call)?;
-        call.set_timeout(CALL_TIMEOUT)?;
+        call.send(&[Request::Describe { applied }.to_bytes()]).map_err(broken(id))?;
+        let (description, _) = receive(&mut call, id)?;
+        call.set_timeout(CALL_TIMEOUT).map_err(broken(id))?;
         let copied_bytes = counter!("forewarn_copied_bytes_total");
         Ok(Self { id, description, call, pace: Pace::new(bytes_per_second), copied_bytes })
     }
@@ -159,7 +142,7 @@ impl Donor {
     /// Waits a little, and keeps the call open.
     pub fn idle(&mut self) -> Result<()> {
         std::thread::sleep(Duration::from_millis(20));
-        self.call.send_keepalive().with_context(|| self.failure())
+        self.call.send_keepalive().map_err(broken(self.id))
     }
 
     /// Does `work`, which may outlast the donor's patience, and keeps the call open meanwhile.
@@ -236,42 +219,77 @@ impl Donor {
         self.ask(&Request::Pieces)
     }
 
-    pub fn rosters(&mut self) -> Result<Vec<Members>> {
-        self.ask(&Request::Rosters)
-    }
-
-    pub fn has_unread(&mut self) -> Result<bool> {
-        self.ask(&Request::HasUnread).map(|Flag(it)| it)
-    }
-
-    pub fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {
-        self.ask(&Request::Run { first })
-    }
-
     fn ask<T: Wire>(&mut self, request: &Request) -> Result<T> {
         self.send(request)?;
         self.answer()
     }
 
     fn send(&mut self, request: &Request) -> Result<()> {
-        self.call.send(&[request.to_bytes()]).with_context(|| self.failure())
+        self.call.send(&[request.to_bytes()]).map_err(broken(self.id))
     }
 
     fn answer<T: Wire>(&mut self) -> Result<T> {
-        let (answer, bytes) = receive(&mut self.call).with_context(|| self.failure())?;
+        let (answer, bytes) = receive(&mut self.call, self.id)?;
         self.copied_bytes.increment(bytes);
         self.pace.pay(bytes);
         Ok(answer)
     }
+}
 
-    fn failure(&self) -> DonorFailed {
-        DonorFailed(self.id)
+/// Runs `work`, whose every call blocks.
+pub fn blocking<T>(work: impl Future<Output = T>) -> T {
+    futures::FutureExt::now_or_never(work).expect("nothing in it yields")
+}
+
+impl Peer for Donor {
+    fn id(&self) -> NodeId {
+        self.id
+    }
+
+    fn description(&self) -> Description {
+        self.description
+    }
+
+    async fn describe(&mut self, applied: u64) -> Result<()> {
+        Donor::describe(self, applied)
+    }
+
+    async fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
+        Donor::entries(self, first, committed)
+    }
+
+    async fn pieces(&mut self) -> Result<Vec<Piece>> {
+        Donor::pieces(self)
+    }
+
+    async fn run(&mut self, first: LogId) -> Result<Vec<Entry>> {
+        self.ask(&Request::Run { first })
+    }
+
+    async fn rosters(&mut self) -> Result<Vec<Members>> {
+        self.ask(&Request::Rosters)
+    }
+
+    async fn has_unread(&mut self) -> Result<bool> {
+        self.ask(&Request::HasUnread).map(|Flag(it)| it)
     }
 }
 
 /// The answer, and its length.
-fn receive<T: Wire>(call: &mut Connection) -> Result<(T, u64)> {
-    let bytes = call.receive()?;
-    let Reply(answer) = Reply::from_bytes(&bytes)?;
-    Ok((answer.map_err(|reason| anyhow!(reason))?, bytes.len() as u64))
+fn receive<T: Wire>(call: &mut Connection, id: NodeId) -> Result<(T, u64)> {
+    let bytes = call.receive().map_err(broken(id))?;
+    let answer = Reply::from_bytes(&bytes).map_or_else(|error| Err(error.to_string()), |it| it.0);
+    Ok((answer.map_err(|reason| failure(id, Cause::Peer(id), reason))?, bytes.len() as u64))
+}
+
+fn broken(id: NodeId) -> impl Fn(io::Error) -> Failure {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    move |error| match error.kind() {
+        BrokenPipe | ConnectionReset | UnexpectedEof => failure(id, Cause::PeerGone(id), error),
+        _ => failure(id, Cause::Peer(id), error),
+    }
+}
+
+fn failure(id: NodeId, cause: Cause, reason: impl std::fmt::Display) -> Failure {
+    Failure::new(cause, format_args!("cannot copy from node {id}: {reason}"))
 }

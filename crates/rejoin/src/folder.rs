@@ -4,10 +4,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
 use forewarn_disk::{Disk, Volume};
+use forewarn_recovery::{Context, Result};
 use forewarn_store::Checkpoint;
 
+use crate::failures::of_store;
 use crate::protocol::{Listing, Part};
 
 pub const MANIFEST: &str = "manifest";
@@ -18,7 +19,7 @@ pub fn parts(checkpoint: Checkpoint) -> Vec<Part> {
 }
 
 pub fn listing(dir: &Path) -> Result<Listing> {
-    let parts = parts(Checkpoint::read(dir)?);
+    let parts = parts(Checkpoint::read(dir).map_err(of_store)?);
     Ok(Listing { manifest: fs::read(dir.join(MANIFEST))?.into(), parts })
 }
 
@@ -38,7 +39,7 @@ pub fn lacking(dir: &Path, parts: &[Part]) -> Vec<Part> {
 /// Durably gives `dir` hard links to the `parts` in `from`. Another file of that name may be unsound,
 /// or the last copy, so it is replaced in one step.
 pub fn link(disk: &Disk, from: &Path, dir: &Path, parts: &[Part]) -> Result<()> {
-    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    fs::create_dir_all(dir).context(format_args!("cannot create {}", dir.display()))?;
     let draft = dir.join("link.tmp");
     for Part { name, .. } in parts {
         let (source, path) = (from.join(name), dir.join(name));
@@ -46,7 +47,7 @@ pub fn link(disk: &Disk, from: &Path, dir: &Path, parts: &[Part]) -> Result<()> 
             remove(disk, &draft)?;
             fs::hard_link(source, &draft)
                 .and_then(|()| fs::rename(&draft, &path))
-                .with_context(|| format!("cannot link {}", path.display()))?;
+                .context(format_args!("cannot link {}", path.display()))?;
         }
     }
     // A rename onto the same file leaves it, and not every volume can tell that beforehand.
@@ -75,7 +76,7 @@ pub fn remove(disk: &Disk, path: &Path) -> Result<()> {
 /// could not be removed.
 pub fn remove_files(disk: &Disk, dir: &Path, kept: &[&str]) -> Result<()> {
     let entries = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));
-    for entry in entries.with_context(|| format!("cannot list {}", dir.display()))? {
+    for entry in entries.context(format_args!("cannot list {}", dir.display()))? {
         let entry = entry?;
         if !entry.file_type()?.is_dir() && !kept.iter().any(|name| entry.file_name() == **name) {
             remove(disk, &entry.path())?;

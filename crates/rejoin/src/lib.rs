@@ -1,7 +1,7 @@
 //! Keeps a node's `data/` whole, with copies from its peers.
 //!
-//! There is one mechanism for an empty folder, a lost file and a flipped bit. Whatever is damaged
-//! is unlinked, and [`Site::open`] fetches whatever is missing:
+//! A store's file that is damaged is unlinked, and the next start fetches whatever is missing.
+//! `forewarn-recovery` decides what that is, and [`Site::recover`] gives it the sockets and the files:
 //!
 //! | Missing | Fetched |
 //! |---|---|
@@ -19,7 +19,6 @@
 //! data/rejoin/store/   the candidate store
 //! data/damaged/        unlinked files, kept until they have been replaced
 //! data/offers/         checkpoints on offer to peers
-//! data/copied          see `Opened::copied`
 //! ```
 
 #![forbid(unsafe_code)]
@@ -28,45 +27,38 @@ mod alarms;
 mod archive;
 mod backup;
 mod donor;
+mod failures;
 mod folder;
 mod lender;
 mod log;
-mod mend;
 mod open;
 mod pace;
 mod pool;
 mod protocol;
 mod serve;
-mod standing_in;
 mod unreadable;
 mod upkeep;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-pub use alarms::disk_alarm;
 use alloy_primitives::B256;
 pub use backup::{back_up, read_backup_log, restore};
-pub use donor::DonorFailed;
 use forewarn_config::Upkeep;
-use forewarn_consensus::{Claim, Force};
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::{Far, Log, LogReader, Remains};
+use forewarn_log::{Far, LogReader};
 use forewarn_peers::Peers;
+use forewarn_recovery::Shared;
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{LogId, NodeId};
 pub use lender::Lender;
-pub use open::Opened;
 use parking_lot::Mutex;
-pub use protocol::Standing;
 pub use serve::Server;
-pub use standing_in::OpeningLog;
 
 /// One node's data folder, and the means to fill it.
 pub struct Site {
@@ -83,40 +75,18 @@ pub struct Site {
     copied_log: OnceLock<LogReader>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
-    waiting: Mutex<Option<Alarm>>,
-    /// The log's last entry, while [`Self::open`] waits.
-    waits_at: Mutex<Option<LogId>>,
-    /// The operator's order, and when it was last given.
-    force: Mutex<Option<(Order, Instant)>>,
-    /// See [`Self::claim_in_place`], and when to read it again.
-    claim_in_place: Mutex<Option<((u64, Claim), Instant)>>,
-    /// The disk counts as emptied, and no durable mark says so.
-    is_unmarked_empty: AtomicBool,
-    has_unread: AtomicBool,
-    /// Remains that could not all be read, until the node has caught up.
-    unread: Mutex<Option<Remains>>,
-}
-
-/// To force a start.
-#[derive(Clone)]
-struct Order {
-    force: Force,
-    /// Named as lost too, but they run.
-    running: Vec<NodeId>,
-}
-
-impl Order {
-    /// Whether what node `id` cannot read may be done without.
-    fn names(&self, id: NodeId) -> bool {
-        self.force.lost.contains(&id) || self.running.contains(&id)
-    }
+    pub recovery: Shared,
+    started: Instant,
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
+        let folders = Folders::new(data);
         Self {
+            recovery: Shared::new(peers.id(), disk.clone(), &folders.log),
+            started: Instant::now(),
             data: data.into(),
-            folders: Folders::new(data),
+            folders,
             disk,
             peers,
             genesis,
@@ -124,88 +94,36 @@ impl Site {
             far: Arc::default(),
             copied_log: OnceLock::new(),
             failing: Mutex::default(),
-            waiting: Mutex::default(),
-            waits_at: Mutex::default(),
-            force: Mutex::default(),
-            claim_in_place: Mutex::default(),
-            is_unmarked_empty: false.into(),
-            has_unread: false.into(),
-            unread: Mutex::default(),
         }
     }
 
-    /// What keeps [`Self::open`] from going on, if anything does.
+    /// What keeps [`Self::recover`] from going on, if anything does.
     pub fn waiting(&self) -> Option<Alarm> {
         let hang = || {
             let error = self.copied_log.get()?.check_archive().err()?;
             Some(alarm!(DataIncomplete, "the archive does not answer").in_full(error))
         };
-        self.waiting.lock().clone().or_else(hang)
+        self.recovery.waiting().or_else(hang)
     }
 
-    /// Where the log ended when [`Self::open`] last had to wait.
-    pub fn waits_at(&self) -> Option<LogId> {
-        *self.waits_at.lock()
+    /// The clock that [`Self::recovery`] goes by.
+    pub fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
     }
 
-    /// See [`Opened::copied`]. True unless the folder that was opened is known to have neither mark.
-    pub fn is_emptied(&self) -> bool {
-        self.is_unmarked_empty.load(Ordering::SeqCst)
-            || self
-                .emptied_marks()
-                .iter()
-                .any(|mark| !matches!(self.disk.volume().exists(mark), Ok(false)))
-    }
-
-    /// Has this run count its disk as emptied until it has caught up.
-    pub fn count_as_emptied(&self) {
-        self.is_unmarked_empty.store(true, Ordering::SeqCst);
-    }
-
-    /// Records that the disk may lack what the node once promised, before a repair can hide that.
-    fn mark_emptied(&self) -> anyhow::Result<()> {
-        // An attempt that failed in its last sync has left a mark that is not durable.
-        if self.is_unmarked_empty.swap(true, Ordering::SeqCst)
-            || !self.disk.volume().exists(&self.copied_mark())?
-        {
-            self.disk.replace(self.copied_mark(), b"")?;
-        }
-        self.is_unmarked_empty.store(false, Ordering::SeqCst);
-        Ok(())
-    }
-
-    /// Lets [`Self::open`] give up damaged entries of which none but the lost could have a copy, or the
-    /// unreadable sectors of those that are named but `running`.
-    pub fn force(&self, force: Force, running: Vec<NodeId>) {
-        *self.force.lock() = Some((Order { force, running }, Instant::now()));
-    }
-
-    fn forced_by(&self) -> Option<Order> {
-        let order = self.force.lock().clone();
-        order.filter(|(_, at)| at.elapsed() < Duration::from_millis(Force::LAPSE_MS)).map(|it| it.0)
-    }
-
-    /// Records that the node has caught up, so its log is its own again.
-    pub fn caught_up(&self) {
-        self.is_unmarked_empty.store(false, Ordering::SeqCst);
-        let removed =
-            self.emptied_marks().iter().try_for_each(|mark| folder::remove(&self.disk, mark));
-        let remains = self.unread.lock().take().filter(Remains::is_claim_met);
-        self.note_unread(false);
-        let discarded = remains.map_or(Ok(()), |mut it| it.discard());
-        if let Err(error) = removed.and(discarded.map_err(Into::into)) {
-            tracing::warn!("{error:#}");
-        }
-    }
-
-    /// If `error` is damage, unlinks the file wherever it is held, and says whether that worked.
-    /// It needs no free space, and an open store can still read the file.
+    /// If `error` is damage, discards the file, and says whether that worked.
     fn discard_damaged(&self, error: &forewarn_store::Error) -> bool {
         let forewarn_store::Error::Damaged { path, .. } = error else { return false };
-        tracing::error!("{error}; it will be replaced from a peer");
+        self.discard(path, error).inspect_err(|error| tracing::error!("{error}")).is_ok()
+    }
+
+    /// Unlinks a store's file wherever it is held. It needs no free space, and an open store can still
+    /// read the file.
+    fn discard(&self, path: &Path, damage: impl Display) -> forewarn_recovery::Result<()> {
+        tracing::error!("{damage}; it will be replaced from a peer");
         // Every start sees for itself whether this one is sound, and a copy may just be writing it.
-        if **path == self.folders.genesis.join(folder::MANIFEST) {
-            return true;
+        if path == self.folders.genesis.join(folder::MANIFEST) {
+            return Ok(());
         }
         keep_in(&self.set_aside(), path);
         let mut links = vec![path.to_path_buf()];
@@ -213,8 +131,7 @@ impl Site {
             let dirs = [&self.folders.genesis, &self.folders.store, &self.pool()];
             links.extend(dirs.map(|dir| dir.join(name)));
         }
-        let removed = links.iter().try_for_each(|link| folder::remove(&self.disk, link));
-        removed.inspect_err(|error| tracing::error!("{error:#}")).is_ok()
+        links.iter().try_for_each(|link| folder::remove(&self.disk, link))
     }
 
     fn staging(&self) -> PathBuf {
@@ -235,14 +152,6 @@ impl Site {
 
     fn offers(&self) -> PathBuf {
         self.data.join("offers")
-    }
-
-    fn emptied_marks(&self) -> [PathBuf; 2] {
-        [self.copied_mark(), Log::garbled_mark(&self.folders.log)]
-    }
-
-    fn copied_mark(&self) -> PathBuf {
-        self.data.join("copied")
     }
 }
 

@@ -1,4 +1,4 @@
-//! Copying and mending the log.
+//! Repairing the log's sealed segments, and taking entries from peers for a running node.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -7,86 +7,17 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_config::is_unwritable;
 use forewarn_consensus::Piece;
-use forewarn_log::{LogReader, LogWriter};
+use forewarn_log::LogReader;
+use forewarn_recovery::Reach;
 use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 use rand::seq::IteratorRandom;
 
+use crate::Site;
 use crate::archive::relink;
-use crate::donor::{self, Donor, Reach};
-use crate::{Report, Site};
+use crate::donor::{self, Donor};
 
-const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
-
-/// Makes the log hold all that `donor` has applied. Entries up to `applied`, or the commit mark,
-/// are known here to be committed. Later ones give way to the donor's, as to a leader's.
-/// `copied` is told each index up to which the log has come to be the donor's.
-pub fn copy(
-    donor: &mut Donor,
-    writer: &mut LogWriter,
-    reader: &LogReader,
-    applied: u64,
-    copied: impl Fn(u64),
-) -> Result<()> {
-    // A log that ends before the store is an old one, and may end in entries that never committed.
-    let applied = if reader.end().index < applied { 0 } else { applied };
-    let mark = reader.commit_mark().filter(|&mark| reader.shape().contains(mark));
-    let applied = mark.map_or(applied, |mark| mark.index.max(applied));
-    // The donor's end moves on under load, so each round copies what came during the last. They
-    // end when the rest is little for the leader to send, or when they stop getting shorter.
-    let mut previous = usize::MAX;
-    loop {
-        donor.describe(u64::MAX)?;
-        let bytes = copy_described(donor, writer, reader, applied, &copied)?;
-        if bytes <= LEFT_TO_THE_LEADER_BYTES || bytes >= std::mem::replace(&mut previous, bytes) {
-            return Ok(());
-        }
-    }
-}
-
-/// Copies as far as the donor's description says, and returns how many bytes that was.
-fn copy_described(
-    donor: &mut Donor,
-    writer: &mut LogWriter,
-    reader: &LogReader,
-    applied: u64,
-    copied: impl Fn(u64),
-) -> Result<usize> {
-    // Every donor gives the first entry, applied or not.
-    let (mut shape, end) = (reader.shape(), donor.description.position.index.max(1));
-    // One shared entry proves that all before it are. Each miss goes back a whole term.
-    let mut held = shape.last_index.min(end);
-    while held > 0 && !donor.entries(held, true)?.first().is_some_and(|it| shape.contains(it.id)) {
-        let term_start = shape.term_starts.iter().rfind(|start| start.index <= held);
-        held = term_start.map_or(0, |start| start.index - 1);
-    }
-    let (mut report, mut bytes) = (Report::new("copying the log", "entries", end), 0);
-    while held < end {
-        donor.while_busy(|| copied(held));
-        let entries = donor.entries(held + 1, true)?;
-        held =
-            entries.last().with_context(|| format!("node {} sent no entries", donor.id))?.id.index;
-        let shared = entries.iter().take_while(|it| shape.contains(it.id)).count();
-        if let Some(first) = entries.get(shared).map(|entry| entry.id.index) {
-            if first <= reader.end().index {
-                ensure!(
-                    first > applied,
-                    "entry {first} is committed here, but node {} has committed another",
-                    donor.id
-                );
-                let newest = donor.pieces()?.iter().map(|piece| piece.last().term).max();
-                reader.keep_if_forced_out(first - 1, newest.unwrap_or(0))?;
-                writer.truncate_after(first - 1)?;
-                shape.truncate_after(first - 1);
-            }
-            writer.append(&entries[shared..])?;
-        }
-        bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
-        report.show(held);
-    }
-    Ok(bytes)
-}
 
 impl Site {
     /// Some of the entries that follow `last` in the log of node `id`, committed or not.

@@ -8,13 +8,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Folders;
+use forewarn_recovery::{Context, Result};
 use parking_lot::Mutex;
 
 use crate::Report;
 use crate::donor::Donor;
+use crate::failures::of_store;
 use crate::folder::{self, holds};
 use crate::protocol::{Offer, Part};
 
@@ -46,7 +47,7 @@ impl<'a> Pool<'a> {
         own: &Folders,
         wanted: &BTreeSet<Part>,
     ) -> Result<Self> {
-        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        fs::create_dir_all(&dir).context(format_args!("cannot create {}", dir.display()))?;
         let names: BTreeSet<&str> = wanted.iter().map(|part| &*part.name).collect();
         for file in fs::read_dir(&dir)? {
             let file = file?;
@@ -102,7 +103,7 @@ impl<'a> Pool<'a> {
                 let next = work.lock().lacking.pop_front();
                 match next {
                     Some(part) => self.fetch(donor, part, &work)?,
-                    None if is_alone => return anyhow::Ok(()),
+                    None if is_alone => return Result::<()>::Ok(()),
                     None => donor.idle()?,
                 }
             };
@@ -146,8 +147,8 @@ impl<'a> Pool<'a> {
         file.sync()?;
         if let Err(error) = donor.while_busy(|| forewarn_store::check_part(disk, &partial, drop)) {
             folder::remove(self.disk, &partial)?;
-            return Err(error)
-                .with_context(|| format!("the copy from node {} is unsound", donor.id));
+            return Err(of_store(error))
+                .context(format_args!("the copy from node {} is unsound", donor.id));
         }
         Ok(fs::rename(&partial, &path)?)
     }

@@ -7,15 +7,12 @@
 //! ```
 
 use bytes::Bytes;
+use forewarn_types::LogId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{LogId, Position};
-
-/// Of a file or of entries, in one reply. Writing and syncing it holds a disk for milliseconds.
-pub const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// Answered by a [`Description`], for a node whose store has applied `applied`.
+    /// Answered by a [`Description`](forewarn_recovery::Description), for a node whose store has applied `applied`.
     Describe { applied: u64 },
     /// Answered by an [`Offer`], whose files stay until the call ends.
     Offer,
@@ -33,25 +30,6 @@ pub enum Request {
     Rosters,
     /// Answered by a [`Flag`]: whether the donor's remains have sectors that it cannot read.
     HasUnread,
-}
-
-/// In the order of preference for a donor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    Follower,
-    Leader,
-    /// What it has applied is committed, but may be old.
-    Recovering,
-    /// Its data is not whole yet. It gives only log entries, and calls none committed.
-    Opening,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Description {
-    pub standing: Standing,
-    pub position: Position,
-    /// The log that the asker has yet to apply.
-    pub unapplied_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -131,26 +109,6 @@ impl Wire for Flag {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.flag().map(Self)
-    }
-}
-
-impl Wire for Description {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.standing as u8);
-        for number in [self.position.index, self.position.block, self.unapplied_bytes] {
-            put_varint(out, number);
-        }
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let standings =
-            [Standing::Follower, Standing::Leader, Standing::Recovering, Standing::Opening];
-        let standing = standings.get(usize::from(reader.byte()?));
-        Ok(Self {
-            standing: *standing.ok_or(DecodeError("unknown standing"))?,
-            position: Position { index: reader.varint()?, block: reader.varint()? },
-            unapplied_bytes: reader.varint()?,
-        })
     }
 }
 
@@ -251,7 +209,7 @@ mod tests {
         fn no_bytes_panic_a_decoder(bytes in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..40)) {
             let bytes = Bytes::from(bytes);
             let _ = Request::from_bytes(&bytes);
-            let _ = Reply::<Description>::from_bytes(&bytes);
+            let _ = Reply::<forewarn_recovery::Description>::from_bytes(&bytes);
             let _ = Reply::<Offer>::from_bytes(&bytes);
             let _ = Reply::<Chunk>::from_bytes(&bytes);
             let _ = Reply::<Vec<forewarn_types::Entry>>::from_bytes(&bytes);

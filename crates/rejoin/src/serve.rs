@@ -6,20 +6,20 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
-use forewarn_log::{LogReader, Remains};
+use forewarn_log::LogReader;
 use forewarn_peers::Connection;
+use forewarn_recovery::{CHUNK_BYTES, Description, Source, Standing};
 use forewarn_store::Checkpoint;
+use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, NodeId, Position};
-use parking_lot::RwLock;
 
 use crate::Site;
 use crate::donor::CALL_TIMEOUT;
 use crate::folder::{self, listing};
-use crate::protocol::{CHUNK_BYTES, Chunk, Description, Flag, Offer, Reply, Request, Standing};
+use crate::protocol::{Chunk, Flag, Offer, Reply, Request};
 
 /// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
@@ -53,16 +53,15 @@ impl Drop for Offered {
 impl Server {
     pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
         let mut offered = None;
-        let remains = Remains::none(&self.log);
+        let source = self.site.recovery.source(&self.log);
         converse(call, |request| match request {
             Request::Describe { applied } => reply(self.describe(applied)),
             Request::Offer => reply(self.offer(from, &mut offered)),
             Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
-            Request::Entries { first, committed } => reply(self.entries(first, committed)),
-            Request::Pieces => reply(Ok(remains.pieces())),
-            Request::Run { first } => reply(sound_run(&remains, first)),
-            Request::Rosters => reply(Ok(self.log.shape().last_rosters())),
-            Request::HasUnread => reply(Ok(Flag(self.site.has_unread()))),
+            Request::Entries { first, committed: true } => {
+                reply(source.entries(first, Some(self.ledger.position().index)))
+            }
+            request => answer_from(&source, request),
         })
     }
 
@@ -103,56 +102,24 @@ impl Server {
             disk.read_blocking(&disk.open(path)?, offset, length, Priority::Background)?.into(),
         ))
     }
-
-    fn entries(&self, first: u64, committed: bool) -> Result<Vec<Entry>> {
-        // Taken first: an entry read before it committed may since have been replaced. The first
-        // never is, and after a power cut a store that never flushed has not applied even that:
-        // an emptied node needs it to join the election that would commit anything.
-        let applied = self.ledger.position().index.max(1);
-        // One that waits for its cluster has applied only as far as its store's last flush.
-        let marked = || self.log.commit_mark().filter(|&mark| self.log.shape().contains(mark));
-        let last = match committed {
-            true if first > applied => marked().map_or(applied, |mark| mark.index),
-            true => applied,
-            false => u64::MAX,
-        };
-        let mut entries = self.log.entries(first, CHUNK_BYTES)?;
-        entries.retain(|entry| entry.id.index <= last);
-        Ok(entries)
-    }
 }
 
 /// Serves a call for a node that has nothing open but its log.
-pub fn serve_log(
-    log: &LogReader,
-    remains: &RwLock<Remains>,
-    call: &mut Connection,
-) -> io::Result<()> {
-    let description = Description {
-        standing: Standing::Opening,
-        position: Position::default(),
-        unapplied_bytes: 0,
-    };
-    converse(call, |request| match request {
-        Request::Describe { .. } => reply(Ok(description)),
-        Request::Entries { first, committed: false } => {
-            reply(log.entries(first, CHUNK_BYTES).map_err(Into::into))
-        }
-        Request::Pieces => reply(Ok(remains.read().pieces())),
-        Request::Run { first } => reply(sound_run(&remains.read(), first)),
-        Request::Rosters => reply(Ok(log.shape().last_rosters())),
-        Request::HasUnread => reply(Ok(Flag(remains.read().has_unread()))),
-        Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
-            reply(Err::<Chunk, _>(anyhow!("its own data is not whole yet")))
-        }
-    })
+pub fn serve_log(source: &Source, call: &mut Connection) -> io::Result<()> {
+    converse(call, |request| answer_from(source, request))
 }
 
-/// Empty if the copy is unsound. Any other failure may pass.
-pub fn sound_run(remains: &Remains, first: LogId) -> Result<Vec<Entry>> {
-    match remains.entries(first, CHUNK_BYTES) {
-        Err(forewarn_log::Error::Damaged { .. }) => Ok(Vec::new()),
-        entries => Ok(entries?),
+fn answer_from(source: &Source, request: Request) -> bytes::Bytes {
+    match request {
+        Request::Describe { .. } => Reply(Ok(Description::OPENING)).to_bytes(),
+        Request::Entries { first, committed: false } => reply(source.entries(first, None)),
+        Request::Pieces => Reply(Ok(source.pieces())).to_bytes(),
+        Request::Run { first } => reply(source.run(first)),
+        Request::Rosters => Reply(Ok(source.rosters())).to_bytes(),
+        Request::HasUnread => Reply(Ok(Flag(source.has_unread()))).to_bytes(),
+        Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
+            reply(Err::<Chunk, _>("its own data is not whole yet"))
+        }
     }
 }
 
@@ -170,6 +137,6 @@ fn converse(
     }
 }
 
-fn reply(answer: Result<impl Wire>) -> bytes::Bytes {
+fn reply(answer: Result<impl Wire, impl std::fmt::Display>) -> bytes::Bytes {
     Reply(answer.map_err(|error| format!("{error:#}"))).to_bytes()
 }

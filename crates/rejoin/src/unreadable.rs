@@ -8,12 +8,10 @@
 //! |---|---|---|
 //! | A segment of the log | While the log is open | [`forewarn_log::LogReader::rebuild`] |
 //! | A part of the store or the genesis | At any time | [`parts`] |
-//! | The log's end, its term, or a manifest | At a start | [`start`] |
+//! | The log's end, its term, or a manifest | At a start | [`forewarn_recovery::Action::Blank`] |
 
 pub mod parts;
-mod start;
 
 use std::time::Duration;
 
-/// A read that has failed for this long is not expected to work again.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_millis(forewarn_recovery::PATIENCE_MS);

@@ -14,6 +14,7 @@ use anyhow::Result;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
+use forewarn_recovery::Standing;
 use forewarn_store::Checkpoint;
 use forewarn_types::alarm::{Alarm, Code};
 use metrics::gauge;
@@ -21,7 +22,7 @@ use metrics::gauge;
 use crate::archive::Patrol;
 use crate::archive::moving::{MOVING, Move, Unset};
 use crate::pace::Pace;
-use crate::protocol::{Part, Standing};
+use crate::protocol::Part;
 use crate::serve::Server;
 use crate::unreadable::parts::Watch;
 use crate::{Site, folder, log};
@@ -67,7 +68,7 @@ impl Site {
 
     /// Starts threads that last as long as the process. The log is mended in place. A damaged part
     /// of the store is unlinked and `must_reopen` called, as it is for a missing file: the node should stop using the ledger,
-    /// and the next [`Site::open`] fetches what is missing.
+    /// and the next [`Site::recover`] fetches what is missing.
     pub fn keep_up(
         self: &Arc<Self>,
         ledger: &Ledger,
@@ -93,7 +94,7 @@ impl Site {
         })?;
         let mut watch = Watch::new(self);
         self.repeat("bad-sectors", REPLACING, REPAIR_POLL, move |site| {
-            if site.has_found_entries()? || watch.look(site)? {
+            if site.recovery.has_found_entries()? || watch.look(site)? {
                 restart();
             }
             Ok(())

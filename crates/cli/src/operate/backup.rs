@@ -18,7 +18,7 @@ use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
-use forewarn_rejoin::DonorFailed;
+use forewarn_recovery::{Cause, Failure};
 use forewarn_types::alarm::Code;
 use forewarn_types::{NodeId, Versions};
 
@@ -81,7 +81,7 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
                 mends = true;
             }
             // With no leader, another node may have less than this one.
-            Err(error) if (error.is::<DonorFailed>() || is_unsound(&error)) && head.is_some() => {
+            Err(error) if (is_donors(&error) || is_unsound(&error)) && head.is_some() => {
                 failed.push(donor.id);
                 let Ok(next) = choose(&failed) else { return Err(error) };
                 say(format_args!("{error:#}"));
@@ -190,7 +190,7 @@ impl Cluster {
             (old.as_ref().and_then(Notes::tip), self.authority.certificate());
         let call = || {
             let call = self.call::<()>(donor, &Request::Backup);
-            Ok(call.context(DonorFailed(donor.id))?.1)
+            Ok(call.context(donor_failed(donor.id))?.1)
         };
         let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, head, mends, rate)?;
         let old_halt = Notes::wrong_block(&args.to, old.as_ref())?;
@@ -227,7 +227,7 @@ impl Cluster {
     /// The donor's notes, with a halt that any node knows of.
     fn ask_notes(&self, donor: &Host) -> Result<BackupNotes> {
         let notes = self.ask::<BackupNotes>(donor, &Request::BackupNotes);
-        let mut notes = notes.context(DonorFailed(donor.id))?;
+        let mut notes = notes.context(donor_failed(donor.id))?;
         let survey = self.survey();
         // One that is cut off may not know that its halt is over.
         let alarmed = survey
@@ -249,6 +249,24 @@ fn is_unsound(error: &anyhow::Error) -> bool {
         || error.is::<forewarn_ledger::Error>()
         || matches!(error.downcast_ref(), Some(forewarn_store::Error::Damaged { .. }))
         || error.downcast_ref().is_some_and(forewarn_log::Error::needs_repair)
+        || matches!(
+            cause(error),
+            Some(
+                Cause::LogEntry(_) | Cause::Part(_) | Cause::Disk(forewarn_disk::Fault::Unreadable)
+            )
+        )
+}
+
+fn donor_failed(id: NodeId) -> Failure {
+    Failure::new(Cause::Peer(id), format_args!("cannot copy from node {id}"))
+}
+
+fn is_donors(error: &anyhow::Error) -> bool {
+    matches!(cause(error), Some(Cause::Peer(_) | Cause::PeerGone(_)))
+}
+
+fn cause(error: &anyhow::Error) -> Option<&Cause> {
+    error.downcast_ref().map(|it: &Failure| &it.cause)
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, alarm};
 
 use super::{Phase, Recovery};
 use crate::{Action, Cause, Description, Failure, Finding, Loss, Reach, Result, StoreView};
@@ -133,8 +133,9 @@ impl Recovery {
                 if !matches!(failure.cause, Cause::LogEntry(_)) {
                     self.fetch.candidate_misses = ATTEMPTS;
                 }
+                let failure = failure.or_reason(alarm!(CopyRejected, "it is unsound"));
                 let (remedy, failure) =
-                    (remedy(&failure), failure.context("the copied store is rejected"));
+                    (remedy(&failure), failure.step("the copied store is rejected"));
                 let Some(remedy) = remedy else { return self.fetch_failed(failure) };
                 self.setback = Some(failure);
                 remedy

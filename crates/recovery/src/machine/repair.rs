@@ -3,8 +3,11 @@
 //! An entry is given up only by force, and only when every member has answered that it has no sound
 //! copy. So an attempt that meets any other failure proves nothing, and is made again.
 
+use std::fmt;
+
 use forewarn_disk::Fault;
-use forewarn_types::planted;
+use forewarn_types::alarm::Public;
+use forewarn_types::{NodeId, alarm, planted};
 
 use super::{Ballot, Recovery};
 use crate::{Action, Failure, Finding, Order, Result};
@@ -66,25 +69,15 @@ impl Recovery {
         if order.is_some_and(|it| unread.iter().all(|id| it.names(*id))) && absent.is_empty() {
             return Action::GiveUp(self.log.claim);
         }
-        let (id, block) = (self.settings.id, self.log.last_block);
-        let advice = match absent.is_empty() {
-            true if unread.is_empty() => format!(
-                "To give up this log's blocks after {block}, run `forewarn resume --lost {id}`"
-            ),
-            true => format!(
-                "The members {unread:?} may have it in sectors that they cannot read, and keep trying. \
-                 To give up this log's blocks after {block}, name them in `forewarn resume --lost`"
-            ),
-            false => format!(
-                "Start the members {absent:?}, or name those that are gone for good in \
-                 `forewarn resume --lost`"
-            ),
-        };
-        let (reached, next) = (self.log.claim.best().index, self.last().index + 1);
-        self.repair_later(Failure::other(format_args!(
-            "the log reached entry {reached}, and no member that answers has a sound copy of entry \
-             {next}. {advice}"
-        )))
+        let advice = Advice { own_id: self.settings.id, kept: self.log.last_block, absent, unread };
+        let alarm = alarm!(
+            NoSoundCopy,
+            "the log reached entry {}, and no member that answers has a sound copy of entry {}. {}",
+            self.log.claim.best().index,
+            self.last().index + 1,
+            advice
+        );
+        self.repair_later(alarm.into())
     }
 
     /// A cold start need not wait for a node that lacks only room.
@@ -94,5 +87,37 @@ impl Recovery {
             self.withdraw_ballot();
         }
         self.wait(failure, is_full, Action::Reread)
+    }
+}
+
+/// What to do about a damaged log that no peer can mend past block `kept`.
+struct Advice {
+    own_id: NodeId,
+    kept: u64,
+    absent: Vec<NodeId>,
+    unread: Vec<NodeId>,
+}
+
+impl Public for Advice {}
+
+impl fmt::Display for Advice {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { own_id, kept, absent, unread } = self;
+        match absent.is_empty() {
+            true if unread.is_empty() => write!(
+                out,
+                "To give up this log's blocks after {kept}, run `forewarn resume --lost {own_id}`"
+            ),
+            true => write!(
+                out,
+                "The members {unread:?} may have it in sectors that they cannot read, and keep \
+                 trying. To give up this log's blocks after {kept}, name them in `forewarn resume --lost`"
+            ),
+            false => write!(
+                out,
+                "Start the members {absent:?}, or name those that are gone for good in \
+                 `forewarn resume --lost`"
+            ),
+        }
     }
 }

@@ -9,7 +9,7 @@ use forewarn_consensus::Claim;
 use forewarn_disk::Fault;
 
 use super::{Ballot, PATIENCE_MS, Phase, RETRY_MS, Recovery};
-use crate::{Action, Cause, Failure, Finding, Result};
+use crate::{Action, Failure, Finding, Result};
 
 #[derive(Clone, Debug, Default)]
 pub struct Stall {
@@ -43,7 +43,7 @@ impl Stall {
 impl Recovery {
     /// For a step that no peer can stand in for. It is repeated while the disk is full or failing.
     pub(super) fn insist(&mut self, action: Action, failure: Failure) -> Action {
-        if !may_pass(&failure) {
+        if !failure.may_pass() {
             return Action::Fail(failure);
         }
         let is_late = self.stall.since_ms.is_some_and(|it| self.now_ms >= it + PATIENCE_MS);
@@ -98,10 +98,10 @@ impl Recovery {
                 } else {
                     let rule = "it is replaced only while the cluster has a leader, or enough other \
                                 members answer";
-                    self.pause(Failure::other(rule).context(&retry.failure))
+                    self.pause(Failure::other(rule).after(&retry.failure))
                 }
             }
-            (_, Err(failure)) => self.pause(failure.context(&retry.failure)),
+            (_, Err(failure)) => self.pause(failure.after(&retry.failure)),
             (_, Ok(_)) => self.pause(retry.failure.clone()),
         };
         self.stall.retry = Some(retry);
@@ -118,13 +118,8 @@ impl Recovery {
         }
     }
 
-    /// Says what is lacking, unless that is no news.
     fn pause(&mut self, failure: Failure) -> Action {
-        let failure = failure.context("the data folder is not whole yet");
-        if self.outlook.waiting.as_ref() != Some(&failure) {
-            tracing::warn!("{failure}");
-        }
-        self.outlook.waiting = Some(failure);
+        self.outlook.report(Some(failure));
         Action::Sleep { ms: RETRY_MS }
     }
 }
@@ -134,10 +129,4 @@ impl Retry {
     fn is_of_log(&self) -> bool {
         matches!(self.action, Action::OpenLog { .. })
     }
-}
-
-/// A folder that is set up wrongly stays so. One with a stranger's segment does too, but a node that has
-/// ended shows no alarm.
-pub fn may_pass(failure: &Failure) -> bool {
-    failure.fault().is_some_and(Fault::may_pass) || matches!(failure.cause, Cause::Seam(_))
 }

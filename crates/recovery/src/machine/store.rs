@@ -1,9 +1,9 @@
 //! Opening the store, fitting the log to it, and the end of each attempt.
 
 use forewarn_consensus::Claim;
+use forewarn_types::alarm;
 
 use super::fetch::remedy;
-use super::stall::may_pass;
 use super::{Phase, Recovery};
 use crate::{Action, Cause, Failure, Finding, Loss, Result, ensure};
 
@@ -23,8 +23,8 @@ impl Recovery {
                 self.enter(Phase::ReplacingEnd, Action::Mark(Loss::OtherHistory))
             }
             (Action::OpenStore | Action::Discard(..), Err(failure)) => {
-                let failure = self.compound(Some(failure)).context("cannot open the ledger");
-                if may_pass(&failure) {
+                let failure = self.compound(Some(failure)).step("cannot open the ledger");
+                if failure.may_pass() {
                     self.fail_attempt(Some(failure))
                 } else {
                     Action::Fail(failure)
@@ -70,10 +70,14 @@ impl Recovery {
         Ok(match done {
             Action::AskLogs => {
                 let absent = self.absent(self.order.clone().as_ref());
-                ensure!(
-                    absent.is_empty(),
-                    "the log lacks the store's entry {applied}, and the members {absent:?} do not answer"
-                );
+                if !absent.is_empty() {
+                    return Err(Failure::from(alarm!(
+                        DataIncomplete,
+                        "the log lacks the store's entry {}, and the members {:?} do not answer",
+                        applied,
+                        absent
+                    )));
+                }
                 Action::Reread
             }
             Action::Reread => {

@@ -6,7 +6,7 @@ mod tests;
 use forewarn_block::Block;
 use forewarn_consensus::{Claim, Joint, Piece, Route};
 use forewarn_log::LogWriter;
-use forewarn_types::{Entry, LogId, Payload, Position};
+use forewarn_types::{Entry, LogId, Payload, Position, alarm};
 use metrics::counter;
 
 use crate::{
@@ -155,7 +155,7 @@ impl OpenLog {
                 if entries.is_empty() {
                     return Ok(());
                 }
-                self.writer.append(&entries).context("cannot write the mended log")?;
+                self.writer.append(&entries).step("cannot write the mended log")?;
                 host.progress("mending the log", index, total);
             }
         }
@@ -203,7 +203,8 @@ impl OpenLog {
         match (traces.matches, &entry.payload, traces.next_block) {
             (Some(matches), ..) => Ok(matches),
             (None, Payload::Block { bytes, .. }, Some(next)) => Ok(Block::follows(&next, bytes)?),
-            _ => Err(Failure::other(format_args!(
+            _ => Err(Failure::from(alarm!(
+                DataIncomplete,
                 "too little is left of entry {} to tell whether the members {:?} have a copy of it, \
                  or a rival. To give up what follows it, stop this node, and move its data aside",
                 last.index,

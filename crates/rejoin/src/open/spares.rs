@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::slice;
 use std::time::Instant;
 
-use anyhow::Result;
+use forewarn_recovery::Result;
 use forewarn_store::{Checkpoint, Error, check_part};
 
 use crate::unreadable::PATIENCE;

@@ -11,7 +11,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use forewarn_recovery::{Context, Failure, Result};
 use forewarn_store::Checkpoint;
 
 use super::PATIENCE;
@@ -20,8 +20,6 @@ use crate::pool::Pool;
 use crate::protocol::{Offer, Part};
 use crate::{Site, folder};
 
-/// A start tries this many donors before it tries to open the store as it is.
-const ATTEMPTS: u32 = 3;
 /// Each sample costs its donor a checkpoint, so the pause doubles up to this.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// After a start that could not replace them. Each further try takes the node from its clients.
@@ -41,7 +39,6 @@ pub struct Suspects {
     /// When each will have failed for long enough.
     names: BTreeMap<String, Instant>,
     last: Vec<Part>,
-    attempts: u32,
 }
 
 impl Watch {
@@ -69,7 +66,7 @@ impl Watch {
             (self.due, self.failure) = (Instant::now() + self.pause, format!("{error:#}"));
             self.pause = PAUSE_MAX.min(2 * self.pause);
         }
-        bail!("{name} cannot be read, and {}", self.failure)
+        Err(Failure::other(format_args!("{name} cannot be read, and {}", self.failure)))
     }
 }
 
@@ -81,7 +78,7 @@ impl Suspects {
     }
 
     /// Those that cannot be read now.
-    pub fn confirm(&mut self, site: &Site) -> Vec<Part> {
+    pub fn confirm(&mut self, site: &Site) -> &[Part] {
         // It may have been read by another link, such as the candidate's.
         for read in site.disk.failing_reads(|_| true) {
             let name = read.path().file_name().unwrap_or_default().to_string_lossy();
@@ -94,16 +91,13 @@ impl Suspects {
             .into_iter()
             .partition(|it| site.files_of(it).iter().any(fails));
         sound.iter().for_each(|part| _ = self.names.remove(&part.name));
-        if parts != self.last {
-            (self.last, self.attempts) = (parts.clone(), 0);
-        }
-        parts
+        self.last = parts;
+        &self.last
     }
 
-    /// Whether to copy now, though the store might open.
-    pub fn take_attempt(&mut self) -> bool {
-        self.attempts += 1;
-        !self.last.is_empty() && !self.attempts.is_multiple_of(ATTEMPTS + 1)
+    /// As last confirmed.
+    pub fn parts(&self) -> &[Part] {
+        &self.last
     }
 
     /// For a store that has opened.
@@ -123,14 +117,10 @@ impl Site {
         files.into_iter().filter(|file| file.exists()).collect()
     }
 
-    /// Gives up an unreadable part as damaged, and so its store, if `error` says that the volume has
-    /// no room for a second one. A peer has sent enough to fill it, so there is a sound copy.
-    pub(crate) fn make_room(&self, error: &anyhow::Error, unreadable: &[Part]) {
-        let kind = error.downcast_ref().map(std::io::Error::kind);
+    /// Gives up an unreadable part as damaged, and so its store.
+    pub(crate) fn make_room(&self, unreadable: &[Part]) {
         let is_own = |part: &&Part| !folder::holds(&self.folders.genesis, part);
-        if let Some(Part { name, .. }) = unreadable.iter().find(is_own)
-            && kind == Some(std::io::ErrorKind::StorageFull)
-        {
+        if let Some(Part { name, .. }) = unreadable.iter().find(is_own) {
             let (path, cause) = (self.folders.store.join(name).into(), "it cannot be read");
             self.discard_damaged(&forewarn_store::Error::Damaged { path, offset: 0, cause });
         }
