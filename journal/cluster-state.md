@@ -38,15 +38,13 @@ new settings, which still keep an old program from starting. A new cluster also 
 
 ## Disabled paths
 
-They had gossip once a second, a file on each node, and a majority vote for when that file was damaged. All three are gone.
+They had gossip once a second, a file on each node, and a majority vote for when that file was damaged. The gossip and the vote are gone, and the file holds only what has yet to commit.
+The first version had no file at all, and a node that restarted while there was no leader forgot its finding.
 
 Which blocks a path may have served used to be each node's word when it first heard. Through the log that would recur whenever a restart applied the entry again, and
 an acknowledged alarm would return. Now every block is in doubt until a leader that has applied the order names its last one.
 
-| Cost | Before | Now |
-|---|---|---|
-| A finding is durable | Once the finder has synced a file | Once it commits. With no leader it is only in memory |
-| The sweep's progress | A message to each peer and a file, every second | An entry every 2 s from each follower, while it sweeps |
+The sweep's progress was a message to each peer and a file, every second. It is now an entry every 2 s from each follower, while it sweeps.
 
 A backup's notes still have a copy, since a restore from before damage in the log must not bring a wrong path back.
 

@@ -13,8 +13,12 @@ fn check<T: Wire>(bytes: &Bytes) {
     }
 }
 
-/// No orders make the cluster's state panic, or leave one that cannot be saved.
+/// No orders make the cluster's state panic, or leave one that cannot be saved. Nor does the
+/// file of retired programs, which becomes one.
 fn apply_orders(bytes: &Bytes) {
+    let old = [b"FWRETIRE\x01", &bytes[..]].concat();
+    let _ =
+        forewarn_audit::inherit_retirements(&[&old[..], blake3::hash(&old).as_bytes()].concat());
     let mut state = forewarn_cluster::ClusterState::default();
     for (index, order) in (1..).zip(Vec::from_bytes(bytes).unwrap_or_default()) {
         let _ = state.apply(index, &order);

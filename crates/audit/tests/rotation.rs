@@ -405,6 +405,20 @@ fn the_retired_programs_of_0_4_0_move_to_the_log_and_a_damaged_copy_then_goes_to
     assert!(matches!(inherit_retirements(old), Ok(Some(Command::DisablePaths(_)))));
 }
 
+#[test]
+fn a_finding_that_no_leader_has_taken_outlasts_a_restart() {
+    let mut replicas = Replicas::new();
+    replicas.commit(MISTAKES[3].1);
+    let reports = |it: &RwLock<Option<Auditor>>| it.read().as_ref().unwrap().report().is_some();
+    await_that("a node has found it", || replicas.auditors.iter().any(reports));
+    (0..NODES).for_each(|id| replicas.stop(id));
+    // So that nobody finds it again.
+    replicas.share = 0.0;
+    (0..NODES).for_each(|id| replicas.start(id));
+    assert!(replicas.auditors.iter().any(reports));
+    (0..NODES).for_each(|id| replicas.await_program_alarm(id, &["is retired (block 1"]));
+}
+
 #[track_caller]
 fn await_that(what: &str, holds: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(30);

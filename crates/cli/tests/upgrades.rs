@@ -9,8 +9,7 @@ mod harness;
 use std::fs;
 use std::path::Path;
 
-use alloy_primitives::Address;
-use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use harness::{Devnet, Signal, eventually, succeeds};
 use serde_json::{Value, json};
 
 /// One retired program, for which revm has found block 6 wrong.
@@ -95,7 +94,8 @@ fn a_cluster_with_no_later_version_has_nothing_to_finalize() {
 
 #[cfg(feature = "next-version")]
 mod next_version {
-    use harness::fails;
+    use alloy_primitives::Address;
+    use harness::{Wallet, fails};
 
     use super::*;
 

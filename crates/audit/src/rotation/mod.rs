@@ -130,12 +130,12 @@ impl Auditor {
         let (stop, stopped) = bounded(0);
         let (courier, letters) = Courier::new(
             desk.clone(),
-            (data_dir, disk),
+            (data_dir, disk.clone()),
             cluster.clone(),
             alarm.clone(),
             events.clone(),
         );
-        let recall = Arc::new(Recall::open(data_dir, ledger.clone(), programs));
+        let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
         let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
             Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());

@@ -1,13 +1,14 @@
 //! Keeps this node's compiled paths in step with those that the cluster has disabled.
 //!
 //! A path that this node finds wrong is disabled here at once. It reaches the others through the log, as
-//! does the sweep's progress. Until then it is only in memory.
+//! does the sweep's progress. Until then it waits in `data/retired`, since there may be no leader.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use forewarn_cluster::{Command, DisabledPaths, PathId, Reason, Sweep};
+use forewarn_disk::Disk;
 use forewarn_evm::{Mismatch, ProgramId, Programs};
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::{Reader, Wire};
@@ -21,18 +22,28 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 const _: () = assert!(DisabledPaths::MAX == Programs::RETIRED_MAX);
 
+#[derive(Clone, Copy, PartialEq)]
+enum File {
+    Absent,
+    Sound,
+    Damaged,
+}
+
 pub(super) struct Recall {
     /// The cluster's, and what this node has yet to report. Never held during I/O.
     pub paths: Mutex<DisabledPaths>,
     reported_at: Mutex<Instant>,
-    /// `data/retired`, until the cluster has what it holds, and whether it is sound.
-    old_file: Mutex<Option<(PathBuf, bool)>>,
+    file: Mutex<File>,
+    /// What was last written there.
+    saved: Mutex<DisabledPaths>,
+    path: PathBuf,
+    disk: Disk,
     programs: Programs,
     ledger: Ledger,
 }
 
 impl Recall {
-    pub fn open(data_dir: &Path, ledger: Ledger, programs: Programs) -> Self {
+    pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger, programs: Programs) -> Self {
         let path = data_dir.join(retirements::FILE_NAME);
         let old = retirements::read(&path, ledger.logged_founding()).transpose();
         if let Some(Err(error)) = &old {
@@ -43,11 +54,24 @@ impl Recall {
             );
             programs.suspend(true);
         }
-        let old_file = old.as_ref().map(|it| (path, it.is_ok())).into();
+        let file = Mutex::new(match old {
+            None => File::Absent,
+            Some(Ok(_)) => File::Sound,
+            Some(Err(_)) => File::Damaged,
+        });
         let mut paths = ledger.cluster().disabled_paths().clone();
         old.iter().flatten().for_each(|old| paths.merge(old));
         let (paths, reported_at) = (paths.into(), Instant::now().into());
-        let recall = Self { paths, reported_at, old_file, programs, ledger };
+        let recall = Self {
+            paths,
+            reported_at,
+            file,
+            saved: Mutex::default(),
+            path,
+            disk,
+            programs,
+            ledger,
+        };
         recall.update([]);
         recall
     }
@@ -87,9 +111,10 @@ impl Recall {
         gauge!("forewarn_program_alarm").set(u8::from(self.alarm().is_some()));
         gauge!("forewarn_program_blocks_unchecked").set(left as f64);
         if !is_agreed {
+            self.save(&own);
             return Some(Command::DisablePaths(own.into()));
         }
-        self.remove_old_file(count > 0);
+        self.remove_file(count > 0);
         let news = |sweep: &Sweep| (sweep.through, sweep.first_wrong);
         let mut reported_at = self.reported_at.lock();
         let is_due = left == 0
@@ -101,20 +126,31 @@ impl Recall {
         })
     }
 
+    /// If the disk fails, the next report tries again.
+    fn save(&self, own: &DisabledPaths) {
+        let mut saved = self.saved.lock();
+        if !saved.has_the_paths_of(own)
+            && *self.file.lock() != File::Damaged
+            && self.disk.replace(&self.path, &retirements::export(own)).is_ok()
+        {
+            (*saved, *self.file.lock()) = (own.clone(), File::Sound);
+        }
+    }
+
     /// A damaged one stays until another node's has reached the cluster.
-    fn remove_old_file(&self, has_paths: bool) {
-        let is_removed = |(path, is_sound): &mut (PathBuf, bool)| {
-            (*is_sound || has_paths)
-                && !std::fs::remove_file(path).is_err_and(|it| it.kind() != ErrorKind::NotFound)
-        };
-        if self.old_file.lock().take_if(is_removed).is_some() {
+    fn remove_file(&self, has_paths: bool) {
+        let (mut saved, file) = (self.saved.lock(), *self.file.lock());
+        if (file == File::Sound || file == File::Damaged && has_paths)
+            && !std::fs::remove_file(&self.path).is_err_and(|it| it.kind() != ErrorKind::NotFound)
+        {
+            (*saved, *self.file.lock()) = (DisabledPaths::default(), File::Absent);
             self.programs.suspend(false);
         }
     }
 
     /// For a backup's notes. `None` while this node does not know.
     pub fn export(&self) -> Option<Vec<u8>> {
-        let is_sure = !matches!(*self.old_file.lock(), Some((_, false)));
+        let is_sure = *self.file.lock() != File::Damaged;
         is_sure.then(|| retirements::export(&self.paths.lock()))
     }
 

@@ -1,9 +1,9 @@
-//! Disabled paths outside the log: in a backup's notes, and as the releases up to 0.4.0 kept them.
+//! Disabled paths outside the log: in a backup's notes, and in `data/retired` until the log has them.
 //!
 //! The notes have a copy, so that a restore from before damage in the log, or from a backup that was
 //! made just as a path was found wrong, does not bring that path back.
 //!
-//! Up to 0.4.0 the notes, and each node's `data/retired`, held this between a magic and a BLAKE3 digest:
+//! Both have tagged fields. Up to 0.4.0 they held this between a magic and a BLAKE3 digest:
 //!
 //! ```text
 //! list     path: 4 selector, 4 length of data, 32 code hash; text; flag acknowledged
@@ -30,10 +30,7 @@ pub fn export(paths: &DisabledPaths) -> Vec<u8> {
 
 /// What a restored cluster needs, if anything, to disable the paths in a backup's notes.
 pub fn inherit_retirements(noted: &[u8]) -> Result<Option<Command>, DecodeError> {
-    let paths = match noted.starts_with(OLD_MAGIC) {
-        true => decode_old(noted, 0)?,
-        false => tagged::unseal(MAGIC, noted)?,
-    };
+    let paths = decode(noted, 0)?;
     Ok((paths.iter().count() > 0).then(|| Command::DisablePaths(paths.into())))
 }
 
@@ -41,11 +38,15 @@ pub fn inherit_retirements(noted: &[u8]) -> Result<Option<Command>, DecodeError>
 pub fn read(path: &Path, founded_at: u64) -> io::Result<Option<DisabledPaths>> {
     match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => decode_old(&bytes?, founded_at).map(Some).map_err(io::Error::other),
+        bytes => decode(&bytes?, founded_at).map(Some).map_err(io::Error::other),
     }
 }
 
-fn decode_old(file: &[u8], founded_at: u64) -> Result<DisabledPaths, DecodeError> {
+/// `founded_at` is for the old format, which does not name its chain.
+fn decode(file: &[u8], founded_at: u64) -> Result<DisabledPaths, DecodeError> {
+    if !file.starts_with(OLD_MAGIC) {
+        return tagged::unseal(MAGIC, file);
+    }
     let (body, digest) = file.split_last_chunk::<32>().ok_or(DecodeError("cut short"))?;
     let body = body.strip_prefix(OLD_MAGIC).filter(|_| blake3::hash(body) == *digest);
     let mut reader = Reader::new(body.ok_or(DecodeError("the file does not match its digest"))?);
