@@ -125,20 +125,31 @@ impl Subject {
         })
     }
 
+    /// The keys that its block says it writes, if it has no values from a hint. They can be read before
+    /// its first run.
+    pub fn likely_reads<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Key> {
+        let trail = lineage.claims().trail().ok().filter(|_| self.reads.is_none());
+        trail.into_iter().flat_map(|trail| {
+            trail.written_by(self.index).map(|place| &trail.net(lineage.block(), place).key)
+        })
+    }
+
     /// Executes it, and compares all that its block claims of it. `machine` should be plain revm.
     ///
-    /// `state` gives a key's committed value at any block from the lineage's [floor](Lineage::floor) to
-    /// the parent. If it fails a read or guesses, the result says nothing, so ask it first.
+    /// `state` gives a key's committed value at any block from `applied` to the parent, and `applied` is
+    /// not below the lineage's [floor](Lineage::floor). If it fails a read or guesses, the result says
+    /// nothing, so ask it first.
     pub fn check(
         &self,
         lineage: &Lineage,
         machine: &mut Machine,
-        state: &mut impl StateView,
+        (applied, state): (u64, &mut impl StateView),
     ) -> Result<(), Finding> {
         let (block, index, trail) = (lineage.block(), self.index, lineage.claims().trail()?);
+        assert!(applied >= lineage.floor(), "blocks are missing between the state and the lineage");
         let included = &block.transactions[index];
         self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
-        let mut view = AtItsTurn { subject: self, lineage, trail, state, wrong_old: None };
+        let mut view = AtItsTurn { subject: self, lineage, trail, applied, state, wrong_old: None };
         let executed = machine.execute(
             &mut view,
             &block.env(),
@@ -189,6 +200,7 @@ struct AtItsTurn<'a, S> {
     subject: &'a Subject,
     lineage: &'a Lineage,
     trail: &'a Trail,
+    applied: u64,
     state: &'a mut S,
     wrong_old: Option<Finding>,
 }
@@ -204,7 +216,7 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
         }
         let read = reads.as_ref().and_then(|reads| Some((reads.since, reads.get(key)?)));
         let (since, read) = read.unzip();
-        let held = match lineage.written_after(since.unwrap_or(0), hashed).or(read) {
+        let held = match lineage.written_after(since.unwrap_or(self.applied), hashed).or(read) {
             Some(held) => held.clone(),
             None => self.state.get(key)?,
         };

@@ -220,7 +220,9 @@ impl Chain {
             let mut state =
                 Through(|key: &Key| value(&self.blocks[rng.random_range(first..=parent)].1, key));
             let mut machine = Machine::new(&SPEC);
-            subjects.iter().try_for_each(|it| it.check(&lineage, &mut machine, &mut state))
+            subjects
+                .iter()
+                .try_for_each(|it| it.check(&lineage, &mut machine, (first as u64, &mut state)))
         })
     }
 }

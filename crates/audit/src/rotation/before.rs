@@ -10,9 +10,10 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use crossbeam_channel::{Receiver, bounded};
 use foldhash::{HashMap, HashSet};
+use forewarn_check::Lineage;
 use forewarn_disk::Priority;
 use forewarn_evm::{StateView, Unavailable};
-use forewarn_ledger::{Error, Ledger, Result};
+use forewarn_ledger::{Error, Ledger, Result, View};
 use forewarn_state::{Loaded, Reader, Use, Want};
 use forewarn_types::{Key, Value, Witnesses};
 
@@ -48,7 +49,7 @@ impl Early {
 
 pub(super) struct Before<'a> {
     ledger: &'a Ledger,
-    block: u64,
+    lineage: &'a Lineage,
     priority: Priority,
     known: HashMap<Key, Value>,
     code_room: usize,
@@ -62,11 +63,16 @@ pub(super) struct Before<'a> {
 
 impl<'a> Before<'a> {
     /// Waits for `early`.
-    pub fn new(ledger: &'a Ledger, block: u64, priority: Priority, early: Option<Early>) -> Self {
+    pub fn new(
+        ledger: &'a Ledger,
+        lineage: &'a Lineage,
+        priority: Priority,
+        early: Option<Early>,
+    ) -> Self {
         let known = early.into_iter().flat_map(|early| early.0).collect();
         let (code_room, (may_guess, has_guessed, misses, error)) =
             (CODE_KEPT_BYTES_MAX, <_>::default());
-        Self { ledger, block, priority, known, code_room, may_guess, has_guessed, misses, error }
+        Self { ledger, lineage, priority, known, code_room, may_guess, has_guessed, misses, error }
     }
 
     /// Whether every value since the last call was a true one.
@@ -74,7 +80,20 @@ impl<'a> Before<'a> {
         self.error.take().map_or(Ok(!std::mem::take(&mut self.has_guessed)), Err)
     }
 
+    /// Adds these to the next round of reads.
+    pub fn want<'k>(&mut self, keys: impl Iterator<Item = &'k Key>) -> Result<()> {
+        for key in keys.take(MISSES_MAX) {
+            if !self.known.contains_key(key) && !self.is_overwritten(key)? {
+                self.misses.insert(*key);
+            }
+        }
+        Ok(())
+    }
+
     pub fn read_misses(&mut self, reader: &mut Reader) -> Result<()> {
+        if self.misses.is_empty() {
+            return Ok(());
+        }
         let (priority, witnesses) = (self.priority, &Witnesses::default());
         let want = |(token, key)| Want {
             key,
@@ -110,18 +129,28 @@ impl<'a> Before<'a> {
         Ok(value)
     }
 
+    fn parent(&self) -> Result<View> {
+        Ok(self.ledger.at(self.lineage.block().number() - 1)?.with_priority(self.priority))
+    }
+
+    fn is_overwritten(&self, key: &Key) -> Result<bool> {
+        let may_be_applied = self.ledger.head_number() + 1 >= self.lineage.block().number();
+        Ok(may_be_applied && self.parent()?.is_overwritten(key)?)
+    }
+
     /// The value, if the state may no longer have it.
     fn overwritten(&self, key: &Key) -> Result<Option<Value>> {
-        if self.ledger.head_number() + 1 < self.block {
+        if !self.is_overwritten(key)? {
             return Ok(None);
         }
-        let parent = self.ledger.at(self.block - 1)?.with_priority(self.priority);
-        if !parent.is_overwritten(key)? {
-            return Ok(None);
+        let block = self.lineage.block().number();
+        let mut ancestors = (0..block).rev().map_while(|number| self.lineage.get(number));
+        if let Some(write) = ancestors.find_map(|ancestor| ancestor.write(key)) {
+            return Ok(Some(write.new.clone()));
         }
-        match self.ledger.written_before(key, self.block, self.priority) {
+        match self.ledger.written_before(key, block, self.priority) {
             // That write is from before this node's history, so only the next one's word is left.
-            Err(Error::Doubted { .. }) => parent.value(key).map(Some),
+            Err(Error::Doubted { .. }) => self.parent()?.value(key).map(Some),
             value => value.map(Some),
         }
     }
@@ -131,7 +160,10 @@ impl<'a> Before<'a> {
         let newest = match state.resident(key, Use::Speculative) {
             Some(value) => value,
             // No run goes on past missing code.
-            None if self.may_guess && !matches!(key, Key::Code(_)) => {
+            None if self.may_guess
+                && !matches!(key, Key::Code(_))
+                && !self.is_overwritten(key)? =>
+            {
                 self.has_guessed = true;
                 self.misses.extend((self.misses.len() < MISSES_MAX).then_some(*key));
                 return Ok(Value::Absent);

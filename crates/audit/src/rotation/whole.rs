@@ -63,8 +63,13 @@ pub(super) fn check_old_values(
     Ok(())
 }
 
-pub(super) fn execute_again(ledger: &Ledger, machine: &mut Machine, block: &Block) -> Result<()> {
-    let view = Before::new(ledger, block.number(), Priority::Audit, None);
+pub(super) fn execute_again(
+    ledger: &Ledger,
+    machine: &mut Machine,
+    block: &Arc<Block>,
+) -> Result<()> {
+    let lineage = Lineage::alone(block.clone());
+    let view = Before::new(ledger, &lineage, Priority::Audit, None);
     let mut before = Believing { claimed: ledger.old_values(block).collect(), view };
     let verdict = check_execution(ledger.spec(), machine, &mut before, block);
     before.view.was_exact()?;

@@ -52,8 +52,8 @@ impl Checker {
         let own = Vec::from_iter(block.shares.iter().flat_map(|it| it.transactions_of(self.id)));
         let wanted = own.iter().copied().zip(groundwork(&own));
         let subjects = Subject::identify(SPEC.chain_id, &lineage, wanted)?;
-        subjects
-            .iter()
-            .try_for_each(|it| it.check(&lineage, &mut self.machine, &mut Applied(replica)))
+        subjects.iter().try_for_each(|it| {
+            it.check(&lineage, &mut self.machine, (replica.head().number(), &mut Applied(replica)))
+        })
     }
 }

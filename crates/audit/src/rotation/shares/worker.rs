@@ -119,14 +119,18 @@ impl Worker {
         self.checked[0].increment((wanted.len() - hinted) as u64);
         self.checked[1].increment(hinted as u64);
         let mut subjects = Subject::identify(ledger.spec().chain_id, lineage, wanted)?;
-        let mut before = Before::new(ledger, task.block.number, self.lane.priority(), early);
+        let mut before = Before::new(ledger, lineage, self.lane.priority(), early);
+        // Every read from here on is of this block's state, or a later one's.
+        let applied = ledger.head_number();
+        before.want(subjects.iter().flat_map(|subject| subject.likely_reads(lineage)))?;
         let machine = self.machine.get_or_insert_with(|| Machine::new(ledger.spec()));
         for round in 0.. {
-            // A guess may send a costly transaction a long way, and a stand-in has many threads instead.
-            before.may_guess = round < GUESSING_ROUNDS && self.lane != Lane::Late;
+            before.read_misses(&mut self.reader)?;
+            before.may_guess = round < GUESSING_ROUNDS;
             let mut passed = Vec::with_capacity(subjects.len());
             for subject in std::mem::take(&mut subjects) {
-                match (subject.check(lineage, machine, &mut before), before.was_exact()?) {
+                match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
+                {
                     (_, false) => subjects.push(subject),
                     (Ok(()), true) => passed.push(subject.index()),
                     (Err(finding), true) => return Ok(Outcome::Differed(finding.into())),
@@ -136,7 +140,6 @@ impl Worker {
             if subjects.is_empty() {
                 break;
             }
-            before.read_misses(&mut self.reader)?;
         }
         Ok(Outcome::Passed)
     }
