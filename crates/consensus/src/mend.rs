@@ -168,7 +168,8 @@ impl Claim {
             let last = LogId { term: run.term, index: next.index - 1 };
             let is_news =
                 run.holds(last) && last > reached && last.term < next.term && !own.holds(last);
-            is_news.then_some(Joint { last, next })
+            (is_news && !forewarn_types::planted("forced-start-drops-a-term"))
+                .then_some(Joint { last, next })
         };
         all().filter_map(joint).collect()
     }

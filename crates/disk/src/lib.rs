@@ -164,6 +164,9 @@ impl Disk {
     /// later mounted over it or moved to its place. Otherwise a node that had read one folder would write
     /// into another. [`Volume::check_in_place`] tells when that has happened.
     pub fn pinned(&self, dir: &Path) -> io::Result<Self> {
+        if forewarn_types::planted("late-volume-is-overwritten") {
+            return Ok(self.clone());
+        }
         Ok(Self(self.0.clone(), self.1.pinned(dir)?))
     }
 

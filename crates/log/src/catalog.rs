@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Disk, Priority};
-use forewarn_types::{Entry, Position};
+use forewarn_types::{Entry, Position, planted};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::far::Far;
@@ -148,7 +148,9 @@ impl Shared {
         while walk.segment.end().index < last && walk.segment.table.end() < end {
             walk.term = 0;
             let Some(entry) = walk.step()? else { break };
-            if !self.catalog.read().shape.contains(entry.id) {
+            if !self.catalog.read().shape.contains(entry.id)
+                && !planted("repair-keeps-foreign-records")
+            {
                 walk.segment.table.truncate(walk.segment.table.records() - 1);
                 break;
             }
@@ -248,7 +250,8 @@ impl Catalog {
                             walk.count_from(walk.segment.table.end(), mark::is_readable(disk, dir));
                         is_garbled = rest? != Some(0)
                             && !(disk.volume().exists(&segment::draft_path(dir, end))?
-                                && walk.ends_in_part_of_footer(&shape)?);
+                                && (walk.ends_in_part_of_footer(&shape)?
+                                    || planted("stale-draft-hides-a-lost-write")));
                         None
                     }
                 })

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Kind, Priority, ReadFile};
-use forewarn_types::{Entry, Payload, Position};
+use forewarn_types::{Entry, Payload, Position, planted};
 
 use crate::catalog::Shared;
 use crate::format::Table;
@@ -257,7 +257,9 @@ impl LogReader {
         let mut entries = Vec::with_capacity(bounds.len() - 1);
         entries.extend((first..).zip(bounds.windows(2)).map_while(parse));
         let catalog = self.shared.catalog.read();
-        entries.truncate(entries.iter().take_while(|it| catalog.shape.contains(it.id)).count());
+        let is_own =
+            |it: &&Entry| catalog.shape.contains(it.id) || planted("repair-keeps-foreign-records");
+        entries.truncate(entries.iter().take_while(is_own).count());
         match entries.is_empty() {
             true => Err(damaged(&path(&self.shared.dir, after), first, UNSOUND)),
             false => Ok(entries),

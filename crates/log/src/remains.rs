@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use forewarn_consensus::{Claim, Force, LogShape, Piece};
 use forewarn_disk::{Priority, ReadFile};
-use forewarn_types::{Entry, LogId, Position};
+use forewarn_types::{Entry, LogId, Position, planted};
 
 pub use self::unread::BadSectors;
 use crate::catalog::{Catalog, Shared};
@@ -87,6 +87,9 @@ pub fn set_aside(
 /// Whether the log in `dir`, which now ends with `last`, may have held entries that neither its
 /// remains nor its commit mark name.
 pub fn may_hide_entries(dir: &Path, disk: &Disk, last: LogId) -> Result<bool> {
+    if planted("damage-hides-a-lost-write") {
+        return Ok(false);
+    }
     let (ends, mark) = (End::all(dir, disk)?, mark::read(disk, dir).unwrap_or_default());
     let hides = |end: &End| end.reach.is_none_or(|it| it > end.last().index.max(mark.index));
     // What cut the log short of its mark may have taken more.
@@ -295,7 +298,7 @@ impl End {
                 continue;
             };
             // The segment before the first has a sound footer, and the first is known to follow it.
-            let may_start_term = *after == self.after.index;
+            let may_start_term = *after == self.after.index || planted("stale-segment-is-spliced");
             if first <= last || first.term > last.term && !may_start_term {
                 pieces.push(std::mem::take(&mut piece));
             }

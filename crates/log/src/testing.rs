@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use forewarn_disk::{Disk, Priority};
 use forewarn_types::{Entry, LogId};
 
-use crate::segment::{self, Walk};
+use crate::segment::Walk;
+pub use crate::segment::parse_name;
 use crate::{BadSectors, Result, TERM_FILE, mark, read_number};
 
 /// A sound record.
@@ -20,7 +21,7 @@ pub struct Located {
 /// Those of every segment in `dir`, by file and offset, whatever lies between them.
 pub fn records(dir: &Path, disk: &Disk) -> Result<Vec<Located>> {
     let (names, mut all) = (disk.volume().list(dir)?, Vec::new());
-    for after in names.iter().filter_map(|name| segment::parse_name(name.to_str()?)) {
+    for after in names.iter().filter_map(|name| parse_name(name.to_str()?)) {
         let mut walk = Walk::new(disk, dir, after, Priority::Background)?;
         walk.bad_sectors = Some(BadSectors::default());
         for record in walk.sound_records()? {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_consensus::LogWrite;
 use forewarn_disk::{Fault, Kind, Priority, WriteFile};
-use forewarn_types::{Entry, Position};
+use forewarn_types::{Entry, Position, planted};
 
 use crate::catalog::Shared;
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
@@ -57,7 +57,9 @@ impl LogWriter {
         writer.shared.disk.sync_dir(&writer.shared.dir)?;
         let (file, Shared { disk, catalog, .. }) = (writer.take_file()?, &*writer.shared);
         let uncache = || file.uncache_before(i64::MAX as u64);
-        tail::make_durable(disk, &catalog.read().open, &file, uncache)?;
+        if !planted("failed-sync-is-taken-over") {
+            tail::make_durable(disk, &catalog.read().open, &file, uncache)?;
+        }
         writer.file = Some(file);
         Ok(writer)
     }
@@ -207,7 +209,9 @@ impl LogWriter {
         let (draft, path) = (segment::draft_path(dir, after), segment::path(dir, after));
         // A rename that was said to fail may have left one with no entries.
         let found = disk.volume().stat(&path)?;
-        if found.is_some_and(|it| it.kind == Kind::File && it.bytes > SEGMENT_MAGIC.len() as u64) {
+        if found.is_some_and(|it| it.kind == Kind::File && it.bytes > SEGMENT_MAGIC.len() as u64)
+            && !planted("late-volume-is-overwritten")
+        {
             let cause = format!("{} is in the way, and this log did not make it", path.display());
             return Err(Fault::Foreign.error(cause).into());
         }
@@ -272,5 +276,8 @@ impl LogWriter {
 /// be no next call, and the next run could not read what the device never took.
 fn extend(file: &mut WriteFile, bytes: &[u8], end: u64) -> Result<()> {
     let written = file.write_all_at(bytes, end).and_then(|()| file.sync());
-    Ok(written.inspect_err(|_| drop(file.set_len(end)))?)
+    if written.is_err() && !planted("failed-sync-is-taken-over") {
+        let _ = file.set_len(end);
+    }
+    Ok(written?)
 }

@@ -10,13 +10,13 @@ const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 
 /// Makes the log hold all that `donor` has applied, and returns that index. Entries up to `applied`, or
 /// the commit mark, are known here to be committed. Later ones give way to the donor's, as to a leader's.
-/// `copied` is told each index up to which the log has come to be the donor's.
+/// `copied` is told each index up to which the log has come to be the donor's, before more is added.
 pub async fn copy_log<P: Peer>(
     donor: &mut P,
     writer: &mut LogWriter,
     reader: &LogReader,
     applied: u64,
-    mut copied: impl FnMut(&mut P, u64),
+    mut copied: impl FnMut(&mut P, u64) -> Result<()>,
 ) -> Result<u64> {
     // A log that ends before the store is an old one, and may end in entries that never committed.
     let applied = if reader.end().index < applied { 0 } else { applied };
@@ -42,7 +42,7 @@ async fn copy_up_to<P: Peer>(
     writer: &mut LogWriter,
     reader: &LogReader,
     applied: u64,
-    mut copied: impl FnMut(&mut P, u64),
+    mut copied: impl FnMut(&mut P, u64) -> Result<()>,
 ) -> Result<usize> {
     let (mut shape, id, mut bytes) = (reader.shape(), donor.id(), 0);
     // One shared entry proves that all before it are. Each miss goes back a whole term.
@@ -54,7 +54,7 @@ async fn copy_up_to<P: Peer>(
         held = term_start.map_or(0, |start| start.index - 1);
     }
     while held < end {
-        copied(donor, held);
+        copied(donor, held)?;
         let entries = donor.entries(held + 1, true).await?;
         ensure!(!entries.is_empty(), "node {id} sent no entries");
         held = entries[entries.len() - 1].id.index;

@@ -6,12 +6,12 @@ mod mend;
 use std::path::PathBuf;
 
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, planted};
 
 use self::mend::{Holder, OpenLog};
 use crate::{
-    Action, Cause, Context, Failure, Finding, Host, Input, Peer, Reach, Recovery, Result, Settings,
-    Shared, Standing, copy_log,
+    Action, Cause, Context, Failure, Finding, Host, Input, Loss, Peer, Reach, Recovery, Result,
+    Settings, Shared, Standing, copy_log,
 };
 
 #[derive(Clone, Debug)]
@@ -133,11 +133,16 @@ impl<H: Host> Runner<'_, H> {
             Action::GiveUp(claim) => log.give_up(shared, claim, holders)?,
             Action::DropRemains => log.drop_remains(shared)?,
             Action::CopyLog { donor, applied, archives } => {
+                let term = log.writer.term();
                 let copied = |donor: &mut H::Peer, index| {
                     host.progress("copying the log", index, donor.description().position.index);
                     if archives {
                         host.archive(donor, reader, index);
                     }
+                    // Only now is it known that the cluster has run, whatever the donor said when it was found.
+                    let is_unused =
+                        reader.shape().is_unused(term) && !planted("copying-hides-an-old-disk");
+                    if is_unused { shared.mark(Loss::Unused) } else { Ok(()) }
                 };
                 let donor = only(&mut self.donors, donor);
                 let end = copy_log(donor, &mut log.writer, reader, applied, copied).await?;

@@ -137,7 +137,10 @@ impl Shared {
     pub(crate) fn mark(&self, _: Loss) -> Result<()> {
         let [mark, _] = self.marks();
         // An attempt that failed in its last sync has left a mark that is not durable.
-        if self.is_unmarked_empty.swap(true, SeqCst) || !self.disk.volume().exists(&mark)? {
+        if self.is_unmarked_empty.swap(true, SeqCst)
+            && !forewarn_types::planted("failed-sync-is-believed")
+            || !self.disk.volume().exists(&mark)?
+        {
             self.disk.replace(mark, b"")?;
         }
         self.is_unmarked_empty.store(false, SeqCst);

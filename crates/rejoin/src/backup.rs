@@ -213,7 +213,7 @@ impl Update {
         let pool = Pool::open(disk, pool, &folders, &wanted)?;
         pool.distrust(doubted)?;
         pool.fill(donor, &wanted, Vec::new)?;
-        blocking(copy_log(donor, writer, reader, reader.end().index, |_, _| ()))?;
+        blocking(copy_log(donor, writer, reader, reader.end().index, |_, _| Ok(())))?;
         // A node that is still starting has applied less than it knows to be committed. But if
         // others lead without it, a forced start may have given that up.
         while self.is_leaderless

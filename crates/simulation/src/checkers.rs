@@ -41,6 +41,12 @@ pub enum Promise {
     CurrentHead,
     /// A node is told that it has been removed only once that has committed.
     TrueRemoval,
+    /// A disk that lacks a commit that it acknowledged counts as emptied, unless nothing on it could show that.
+    HonestDisk,
+    /// Only a fault or a forced start destroys the last sound copy of a committed entry.
+    LastCopy,
+    /// Damage to a log is repaired, if any member has a sound copy.
+    Repaired,
     /// The cluster commits again once a majority is well.
     Live,
 }
@@ -123,6 +129,12 @@ impl History {
         for entry in entries {
             self.flushed_by.entry(entry.id).or_insert_with(|| (entry.clone(), 0)).1 |= 1 << node;
         }
+    }
+
+    /// The best committed entry up to `bound` that `node` has flushed. Others may rightly give way.
+    pub fn committed_through(&self, node: NodeId, bound: LogId) -> LogId {
+        let is_its = |id: &LogId| *id <= bound && self.flushed_by[id].1 >> node & 1 == 1;
+        self.committed.iter().map(|it| it.0.id).rfind(is_its).unwrap_or_default()
     }
 
     pub fn flushed_entry(&self, id: LogId) -> Entry {

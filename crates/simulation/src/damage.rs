@@ -1,11 +1,73 @@
-//! Damaging a node's log, and judging whether a cluster that stays stopped had to.
+//! What can be done to a node's volume, and whether a cluster that then stays stopped had to.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use forewarn_consensus::Bug;
-use forewarn_types::NodeId;
+use forewarn_disk::simulated::{Faults, Snapshot};
+use forewarn_log::testing;
+use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
-use crate::disk::{STORE, write_store};
+use crate::disk::{DATA, Files, LOG, STORE, write_store};
+use crate::node::Input;
 use crate::world::{Crash, World};
+
+/// What a disk does not get over by itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    FlipInRecord,
+    /// In any of the log's files: a footer, the term, the commit mark.
+    FlipAnywhere,
+    /// The node may go on running, and the sector may heal.
+    BadSector,
+    /// A power cut, with the sectors of the last write in any order.
+    Tear,
+    LoseSegment,
+    LoseLog,
+    LoseStore,
+    Empty,
+    /// The folder is deployed again.
+    Unused,
+    Old,
+    /// An old copy of the log's files is put over the newer ones.
+    OldSegments,
+}
+
+/// What a volume does at a time of its own, whether or not its node runs.
+pub enum VolumeEvent {
+    Recover,
+    HealSectors,
+    Mount,
+}
+
+impl Harm {
+    pub const ALL: [Self; 11] = {
+        use Harm::*;
+        [
+            FlipInRecord,
+            FlipAnywhere,
+            BadSector,
+            Tear,
+            LoseSegment,
+            LoseLog,
+            LoseStore,
+            Empty,
+            Unused,
+            Old,
+            OldSegments,
+        ]
+    };
+
+    pub fn leaves_a_sign(self) -> bool {
+        !matches!(self, Self::Old | Self::OldSegments)
+    }
+
+    pub fn takes_much(self) -> bool {
+        matches!(self, Self::LoseLog | Self::LoseStore | Self::Empty | Self::Unused)
+    }
+}
 
 impl World {
     /// Cuts a node's power, and flips a bit of the entry at `index`, unless that would leave no sign of how
@@ -30,11 +92,156 @@ impl World {
         }
     }
 
+    /// `backups` are the node's earlier disks, from its first.
+    pub fn harm(&mut self, id: NodeId, harm: Harm, backups: &[Snapshot]) {
+        match harm {
+            Harm::BadSector => {}
+            Harm::Tear => self.crash(id, Crash::Tear),
+            _ => self.crash(id, Crash::PowerLoss),
+        }
+        let (held, owed) = (self.sound_ids(id), self.nodes[usize::from(id)].owed);
+        let is_dead = |entry: &Entry| self.history.entries().all(|it| it.id != entry.id);
+        let has_dead_end = |it: &&Snapshot| Files::of(it).image().log.last().is_some_and(is_dead);
+        let dead = backups.iter().filter(|_| harm == Harm::OldSegments).find(has_dead_end);
+        let old = dead.or(backups.choose(&mut self.rng)).expect("there is the first");
+        let (memory, place) =
+            (self.nodes[usize::from(id)].disk.memory.clone(), self.draw_place(id, harm));
+        if self.setup.trace {
+            eprintln!("{:>6} {harm:?} {id}, near {place:?}", self.now_ms);
+        }
+        match (harm, place) {
+            (Harm::FlipInRecord | Harm::FlipAnywhere, Some((file, at))) => {
+                memory.flip_bit(&file, at)
+            }
+            (Harm::BadSector, Some((file, at)))
+                if matches!(memory.disk().volume().exists(&file), Ok(true)) =>
+            {
+                memory.spoil_sector(&file, at);
+                let ms = 100 << self.rng.random_range(0..12);
+                self.heal_sectors_after(id, ms);
+                // The scrub comes by.
+                let _ = self.process(id).map(|it| it.reader.verify());
+            }
+            (Harm::LoseSegment, Some((file, _))) => {
+                self.swap_disk(id, &self.files(id).without(&file))
+            }
+            (Harm::LoseLog, _) => self.swap_disk(id, &self.files(id).without(LOG.as_ref())),
+            (Harm::LoseStore, _) => self.swap_disk(id, &self.files(id).without(STORE.as_ref())),
+            (Harm::Empty, _) => self.swap_disk(id, &Snapshot::default()),
+            (Harm::Unused, _) => self.swap_disk(id, &backups[0]),
+            (Harm::Old, _) => self.swap_disk(id, old),
+            (Harm::OldSegments, _) => self.swap_disk(
+                id,
+                &self.files(id).under(&Files::of(old), |name| self.is_true_name(name)),
+            ),
+            _ => {}
+        }
+        self.damaged.extend(&held - &self.sound_ids(id));
+        if harm.leaves_a_sign() {
+            self.nodes[usize::from(id)].owed = owed;
+        }
+    }
+
+    /// A byte of the log. Two in three are near its end or a term's, where copies are fewest or hardest to match.
+    fn draw_place(&mut self, id: NodeId, harm: Harm) -> Option<(PathBuf, u64)> {
+        let (files, rng) = (self.files(id), &mut self.rng);
+        if harm == Harm::FlipAnywhere {
+            let (name, bytes) = files.log_files().choose(rng)?.clone();
+            // Not the version in a magic: with no sound record either, such a file is refused, and not mended.
+            let at = bytes.saturating_sub(1 + rng.random_range(0..bytes.clamp(1, 200)));
+            return (at != 7).then(|| (Path::new(LOG).join(name), at));
+        }
+        let records = files.records();
+        let terms = Vec::from_iter(records.chunk_by(|a, b| a.entry.id.term == b.entry.id.term));
+        let (among, back) = match rng.random_range(0..3) {
+            0 => (&records[..], rng.random_range(0..8)),
+            1 => (*terms.choose(rng)?, rng.random_range(0..2)),
+            _ => (&records[..], rng.random_range(0..=records.len())),
+        };
+        let record = among.iter().nth_back(back)?;
+        Some((record.file.clone(), rng.random_range(record.bytes.clone())))
+    }
+
+    /// False for a segment that was named for a block that never committed. Nothing repairs a name.
+    fn is_true_name(&self, name: &str) -> bool {
+        testing::parse_name(name).is_none_or(|after| {
+            let before = self.history.entries().take(after.index as usize);
+            before.filter(|it| matches!(it.payload, Payload::Block { .. })).count() as u64
+                == after.block
+                && after.index <= self.committed()
+        })
+    }
+
+    fn sound_ids(&self, id: NodeId) -> BTreeSet<LogId> {
+        self.backup(id).sound().flatten().map(|it| it.id).collect()
+    }
+
+    pub fn fail_device(&mut self, id: NodeId, faults: Faults, for_ms: u64) {
+        if self.setup.trace {
+            eprintln!("{:>6} {faults:?} {id}, for {for_ms} ms", self.now_ms);
+        }
+        self.nodes[usize::from(id)].disk.memory.set_faults(faults);
+        self.schedule(self.now_ms + for_ms, id, Input::Volume(VolumeEvent::Recover));
+    }
+
+    pub fn heal_sectors_after(&mut self, id: NodeId, ms: u64) {
+        self.schedule(self.now_ms + ms, id, Input::Volume(VolumeEvent::HealSectors));
+    }
+
+    /// The node crashes once it has made so many more changes to its files, and is started again.
+    pub fn doom(&mut self, id: NodeId, changes: u32, how: Crash) {
+        let node = &mut self.nodes[usize::from(id)];
+        node.disk.memory.kill_after(changes);
+        node.doom = Some(how);
+    }
+
+    /// The machine boots again, and its volume comes only after so long.
+    pub fn mount_late(&mut self, id: NodeId, ms: u64) {
+        self.crash(id, Crash::PowerLoss);
+        let node = &mut self.nodes[usize::from(id)];
+        node.unmounted = Some(node.disk.snapshot());
+        node.disk.memory.restore(DATA.as_ref(), &Snapshot::default());
+        self.schedule(self.now_ms + ms, id, Input::Volume(VolumeEvent::Mount));
+    }
+
+    pub fn befall(&mut self, id: NodeId, event: &VolumeEvent) {
+        let node = &mut self.nodes[usize::from(id)];
+        let memory = &node.disk.memory;
+        match event {
+            VolumeEvent::Recover => memory.set_faults(Faults::default()),
+            VolumeEvent::HealSectors => memory.heal_sectors(),
+            VolumeEvent::Mount => {
+                memory.mount(DATA.as_ref(), &node.unmounted.take().expect("it is away"))
+            }
+        }
+    }
+
+    /// How many committed entries come before the first of which none of these nodes has a sound copy, even
+    /// on a volume that is away, or in a sector that may heal.
+    pub fn held_by(&self, ids: impl Iterator<Item = NodeId>) -> u64 {
+        let away = |id: NodeId| self.nodes[usize::from(id)].unmounted.iter().map(Files::of);
+        let all = ids.flat_map(|id| away(id).chain([self.files(id)]));
+        let disks = Vec::from_iter(all.map(|it| it.healed().image()));
+        let is_held = |entry: &&Entry| disks.iter().any(|it| it.copy_of(entry.id) == Some(entry));
+        self.history.entries().take_while(is_held).count() as u64
+    }
+
     /// Whether some node needs an entry that was damaged, and of which no disk has a copy that it can use.
     pub fn lacks_a_last_copy(&self) -> bool {
+        self.ids().any(|id| self.runs(id) && self.waits_in_vain(id))
+    }
+
+    pub fn waits_in_vain(&self, id: NodeId) -> bool {
         let images =
             Vec::from_iter(self.ids().filter(|&id| self.runs(id)).map(|id| self.backup(id)));
-        let disks = Vec::from_iter(&images);
-        disks.iter().any(|disk| disk.waits_in_vain(&disks, &self.damaged))
+        let (own, held) = (self.backup(id), self.sound_ids(id));
+        // An old segment may keep an earlier hole, which is repaired only with the rest of its file.
+        let is_later_hole = |lost: &LogId| {
+            held.range(lost..).next().is_some_and(|it| it.index > lost.index)
+                && held.range(..lost).next_back().is_none_or(|it| it.index < lost.index)
+                && images.iter().all(|it| it.copy_of(*lost).is_none())
+        };
+        own.waits_in_vain(&Vec::from_iter(&images), &self.damaged)
+            || self.damaged.iter().any(is_later_hole)
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use forewarn_consensus::LogWrite;
 use forewarn_disk::simulated::{Memory, Snapshot};
 use forewarn_log::LogWriter;
-use forewarn_types::Entry;
+use forewarn_types::{Entry, LogId};
 
 pub use self::files::{DATA, Files, LOG, STORE, read_store, write_store};
 pub use self::image::Image;
@@ -47,6 +47,12 @@ impl Disk {
     /// What is durable in `data/`.
     pub fn snapshot(&self) -> Snapshot {
         self.memory.snapshot(DATA.as_ref())
+    }
+
+    /// The last entry that is durable, and that no waiting write would remove.
+    pub fn acknowledged(&self) -> LogId {
+        let kept = self.flushed.iter().zip(&self.written.log).rfind(|(a, b)| a.id == b.id);
+        kept.map_or_else(LogId::default, |(entry, _)| entry.id)
     }
 
     pub fn write(&mut self, ticket: u64, write: LogWrite) {

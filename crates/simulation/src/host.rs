@@ -89,7 +89,7 @@ impl World {
         let process = process.as_mut().expect("it runs");
         let applied = process.mailbox.note_applied();
         process.core.applied(applied);
-        if self.rng.random_bool(0.2)
+        if self.rng.random_bool(self.setup.flush_share)
             && let Some(last) = disk.written.log[..applied.min(process.announced) as usize].last()
         {
             let _ = write_store(run.as_ref().expect("it runs").disk(), STORE, last.id);

@@ -8,6 +8,7 @@ use forewarn_block::Block;
 use forewarn_consensus::{
     Alarm, Core, Event, LogWrite, Message, Origin, Output, Status, Wait, Witnessed,
 };
+use forewarn_disk::simulated::Snapshot;
 use forewarn_log::{LogReader, LogWriter};
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
@@ -15,6 +16,7 @@ use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
+use crate::damage::VolumeEvent;
 use crate::disk::Disk;
 use crate::host::Waiter;
 use crate::payments::{Memory, Replica, Station, Term, WiringBug};
@@ -26,6 +28,12 @@ const WRITE_RETRY_MS: u64 = 100;
 #[derive(Default)]
 pub struct Node {
     pub disk: Disk,
+    /// Its volume, while that is away.
+    pub unmounted: Option<Snapshot>,
+    /// The best entry that its disk has acknowledged, and must either match or admit to have lost.
+    pub owed: LogId,
+    /// How it crashes, once its volume says that the time has come.
+    pub doom: Option<Crash>,
     pub run: Option<Run>,
     pub process: Option<Process>,
     pub alarm: Option<Alarm>,
@@ -76,6 +84,7 @@ pub enum Input {
     /// Likewise.
     Poll,
     Upkeep,
+    Volume(VolumeEvent),
     /// Encoded, so that the codec is under test too.
     Message {
         from: NodeId,
@@ -104,12 +113,28 @@ pub enum Input {
     },
 }
 
+impl Node {
+    /// False while it runs on a folder that its volume has yet to hide, or has hidden.
+    pub fn is_on_its_volume(&self) -> bool {
+        let is_in_place = |run: &Run| run.disk().volume().check_in_place().is_ok();
+        self.unmounted.is_none() && self.run.as_ref().is_some_and(is_in_place)
+    }
+}
+
+impl Input {
+    /// Whether it comes even if the run that it was meant for has ended.
+    pub fn outlasts_a_run(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::Payments { .. } | Self::Volume(_))
+    }
+}
+
 impl World {
     pub fn handle(&mut self, id: NodeId, input: Input) -> Checked {
         let now_ms = self.now_ms;
         match &input {
             Input::Wake => return self.wake(id),
             Input::Upkeep => self.keep_up(id),
+            Input::Volume(event) => self.befall(id, event),
             Input::Timer => self.borrow_end(id),
             Input::Poll if !self.is_up(id) => self.poll(id),
             Input::Message { from, bytes } if !self.is_up(id) => {
@@ -131,7 +156,7 @@ impl World {
                 }
                 self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
             }
-            Input::Wake | Input::Poll | Input::Upkeep => return Ok(()),
+            Input::Wake | Input::Poll | Input::Upkeep | Input::Volume(_) => return Ok(()),
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }
@@ -153,6 +178,10 @@ impl World {
                                 self.history.flushed(id, &entries);
                             }
                             core.flushed(now_ms, ticket);
+                        }
+                        Err(error) if self.setup.trace => {
+                            eprintln!("{now_ms:>6} node {id}: {error}");
+                            break true;
                         }
                         outcome => break outcome.is_err(),
                     }
@@ -345,6 +374,7 @@ impl World {
                 })?;
                 let _ = run.shared.caught_up();
                 node.origin = Origin::Original;
+                node.owed = LogId::default();
                 self.recovered.insert(id);
                 // At once, as a real node does, or it would pass for a snapshot still.
                 if self.setup.takes_snapshots {

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use forewarn_consensus::{Message, StandIn};
+use forewarn_consensus::{Bug, Message, StandIn};
 use forewarn_disk::Disk;
 use forewarn_recovery::{Opened, Order, Phase, Result, Settings, Shared, Source};
 use forewarn_types::NodeId;
@@ -122,6 +122,24 @@ impl World {
             Some(Ok(opened)) => {
                 self.mended += u64::from(run.has_mended);
                 host.0.source.replace(Some(shared.source(&opened.reader)));
+                let (log, owed) =
+                    (opened.reader.shape(), self.history.committed_through(id, node.owed));
+                let admits_loss = shared.is_emptied() || log.is_unused(opened.writer.term());
+                // That bug is let through, to show what it then costs.
+                let is_spared = self.setup.consensus.bug == Some(Bug::VoteWithCutLog);
+                require(
+                    log.last() >= owed || admits_loss || is_spared,
+                    Promise::HonestDisk,
+                    || {
+                        format!(
+                            "node {id} passes for sound at {:?}, but acknowledged {owed:?}",
+                            log.last()
+                        )
+                    },
+                )?;
+                if log.last() >= owed {
+                    node.owed = Default::default();
+                }
                 self.boot(id, opened);
             }
             Some(Err(failure)) => {

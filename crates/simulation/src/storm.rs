@@ -16,6 +16,7 @@
 
 mod loss;
 mod snapshots;
+mod volumes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 pub use self::loss::run_with_loss;
 pub use self::snapshots::run_with_snapshots;
+pub use self::volumes::run_on_bad_volumes;
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::disk::Files;
 use crate::network::Weather;
@@ -51,6 +53,8 @@ pub struct Report {
     pub faults: u64,
     pub old_disks: u64,
     pub mended_logs: u64,
+    pub harms: u64,
+    pub was_forced: bool,
     /// It ended in a wait for a damaged entry that has no sound copy.
     pub stayed_stopped: bool,
     /// Committed blocks that a forced start gave up, and their transactions.
@@ -151,7 +155,7 @@ pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violati
 pub fn run_forced(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
     let mut storm = Storm::draw(seed, adjust);
     storm.rage()?;
-    storm.force()
+    storm.force(0, |_, _| {})
 }
 
 impl Storm {
@@ -306,7 +310,12 @@ impl Storm {
         world.run_for(2 * OUTAGE_MS_MAX).map(|()| (side, rest))
     }
 
-    fn force(mut self) -> Result<Report, Violation> {
+    /// `before_start` is called for each node that returns, and may keep it at fault for up to `fault_ms`.
+    fn force(
+        mut self,
+        fault_ms: u64,
+        before_start: fn(&mut World, NodeId),
+    ) -> Result<Report, Violation> {
         let world = &mut self.world;
         world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
         world.heal();
@@ -319,24 +328,32 @@ impl Storm {
         let mut late = lost.split_off(world.rng.random_range(0..=(lost.len() - 2) / 2));
         late.extend(world.ids().filter(|&id| !world.history.members.contains(id)));
         lost.extend(world.ids().filter(|&id| world.nodes[usize::from(id)].removed));
-        // With no copy of even the first entry, there is no cluster to start. That is settled before
+        // With no copy of even the first entry, or of any state, there is no cluster to start. That is settled before
         // any node runs, so that one which throws its log away earns no excuse.
         let first = world.history.entries().next().expect("set-up made it").id;
         let is_bare = |id| lost.contains(&id) || world.backup(id).copy_of(first).is_none();
-        let is_hopeless = world.history.members.ids().all(is_bare);
+        let lacks_state = |id| lost.contains(&id) || world.files(id).store().is_none();
+        let members = &world.history.members;
+        let is_hopeless = members.ids().all(is_bare) || members.ids().all(lacks_state);
         world.force_without(&lost);
         for id in late {
+            before_start(world, id);
             world.start(id);
             let gap_ms = [0, 100, 2 * world.setup.consensus.forced_patience_ms];
             let gap_ms = *gap_ms.choose(&mut world.rng).expect("there are options");
             world.run_for(if world.leader().is_none() { gap_ms } else { 0 })?;
         }
         // The operator's choice between rivals counts against the one limit.
-        let deadline_ms = world.now_ms + world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX;
+        let deadline_ms =
+            world.now_ms + fault_ms + world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX;
         world.choose_sides(deadline_ms - world.now_ms)?;
         let settled = world.settle(deadline_ms.saturating_sub(world.now_ms));
+        // A start does not read old segments, so no force gives up an entry of which only they had copies.
+        let has_old_hole = |id| world.is_up(id) && world.waits_in_vain(id);
         match settled {
-            Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {
+            Err(Violation { promise: Promise::Live, .. })
+                if is_hopeless || world.history.members.ids().any(has_old_hole) =>
+            {
                 self.report.stayed_stopped = true
             }
             settled => self.report.settle_ms = settled?,

@@ -3,12 +3,14 @@
 
 use std::io;
 
+use forewarn_disk::simulated::Faults;
 use forewarn_log::LogReader;
 use forewarn_recovery::Source;
-use forewarn_types::NodeId;
+use forewarn_types::{Entry, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::checkers::{Checked, Promise, require};
 use crate::node::{Input, Node};
 use crate::world::{Crash, World};
 
@@ -24,10 +26,50 @@ impl World {
         if let Some(process) = process
             && let Some(&index) = process.reader.all_damage().choose(&mut self.rng)
         {
-            self.mended += u64::from(self.repair(id, &process.reader, index));
+            let log = process.reader.clone();
+            self.mended += u64::from(self.repair(id, &log, index));
+            let sealed = self.process(id).expect("it runs").writer.seal_if_asked();
+            // The very sector that it must write next is bad. Only the operator's restart mends that.
+            if sealed.is_err()
+                && self.nodes[usize::from(id)].disk.memory.faults() == Faults::default()
+            {
+                return self.restart(id, Crash::Kill);
+            }
         }
         let at_ms = self.now_ms + self.rng.random_range(1..=TURN_MS_MAX);
         self.schedule(at_ms, id, Input::Upkeep);
+    }
+
+    /// Whether a node has caught up, on its own volume, and knows of no damage.
+    pub fn is_sound(&self, id: NodeId) -> bool {
+        let node = &self.nodes[usize::from(id)];
+        let is_undamaged = node.process.as_ref().is_some_and(|it| it.reader.damage().is_none());
+        self.is_recovered(id) && node.is_on_its_volume() && is_undamaged
+    }
+
+    /// Requires every member to come to give each committed entry from its own files, and to find no damage there.
+    pub fn scrub(&mut self, limit_ms: u64) -> Checked {
+        let deadline_ms = self.now_ms + limit_ms;
+        let flaw = |world: &Self, id: NodeId| {
+            let Some(process) = &world.nodes[usize::from(id)].process else {
+                return Some(world.describe(id));
+            };
+            let differs = |entry: &&Entry| {
+                !process.reader.entries(entry.id.index, 1).is_ok_and(|it| it.first() == Some(entry))
+            };
+            let wrong = world.history.entries().take(process.announced as usize).find(differs);
+            let damage = process.reader.verify().err().map(|it| it.to_string());
+            damage.or(wrong.map(|it| format!("it does not give {:?}", it.id)))
+        };
+        while let Some((id, flaw)) = self.ids().find_map(|id| Some((id, flaw(self, id)?))) {
+            if self.now_ms >= deadline_ms {
+                return require(self.lacks_a_last_copy(), Promise::Repaired, || {
+                    format!("node {id}: {flaw}")
+                });
+            }
+            self.run_for(TURN_MS_MAX)?;
+        }
+        Ok(())
     }
 
     /// Returns whether the segment that holds `index` is sound again.
@@ -38,10 +80,18 @@ impl World {
                 sources.find_map(|it| log.own_among(first, it.entries(first, None).ok()?).ok());
             entries.ok_or(io::Error::other("no peer gives it"))
         };
-        match log.is_unreadable(index) {
-            true => log.rebuild(index, &log.segment_path(index), fetch, || Ok(())).is_ok(),
-            false => log.repair(index, fetch).is_ok(),
+        let repaired = match log.is_unreadable(index).then(|| log.ask_to_rebuild(index)) {
+            None => log.repair(index, fetch).map(drop),
+            Some(Some(index)) => log.rebuild(index, &log.segment_path(index), fetch, || Ok(())),
+            Some(None) => return false,
+        };
+        if self.setup.trace {
+            eprintln!(
+                "{:>6} node {id}: the repair at entry {index} gave {repaired:?}",
+                self.now_ms
+            );
         }
+        repaired.is_ok()
     }
 
     /// What node `to` answers from, if a call from `from` reaches it now.

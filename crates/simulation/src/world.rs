@@ -27,6 +27,8 @@ pub struct Setup {
     pub spares: NodeId,
     pub block_gap_ms_max: u64,
     pub segment_bytes: u64,
+    /// The chance that a turn of the applier ends in a flush of the store.
+    pub flush_share: f64,
     /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
     pub copy_ms_max: u64,
     /// Whether some disks that have a log do so too, as if they had lost their stores.
@@ -55,6 +57,7 @@ impl Setup {
             spares: 0,
             block_gap_ms_max: 20,
             segment_bytes: u64::MAX,
+            flush_share: 0.2,
             copy_ms_max: 0,
             copies_stores: false,
             remembers: false,
@@ -75,6 +78,8 @@ pub enum Crash {
     Kill,
     /// The machine dies: peers hear nothing, and unsynced writes may be lost.
     PowerLoss,
+    /// The same, on a file system that may make a file longer before it has written the new sectors.
+    Tear,
 }
 
 pub struct World {
@@ -111,6 +116,7 @@ impl World {
         forewarn_types::PLANTED_HERE.set(match setup.wiring_bug {
             Some(WiringBug::StaleFill) => "no-lease-check",
             Some(WiringBug::TrustWitness) => "trusted-witness",
+            Some(WiringBug::Recovery(name)) => name,
             _ if setup.consensus.bug == Some(Bug::VoteWithCutLog) => "vote-with-cut-log",
             _ => "",
         });
@@ -190,15 +196,17 @@ impl World {
     }
 
     /// The operator forces a start without `lost`. From now on, losing an entry is excused only if
-    /// no other member has it on a sound disk.
+    /// no other member has a sound copy of it, or of some entry before it.
     pub fn force_without(&mut self, lost: &[NodeId]) {
         let members: Vec<_> = self.history.members.ids().collect();
-        let held = |&id: &NodeId| {
-            let disk = self.backup(id);
-            let shared = self.history.entries().zip(&disk.log).take_while(|(a, b)| a == b).count();
-            (disk.is_whole() && !lost.contains(&id)).then_some(shared as u64)
-        };
-        let kept = members.iter().filter_map(held).max().unwrap_or(0).max(1);
+        let kept = self.held_by(members.iter().copied().filter(|id| !lost.contains(id))).max(1);
+        for id in self.ids().filter(|_| self.setup.trace) {
+            eprintln!(
+                "{:>6} node {id} has {}, and {kept} must be kept",
+                self.now_ms,
+                self.backup(id)
+            );
+        }
         (self.overridden, self.force) = (true, Some(Force { members, lost: lost.into() }));
         // A store that is ahead of its damaged log is copied again.
         for id in self.ids().filter(|id| !lost.contains(id)) {
@@ -287,6 +295,9 @@ impl World {
 
     pub fn crash(&mut self, id: NodeId, how: Crash) {
         let node = &mut self.nodes[usize::from(id)];
+        if node.is_on_its_volume() {
+            node.owed = node.owed.max(node.disk.acknowledged());
+        }
         if let Some(process) = &mut node.process {
             // It may have come any way through the writes that it had begun.
             node.disk
@@ -297,21 +308,20 @@ impl World {
         match how {
             Crash::Kill => node.disk.memory.restart(),
             Crash::PowerLoss => node.disk.memory.cut_power(Tearing::Ordered),
+            Crash::Tear => node.disk.memory.cut_power(Tearing::Unordered),
         }
-        node.process = None;
+        (node.process, node.doom) = (None, None);
         if node.run.take().is_none() {
             return;
         }
-        if how == Crash::PowerLoss {
+        if how != Crash::Kill {
             // The note is never synced.
             node.memory.settled *= self.now_ms % 2;
         }
         node.disk = Disk::idle(node.disk.memory.clone());
         self.recovered.remove(&id);
         // Messages under way may still reach the node's next run.
-        self.agenda.retain(|_, (to, input)| {
-            *to != id || matches!(input, Input::Message { .. } | Input::Payments { .. })
-        });
+        self.agenda.retain(|_, (to, input)| *to != id || input.outlasts_a_run());
         if how == Crash::Kill {
             self.ids().for_each(|peer| self.reset_link(peer, id));
         }
@@ -335,7 +345,8 @@ impl World {
     /// Cuts a node's power, if it runs, and swaps its disk.
     pub fn swap_disk(&mut self, id: NodeId, data: &Snapshot) {
         self.crash(id, Crash::PowerLoss);
-        let disk = &mut self.nodes[usize::from(id)].disk;
+        let Node { disk, owed, .. } = &mut self.nodes[usize::from(id)];
+        *owed = LogId::default();
         disk.memory.restore(DATA.as_ref(), data);
         disk.memory.set_faults(Faults::default());
         *disk = Disk::idle(disk.memory.clone());
@@ -426,6 +437,10 @@ impl World {
                 Some(until_ms) if until_ms > at_ms => self.schedule(until_ms, id, input),
                 _ => self.handle(id, input)?,
             }
+            let node = &self.nodes[usize::from(id)];
+            if let Some(how) = node.doom.filter(|_| node.disk.memory.is_dead()) {
+                self.restart(id, how);
+            }
         }
         Ok(Some(self.now_ms - start_ms))
     }
@@ -452,7 +467,8 @@ impl World {
         let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
         let took_ms = self.run_until(limit_ms, all_settled)?;
         require(took_ms.is_some(), Promise::Live, || {
-            let describe = |id| format!("\n  node {id}: {}", self.describe(id));
+            let describe =
+                |id| format!("\n  node {id}: {}. It has {}", self.describe(id), self.backup(id));
             format!("not settled in {limit_ms} ms{}", self.ids().map(describe).collect::<String>())
         })?;
         Ok(took_ms.unwrap_or(limit_ms))
@@ -482,9 +498,8 @@ impl World {
         self.nodes[usize::from(id)].process.as_mut()
     }
 
-    /// Only a message outlasts the run of the node that it was meant for.
     pub fn schedule(&mut self, at_ms: u64, id: NodeId, input: Input) {
-        if self.runs(id) || matches!(input, Input::Message { .. } | Input::Payments { .. }) {
+        if self.runs(id) || input.outlasts_a_run() {
             self.scheduled += 1;
             self.agenda.insert((at_ms, self.scheduled), (id, input));
         }

@@ -414,6 +414,8 @@ fn a_run_that_is_killed_as_it_mends_the_log_leaves_the_blocks_before_the_damage(
         let (command, mut killed) = (backup(&devnet, &[]), Command::new("strace"));
         killed.args(["-f", "-e", &format!("trace={calls}")]);
         killed.args(["-e", &format!("inject={calls}:error=EIO:signal=KILL"), "-P"]);
+        // A backup names its files from the folder that it holds open.
+        killed.arg(path.strip_prefix(backup_dir(&devnet).join("data")).unwrap()).arg("-P");
         killed.arg(path).arg(command.get_program()).args(command.get_args());
         let said = String::from_utf8(killed.output().unwrap().stderr).unwrap();
         assert!(said.contains("killed by SIGKILL"), "{calls} {path:?}: {said}");

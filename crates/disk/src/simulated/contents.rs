@@ -25,6 +25,8 @@ pub struct Contents {
     /// Their sync failed. Like Linux, the cache still gives them, and no later sync writes them.
     forgotten: Sectors,
     bad: BTreeSet<usize>,
+    /// The last that was written, while it is still in the cache.
+    warm: Option<usize>,
 }
 
 fn sectors(bytes: Range<usize>) -> Range<usize> {
@@ -46,17 +48,20 @@ impl Contents {
         self.bad.range(sectors(range.clone())).next().is_none().then(|| &self.cached[range])
     }
 
-    /// A bad sector heals if all of it is written. Otherwise it would have to be read first, and this
-    /// returns false.
+    /// A bad sector heals if all of it is written, or it is in the cache.
+    /// Otherwise it would have to be read first, and this returns false.
     pub fn write(&mut self, bytes: &[u8], offset: usize) -> bool {
         let end = offset + bytes.len();
-        let is_covered = |it: &usize| offset <= it * SECTOR_BYTES && self.span(*it).end <= end;
+        let is_covered = |it: &usize| {
+            self.warm == Some(*it) || offset <= it * SECTOR_BYTES && self.span(*it).end <= end
+        };
         if !self.bad.range(sectors(offset..end)).all(is_covered) {
             return false;
         }
         self.bad.retain(|sector| !sectors(offset..end).contains(sector));
         if !bytes.is_empty() {
             self.touch(offset..end);
+            self.warm = sectors(offset..end).last();
             let cached = Arc::make_mut(&mut self.cached);
             cached.resize(end.max(cached.len()), 0);
             cached[offset..end].copy_from_slice(bytes);
@@ -82,6 +87,7 @@ impl Contents {
     }
 
     pub fn uncache_before(&mut self, offset: usize) {
+        self.warm.take_if(|sector| *sector < offset / SECTOR_BYTES);
         let later = self.forgotten.split_off(&(offset / SECTOR_BYTES));
         std::mem::replace(&mut self.forgotten, later).into_iter().for_each(|it| self.revert(it));
     }

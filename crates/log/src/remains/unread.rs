@@ -77,6 +77,9 @@ impl Log {
     pub fn keep_unread(dir: &Path, disk: &Disk, file: &Path) -> Result<()> {
         let name = file.file_name().and_then(|name| name.to_str());
         let Some(after) = name.and_then(segment::parse_name) else { return Ok(()) };
+        if forewarn_types::planted("passing-fault-blanks-the-only-copies") {
+            return Ok(());
+        }
         // No log has term 0 past its first entry, so the name vouches for nothing before the file.
         let folder = format!("0-{}{TAG}{}", after.index, disk.open(file)?.stat()?.id.inode);
         let kept = dir.join(REMAINS_DIR).join(folder);

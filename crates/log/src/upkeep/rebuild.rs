@@ -53,15 +53,24 @@ impl LogReader {
     /// The segment to rebuild for the sake of the one that holds `index`. The writer keeps its file,
     /// so it is asked to seal that: see [`crate::LogWriter::seal_if_asked`]. But the one before goes
     /// first, or a device that fails every read would get a new segment for each entry.
-    pub fn next_to_rebuild(&self, index: u64) -> Result<u64> {
+    /// `None` until the writer has done so.
+    pub fn ask_to_rebuild(&self, index: u64) -> Option<u64> {
         let Bounds { after, sealed, .. } = self.bounds(index);
         let previous = self.bounds(after.index).after.index + 1;
         if sealed {
-            return Ok(index);
+            return Some(index);
         } else if after.index > 0 && self.shared.damage.lock().contains(&previous) {
-            return Ok(previous);
+            return Some(previous);
         }
         self.shared.wants_seal.store(true, Relaxed);
+        None
+    }
+
+    /// The same, but it waits for the seal.
+    pub fn next_to_rebuild(&self, index: u64) -> Result<u64> {
+        if let Some(index) = self.ask_to_rebuild(index) {
+            return Ok(index);
+        }
         let asked = Instant::now();
         while !self.bounds(index).sealed {
             if asked.elapsed() > SEAL_PATIENCE {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use forewarn_types::{NodeId, alarm};
 
 use super::{Phase, Recovery};
-use crate::{Action, Cause, Description, Failure, Finding, Loss, Reach, Result, StoreView};
+use crate::{Action, Cause, Description, Failure, Finding, Reach, Result, StoreView};
 
 /// A node this far behind copies the log from a follower, to spare the leader.
 const FAR_BEHIND_SEGMENTS: u64 = 2;
@@ -100,7 +100,6 @@ impl Recovery {
                 Ok(donor) => self.fetch_from(donor),
                 Err(failure) => self.fetch_failed(failure),
             },
-            (Action::Mark(_), _) => self.fetch_state(),
             (Action::FetchState { donor, .. }, Ok(found)) => {
                 if let Finding::Candidate(position) = found {
                     (self.fetch.candidate, self.fetch.candidate_misses) = (Some(position.index), 0);
@@ -184,11 +183,7 @@ impl Recovery {
     fn fetch_from(&mut self, donor @ (id, description): (NodeId, Description)) -> Action {
         tracing::info!(donor = id, block = description.position.block, "copying");
         (self.fetch.donor, self.outlook.ballot) = (Some(donor), self.sound_ballot);
-        let has_run = description.position.index > self.last().index;
-        match self.log.shape.is_unused(self.log.term) && has_run {
-            true => Action::Mark(Loss::Unused),
-            false => self.fetch_state(),
-        }
+        self.fetch_state()
     }
 
     fn fetch_state(&mut self) -> Action {
@@ -219,7 +214,8 @@ impl Recovery {
         // A peer has sent enough to fill the volume, so there is a sound copy.
         let needs_room = failure.cause == Cause::NoSpace && !self.fetch.unreadable.is_empty();
         self.setback = Some(failure);
-        if self.last().index < self.applied() {
+        // Even a store that has applied nothing needs the first entry, which may be only beside no store.
+        if self.survey.store.is_some() && self.last().index < self.applied().max(1) {
             self.enter(Phase::ReachingStore, Action::AskLogs)
         } else if needs_room {
             self.enter(Phase::Fetching, Action::MakeRoom)

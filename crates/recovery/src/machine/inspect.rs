@@ -34,7 +34,9 @@ impl Recovery {
         if self.last().index == 0 && self.log.claim.last.index == 0 {
             tracing::warn!("there is no log: this node will copy its data from a peer");
             Some(Loss::NoLog)
-        } else if reach < self.settings.remembered || reach.index < self.applied() {
+        } else if (reach < self.settings.remembered || reach.index < self.applied())
+            && !forewarn_types::planted("copying-hides-an-old-disk")
+        {
             tracing::warn!("the log is older than what this node once applied");
             Some(Loss::OldLog)
         } else {

@@ -27,9 +27,10 @@ impl Recovery {
         let order = self.order.as_ref().filter(|order| order.names(self.settings.id));
         let is_lost = |id| order.is_some_and(|order| order.names(id));
         let is_awaited = |id| id != self.settings.id && !answers(id, Standing::Opening);
-        // Others that cannot read vote meanwhile, but nobody can lead without the best log.
+        // Others that cannot read vote meanwhile, but nobody can lead without the best log, nor while a
+        // node can show nothing to vote by.
         members.ids().all(|id| !is_awaited(id) || is_lost(id))
-            || count(Standing::Opening) >= members.majority() && own > Some(best.last)
+            || count(Standing::Opening) >= members.majority() && own.is_none_or(|it| it > best.last)
     }
 
     /// The members that may hold more than those that answered. They are called from now on.

@@ -23,7 +23,8 @@ impl Recovery {
             // fails here is tried again with them.
             (Action::Mend { with_peers: false, .. }, _) if !is_met => Action::AskLogs,
             (Action::Mend { .. }, outcome) if !is_met => {
-                self.setback = outcome.err();
+                self.setback =
+                    outcome.err().filter(|_| !planted("forced-start-gives-up-after-any-failure"));
                 Action::Refute { newest: self.running_end() }
             }
             (_, Err(failure)) => self.repair_later(failure),

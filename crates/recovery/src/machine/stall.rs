@@ -9,7 +9,7 @@ use forewarn_consensus::Claim;
 use forewarn_disk::Fault;
 
 use super::{Ballot, PATIENCE_MS, Phase, RETRY_MS, Recovery};
-use crate::{Action, Failure, Finding, Result};
+use crate::{Action, Cause, Failure, Finding, Result};
 
 #[derive(Clone, Debug, Default)]
 pub struct Stall {
@@ -92,7 +92,8 @@ impl Recovery {
                 Action::AskLogs
             }
             (Action::AskLogs, _) => {
-                let own = self.stall.in_place.map(|(_, claim)| claim.last);
+                let is_shown = |claim: &Claim| claim.best().index >= self.outlook.unnoted;
+                let own = self.stall.in_place.map(|it| it.1).filter(is_shown).map(|it| it.last);
                 if self.may_blank(retry.is_of_log(), own) {
                     Action::Blank(self.stall.bad_file.clone())
                 } else {
@@ -112,9 +113,13 @@ impl Recovery {
         if let Some((term, claim)) = self.stall.in_place.filter(|_| retry.votes) {
             self.outlook.ballot = Ballot::Stuck { term, claim };
         }
-        match retry.may_blank {
-            true => Action::FindBadFile { of_log: retry.is_of_log() },
-            false => self.pause(retry.failure.clone()),
+        match retry.failure.cause {
+            _ if retry.may_blank => Action::FindBadFile { of_log: retry.is_of_log() },
+            // As when a copy must cut a sealed segment whose footer is damaged.
+            Cause::LogEntry(index) if self.outlook.phase > Phase::Inspecting => {
+                Action::RepairEntry(index)
+            }
+            _ => self.pause(retry.failure.clone()),
         }
     }
 

@@ -66,7 +66,7 @@ impl Recovery {
     }
 
     fn reach_store(&mut self, done: Action) -> Result<Action> {
-        let (applied, end) = (self.applied(), self.last().index);
+        let (applied, end) = (self.applied().max(1), self.last().index);
         Ok(match done {
             Action::AskLogs => {
                 let absent = self.absent(self.order.clone().as_ref());

@@ -1,12 +1,13 @@
 //! A machine's files, as seen from outside its process. The log is the product's. The store is one file,
 //! which names the last entry that it has applied.
 
+use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 
 use forewarn_consensus::LogWrite;
 use forewarn_disk::simulated::{Memory, Snapshot};
-use forewarn_disk::{Disk, Priority};
+use forewarn_disk::{Disk, Kind, Priority};
 use forewarn_log::Log;
 use forewarn_log::testing::{self, Located};
 use forewarn_types::wire::{Reader, Wire};
@@ -53,6 +54,44 @@ impl Files {
         self.0.snapshot(DATA.as_ref())
     }
 
+    /// A file or a folder.
+    pub fn without(self, path: &Path) -> Snapshot {
+        let disk = self.0.disk();
+        let removed = disk.volume().remove_dir_all(path);
+        removed.and_then(|()| disk.sync_dir(path.with_file_name("."))).expect("nothing fails here");
+        self.snapshot()
+    }
+
+    /// With what can be read of the files of `old`'s log copied over these.
+    pub fn under(self, old: &Self, is_copied: impl Fn(&str) -> bool) -> Snapshot {
+        for (name, _) in old.log_files().iter().filter(|it| is_copied(&it.0.to_string_lossy())) {
+            let path = Path::new(LOG).join(name);
+            let _ =
+                old.0.disk().volume().read(&path).and_then(|it| self.0.disk().replace(path, &it));
+        }
+        self.snapshot()
+    }
+
+    pub fn healed(self) -> Self {
+        self.0.heal_sectors();
+        self
+    }
+
+    /// Each with its length.
+    pub fn log_files(&self) -> Vec<(OsString, u64)> {
+        let disk = self.0.disk();
+        let file = |name: OsString| {
+            let stat = disk.volume().stat(&Path::new(LOG).join(&name)).ok()??;
+            (stat.kind == Kind::File).then_some((name, stat.bytes))
+        };
+        disk.volume().list(LOG.as_ref()).into_iter().flatten().filter_map(file).collect()
+    }
+
+    /// Whether it has a store, and shows that the cluster has committed something.
+    pub fn has_run(&self) -> bool {
+        self.store().is_some() && self.commit_mark().is_some_and(|it| it.term > 0)
+    }
+
     pub fn image(&self) -> Image {
         let (dir, disk) = (Path::new(LOG), self.0.disk());
         let entries =
@@ -60,8 +99,12 @@ impl Files {
         let folders = disk.volume().list(&dir.join("remains")).unwrap_or_default();
         let mut remains =
             Vec::from_iter(folders.iter().map(|it| entries(&dir.join("remains").join(it))));
-        let mut log = entries(dir);
-        let sound = (1..).zip(&log).take_while(|(index, it)| it.id.index == *index).count();
+        let mut log = Vec::from_iter(self.untorn_records().into_iter().map(|it| it.entry));
+        let mut last = LogId::default();
+        let follows = |it: &&Entry| {
+            it.id.index == last.index + 1 && it.id > std::mem::replace(&mut last, it.id)
+        };
+        let sound = log.iter().take_while(follows).count();
         remains.push(log.split_off(sound));
         let in_order = |a: &Entry, b: &Entry| a.id < b.id;
         let remains = remains.iter().flat_map(|it| it.chunk_by(in_order)).map(Vec::from).collect();
@@ -94,6 +137,21 @@ impl Files {
 
     pub fn set_commit_mark(&self, mark: Option<LogId>) {
         testing::set_commit_mark(LOG.as_ref(), &self.0.disk(), mark).expect("nothing fails here");
+    }
+
+    /// Without those that follow a hole in the last write, which looks torn unless the mark is past it.
+    fn untorn_records(&self) -> Vec<Located> {
+        let (mut records, marked) = (self.records(), self.commit_mark().unwrap_or_default());
+        let first = records.last().map_or(0, |it| it.write_start);
+        let start = records.iter().rposition(|it| it.entry.id.index < first).map_or(0, |at| at + 1);
+        let whole = (first..)
+            .zip(&records[start..])
+            .take_while(|(index, it)| it.entry.id.index == *index)
+            .count();
+        if marked.index < first + whole as u64 {
+            records.truncate(start + whole);
+        }
+        records
     }
 
     fn records_in(&self, dir: &Path) -> Vec<Located> {

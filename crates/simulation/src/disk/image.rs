@@ -1,8 +1,9 @@
 //! What a disk holds, as entries and not as bytes. Checkers judge a disk by this, and stories describe one.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
-use forewarn_consensus::{Claim, LogShape, LogWrite};
+use forewarn_consensus::{Claim, LogShape, LogWrite, Piece};
 use forewarn_types::{Entry, LogId};
 
 /// The default is an empty disk.
@@ -71,5 +72,15 @@ impl Image {
 
     pub fn sound(&self) -> impl Iterator<Item = &[Entry]> {
         [&self.log].into_iter().chain(&self.remains).map(Vec::as_slice)
+    }
+}
+
+impl fmt::Display for Image {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for Piece(runs) in self.sound().map(|it| it.iter().map(|entry| entry.id).collect()) {
+            runs.iter().try_for_each(|it| write!(out, "{}.{}-{} ", it.term, it.first, it.last))?;
+            write!(out, "| ")?;
+        }
+        write!(out, "mark {:?}, store {}, emptied {}", self.commit_mark, self.applied, self.copied)
     }
 }

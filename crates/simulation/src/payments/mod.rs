@@ -64,6 +64,8 @@ pub enum WiringBug {
     TrustWitness,
     /// One in the pipeline itself.
     Pipeline(forewarn_pipeline::planted::Bug),
+    /// One in the log or in recovery, by its name there.
+    Recovery(&'static str),
 }
 
 /// The pipeline's clock runs fast, so that holds expire within a run.

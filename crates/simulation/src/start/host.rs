@@ -33,6 +33,8 @@ pub struct Inner {
     /// Why the start is pending.
     pub wish: Cell<Option<Wish>>,
     pub source: RefCell<Option<Source>>,
+    /// By its settings.
+    seeds: Members,
     members: RefCell<Members>,
     /// No copy of a store ends before this.
     copied_at_ms: u64,
@@ -70,7 +72,9 @@ impl World {
             (Some(status), _) => {
                 status.members.contains(to) || status.followers.iter().any(|it| it.id == to)
             }
-            (None, run) => run.as_ref().is_some_and(|it| it.host.0.members.borrow().contains(to)),
+            (None, run) => run.as_ref().is_some_and(|it| {
+                it.host.0.seeds.contains(to) || it.host.0.members.borrow().contains(to)
+            }),
         }
     }
 
@@ -100,13 +104,23 @@ impl World {
 impl Host {
     pub fn new(
         id: NodeId,
-        members: Members,
+        seeds: Members,
         disk: Disk,
         lacks_parts: bool,
         copied_at_ms: u64,
     ) -> Self {
-        let ((now_ms, wish, source), members) = (Default::default(), members.into());
-        Self(Rc::new(Inner { id, disk, now_ms, wish, source, members, copied_at_ms, lacks_parts }))
+        let (now_ms, wish, source, members) = Default::default();
+        Self(Rc::new(Inner {
+            id,
+            disk,
+            now_ms,
+            wish,
+            source,
+            seeds,
+            members,
+            copied_at_ms,
+            lacks_parts,
+        }))
     }
 
     async fn wish(&self, wish: Wish) {

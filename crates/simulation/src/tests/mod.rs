@@ -1,3 +1,4 @@
 mod recovery;
 mod stories;
 mod storms;
+mod volumes;

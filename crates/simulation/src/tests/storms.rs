@@ -51,7 +51,7 @@ fn snapshots_that_no_node_is_a_witness_against_are_caught() {
 }
 
 /// So that the storms have shown something.
-fn assert_often(reports: &[Report], one_in: usize, what: &str, did: fn(&Report) -> bool) {
+pub fn assert_often(reports: &[Report], one_in: usize, what: &str, did: fn(&Report) -> bool) {
     let count = reports.iter().filter(|report| did(report)).count();
     println!("{count} {what}");
     assert!(count * one_in > reports.len() || reports.len() < 100, "only {count} {what}");
@@ -108,7 +108,7 @@ fn a_dismissal_before_its_commit_is_caught() {
     assert_caught(in_core(Bug::DismissBeforeCommit), Promise::TrueRemoval);
 }
 
-fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) -> Vec<Report> {
+pub fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) -> Vec<Report> {
     let seeds = env::var("SEEDS").unwrap_or("0..100".into());
     let parse = |(first, end): (&str, &str)| first.parse().ok().zip(end.parse::<u64>().ok());
     let (first, end) = seeds.split_once("..").and_then(parse).expect("SEEDS is FIRST..END");
