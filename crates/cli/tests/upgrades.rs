@@ -48,6 +48,8 @@ fn await_retired(devnet: &Devnet) {
 #[test]
 fn a_program_that_0_4_0_retired_on_one_node_or_in_a_backup_stays_retired() {
     let mut devnet = Devnet::start(5, &[]);
+    // With `next-version`, `status` would otherwise list its reminder as a problem.
+    succeeds(&mut devnet.command(&["finalize-upgrade"]));
     let (backup, file) = (devnet.scratch().join("backup"), devnet.node_dir(2).join("data/retired"));
     succeeds(devnet.command(&["backup", "--no-verify"]).arg("--to").arg(&backup));
     devnet.end_node(2, Signal::TERM);
