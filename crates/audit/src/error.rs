@@ -20,11 +20,6 @@ pub enum Error {
     State { block: u64, entries: u64, scanned: B256, expected: B256 },
     #[error("the store is at entry {}, block {}, which the log does not hold", .0.index, .0.block)]
     Position(Position),
-    #[error(
-        "the store's index does not match the log: its {held} postings differ from the {expected} \
-         that the blocks give"
-    )]
-    Postings { held: u64, expected: u64 },
     #[error("the genesis is {found}, but the node's configuration names {configured}")]
     Genesis { found: B256, configured: B256 },
     #[error(

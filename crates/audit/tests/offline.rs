@@ -11,10 +11,10 @@ use forewarn_audit::{Progress, Report, replay, verify};
 use forewarn_block::seal_correction;
 use forewarn_config::FolderLock;
 use forewarn_disk::Disk;
+use forewarn_ledger::Folders;
 use forewarn_ledger::testing::{StoppedChain, TestChain, Wallet, register_slot};
-use forewarn_ledger::{Folders, correction_tag, postings};
 use forewarn_log::Log;
-use forewarn_store::{Posting, Store};
+use forewarn_store::Store;
 use forewarn_types::{Entry, LogId, Payload, Position, Value, Write};
 
 type Check = fn(&Path, &Progress) -> forewarn_audit::Result<Report>;
@@ -71,9 +71,9 @@ fn rewrite_log(node: &StoppedChain, change: impl FnOnce(&mut Vec<Entry>)) {
 }
 
 /// Changes a store through its own code, so that its checksums are right.
-fn rewrite_store(dir: &Path, writes: &[Write], postings: &[Posting]) {
+fn rewrite_store(dir: &Path, writes: &[Write]) {
     let store = Store::open(dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    store.apply(store.position(), writes, postings).unwrap();
+    store.apply(store.position(), writes).unwrap();
     store.flush().unwrap();
 }
 
@@ -119,18 +119,11 @@ fn a_store_without_postings_of_corrections_passes_and_serves_true_history() {
         entry(2, 5, Payload::Block { number: 3, bytes }),
         entry(3, 6, Payload::Blank),
     ]);
-    let blocks = [1, 2, 3].map(|number| chain.ledger.block(number).unwrap().unwrap());
-    let (position, salt) = (chain.ledger.position(), chain.ledger.store().salt());
-    let node = chain.stop();
-
-    let mut held: Vec<_> = blocks.iter().flat_map(|block| postings(&salt, block)).collect();
-    held.retain(|posting| posting.tag != correction_tag(&salt));
-    let dir = Folders::new(&node.data_dir()).store;
-    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    assert_eq!(store.position().block, 0);
-    store.apply(position, &wrong.writes, &held).unwrap();
-    store.flush().unwrap();
-    drop(store);
+    chain.ledger.store().flush().unwrap();
+    let (head, node) = (chain.ledger.head(), chain.stop());
+    let folders = Folders::new(&node.data_dir());
+    forewarn_store::rewrite_as_legacy(&folders.store, &[(&head.hash[..], 3)]).unwrap();
+    std::fs::remove_dir_all(folders.index).unwrap();
 
     assert_eq!(verify(node.node_dir(), &Progress::default()).unwrap().store_block, 3);
     let chain = node.start(TestChain::OPTIONS);
@@ -184,7 +177,7 @@ fn a_changed_added_or_deleted_value_with_sound_checksums_is_found() {
     for (slot, new) in [(1, one.clone()), (999, one), (1, Value::Absent)] {
         let node = crashed_node();
         let write = Write { key: register_slot(slot), old: Value::Absent, new };
-        rewrite_store(&Folders::new(&node.data_dir()).store, &[write], &[]);
+        rewrite_store(&Folders::new(&node.data_dir()).store, &[write]);
         assert_both_fail(&node, "the state at block 6 does not match its state root");
     }
 }
@@ -193,15 +186,18 @@ fn a_changed_added_or_deleted_value_with_sound_checksums_is_found() {
 fn a_changed_genesis_state_with_sound_checksums_is_found() {
     let node = crashed_node();
     let write = Write { key: register_slot(999), old: Value::Absent, new: Value::slot(U256::ONE) };
-    rewrite_store(&Folders::new(&node.data_dir()).genesis, &[write], &[]);
+    rewrite_store(&Folders::new(&node.data_dir()).genesis, &[write]);
     assert_both_fail(&node, "the state at block 0 does not match its state root");
 }
 
 #[test]
-fn a_false_posting_with_sound_checksums_is_found() {
+fn a_damaged_index_is_found() {
     let node = crashed_node();
-    rewrite_store(&Folders::new(&node.data_dir()).store, &[], &[Posting { tag: 8, block: 6 }]);
-    assert_both_fail(&node, "the store's index does not match the log");
+    let run = Folders::new(&node.data_dir()).index.read_dir().unwrap().next().unwrap().unwrap();
+    let mut bytes = std::fs::read(run.path()).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(run.path(), bytes).unwrap();
+    assert_both_fail(&node, ".run is damaged at offset");
 }
 
 #[test]

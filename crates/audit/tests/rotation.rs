@@ -373,7 +373,7 @@ fn a_stale_value_that_a_later_block_repeats_is_laid_to_the_first_and_not_to_its_
     (0..NODES).for_each(|id| replicas.stop(id));
     let ledger = &replicas.chains[0].ledger;
     let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::ONE) };
-    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    ledger.state().apply(ledger.position(), &[rot]).unwrap();
     (0..2).for_each(|_| replicas.commit(SOUND));
     (0..NODES).for_each(|id| replicas.start(id));
     let block = replicas.chains[0].ledger.committed_block(1).unwrap();
@@ -488,7 +488,7 @@ fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
     let old = ledger.store().get_blocking(&key, Priority::Query).unwrap();
     let new =
         Value::Account(Account { balance: old.account().balance + U256::ONE, ..old.account() });
-    ledger.store().apply(ledger.position(), &[Write { key, old, new }], &[]).unwrap();
+    ledger.store().apply(ledger.position(), &[Write { key, old, new }]).unwrap();
     replicas.commit(SOUND);
     replicas.await_halt(0, 1, "the block takes it to hold");
     assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
@@ -519,7 +519,7 @@ fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
     replicas.commit_calls([Wallet::new(1).register(2, 1)], SOUND);
     let ledger = &replicas.chains[3].ledger;
     let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::MAX) };
-    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    ledger.state().apply(ledger.position(), &[rot]).unwrap();
     replicas.commit(SOUND);
 
     replicas.await_alarm(3, |alarm| matches!(alarm, Some(Alarm::Damaged(it)) if it.block == 2));
@@ -660,7 +660,7 @@ fn a_wrong_old_value_that_the_leaders_own_state_held_retires_no_program() {
     let ledger = &replicas.chains[0].ledger;
     let new = Value::slot(U256::from(667));
     let rot = Write { key: register_slot(1), old: Value::Absent, new };
-    ledger.state().apply(ledger.position(), &[rot], &[]).unwrap();
+    ledger.state().apply(ledger.position(), &[rot]).unwrap();
     let (words, mistake) = MISTAKES[6];
     replicas.commit(mistake);
     (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
@@ -712,7 +712,7 @@ fn with_a_block_of_a_former_leader(maker: NodeId, has_shares: bool) -> Replicas 
     let account = chain.ledger.at(0).unwrap().value(&Key::Account(REGISTER)).unwrap().account();
     let [_, (_, stop)] = contract(REGISTER, &[0]);
     let rot = Write { key: Key::Code(account.code_hash), old: Value::Absent, new: stop };
-    chain.ledger.state().apply(chain.ledger.position(), &[rot], &[]).unwrap();
+    chain.ledger.state().apply(chain.ledger.position(), &[rot]).unwrap();
     let call = replicas.wallet.register(1, 1);
     let entry = if has_shares {
         seal(chain, maker, [call], SOUND)

@@ -23,7 +23,7 @@ fn cluster(leader: u8, invented: &[Address]) -> Devnet {
     let new = Value::Account(Account { balance: U256::from(1000), ..Account::default() });
     for &address in invented {
         let write = Write { key: Key::Account(address), old: Value::Absent, new: new.clone() };
-        store.apply(store.position(), &[write], &[]).unwrap();
+        store.apply(store.position(), &[write]).unwrap();
     }
     store.flush().unwrap();
     drop(store);

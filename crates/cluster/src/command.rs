@@ -45,6 +45,9 @@ pub enum Command {
     /// An operator has seen the alarm about these. They stay disabled.
     #[n(4)]
     AcknowledgePaths(#[n(0)] Vec<Raw<PathId>>),
+    /// From the next block on, a period of history ends at so many bytes of blocks.
+    #[n(8)]
+    SetPeriod(#[n(0)] u64),
 }
 
 tagged_wire!(Order, Command);
@@ -61,6 +64,7 @@ impl Command {
             Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
                 Versions::FIRST
             }
+            Self::SetPeriod(_) => Versions::FIRST,
         }
     }
 
@@ -69,6 +73,7 @@ impl Command {
         match self {
             Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
+            Self::SetPeriod(_) => true,
         }
     }
 
@@ -79,6 +84,7 @@ impl Command {
             Self::Announce(_) | Self::RaiseVersion(_) => true,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) => false,
+            Self::SetPeriod(_) => false,
         }
     }
 
@@ -97,6 +103,7 @@ impl fmt::Display for Command {
             Self::DisablePaths(all) => write!(out, "retire programs, {} in all", all.iter().len()),
             Self::NoteSweep(_) => write!(out, "note the check of retired programs' calls"),
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
+            Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
         }
     }
 }

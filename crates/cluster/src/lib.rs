@@ -23,6 +23,7 @@
 mod command;
 mod nodes;
 mod paths;
+mod periods;
 mod state;
 mod sweep;
 mod versions;
@@ -30,5 +31,6 @@ mod versions;
 pub use command::{Command, Order, Orderer};
 pub use nodes::Nodes;
 pub use paths::{DisabledPaths, PathId, Progress, Reason};
+pub use periods::Periods;
 pub use state::{ClusterState, Outcome, Record, Stamp};
 pub use sweep::{STRIPES, Sweep, Verdict};

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::versions::Versioning;
-use crate::{Command, DisabledPaths, Nodes, Order, Orderer};
+use crate::{Command, DisabledPaths, Nodes, Order, Orderer, Periods};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -24,6 +24,8 @@ pub struct ClusterState {
     versioning: Versioning,
     #[cbor(n(2), default)]
     disabled_paths: DisabledPaths,
+    #[cbor(n(3), default)]
+    periods: Periods,
 }
 
 /// Who ordered something, and when.
@@ -71,6 +73,15 @@ impl ClusterState {
         &self.disabled_paths
     }
 
+    pub fn periods(&self) -> &Periods {
+        &self.periods
+    }
+
+    /// After each order: says which block follows it.
+    pub fn date(&mut self, next_block: u64) {
+        self.periods.date(next_block);
+    }
+
     /// The newest orders, oldest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.records.iter()
@@ -116,6 +127,7 @@ impl ClusterState {
             Command::DisablePaths(paths) => next.disabled_paths.add(paths),
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
+            Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
         }
         Ok(next)
     }

@@ -57,8 +57,7 @@ programs = {programs}
 # node's other threads. With false it is plain revm, at three to seven times the cost.
 stretches = {stretches}
 
-# Serve state only this many blocks back, and drop its index for the rest. If you raise it, the node
-# makes that index again. Blocks, receipts and logs are kept regardless.
+# Serve state only this many blocks back. Nothing is deleted.
 {history_blocks}
 
 # Threads for requests, signatures and warming. Left out, the node counts its cores.

@@ -12,7 +12,7 @@ use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use forewarn_block::{Block, Body, Included, Tip, Unsealed};
 use forewarn_disk::Disk;
-use forewarn_ledger::{Folders, postings, read_genesis};
+use forewarn_ledger::{Folders, Tagger, read_genesis};
 use forewarn_log::Log;
 use forewarn_store::Salt;
 use forewarn_types::{BlockEnv, Key, Write, thread_cpu_time};
@@ -65,7 +65,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         })
         .unzip();
     lap("seal");
-    let posted: usize = sealed.iter().map(|block| postings(&Salt([1; 16]), block).len()).sum();
+    let posted: usize =
+        sealed.iter().map(|block| Tagger(Salt([1; 16])).posted(block).tags.len()).sum();
     lap("index");
     let memory: usize = sealed.iter().map(|block| block.memory_bytes()).sum();
     sealed.into_iter().filter_map(Arc::into_inner).for_each(Block::discard);

@@ -38,6 +38,7 @@ impl Ledger {
                 let order = Order::from_bytes(bytes).map_err(unreadable(index))?;
                 // The state has the record of a refusal.
                 let _ = Arc::make_mut(&mut state).apply(index, &order);
+                Arc::make_mut(&mut state).date(self.head_number() + 1);
             }
             Payload::Members(_) | Payload::Replicas(_) => {
                 Arc::make_mut(&mut state).set_nodes(nodes_at(&self.0.log, index));

@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use forewarn_block::Block;
 use forewarn_disk::{Disk, Priority};
 use forewarn_store::Sparse;
-use forewarn_types::{Key, Payload, Value};
+use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 
-use crate::{Error, Folders, Ledger, Result, correction_tag, posts_corrections};
+use crate::tags::Subject;
+use crate::{Error, Folders, Ledger, Order, Result};
 
 /// It is outside the cache, so it must not grow with the state. A look-up reads one page of a genesis
 /// of up to 8 GB, and ten of 80 GB.
@@ -39,7 +40,11 @@ impl Doubt {
 
     /// Whether the old values of block `number` are in doubt.
     pub fn covers(&self, number: u64) -> bool {
-        number <= self.audited.load(SeqCst).max(self.corrected.load(SeqCst))
+        number <= self.audited.load(SeqCst).max(self.corrected())
+    }
+
+    pub fn corrected(&self) -> u64 {
+        self.corrected.load(SeqCst)
     }
 
     pub fn note_correction(&self, number: u64) {
@@ -76,52 +81,19 @@ impl Ledger {
     }
 
     /// The value just before block `number`, from the last write of it or the genesis. That takes
-    /// several searches of the postings, where the block's own word takes none.
+    /// several searches of the index, where the block's own word takes none.
     pub fn written_before(&self, key: &Key, number: u64, priority: Priority) -> Result<Value> {
         self.check_committed(number - 1)?;
         let written = |block: Arc<Block>| Some(block.write(key)?.new.clone());
-        let kept_from = self.store().keys_kept_from().max(1);
-        let last = self.find_last(self.0.salt.key_tag(key), kept_from..number, written)?;
-        // During the search, postings may have been dropped, or restored below where it began.
-        let kept_from = self.store().keys_kept_from().max(kept_from);
-        match last {
-            Some((at, value)) if at >= kept_from => Ok(value),
+        let kept_from = self.oldest_state() + 1;
+        let tag = self.0.tagger.tag(Subject::Key(key));
+        match self.find(tag, kept_from..=number - 1, Order::Descending, written)? {
+            Some(value) => Ok(value),
             None if kept_from == 1 => {
                 let value = self.0.doubt.genesis().and_then(|it| it.get_blocking(key, priority));
                 Ok(value.map_err(|error| self.store().notice(error))?)
             }
             _ => Err(Error::Doubted { number: number - 1 }),
         }
-    }
-
-    /// Notes the last correction that the store holds.
-    pub(crate) fn recall_correction(&self) -> Result<()> {
-        let last = if posts_corrections(self.store())? {
-            // The block is not checked, since only the archive may have it. A block hash with the same
-            // 61 bits would only put sound values in doubt.
-            self.last_posting(correction_tag(&self.0.salt), 2..self.head_number() + 1)?
-        } else {
-            self.last_correction_in_log()?
-        };
-        self.0.doubt.note_correction(last.unwrap_or(0));
-        Ok(())
-    }
-
-    /// A correction is the first block of its term, so this reads one block of each term.
-    fn last_correction_in_log(&self) -> Result<Option<u64>> {
-        let (log, mut end) = (&self.0.log, self.position().index + 1);
-        for start in log.shape().term_starts.iter().rev() {
-            for index in start.index..end {
-                let payload = log.entries(index, 1)?.pop().map(|entry| entry.payload);
-                if let Some(Payload::Block { number, bytes }) = payload {
-                    if self.decode(number, &bytes)?.correction().is_some() {
-                        return Ok(Some(number));
-                    }
-                    break;
-                }
-            }
-            end = end.min(start.index);
-        }
-        Ok(None)
     }
 }

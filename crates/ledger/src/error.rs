@@ -57,9 +57,16 @@ pub enum Error {
     Store(#[from] forewarn_store::Error),
     #[error(transparent)]
     Log(#[from] forewarn_log::Error),
+    #[error(transparent)]
+    Index(#[from] forewarn_index::Error),
 }
 
 impl Error {
+    /// Whether the answer needs a part of the index that is being made.
+    pub fn is_unindexed(&self) -> bool {
+        matches!(self, Self::Index(forewarn_index::Error::Lacking(_)))
+    }
+
     /// Whether an open ledger can go on once its disk works again, or its log has been repaired.
     pub fn may_pass(&self) -> bool {
         use forewarn_log::Error::{Damaged, Io};
@@ -68,6 +75,7 @@ impl Error {
             Self::Store(forewarn_store::Error::Io(_))
                 | Self::Log(Damaged { .. } | Io(_))
                 | Self::Foreign(_)
+                | Self::Index(_)
         )
     }
 }

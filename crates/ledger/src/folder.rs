@@ -18,6 +18,8 @@ pub struct Folders {
     pub genesis: PathBuf,
     pub store: PathBuf,
     pub log: PathBuf,
+    /// Made from the log, and so never copied.
+    pub index: PathBuf,
     /// The file of sums that check witnesses. It and a folder beside it hold a secret, so they are never copied.
     pub sums: PathBuf,
 }
@@ -30,6 +32,7 @@ impl Folders {
             genesis: data_dir.join("genesis"),
             store: data_dir.join("store"),
             log: data_dir.join("log"),
+            index: data_dir.join("index"),
             sums: data_dir.join("sums"),
         }
     }

@@ -13,11 +13,10 @@ use forewarn_state::Use;
 use forewarn_types::{Key, Value};
 
 use crate::recent::Before;
-use crate::{Error, Ledger, Result, postings};
+use crate::tags::Subject;
+use crate::{Error, Ledger, Order, Result};
 
-/// Of the log. Each step ends with a flush, and a restart repeats at most one.
-const RESTORE_STEP_BYTES: usize = 256 << 20;
-/// From further back than this, the audit asks the postings, and does not look through the recent blocks.
+/// From further back than this, the audit asks the index, and does not look through the recent blocks.
 /// It searches without pause when it is behind, and would often lose its core under their lock.
 const AUDIT_SEARCH_BLOCKS_MAX: u64 = 256;
 
@@ -47,7 +46,7 @@ impl Ledger {
             return Some(value);
         }
         let newest = self.state().resident(key, Use::Speculative);
-        let tag = self.0.salt.key_tag(key);
+        let tag = self.0.tagger.tag(Subject::Key(key));
         match self.0.recent.read().before(key, tag, number + 1).ok()? {
             Before::Written { block, old } => (!self.0.doubt.covers(block)).then_some(old),
             Before::Unwritten { .. } => newest,
@@ -56,37 +55,7 @@ impl Ledger {
 
     /// The oldest block whose state is served.
     pub fn oldest_state(&self) -> u64 {
-        // The window may once have been narrower, here or on the node that the store came from.
-        self.oldest_wanted().max(self.store().keys_kept_from().saturating_sub(1))
-    }
-
-    fn oldest_wanted(&self) -> u64 {
         self.0.history_blocks.map_or(0, |blocks| self.head_number().saturating_sub(blocks))
-    }
-
-    /// How many blocks of this node's window have state that it cannot yet serve.
-    pub fn history_lacking(&self) -> u64 {
-        let kept = self.store().keys_kept_from().saturating_sub(1);
-        kept.saturating_sub(self.oldest_wanted())
-    }
-
-    /// Indexes the newest of those blocks again, from the log, so that [`Self::oldest_state`] moves
-    /// back a step. `pace` is told each block's length.
-    pub fn restore_history(&self, mut pace: impl FnMut(u64)) -> Result<()> {
-        let (store, log) = (self.store(), self.0.log.with_priority(Priority::Background));
-        let (mut from, mut bytes) = (store.keys_kept_from(), 0);
-        while from > self.oldest_wanted() + 1 && bytes < RESTORE_STEP_BYTES {
-            from -= 1;
-            let encoded = log.block(from)?;
-            let block = self.decode(from, &encoded)?;
-            store.restore_postings(&postings(&self.0.salt, &block)[..block.writes.len()])?;
-            bytes += encoded.len();
-            pace(encoded.len() as u64);
-        }
-        if bytes > 0 {
-            store.keys_restored_from(from)?;
-        }
-        Ok(())
     }
 
     fn check_window(&self, number: u64) -> Result<()> {
@@ -108,8 +77,8 @@ impl Ledger {
                 },
             };
             drop(recent);
-            let written = self.find(tag, from..=reach - 1, |block| Before::of(&block, key))?;
-            // Afterwards, because the postings may have been dropped during the search.
+            let written = self
+                .find(tag, from..=reach - 1, Order::Ascending, |block| Before::of(&block, key))?;
             self.check_window(from - 1)?;
             if let Some(written) = written {
                 return Ok(written);
@@ -128,25 +97,9 @@ impl View {
         self.number
     }
 
-    /// False if [`Self::value`] will very likely not wait for the disk.
-    pub fn may_wait_for(&self, key: &Key) -> bool {
-        self.is_backlog() || self.ledger.state().resident(key, Use::Speculative).is_none()
-    }
-
-    fn is_backlog(&self) -> bool {
-        self.priority == Priority::Audit
-            && self.number + AUDIT_SEARCH_BLOCKS_MAX < self.ledger.head_number()
-    }
-
     pub fn value(&self, key: &Key) -> Result<Value> {
         let ledger = &self.ledger;
-        if self.is_backlog()
-            && let Some(value) =
-                ledger.store().get_if_unwritten_after(key, self.number, self.priority)?
-        {
-            return Ok(value);
-        }
-        let tag = ledger.0.salt.key_tag(key);
+        let tag = ledger.0.tagger.tag(Subject::Key(key));
         // Searching first as well saves reading a newest value that is of no use.
         let next = match ledger.before(key, tag, self.number + 1, self.priority)? {
             Before::Written { block, old } => return self.value_before(key, block, old),
@@ -164,7 +117,7 @@ impl View {
 
     /// The value, if a later block has written the key. It reads no state, only history.
     pub fn overwritten(&self, key: &Key) -> Option<Value> {
-        let tag = self.ledger.0.salt.key_tag(key);
+        let tag = self.ledger.0.tagger.tag(Subject::Key(key));
         match self.ledger.before(key, tag, self.number + 1, self.priority).ok()? {
             Before::Written { block, old } => self.value_before(key, block, old).ok(),
             Before::Unwritten { .. } => None,
@@ -173,7 +126,7 @@ impl View {
 
     /// Whether a later block has written the key, one that is being applied included.
     pub fn is_overwritten(&self, key: &Key) -> Result<bool> {
-        let tag = self.ledger.0.salt.key_tag(key);
+        let tag = self.ledger.0.tagger.tag(Subject::Key(key));
         let before = self.ledger.before(key, tag, self.number + 1, self.priority)?;
         Ok(matches!(before, Before::Written { .. }))
     }

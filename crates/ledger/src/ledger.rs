@@ -1,17 +1,18 @@
-//! Opening the ledger, applying entries, and finding blocks and transactions.
+//! Opening the ledger, applying entries, and reading blocks.
 
 use std::io;
-use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::{Block, Genesis, Lattice, Tip};
 use forewarn_cluster::ClusterState;
 use forewarn_disk::{Disk, Priority};
+use forewarn_index::{Index, Workers};
 use forewarn_log::LogReader;
-use forewarn_state::{History, State, Witnessing};
-use forewarn_store::{Salt, Store, TagKind};
+use forewarn_state::{History, INDEX_SHARE, State, Witnessing};
+use forewarn_store::{Store, Tie};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{ChainSpec, Entry, Payload, Position};
 use metrics::{Counter, Gauge};
@@ -19,10 +20,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::doubt::Doubt;
+use crate::indexing::{self, Logged, logged_edge};
 use crate::old::OldBlocks;
 use crate::recent::{Kept, Recent};
 use crate::tie::check_last_seam;
-use crate::{Error, Folders, Result, check_tie, holds_block, postings, read_genesis};
+use crate::{Error, Folders, Result, Tagger, check_tie, read_genesis};
 
 /// Loaded at the start, so that `BLOCKHASH` never waits for the disk.
 const BLOCKS_PRELOADED: u64 = 256;
@@ -32,16 +34,19 @@ const OLD_BLOCKS_SHARE: usize = 8;
 /// So only a few that are larger than this are decoded at once.
 const LARGE_BLOCK_BYTES: usize = 128 << 10;
 const LARGE_DECODES_MAX: usize = 4;
+/// A start waits so long for the index to be made from the log. Payments do not need it, so after that the
+/// node goes on, and reads that do need it fail until it is whole.
+const INDEX_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Everything that holds state: the cache's entries, and the store's buffers and indexes.
+    /// Everything that holds state: the cache's entries, the store's buffers and indexes, and the index of blocks.
     pub cache_bytes: usize,
     /// The most of that which may go to checking witnesses. With zero, none are checked.
     pub sums_bytes_max: usize,
     /// Decoded blocks. The default holds about five seconds of them at 20,000 payments a second.
     pub blocks_bytes: usize,
-    /// Serve state only this many blocks back, and let the store drop the postings for the rest.
+    /// Serve state only this many blocks back.
     pub history_blocks: Option<u64>,
 }
 
@@ -62,10 +67,12 @@ pub struct Ledger(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     genesis: Genesis,
-    genesis_block: Arc<Block>,
+    pub genesis_block: Arc<Block>,
     pub log: LogReader,
     state: State,
-    pub salt: Salt,
+    index: Index,
+    _indexers: Option<Workers>,
+    pub tagger: Tagger,
     pub history_blocks: Option<u64>,
     pub doubt: Doubt,
     pub recent: RwLock<Recent>,
@@ -80,6 +87,24 @@ pub(crate) struct Shared {
 impl Ledger {
     /// Opens at the store's last flush. The caller applies the entries after [`Self::position`].
     pub fn open(data_dir: &Path, disk: Disk, log: LogReader, options: Options) -> Result<Self> {
+        let ledger = Self::open_with(data_dir, disk, log, options, true)?;
+        ledger.index().await_whole(INDEX_PATIENCE);
+        Ok(ledger)
+    }
+
+    /// For bringing a store up to date. It makes no index, and reads that need one fail.
+    pub fn open_to_apply(data_dir: &Path, log: LogReader) -> Result<Self> {
+        let disk = Disk::cached().map_err(forewarn_store::Error::from)?;
+        Self::open_with(data_dir, disk, log, Options::default(), false)
+    }
+
+    fn open_with(
+        data_dir: &Path,
+        disk: Disk,
+        log: LogReader,
+        options: Options,
+        indexes: bool,
+    ) -> Result<Self> {
         let genesis = read_genesis(data_dir)?;
         let folders = Folders::new(data_dir);
         let witnessing = (options.sums_bytes_max > 0).then(|| Witnessing {
@@ -93,14 +118,40 @@ impl Ledger {
         let cluster = crate::cluster::load(&store, &log)?;
         check_tie(&genesis.spec, &store, &log)?;
         check_last_seam(&store, &log)?;
+        let (position, tagger, genesis_block) =
+            (store.position(), Tagger(store.salt()), Arc::new(genesis.block()));
+        let tie = store.tie().unwrap_or(Tie { hash: genesis_block.hash, corrected: 0 });
+        doubt.note_correction(tie.corrected);
+
+        let for_index =
+            indexing::options(data_dir, &genesis, tagger, options.cache_bytes / INDEX_SHARE);
+        let logged = |number| logged_edge(&genesis, &log, tagger, number).ok();
+        let index =
+            Index::open(disk.clone(), for_index, tagger.edge(position.block, &tie.hash), logged)
+                .map_err(forewarn_store::Error::from)?;
+        let flushed = index.clone();
+        // If it fails, the next start reads those blocks from the log.
+        store.before_save(move |position| drop(flushed.flush_through(position.block)));
+        let chain = Logged {
+            spec: genesis.spec.clone(),
+            log: log.with_priority(Priority::Background),
+            store: store.clone(),
+            cluster: cluster.subscribe(),
+        };
+        let indexers = indexes.then(|| index.start(Arc::new(chain))).transpose();
+        if !indexes {
+            index.close();
+        }
+
         let state = State::start(store, disk, options.cache_bytes, witnessing)?;
-        let position = state.store().position();
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
         let shared = Shared {
-            genesis_block: Arc::new(genesis.block()),
+            genesis_block,
             genesis,
             log,
-            salt: state.store().salt(),
+            index,
+            _indexers: indexers.map_err(forewarn_store::Error::from)?,
+            tagger,
             state,
             history_blocks: options.history_blocks,
             doubt,
@@ -115,7 +166,6 @@ impl Ledger {
         let ledger = Self(Arc::new(shared));
         ledger.judge_log();
         ledger.preload(position)?;
-        ledger.recall_correction()?;
         ledger.0.head_gauge.set(position.block as f64);
         Ok(ledger)
     }
@@ -133,8 +183,8 @@ impl Ledger {
             if number > first {
                 check_parent(recent.head(), &block)?;
             }
-            let postings = postings(&self.0.salt, &block);
-            recent.stage(Kept::new(block, &postings));
+            let posted = self.0.tagger.posted(&block);
+            recent.stage(Kept::new(block, &posted.tags));
             drop(recent.publish(position.index));
         }
         Ok(())
@@ -150,7 +200,7 @@ impl Ledger {
             return Err(Error::EntryOutOfOrder { index, applied: applied.index });
         }
         let Payload::Block { number, bytes } = &entry.payload else {
-            let advance = || Ok(shared.state.apply(Position { index, ..applied }, &[], &[])?);
+            let advance = || Ok(shared.state.apply(Position { index, ..applied }, &[])?);
             self.apply_to_cluster(entry, advance)?;
             shared.recent.write().pass(index);
             return Ok(None);
@@ -161,21 +211,20 @@ impl Ledger {
             shared.state.condemn_sums();
             shared.doubt.note_correction(block.number());
         }
-        let postings = postings(&shared.salt, &block);
+        let posted = shared.tagger.posted(&block);
+        shared.index.add(&posted);
+        self.store().set_tie(Tie { hash: block.hash, corrected: shared.doubt.corrected() });
 
         // Staged before the state changes: a reader of the head that meets one of this block's
         // values must find the block, which holds the value that the reader wants. Published after:
         // a reader of this block must not meet the previous block's values.
-        let kept = Kept::new(block.clone(), &postings);
+        let kept = Kept::new(block.clone(), &posted.tags);
         shared.recent.write().stage(kept);
-        shared.state.apply(Position { index, block: block.number() }, &block.writes, &postings)?;
+        shared.state.apply(Position { index, block: block.number() }, &block.writes)?;
         let evicted = shared.recent.write().publish(index);
         shared.heads.send_replace(block.number());
         evicted.into_iter().for_each(Kept::discard);
 
-        if let Some(window) = shared.history_blocks {
-            self.store().forget_keys_before(block.number().saturating_sub(window));
-        }
         shared.head_gauge.set(block.number() as f64);
         shared.transactions_applied.increment(block.transactions.len() as u64);
         Ok(Some(block))
@@ -202,6 +251,10 @@ impl Ledger {
 
     pub fn store(&self) -> &Store {
         self.0.state.store()
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.0.index
     }
 
     pub fn position(&self) -> Position {
@@ -289,8 +342,12 @@ impl Ledger {
 
     /// The same as [`Self::read_block`], for one that no later block in memory vouches for.
     fn read_old_block(&self, number: u64) -> Result<Arc<Block>> {
+        let is_own = |block: &Block| match self.block_hash(number) {
+            Some(hash) => Ok(hash == block.hash),
+            None => self.index().holds(self.0.tagger.edge(number, &block.hash)),
+        };
         match self.read_block(number) {
-            Ok(block) if number == 0 || holds_block(self.store(), &block)? => Ok(block),
+            Ok(block) if number == 0 || is_own(&block)? => Ok(block),
             // Under another genesis, a block does not give its own hash.
             Ok(_) | Err(Error::Block { .. }) => {
                 self.0.log.reject_block(number)?;
@@ -310,98 +367,6 @@ impl Ledger {
     pub fn block_hash(&self, number: u64) -> Option<B256> {
         self.0.recent.read().block_hash(number)
     }
-
-    pub fn block_by_hash(&self, hash: B256) -> Result<Option<Arc<Block>>> {
-        if hash == self.0.genesis_block.hash {
-            return self.block(0);
-        }
-        let (number, first) = {
-            let recent = self.0.recent.read();
-            (recent.block_number(&hash), recent.position().block.saturating_sub(BLOCKS_PRELOADED))
-        };
-        if let Some(number) = number {
-            return self.block(number);
-        }
-        let tag = self.0.salt.tag(TagKind::Block, hash.as_slice());
-        self.find(tag, 1..=first, |block| (block.hash == hash).then_some(block))
-    }
-
-    /// The transaction's block and its index there, if the block is kept in memory.
-    pub fn recent_transaction(&self, hash: B256) -> Option<(Arc<Block>, usize)> {
-        self.0.recent.read().transaction(&hash)
-    }
-
-    /// False if memory alone shows that no block holds the transaction.
-    pub fn may_have_transaction(&self, hash: B256) -> bool {
-        self.store().may_have_postings(self.0.salt.tag(TagKind::Transaction, hash.as_slice()))
-    }
-
-    /// The transaction's block and its index there.
-    pub fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
-        // One lock for both, so that no block slips between the two searches.
-        let (found, first) = {
-            let recent = self.0.recent.read();
-            (recent.transaction(&hash), recent.first())
-        };
-        if found.is_some() {
-            return Ok(found);
-        }
-        let tag = self.0.salt.tag(TagKind::Transaction, hash.as_slice());
-        self.find(tag, 1..=first.saturating_sub(1), |block| {
-            let index = block.transactions.iter().position(|included| included.hash == hash)?;
-            Some((block, index))
-        })
-    }
-
-    /// The first answer that `check` gives for a block of `range` that is posted under `tag`.
-    pub(crate) fn find<T>(
-        &self,
-        tag: u64,
-        mut range: RangeInclusive<u64>,
-        check: impl Fn(Arc<Block>) -> Option<T>,
-    ) -> Result<Option<T>> {
-        while !range.is_empty()
-            && let Some(&number) = self.store().postings(tag, range.clone(), 1)?.first()
-        {
-            if let Some(answer) = check(self.committed_block(number)?) {
-                return Ok(Some(answer));
-            }
-            range = number + 1..=*range.end();
-        }
-        Ok(None)
-    }
-
-    /// The last such answer, and its block's number.
-    pub(crate) fn find_last<T>(
-        &self,
-        tag: u64,
-        mut range: Range<u64>,
-        check: impl Fn(Arc<Block>) -> Option<T>,
-    ) -> Result<Option<(u64, T)>> {
-        while let Some(number) = self.last_posting(tag, range.clone())? {
-            if let Some(answer) = check(self.committed_block(number)?) {
-                return Ok(Some((number, answer)));
-            }
-            range.end = number;
-        }
-        Ok(None)
-    }
-
-    /// Postings are searched forwards, so this bisects. Most tags have so few that one search will do.
-    pub(crate) fn last_posting(&self, tag: u64, mut range: Range<u64>) -> Result<Option<u64>> {
-        const FEW: usize = 16;
-        let (mut middle, mut last) = (range.start, None);
-        while !range.is_empty() {
-            let found = self.store().postings(tag, middle..=range.end - 1, FEW)?;
-            match found.last() {
-                Some(&number) if found.len() < FEW => return Ok(Some(number)),
-                Some(&number) => (range.start, last) = (number + 1, Some(number)),
-                None => range.end = middle,
-            }
-            middle = range.start.midpoint(range.end);
-        }
-        Ok(last)
-    }
 }
 
 /// Decodes the payload of block `number`'s entry.
@@ -414,17 +379,22 @@ pub fn decode_block(spec: &ChainSpec, number: u64, bytes: &[u8]) -> Result<Block
     Ok(block)
 }
 
-/// Reads the log directly, because the state that keeps it is part of the ledger.
-fn history(genesis: Genesis, log: LogReader) -> History {
-    let read = move |number| match number {
+pub(crate) fn logged_block(genesis: &Genesis, log: &LogReader, number: u64) -> Result<Block> {
+    match number {
         0 => Ok(genesis.block()),
         _ => decode_block(&genesis.spec, number, &log.block(number)?),
-    };
-    Box::new(move |number| match read(number).map_err(io::Error::other)? {
-        block if block.correction().is_some() => {
-            Err(io::Error::other(format!("block {number} corrects a wrong old value")))
+    }
+}
+
+/// Reads the log directly, because the state that keeps it is part of the ledger.
+fn history(genesis: Genesis, log: LogReader) -> History {
+    Box::new(move |number| {
+        match logged_block(&genesis, &log, number).map_err(io::Error::other)? {
+            block if block.correction().is_some() => {
+                Err(io::Error::other(format!("block {number} corrects a wrong old value")))
+            }
+            block => Ok((block.hash, block.writes)),
         }
-        block => Ok((block.hash, block.writes)),
     })
 }
 

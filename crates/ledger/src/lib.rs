@@ -4,8 +4,8 @@
 //! committed and durable in the local log. Any thread may read meanwhile. A block, its receipts
 //! and its state become visible together, when the head moves.
 //!
-//! The ledger keeps nothing on disk of its own. Blocks are in the log; the newest state and the
-//! postings are in the store; older state is in the old values of later blocks' write sets. After
+//! The ledger keeps nothing on disk of its own. Blocks are in the log, and the index says which hold what.
+//! The newest state is in the store, and older state in the old values of later blocks' write sets. After
 //! a crash it resumes from the store's last flush, and replication delivers the rest again.
 
 #![forbid(unsafe_code)]
@@ -13,25 +13,29 @@
 mod cluster;
 mod doubt;
 mod error;
+mod find;
 mod folder;
 mod history;
+mod indexing;
 mod ledger;
 mod logs;
 mod old;
 mod overlay;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
-mod postings;
 mod recent;
+mod tags;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tie;
 
 pub use error::{Error, Result};
 pub use folder::{Folders, create, read_genesis};
+pub use forewarn_index::{Check as IndexCheck, Order};
 pub use history::View;
+pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};
 pub use logs::BlocksWithLogs;
 pub use overlay::Overlay;
-pub use postings::{correction_tag, postings, posts_corrections};
-pub use tie::{check_seam_past, check_tie, holds_block};
+pub use tags::{Asset, Direction, TRANSFER, Tagger};
+pub use tie::{check_seam_past, check_tie};

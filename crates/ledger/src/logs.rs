@@ -9,9 +9,10 @@ use std::ops::RangeInclusive;
 use std::thread;
 
 use alloy_primitives::{Address, B256};
-use forewarn_store::TagKind;
+use forewarn_index::Order;
 
-use crate::{Ledger, Result};
+use crate::tags::Subject;
+use crate::{Asset, Direction, Ledger, Result, TRANSFER};
 
 const PAGE_POSTINGS: usize = 512;
 /// Each tag costs several disk reads in turn, so many tags are shared among threads.
@@ -21,7 +22,7 @@ const TAGS_PER_THREAD_MIN: usize = 4;
 const SHORT_RANGE_BLOCKS: u64 = 4;
 
 /// Block numbers, ascending. Every block with a matching log is among them, but the caller must
-/// match the logs itself: the index knows neither a topic's position nor which log it is in.
+/// match the logs itself: the index knows neither most topics' positions nor which log they are in.
 pub struct BlocksWithLogs {
     ledger: Ledger,
     conditions: Vec<Vec<u64>>,
@@ -36,8 +37,8 @@ struct Page {
 }
 
 impl Ledger {
-    /// The blocks of `range` with a log of any of `addresses` and, for each list in `topics`, any
-    /// of its topics. An empty list allows anything. Iterating may wait for the disk.
+    /// The blocks of `range` with a log of any of `addresses` and, at each position, any
+    /// of those `topics`. An empty list allows anything. Iterating may wait for the disk.
     pub fn blocks_with_logs(
         &self,
         range: RangeInclusive<u64>,
@@ -45,11 +46,23 @@ impl Ledger {
         topics: &[Vec<B256>],
     ) -> Result<BlocksWithLogs> {
         self.check_committed(*range.end())?;
-        let salt = &self.0.salt;
-        let addresses = addresses.iter().map(|address| salt.tag(TagKind::Address, &address[..]));
-        let mut conditions: Vec<Vec<u64>> = vec![addresses.collect()];
-        for any in topics {
-            conditions.push(any.iter().map(|topic| salt.tag(TagKind::Topic, &topic[..])).collect());
+        let tag = |subject: Subject| self.0.tagger.tag(subject);
+        let mut conditions =
+            vec![Vec::from_iter(addresses.iter().map(|it| tag(Subject::Address(it))))];
+        // A transfer's accounts have tags of their own, which also know the token.
+        let events = topics.first().map_or(&[][..], Vec::as_slice);
+        let wants_transfers = events.is_empty() || events.contains(&TRANSFER);
+        let wants_others = events.is_empty() || events.iter().any(|event| *event != TRANSFER);
+        let asset = if let [token] = addresses { Asset::Token(*token) } else { Asset::Any };
+        for (position, any) in topics.iter().enumerate() {
+            let (direction, mut tags) = (Direction::of_topic(position), Vec::new());
+            if let Some(direction) = direction.filter(|_| wants_transfers) {
+                tags.extend(any.iter().map(|it| tag(Subject::Transfer(it, direction, asset))));
+            }
+            if wants_others || direction.is_none() {
+                tags.extend(any.iter().map(|it| tag(Subject::Topic(it))));
+            }
+            conditions.push(tags);
         }
         let short = range.end().saturating_sub(*range.start()) < SHORT_RANGE_BLOCKS;
         conditions.retain(|tags| !tags.is_empty() && !short);
@@ -87,7 +100,7 @@ impl BlocksWithLogs {
         let mut page = Page { blocks: Vec::new(), through: *self.unsearched.end() };
         for &tag in tags {
             let range = *self.unsearched.start()..=page.through;
-            let blocks = self.ledger.store().postings(tag, range, PAGE_POSTINGS)?;
+            let blocks = self.ledger.index().find(tag, range, Order::Ascending, PAGE_POSTINGS)?;
             if let Some(&last) = blocks.get(PAGE_POSTINGS - 1) {
                 page.through = last;
             }

@@ -14,13 +14,12 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use alloy_primitives::map::DefaultHashBuilder;
 use forewarn_block::Block;
-use forewarn_store::Posting;
 use forewarn_types::{Key, Position, Value, prefetch};
 
 /// `BLOCKHASH` reaches 256 blocks back, from blocks that may themselves be a little old.
 const HASHES_MAX: usize = 4096;
 /// Blocks that one search of history looks through. At about 10 ns a block, going further would
-/// hold up the applier, and soon cost more than asking the postings.
+/// hold up the applier, and soon cost more than asking the index.
 const SEARCH_BLOCKS_MAX: u64 = 4096;
 /// The index has a chain for this much of the blocks' memory: about one for each payment.
 const BYTES_PER_CHAIN: usize = 2048;
@@ -41,13 +40,13 @@ pub(crate) struct Kept {
 }
 
 impl Kept {
-    /// `postings` are the block's.
-    pub fn new(block: Arc<Block>, postings: &[Posting]) -> Self {
+    /// `tags` begin with those of the block's writes.
+    pub fn new(block: Arc<Block>, tags: &[u64]) -> Self {
         const WRITES_PER_WORD: usize = 4;
         let words = block.writes.len() / WRITES_PER_WORD + 1;
         let mut written = vec![0; words].into_boxed_slice();
-        for posting in &postings[..block.writes.len()] {
-            written[word_of(posting.tag, words)] |= bits_of(posting.tag);
+        for &tag in &tags[..block.writes.len()] {
+            written[word_of(tag, words)] |= bits_of(tag);
         }
         Self { links: Vec::with_capacity(block.transactions.len()), block, written }
     }
@@ -68,12 +67,12 @@ fn chain_of(hasher: &DefaultHashBuilder, hash: &B256, chains: usize) -> usize {
 }
 
 fn word_of(tag: u64, words: usize) -> usize {
-    (((tag >> 32) * words as u64) >> 32) as usize
+    ((u64::from(tag as u32) * words as u64) >> 32) as usize
 }
 
-/// A tag's lowest bits are its kind, and so no use here.
+/// From bits that do not pick the word. Only a tag's low 44 vary.
 fn bits_of(tag: u64) -> u64 {
-    [8, 14, 20, 26].into_iter().fold(0, |bits, shift| bits | 1 << (tag >> shift & 63))
+    [0, 6, 32, 38].into_iter().fold(0, |bits, shift| bits | 1 << (tag >> shift & 63))
 }
 
 /// What a run of blocks says about a key's value before them.

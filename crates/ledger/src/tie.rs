@@ -1,22 +1,14 @@
 //! What ties a store and its log to each other. Positions do not: two clusters, or two histories of one,
-//! have blocks of the same numbers. But a store posts the hash of every block that it applies, and a
-//! block's hash covers all before it.
-
-use std::io;
-use std::sync::Arc;
+//! have blocks of the same numbers. But a store has the hash of its last block, which covers all before it.
+//! The index counts only as far as it leads to that hash, and so can vouch for any earlier block.
 
 use forewarn_block::Block;
+use forewarn_index::Index;
 use forewarn_log::LogReader;
-use forewarn_store::{Store, TagKind};
+use forewarn_store::{Store, Tie};
 use forewarn_types::{ChainSpec, Entry, LogId, Payload, Position};
 
-use crate::{Error, Ledger, Result, decode_block};
-
-/// Whether the store has applied this very block, which is not block 0.
-pub fn holds_block(store: &Store, block: &Block) -> Result<bool> {
-    let (tag, number) = (store.tag(TagKind::Block, block.hash.as_slice()), block.number());
-    Ok(!store.postings(tag, number..=number, 1)?.is_empty())
-}
+use crate::{Error, Ledger, Result, Tagger, decode_block};
 
 impl Ledger {
     /// Of an entry that has been applied. It does no I/O.
@@ -26,42 +18,76 @@ impl Ledger {
 
     /// Has the log treat blocks that are not this chain's as damage.
     pub(crate) fn judge_log(&self) {
-        // The ledger holds the log.
-        let shared = Arc::downgrade(&self.0);
-        self.0.log.judge_by(move |entries| match shared.upgrade() {
-            Some(shared) => Self(shared).has_in_chain(entries).map_err(io::Error::other),
-            None => Ok(true),
+        let (index, spec, tagger) = (self.index().clone(), self.spec().clone(), self.0.tagger);
+        self.0.log.judge_by(move |entries| {
+            Ok(index.is_closed() || has_in_chain(&index, &spec, tagger, entries))
         });
-    }
-
-    /// The store vouches for the last block that it has applied, and each block for the one before.
-    fn has_in_chain(&self, entries: &[Entry]) -> Result<bool> {
-        let blocks = Vec::from_iter(entries.iter().filter_map(|entry| match &entry.payload {
-            Payload::Block { number, bytes } => Some((*number, bytes)),
-            _ => None,
-        }));
-        if !blocks.windows(2).all(|pair| Block::follows(pair[1].1, pair[0].1) == Ok(true)) {
-            return Ok(false);
-        }
-        let applied = self.store().position().block;
-        let Some((number, bytes)) = blocks.iter().rfind(|(number, _)| *number <= applied) else {
-            return Ok(true);
-        };
-        self.decode_in_turn(*number, bytes).map_or(Ok(false), |it| holds_block(self.store(), &it))
     }
 }
 
+/// The index vouches for the last block that it has been given, and each block for the one before. What it
+/// cannot judge passes, or a damaged log and a lost piece would each wait for the other to be mended.
+fn has_in_chain(index: &Index, spec: &ChainSpec, tagger: Tagger, entries: &[Entry]) -> bool {
+    let blocks = Vec::from_iter(entries.iter().filter_map(|entry| match &entry.payload {
+        Payload::Block { number, bytes } => Some((*number, bytes)),
+        _ => None,
+    }));
+    if !blocks.windows(2).all(|pair| Block::follows(pair[1].1, pair[0].1) == Ok(true)) {
+        return false;
+    }
+    let applied = index.head();
+    let Some((number, bytes)) = blocks.iter().rfind(|(number, _)| *number <= applied) else {
+        return true;
+    };
+    let holds = |block: Block| index.holds(tagger.edge(*number, &block.hash)).unwrap_or(true);
+    decode_block(spec, *number, bytes).is_ok_and(holds)
+}
+
 /// Fails with [`Error::OtherHistory`] unless the store holds what `log` does up to its position.
+/// A store of an earlier release is given its tie here, and then drops its postings.
 pub fn check_tie(spec: &ChainSpec, store: &Store, log: &LogReader) -> Result<()> {
     let position @ Position { index, block } = store.position();
     let is_applied = |number| -> Result<bool> {
         Ok(number <= log.end().block && log.index_of_block(number)? <= index)
     };
-    let fits = !is_applied(block + 1)?
-        && (block == 0
-            || is_applied(block)?
-                && holds_block(store, &decode_block(spec, block, &log.block(block)?)?)?);
-    if fits { Ok(()) } else { Err(Error::OtherHistory(position)) }
+    if is_applied(block + 1)? || block > 0 && !is_applied(block)? {
+        return Err(Error::OtherHistory(position));
+    } else if block == 0 {
+        return Ok(());
+    }
+    let hash = decode_block(spec, block, &log.block(block)?)?.hash;
+    match store.tie() {
+        Some(tie) if tie.hash == hash => {}
+        None if store.legacy_blocks(&hash[..])?.contains(&block) => {
+            // Block 1 is among them, unless a release that posted none began the store.
+            let corrected = match store.legacy_blocks(b"correction")?[..] {
+                [1] => 0,
+                [1, .., last] => last,
+                _ => last_correction(spec, log, index)?,
+            };
+            store.adopt(Tie { hash, corrected });
+        }
+        _ => return Err(Error::OtherHistory(position)),
+    }
+    Ok(())
+}
+
+/// Up to entry `last`, or 0. A correction is the first block of its term, so this reads one block of each.
+fn last_correction(spec: &ChainSpec, log: &LogReader, last: u64) -> Result<u64> {
+    let mut end = last + 1;
+    for start in log.shape().term_starts.iter().rev() {
+        for index in start.index..end {
+            let payload = log.entries(index, 1)?.pop().map(|entry| entry.payload);
+            if let Some(Payload::Block { number, bytes }) = payload {
+                if decode_block(spec, number, &bytes)?.correction().is_some() {
+                    return Ok(number);
+                }
+                break;
+            }
+        }
+        end = end.min(start.index);
+    }
+    Ok(0)
 }
 
 /// The log takes its terms from its newest sealed segment, so they cannot show that one to be another

@@ -5,9 +5,9 @@ use std::fs;
 use forewarn_block::{Lattice, Tip, seal_correction};
 use forewarn_disk::Disk;
 use forewarn_ledger::testing::{StoppedChain, TestChain};
-use forewarn_ledger::{Error, Folders, Ledger, Options, correction_tag, postings};
+use forewarn_ledger::{Error, Folders, Ledger, Options};
 use forewarn_log::Log;
-use forewarn_types::{Entry, LogId, Payload, Position};
+use forewarn_types::{Entry, LogId, Payload};
 
 /// A start loads fewer.
 const LATER_BLOCKS: usize = 300;
@@ -59,21 +59,22 @@ fn a_start_recalls_a_correction_without_reading_it() {
     assert!(ledger.committed_block(4).is_err());
 }
 
+/// Its first start, which gives it a tie, does read the archive.
 #[test]
-#[should_panic(expected = "known bug H-archive-away")]
 fn a_store_that_an_early_release_began_opens_without_the_archive() {
+    open_without_archive(&begun_by_an_early_release()).unwrap();
+}
+
+/// Up to 0.2.0, no posting said that corrections are posted.
+fn begun_by_an_early_release() -> StoppedChain {
     let mut chain = TestChain::default();
-    // Up to 0.2.0, no posting said that corrections are posted.
-    let entry = chain.seal(Vec::new(), Vec::new());
-    chain.append(std::slice::from_ref(&entry));
-    let Payload::Block { bytes, .. } = &entry.payload else { unreachable!() };
-    let (store, block) = (chain.ledger.store(), chain.ledger.decode(1, bytes).unwrap());
-    let mut postings = postings(&store.salt(), &block);
-    postings.retain(|it| it.tag != correction_tag(&store.salt()));
-    store.apply(Position { index: entry.id.index, block: 1 }, &[], &postings).unwrap();
-    store.flush().unwrap();
-    let chain = go_on_and_stop(chain.stop().start(TestChain::OPTIONS));
-    open_without_archive(&chain).map(drop).expect("known bug H-archive-away");
+    commit_empty(&mut chain, 1);
+    let chain = go_on_and_stop(chain).start(TestChain::OPTIONS);
+    let (head, chain) = (chain.ledger.head(), chain.stop());
+    let folders = Folders::new(&chain.data_dir());
+    forewarn_store::rewrite_as_legacy(&folders.store, &[(&head.hash[..], head.number())]).unwrap();
+    fs::remove_dir_all(folders.index).unwrap();
+    chain
 }
 
 /// A new leader reads back to the last block with a lattice, which may have left its memory.

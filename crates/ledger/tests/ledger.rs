@@ -203,7 +203,7 @@ fn a_log_filter_visits_only_its_rarest_conditions_blocks() {
 }
 
 #[test]
-fn reads_outside_the_history_window_are_refused_even_after_it_is_widened() {
+fn reads_outside_the_history_window_are_refused_until_it_is_widened() {
     let mut chain = TestChain::new([], Options { history_blocks: Some(10), ..FORGETFUL });
     commit_divisors(&mut chain, 30);
     (20..=30).for_each(|number| assert_exact(&chain.ledger, number));
@@ -217,8 +217,7 @@ fn reads_outside_the_history_window_are_refused_even_after_it_is_widened() {
 
     chain.ledger.store().flush().unwrap();
     let chain = chain.stop().start(FORGETFUL);
-    assert!(chain.ledger.at(10).is_err());
-    (chain.ledger.oldest_state()..=35).for_each(|number| assert_exact(&chain.ledger, number));
+    (0..=35).for_each(|number| assert_exact(&chain.ledger, number));
 }
 
 #[test]
@@ -280,32 +279,15 @@ fn a_doubted_value_last_written_before_the_history_window_is_refused() {
 }
 
 #[test]
-fn the_genesis_is_not_taken_for_the_last_write_while_history_is_restored() {
+fn the_genesis_is_not_taken_for_a_write_that_was_once_outside_the_window() {
     let write = Write { key: register_slot(1), old: slot(0), new: slot(5) };
-    for _ in 0..8 {
-        let mut chain = TestChain::new([], Options { history_blocks: Some(1), ..FORGETFUL });
-        for writes in [vec![write.clone()], vec![], vec![], vec![]] {
-            chain.commit_results(Vec::new(), writes);
-        }
-        chain.ledger.store().flush().unwrap();
-        let chain = chain.stop().start(FORGETFUL);
-        let (ledger, started) = (&chain.ledger, std::sync::Barrier::new(5));
-        let read = || match ledger.written_before(&write.key, 4, Priority::Query) {
-            Err(Error::Doubted { .. }) => None,
-            value => Some(value.unwrap()),
-        };
-        assert_eq!(read(), None);
-        std::thread::scope(|scope| {
-            for _ in 0..4 {
-                scope.spawn(|| {
-                    started.wait();
-                    assert_eq!(std::iter::repeat_with(read).flatten().next(), Some(slot(5)));
-                });
-            }
-            started.wait();
-            ledger.restore_history(drop).unwrap();
-        });
+    let mut chain = TestChain::new([], Options { history_blocks: Some(1), ..FORGETFUL });
+    for writes in [vec![write.clone()], vec![], vec![], vec![]] {
+        chain.commit_results(Vec::new(), writes);
     }
+    chain.ledger.store().flush().unwrap();
+    let chain = chain.stop().start(FORGETFUL);
+    assert_eq!(chain.ledger.written_before(&write.key, 4, Priority::Query).unwrap(), slot(5));
 }
 
 #[test]

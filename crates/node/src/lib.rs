@@ -15,6 +15,7 @@ mod gauges;
 mod memory;
 mod note_file;
 mod orders;
+mod periods;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod remembered;

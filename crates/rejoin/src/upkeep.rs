@@ -1,6 +1,5 @@
-//! What keeps a running node's data whole: threads that mend and archive the log, one that indexes
-//! the history that the store lacks, and one that slowly reads everything, so that damage is found
-//! while peers still hold sound copies.
+//! What keeps a running node's data whole: threads that mend and archive the log, and one that slowly
+//! reads everything, so that damage is found while peers still hold sound copies.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -31,8 +30,6 @@ const REPAIR_POLL: Duration = Duration::from_millis(200);
 const POLL: Duration = Duration::from_secs(1);
 /// After each pass, so that a small node is not read without end.
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
-/// Indexing a byte of log costs the store's flushes and merges more than copying it costs anyone.
-const COPY_RATE_PER_INDEX_RATE: u64 = 4;
 
 /// The code of its alarm, and what it does.
 pub(crate) type Job = (Code, &'static str);
@@ -43,11 +40,11 @@ const REPAIRING: Job = (Code::RepairFailing, "repairing the log");
 const REPLACING: Job = (Code::RepairFailing, "replacing a file");
 const ROLL_CALL: Job = (Code::ScrubFailing, "looking for missing files");
 const PATROL: Job = (Code::ScrubFailing, "looking for lost files");
-const INDEXING: Job = (Code::IndexingFailing, "indexing old state");
 
 enum File<'a> {
     Part { dir: &'a Path, part: Part },
     Segment { first: u64 },
+    Index,
 }
 
 impl Site {
@@ -130,13 +127,10 @@ impl Site {
                 self.repeat("archive-move", MOVING, POLL, move |_| links.round(&reader))?;
             }
         }
-        if ledger.history_lacking() > 0 {
-            let ledger = ledger.clone();
-            self.repeat("history", INDEXING, POLL, move |site| site.restore_history(&ledger))?;
-        }
         if self.upkeep.scrub_rate.as_u64() > 0 {
+            let ledger = ledger.clone();
             self.repeat("scrub", SCRUBBING, POLL, move |site| {
-                site.scrub(&log, &*on_damage).map(|()| thread::sleep(SCRUB_PAUSE))
+                site.scrub(&ledger, &log, &*on_damage).map(|()| thread::sleep(SCRUB_PAUSE))
             })?;
         }
         Ok(())
@@ -179,22 +173,6 @@ impl Site {
         thread::Builder::new().name(thread_name.into()).spawn(run).map(drop)
     }
 
-    /// A store that came from a peer or a backup, or whose `history_blocks` was smaller, has
-    /// dropped postings that this node wants. The log holds all that they were made from.
-    fn restore_history(&self, ledger: &Ledger) -> Result<()> {
-        let mut pace = Pace::new(self.upkeep.copy_rate.as_u64() / COPY_RATE_PER_INDEX_RATE);
-        loop {
-            let lacking = ledger.history_lacking();
-            gauge!("forewarn_history_lacking_blocks").set(lacking as f64);
-            if lacking == 0 {
-                return Ok(());
-            }
-            let oldest = ledger.oldest_state();
-            tracing::warn!(oldest, lacking, "older state is not served until it is indexed again");
-            ledger.restore_history(|bytes| pace.pay(bytes))?;
-        }
-    }
-
     /// An open store goes on reading files that are gone, and would find out only at its next start.
     fn call_roll(&self, on_damage: &dyn Fn(&forewarn_store::Error)) -> Result<()> {
         let missing = |path: PathBuf| {
@@ -226,7 +204,12 @@ impl Site {
     }
 
     /// One pass. It starts at a random place, so frequent restarts do not leave the end unread.
-    fn scrub(&self, log: &LogReader, on_damage: &dyn Fn(&forewarn_store::Error)) -> Result<()> {
+    fn scrub(
+        &self,
+        ledger: &Ledger,
+        log: &LogReader,
+        on_damage: &dyn Fn(&forewarn_store::Error),
+    ) -> Result<()> {
         let mut pace = Pace::new(self.upkeep.scrub_rate.as_u64());
         let listed = |dir| Checkpoint::read(dir).inspect_err(on_damage).map(folder::parts);
         let mut parts = BTreeMap::new();
@@ -240,7 +223,7 @@ impl Site {
         // Nothing else fails a pass, and the rest of it may take days.
         self.note(SCRUBBING, Ok(()));
         let segments = log.segments().into_iter().map(|first| File::Segment { first });
-        let mut files: Vec<_> = parts.into_values().chain(segments).collect();
+        let mut files: Vec<_> = parts.into_values().chain(segments).chain([File::Index]).collect();
         let start = rand::random_range(0..files.len());
         files.rotate_left(start);
         for file in files {
@@ -254,6 +237,7 @@ impl Site {
                         checked.unwrap_or_else(|error| on_damage(&error));
                     }
                 }
+                File::Index => ledger.index().scrub(rand::random(), |it| pace.pay(it)),
                 // The reader notes any damage for the repairing thread.
                 File::Segment { first } => drop(log.verify_segment(first, |it| pace.pay(it))),
             }

@@ -102,6 +102,9 @@ impl From<forewarn_ledger::Error> for Error {
         use forewarn_ledger::Error::{Doubted, Future, OutsideWindow};
         match error {
             Future { .. } | OutsideWindow { .. } | Doubted { .. } => Self::failed(error),
+            _ if error.is_unindexed() => {
+                Self::unavailable(format_args!("{error}; try another node"))
+            }
             // The cause may name the node's files, which are no business of a client's.
             _ => {
                 tracing::error!(%error, "a read for the API failed");

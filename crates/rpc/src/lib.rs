@@ -29,7 +29,6 @@ mod leader_head;
 mod limits;
 mod methods;
 mod objects;
-mod outline;
 mod pool;
 mod process;
 mod prometheus;

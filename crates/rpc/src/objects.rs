@@ -7,11 +7,10 @@ use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_rlp::{Encodable, length_of_length};
 use forewarn_block::{Block, Included, LogRef};
-use forewarn_types::Transaction;
+use forewarn_types::{Outline, Transaction};
 
 use crate::bloom::bloom_of;
 use crate::json::Json;
-use crate::outline::Outline;
 
 pub(crate) fn envelope(included: &Included) -> TxEnvelope {
     TxEnvelope::decode_2718_exact(&included.raw).expect("a committed transaction decodes")

@@ -92,7 +92,7 @@ impl Model {
         let writes: Vec<_> = keys.into_iter().map(write).collect();
         let block = nodes[0].store().position().block + 1;
         let times = nodes.map(|node| {
-            timed(|| node.apply(Position { index: block, block }, &writes, &[]).expect("apply"))
+            timed(|| node.apply(Position { index: block, block }, &writes).expect("apply"))
         });
         (times[0], writes.len())
     }

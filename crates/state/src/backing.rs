@@ -1,7 +1,7 @@
 //! What lies under the cache: the [`Store`], or a simulated one.
 
 use forewarn_disk::Priority;
-use forewarn_store::{Ask, Found, Lookups, Posting, Salt, Store};
+use forewarn_store::{Ask, Found, Lookups, Salt, Store};
 use forewarn_types::{Key, Position, Value, Write};
 
 use crate::Result;
@@ -22,7 +22,7 @@ pub trait Backing: Send + Sync + 'static {
     /// The value, and whether it took a read.
     fn get_blocking(&self, key: &Key, priority: Priority) -> Result<(Value, bool)>;
 
-    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()>;
+    fn apply(&self, position: Position, writes: &[Write]) -> Result<()>;
 
     fn salt(&self) -> Salt;
 
@@ -55,8 +55,8 @@ impl Backing for Store {
         self.get_noting_reads(key, priority)
     }
 
-    fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
-        Store::apply(self, position, writes, postings)
+    fn apply(&self, position: Position, writes: &[Write]) -> Result<()> {
+        Store::apply(self, position, writes)
     }
 
     fn salt(&self) -> Salt {

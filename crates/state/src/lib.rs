@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
-use forewarn_store::{Options, Posting, Store};
+use forewarn_store::{Options, Store};
 use forewarn_types::{Key, Position, Value, Write};
 use metrics::{Gauge, gauge};
 use parking_lot::RwLock;
@@ -51,7 +51,9 @@ pub use crate::sums::scan::save_first_sums;
 pub use crate::sums::upkeep::{History, Witnessing};
 
 /// The store gets one part in this many of the cache's memory.
-const STORE_SHARE: usize = 3;
+const STORE_SHARE: usize = 4;
+/// So much more is left to the index of blocks, which the ledger has.
+pub const INDEX_SHARE: usize = 12;
 
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +119,9 @@ impl State {
     ) -> Result<Self> {
         let prepared = witnessing.map_or(Ok(None), |it| sums::upkeep::prepare(&store, disk, it))?;
         let sums = prepared.as_ref().map(|it| it.sums.clone());
-        let taken_bytes = cache_bytes / STORE_SHARE + sums.as_ref().map_or(0, |sums| sums.bytes());
+        let taken_bytes = cache_bytes / STORE_SHARE
+            + cache_bytes / INDEX_SHARE
+            + sums.as_ref().map_or(0, |sums| sums.bytes());
         let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         let state = Self::assemble(store, cache, sums);
@@ -209,11 +213,11 @@ impl<B: Backing> State<B> {
     }
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
-    pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
+    pub fn apply(&self, position: Position, writes: &[Write]) -> Result<()> {
         let Inner { store, cache, sums, .. } = &*self.0;
         // Entries come last. Otherwise a lease, taken just after its set was visited, could get
         // the old value from the store or from a witness, and keep it.
-        store.apply(position, writes, postings)?;
+        store.apply(position, writes)?;
         sums.iter().for_each(|sums| sums.read().apply(position.block, writes));
         let mut names = Vec::new();
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use forewarn_disk::Priority;
-use forewarn_store::{Ask, Found, Posting, Salt};
+use forewarn_store::{Ask, Found, Salt};
 use forewarn_types::{Bucket, Key, Position, Value, Write};
 use parking_lot::Mutex;
 
@@ -48,7 +48,7 @@ impl State<Simulated> {
             Some(sums.into()),
         );
         let writes = entries.into_iter().map(|(key, new)| Write { key, old: Value::Absent, new });
-        state.apply(Position::default(), &Vec::from_iter(writes), &[]).expect("it never fails");
+        state.apply(Position::default(), &Vec::from_iter(writes)).expect("it never fails");
         state
     }
 }
@@ -115,7 +115,7 @@ impl Backing for Simulated {
         Ok((self.value(key), true))
     }
 
-    fn apply(&self, _: Position, writes: &[Write], _: &[Posting]) -> Result<()> {
+    fn apply(&self, _: Position, writes: &[Write]) -> Result<()> {
         let mut values = self.values.lock();
         for Write { key, new, .. } in writes {
             let at = (self.salt().place(key), *key);

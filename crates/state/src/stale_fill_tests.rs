@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::Priority;
-use forewarn_store::{Ask, Found, Posting, Salt};
+use forewarn_store::{Ask, Found, Salt};
 use forewarn_types::{Key, Position, Value, Witness, Witnesses, Write};
 use shuttle::scheduler::{DfsScheduler, RandomScheduler, Scheduler};
 use shuttle::thread;
@@ -66,7 +66,7 @@ impl Backing for SlowStore {
         Ok(layers.buffered.clone().map_or((layers.flushed.clone(), true), |it| (it, false)))
     }
 
-    fn apply(&self, _: Position, writes: &[Write], _: &[Posting]) -> Result<()> {
+    fn apply(&self, _: Position, writes: &[Write]) -> Result<()> {
         self.layers().buffered = Some(writes[0].new.clone());
         Ok(())
     }
@@ -146,7 +146,7 @@ impl Race {
     fn write(&self) {
         let version = *self.applied.lock();
         let (old, new) = (self.versions.value(version), self.versions.value(version + 1));
-        self.state.apply(Position::default(), &[Write { key: KEY, old, new }], &[]).unwrap();
+        self.state.apply(Position::default(), &[Write { key: KEY, old, new }]).unwrap();
         *self.applied.lock() += 1;
     }
 

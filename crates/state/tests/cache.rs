@@ -61,7 +61,7 @@ impl Node {
 
     fn write(&self, key: Key, new: Value) {
         let write = Write { key, old: self.state.store().value(&key), new };
-        self.state.apply(Position::default(), &[write], &[]).unwrap();
+        self.state.apply(Position::default(), &[write]).unwrap();
     }
 
     fn read(&mut self, wants: &[Want]) -> Vec<Loaded> {

@@ -7,7 +7,7 @@ use std::{env, fs, thread};
 
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::{Disk, DiskModel};
-use forewarn_store::{Options, Posting, Salt, Store, TagKind};
+use forewarn_store::{Options, Salt, Store};
 use forewarn_types::{Account, Key, Position, Value, Write};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let store = Store::open(dir.path(), Disk::new(DiskModel::None)?, Options::default())?;
     let mut random = SmallRng::seed_from_u64(1);
     for block in 1..=blocks {
-        let (mut writes, mut tags) = (Vec::new(), Vec::new());
+        let mut writes = Vec::new();
         for _ in 0..BLOCK_PAYMENTS {
             let mut write = |key, new| writes.push(Write { key, old: Value::Absent, new });
             let sender = Address::from_word(word(&mut random));
@@ -31,13 +31,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let key = Key::Slot(Address::ZERO, word(&mut random));
                 write(key, Value::slot(U256::from(random.random::<u32>())));
             }
-            for kind in [TagKind::Transaction, TagKind::Topic, TagKind::Topic] {
-                tags.push(salt.tag(kind, word(&mut random).as_slice()));
-            }
         }
-        tags.extend(writes.iter().map(|write| salt.key_tag(&write.key)));
-        let postings: Vec<_> = tags.into_iter().map(|tag| Posting { tag, block }).collect();
-        store.apply(Position { index: block, block }, &writes, &postings)?;
+        store.apply(Position { index: block, block }, &writes)?;
     }
     store.flush()?;
     let mut ticks = 0;

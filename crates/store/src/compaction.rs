@@ -6,22 +6,20 @@
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
 use forewarn_types::Niceness;
 use parking_lot::Mutex;
 
-use crate::entries::{ABSENT, Entries};
+use crate::Result;
+use crate::entries::ABSENT;
 use crate::filter::Filter;
 use crate::merge::Merge;
 use crate::options::{Budget, INPUT_CHUNKS, MERGES_MAX};
-use crate::postings::Postings;
+use crate::prefix::ALL_PREFIXES;
 use crate::run::{PartWriter, Run};
 use crate::shared::{Shared, extra_reads, index_bytes};
-use crate::table::{ALL_PREFIXES, Table};
-use crate::{Result, TagKind};
 
 /// Runs in one merge. Each record is rewritten once for each fourfold growth of its run, or less.
 const WIDTH: Range<usize> = 4..17;
@@ -30,8 +28,6 @@ const WIDTH: Range<usize> = 4..17;
 const WIDE_RUN_BYTES_MIN: u64 = 1 << 20;
 /// With smaller chunks, a wide merge's reads would be too short to keep up.
 const WIDE_CHUNK_BYTES_MIN: usize = 256 << 10;
-/// Wide merges of larger runs of postings would leave too many after a year.
-const WIDE_POSTINGS_BYTES_MAX: u64 = 256 << 20;
 
 /// A large run has larger parts, so that open files do not grow in step with history.
 const RUN_PARTS_MAX: u64 = 32;
@@ -48,7 +44,6 @@ const SHARED_RATIO: u64 = 4;
 
 /// A merge under way.
 struct Claim {
-    table: usize,
     output: u64,
     inputs: Vec<u64>,
     bytes: u64,
@@ -84,55 +79,45 @@ pub fn run(shared: &Shared) {
 }
 
 fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
-    let version = shared.version();
-    version.tables.iter().enumerate().find_map(|(table, runs)| {
-        let is_claimed =
-            |run: &Run| claims.iter().any(|it| it.output == run.id || it.inputs.contains(&run.id));
-        let sizes: Vec<_> =
-            runs.iter().map(|run| (!is_claimed(run)).then(|| run.bytes())).collect();
-        // Merges of unlike sizes run side by side. Otherwise runs would pile up, behind a large one
-        // or behind an unbroken line of small ones.
-        let running = || claims.iter().filter(|claim| claim.table == table);
-        let may_start = |bytes: u64| {
-            running().count() < MERGES_MAX
-                && running().all(|other| 2 * bytes.min(other.bytes) <= bytes.max(other.bytes))
-        };
-        let width = |oldest: usize, bytes| width(&shared.budget, table, runs[oldest].id, bytes);
-        let chosen = if table == Entries::NUMBER {
-            let extra_reads = extra_reads(&version.tables);
-            let is_linked = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
-            let paid_for = |sizes| shared.crowding.choose(runs, sizes, WIDTH.end - 1, may_start);
-            choose_entries(&sizes, extra_reads, is_linked, width, may_start).or_else(|| {
-                let chosen = paid_for(&sizes)?;
-                let (oldest, newer) = runs.split_last()?;
-                let is_put_off = chosen.end == runs.len()
-                    && newer.iter().map(Run::bytes).sum::<u64>() * SHARED_RATIO < oldest.bytes()
-                    && is_shared(oldest);
-                if is_put_off { paid_for(&sizes[..newer.len()]) } else { Some(chosen) }
-            })
-        } else {
-            choose(&sizes, width, may_start)
-        }?;
-        let has_oldest = chosen.end == runs.len();
-        let job = Job { table, output: rand::random(), inputs: runs[chosen].to_vec(), has_oldest };
-        let inputs = job.inputs.iter().map(|run| run.id).collect();
-        claims.push(Claim { table, output: job.output, inputs, bytes: job.bytes() });
-        Some(job)
-    })
+    let runs = &shared.version().runs;
+    let is_claimed =
+        |run: &Run| claims.iter().any(|it| it.output == run.id || it.inputs.contains(&run.id));
+    let sizes: Vec<_> = runs.iter().map(|run| (!is_claimed(run)).then(|| run.bytes())).collect();
+    // Merges of unlike sizes run side by side. Otherwise runs would pile up, behind a large one
+    // or behind an unbroken line of small ones.
+    let may_start = |bytes: u64| {
+        claims.len() < MERGES_MAX
+            && claims.iter().all(|other| 2 * bytes.min(other.bytes) <= bytes.max(other.bytes))
+    };
+    let width = |oldest: usize, bytes| width(&shared.budget, runs[oldest].id, bytes);
+    let extra_reads = extra_reads(runs);
+    let is_linked = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
+    let paid_for = |sizes| shared.crowding.choose(runs, sizes, WIDTH.end - 1, may_start);
+    let chosen =
+        choose_entries(&sizes, extra_reads, is_linked, width, may_start).or_else(|| {
+            let chosen = paid_for(&sizes)?;
+            let (oldest, newer) = runs.split_last()?;
+            let is_put_off = chosen.end == runs.len()
+                && newer.iter().map(Run::bytes).sum::<u64>() * SHARED_RATIO < oldest.bytes()
+                && is_shared(oldest);
+            if is_put_off { paid_for(&sizes[..newer.len()]) } else { Some(chosen) }
+        })?;
+    let has_oldest = chosen.end == runs.len();
+    let job = Job { output: rand::random(), inputs: runs[chosen].to_vec(), has_oldest };
+    let inputs = job.inputs.iter().map(|run| run.id).collect();
+    claims.push(Claim { output: job.output, inputs, bytes: job.bytes() });
+    Some(job)
 }
 
 /// How many runs a merge needs, if the largest has `bytes`. It varies with the oldest one's random
 /// `id`, or all nodes would merge at the same moment.
-fn width(budget: &Budget, table: usize, id: u64, bytes: u64) -> usize {
+fn width(budget: &Budget, id: u64, bytes: u64) -> usize {
     let is_narrow = bytes < WIDE_RUN_BYTES_MIN || budget.chunk_bytes() < WIDE_CHUNK_BYTES_MIN;
-    let widths = match table {
-        _ if is_narrow => return WIDTH.start,
-        // The directory spares a cold key the filters of flushed runs, but not those of others.
-        Entries::NUMBER if bytes <= budget.buffer_bytes() as u64 => 10..15,
-        Entries::NUMBER => WIDTH.start..7,
-        _ if bytes < WIDE_POSTINGS_BYTES_MAX => 11..WIDTH.end,
-        _ => return WIDTH.start,
-    };
+    if is_narrow {
+        return WIDTH.start;
+    }
+    // The directory spares a cold key the filters of flushed runs, but not those of others.
+    let widths = if bytes <= 2 * budget.buffer_bytes() as u64 { 10..15 } else { WIDTH.start..7 };
     widths.start + id as usize % widths.len()
 }
 
@@ -201,7 +186,6 @@ fn is_shared(run: &Run) -> bool {
 }
 
 struct Job {
-    table: usize,
     output: u64,
     inputs: Vec<Run>,
     has_oldest: bool,
@@ -214,69 +198,55 @@ impl Job {
 
     fn run(self, shared: &Shared) -> Result<()> {
         // A large merge can wait for a lull.
-        if self.bytes() > 2 * shared.budget.buffer_bytes() as u64 {
+        if self.bytes() > 4 * shared.budget.buffer_bytes() as u64 {
             Niceness::LargeMerge.set();
         }
         shared.save_if_overdue()?;
         let chunks = (INPUT_CHUNKS + 1) * shared.budget.chunk_bytes();
-        shared.using(chunks, || {
-            if self.table == Entries::NUMBER {
-                // Below the oldest run there is nothing to hide, and nowhere else to look.
-                let oldest = self.has_oldest;
-                self.merge::<Entries>(shared, !oldest, |_, value| !oldest || value != ABSENT)
-            } else {
-                let from = shared.keys_wanted_from.load(Relaxed);
-                let keep = |tag, block| block >= from || !TagKind::Key.marks(tag);
-                self.merge::<Postings>(shared, true, |key, _| keep(key.tag, key.block))
-            }
-        })
+        shared.using(chunks, || self.merge(shared))
     }
 
-    fn merge<T: Table>(
-        self,
-        shared: &Shared,
-        filtered: bool,
-        keep: impl Fn(&T::Key, &[u8]) -> bool,
-    ) -> Result<()> {
+    fn merge(self, shared: &Shared) -> Result<()> {
         let (budget, bytes) = (&shared.budget, self.bytes());
-        let Self { output, inputs, .. } = self;
+        let Self { output, inputs, has_oldest } = self;
+        // Below the oldest run there is nothing to hide, and nowhere else to look.
+        let (filtered, keep) = (!has_oldest, |value: &[u8]| !has_oldest || value != ABSENT);
         let part_bytes = budget.merged_part_bytes().max(bytes / RUN_PARTS_MAX);
         let parts = inputs.iter().flat_map(|run| &run.parts);
         let keys: u64 = parts.map(|part| part.summary.filtered_keys).sum();
         // No filter is built that memory could not keep.
-        let room = budget.filter_bytes(index_bytes(&shared.version().tables))[T::NUMBER];
-        let plan = shared.plan(bytes, (filtered && Filter::could_fit(keys, room)).then_some(keys));
+        let room = budget.filter_bytes(index_bytes(&shared.version().runs));
+        let plan = shared.plan((filtered && Filter::could_fit(keys, room)).then_some(keys));
         let blocks = inputs.iter().map(|run| run.blocks.clone());
         let blocks = blocks.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
         let blocks = blocks.expect("a merge has inputs");
 
-        let mut merge = Merge::<T>::new(&shared.disk, &inputs, ALL_PREFIXES, budget.chunk_bytes())?;
+        let mut merge = Merge::new(&shared.disk, &inputs, ALL_PREFIXES, budget.chunk_bytes())?;
         let inputs: Vec<u64> = inputs.into_iter().map(|run| run.id).collect();
         loop {
-            let mut writer = PartWriter::<T>::new(plan, rand::random());
+            let mut writer = PartWriter::new(plan, rand::random());
             while !merge.is_finished() && !writer.has(part_bytes) {
                 if shared.is_closing() {
                     return Ok(());
                 }
-                writer.extend(merge.batch().filter(|(key, value)| keep(key, value)))?;
+                writer.extend(merge.batch().filter(|(_, value)| keep(value)))?;
                 merge.next_batch()?;
             }
             // A prefix is never split between parts.
             while let Some((key, value)) = merge.current()
-                && writer.ends_with(T::prefix(key))
+                && writer.ends_with(key.prefix)
             {
                 if shared.is_closing() {
                     return Ok(());
-                } else if keep(key, value) {
+                } else if keep(value) {
                     writer.push(key, value)?;
                 }
                 merge.advance()?;
             }
             shared.step("records merged")?;
             let part = writer.finish()?;
-            let rest = merge.current().map(|(key, _)| T::prefix(key));
-            shared.edit(None, |tables| {
-                let runs = &mut tables[T::NUMBER];
+            let rest = merge.current().map(|(key, _)| key.prefix);
+            shared.edit(None, |runs| {
                 let is_input = |run: &Run| inputs.contains(&run.id);
                 let at = runs.iter().position(|run| run.id == output).unwrap_or_else(|| {
                     let at = 1 + runs.iter().rposition(is_input).expect("inputs are claimed");
@@ -297,9 +267,6 @@ impl Job {
 
 #[cfg(test)]
 mod tests {
-    use rand::rngs::SmallRng;
-    use rand::{RngExt, SeedableRng};
-
     use super::*;
     use crate::Options;
 
@@ -308,41 +275,16 @@ mod tests {
     }
 
     #[test]
-    fn a_year_of_flushes_leaves_few_runs_and_few_rewrites() {
-        const FLUSHES: u64 = 5_000_000;
-        const POSTING_BYTES: u64 = 8000;
-        let (budget, mut random) = (Budget::new(Options::default(), 0), SmallRng::seed_from_u64(1));
-        let (mut sizes, mut ids, mut runs_max, mut rewritten) = (Vec::new(), Vec::new(), 0, 0);
-        for flush in 0..FLUSHES {
-            sizes.insert(0, Some(POSTING_BYTES * (750 + flush * 7919 % 251)));
-            ids.insert(0, random.random());
-            runs_max = runs_max.max(sizes.len());
-            while let Some(chosen) = choose(
-                &sizes,
-                |at, bytes| width(&budget, Postings::NUMBER, ids[at], bytes),
-                |_| true,
-            ) {
-                let bytes: u64 = sizes[chosen.clone()].iter().flatten().sum();
-                sizes.splice(chosen.clone(), [Some(bytes)]);
-                ids.splice(chosen, [random.random()]);
-                rewritten += bytes;
-            }
-        }
-        assert!(runs_max <= 50, "{runs_max} runs");
-        assert!(rewritten <= 9 * 875 * POSTING_BYTES * FLUSHES);
-    }
-
-    #[test]
     fn nodes_merge_flushed_runs_at_different_counts_unless_memory_is_short() {
         let counts = |memory_bytes| {
             let budget = Budget::new(Options { memory_bytes, ..Options::default() }, 0);
             let merges = |id, count| {
-                let width = |_, bytes| width(&budget, Entries::NUMBER, id, bytes);
+                let width = |_, bytes| width(&budget, id, bytes);
                 choose(&vec![Some(2 << 20); count], width, |_| true) == Some(0..count)
             };
             (0..5).filter_map(|id| (1..20).find(|&count| merges(id, count))).collect::<Vec<_>>()
         };
-        assert_eq!(counts(340 << 20), [10, 11, 12, 13, 14]);
+        assert_eq!(counts(256 << 20), [10, 11, 12, 13, 14]);
         assert_eq!(counts(32 << 20), [4; 5]);
     }
 

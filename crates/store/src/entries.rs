@@ -19,7 +19,7 @@ use forewarn_types::{Key, Value, prefetch};
 
 use crate::filter::{MIX, Probe};
 use crate::page::{BLOCK_BYTES, PAYLOAD_BYTES, PageFile, PageWriter, page_bytes};
-use crate::table::{self, Prefixes, Table};
+use crate::prefix::{self, Prefixes};
 use crate::{Result, Salt};
 
 const SHAPE_ACCOUNT: u8 = 33;
@@ -48,7 +48,7 @@ pub struct Placed {
 impl Placed {
     #[inline]
     pub fn new(salt: &Salt, key: &Key) -> Self {
-        Self::with_prefix(table::prefix(salt.place(key)), key)
+        Self::with_prefix(prefix::prefix(salt.place(key)), key)
     }
 
     #[inline]
@@ -306,23 +306,11 @@ impl Entries {
     }
 }
 
-impl Table for Entries {
-    const NUMBER: usize = 0;
-    type Key = Placed;
-
-    #[inline]
-    fn prefix(key: &Placed) -> u32 {
-        key.prefix
-    }
-
-    fn is_filtered(_: &Placed) -> bool {
-        true
-    }
-
+impl Entries {
     /// Keys of one place get one spot and different marks, so a written field of a struct never
     /// sends a read of its unwritten neighbour to the wrong run.
     #[inline(always)]
-    fn probe(key: &Placed) -> Probe {
+    pub fn probe(key: &Placed) -> Probe {
         let mut word = key.word;
         word[31] &= !31;
         let pieces = key.address[4..].as_chunks().0.iter().chain(word.as_chunks().0);
@@ -334,8 +322,10 @@ impl Table for Entries {
         Probe { spot: u64::from(key.prefix) << 32 | hash >> 32, mark: member ^ (hash >> 26) as u8 }
     }
 
+    /// Decodes the record at `at` in a page's payload, steps past it, and says where its value
+    /// is. `key` holds the record before, unless `at` is zero.
     #[inline(always)]
-    fn decode(
+    pub fn decode(
         payload: &[u8],
         at: &mut usize,
         key: &mut Placed,
@@ -351,7 +341,8 @@ impl Table for Entries {
         Ok(Some(*at - entry.value.len()..*at))
     }
 
-    fn span(index: &[u8], _: u64, prefixes: &Prefixes) -> Range<u64> {
+    /// Pages that include all of a part's records with these prefixes.
+    pub fn span(index: &[u8], prefixes: &Prefixes) -> Range<u64> {
         let fences = index.as_chunks().0;
         let through = fences_through(fences, *prefixes.start());
         let end = match prefixes.start() == prefixes.end() {
@@ -365,7 +356,7 @@ impl Table for Entries {
         (start * BLOCK_BYTES) as u64..(end * BLOCK_BYTES) as u64
     }
 
-    fn new(_: u64, _: u64) -> Self {
+    pub fn new() -> Self {
         Self {
             group_start: (0, 0, 0),
             previous: None,
@@ -378,8 +369,9 @@ impl Table for Entries {
         }
     }
 
+    /// Keys must ascend.
     #[inline(always)]
-    fn push(&mut self, key: &Placed, value: &[u8], pages: &mut PageWriter) -> Result<()> {
+    pub fn push(&mut self, key: &Placed, value: &[u8], pages: &mut PageWriter) -> Result<()> {
         assert!(self.previous.as_ref().is_none_or(|it| it < key), "entries must ascend");
         self.previous = Some(*key);
         if key.prefix != self.last {
@@ -392,7 +384,8 @@ impl Table for Entries {
         Ok(())
     }
 
-    fn finish(mut self, pages: &mut PageWriter) -> Result<Vec<u8>> {
+    /// Writes what is left, and returns the index.
+    pub fn finish(mut self, pages: &mut PageWriter) -> Result<Vec<u8>> {
         self.close_page(pages)?;
         Ok(self.index)
     }

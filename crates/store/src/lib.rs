@@ -1,12 +1,11 @@
-//! Committed state and the postings index, as immutable sorted runs.
+//! Committed state, as immutable sorted runs.
 //!
 //! ```text
 //! apply -> write buffer --flush--> run, run, run, ... (newest first) --merge--> fewer runs
 //!                                   '-> parts (files, by prefix range) -> pages
 //! ```
 //!
-//! There are two tables over one run mechanism. *Entries* map each key to its value. *Postings*
-//! say in which blocks a tag occurs. Both sort first by a *prefix*, the top 32 bits of a salted
+//! *Entries* map each key to its value. They sort first by a *prefix*, the top 32 bits of a salted
 //! hash, so every run is spread evenly over one space and can be cut anywhere in it.
 //!
 //! The store has no log of its own. A crash loses what was not yet saved, and leaves exactly the
@@ -25,12 +24,13 @@ mod flush;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod import;
+mod legacy;
 mod lookups;
 mod manifest;
 mod merge;
 mod options;
 mod page;
-mod postings;
+mod prefix;
 mod read;
 mod run;
 mod salt;
@@ -40,18 +40,19 @@ mod shared;
 mod snapshot;
 mod sparse;
 mod store;
-mod table;
 #[cfg(test)]
 mod tests;
 mod workers;
 
+pub use annex::Tie;
 pub use checkpoint::{Checkpoint, check_part};
 pub use error::{Conflict, Error, Result};
 pub use import::{ImportWriter, Importer};
+#[cfg(any(test, feature = "testing"))]
+pub use legacy::rewrite_as_legacy;
 pub use lookups::{Ask, Found, Lookups};
 pub use options::Options;
-pub use postings::Posting;
-pub use salt::{Salt, TagKind};
+pub use salt::Salt;
 pub use scratch::Scratch;
 pub use snapshot::Snapshot;
 pub use sparse::Sparse;

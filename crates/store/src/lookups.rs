@@ -12,11 +12,11 @@ use forewarn_types::{Bucket, Key, Value, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::entries::{Entries, Placed};
+use crate::entries::Placed;
 use crate::page::length;
+use crate::prefix::{Prefixes, prefix, prefix_range};
 use crate::read::{Gathered, Search, Spot, holders, prefetch_searches};
 use crate::shared::{Shared, Version};
-use crate::table::{Prefixes, prefix, prefix_range};
 use crate::{Result, Store};
 
 /// Keys whose misses of the processor's cache overlap.
@@ -91,7 +91,7 @@ struct Pages {
 impl Pages {
     fn read(&mut self, ring: &mut Ring, job: &Job, visit: Visit) {
         let (part, priority) = (visit.spot.part(&job.version.0), job.priority);
-        let span = part.span::<Entries>(&visit.prefixes);
+        let span = part.span(&visit.prefixes);
         let (name, fresh) = ((part.summary.id, span.clone()), self.all.vacant_key());
         let at = self.by_name.entry(name).or_insert(fresh);
         match self.all.get_mut(*at) {
@@ -202,8 +202,7 @@ impl Lookups {
         let reads: SmallVec<[_; 8]> = holders(&self.shared, version, prefixes.clone()).collect();
         let runs = reads.iter().map(|(spot, _)| spot.run(version).id);
         self.shared.crowding.charge(load, ask.place, runs);
-        let bytes =
-            |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span::<Entries>(some));
+        let bytes = |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span(some));
         if !(1..=bucket_reads_max(load)).contains(&reads.len())
             || reads.iter().map(bytes).sum::<usize>() > BUCKET_BYTES_MAX
         {

@@ -2,14 +2,18 @@
 //! way that the store on disk ever changes; a part that it does not name is garbage.
 //!
 //! ```text
-//! manifest   "FWSTOR" | version u16 | salt, 16 bytes | log index | block | keys kept from |
-//!            list of entry runs | list of postings runs | annex | CRC-32 of all before, u32
+//! manifest   "FWSTOR" | version u16 | salt, 16 bytes | log index | block | list of runs | annex |
+//!            the block's hash | last correction | CRC-32 of all before, u32
 //! run        id | first block | last block | list of parts
 //! part       id | first prefix | last prefix | filtered keys | data bytes | index offset | bytes
 //! ```
 //!
-//! Numbers without a width are varints. Version 1 has no annex, and is still written where that is empty,
-//! as in a genesis.
+//! Numbers without a width are varints. That is version 3. A store with no tie, such as a genesis, is
+//! still written as version 2, or as version 1 if it has no annex either. After the block, those have:
+//!
+//! ```text
+//! keys kept from | list of runs | list of postings runs | annex, in version 2 | CRC-32
+//! ```
 
 use std::collections::HashSet;
 use std::ffi::OsString;
@@ -21,21 +25,23 @@ use forewarn_disk::Disk;
 use forewarn_types::Position;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 
-use crate::run::{Run, Summary, Tables};
-use crate::table::NAMES;
-use crate::{Error, Result, Salt};
+use crate::legacy::{self, Legacy};
+use crate::run::{EXTENSION, Run, Summary};
+use crate::{Error, Result, Salt, Tie};
 
 pub const FILE_NAME: &str = "manifest";
-pub const MAGIC: &[u8] = b"FWSTOR\x01\0";
-const MAGIC_WITH_ANNEX: &[u8] = b"FWSTOR\x02\0";
+pub const MAGIC: &[u8] = b"FWSTOR";
 
 #[derive(Default)]
 pub struct Manifest {
     pub salt: Salt,
     pub position: Position,
-    pub keys_kept_from: u64,
-    pub tables: Tables<Summary>,
+    /// Newest first.
+    pub runs: Vec<Run<Summary>>,
     pub annex: Bytes,
+    pub tie: Option<Tie>,
+    /// Empty if there is a tie.
+    pub legacy: Legacy,
 }
 
 impl Manifest {
@@ -71,14 +77,13 @@ impl Manifest {
 
     /// The parts' names and sizes.
     pub fn files(&self) -> impl Iterator<Item = (String, u64)> {
-        self.tables.iter().enumerate().flat_map(|(table, runs)| {
-            let parts = runs.iter().flat_map(|run| &run.parts);
-            parts.map(move |part| (part.file_name(table), part.bytes))
-        })
+        let entries = self.runs.iter().flat_map(|run| &run.parts).map(|part| (part, EXTENSION));
+        let postings = self.legacy.parts().map(|part| (part, legacy::EXTENSION));
+        entries.chain(postings).map(|(part, extension)| (part.file_name(extension), part.bytes))
     }
 
     pub fn part_ids(&self) -> HashSet<u64> {
-        self.tables.iter().flatten().flat_map(|run| &run.parts).map(|part| part.id).collect()
+        self.runs.iter().flat_map(|run| &run.parts).map(|part| part.id).collect()
     }
 
     /// Removes the parts that a crash left behind. Other files are not the store's.
@@ -87,7 +92,8 @@ impl Manifest {
         for file in fs::read_dir(dir).map_err(Error::io(dir))? {
             let file = file.map_err(Error::io(dir))?;
             let path = file.path();
-            let is_part = path.extension().is_some_and(|it| NAMES.iter().any(|&of| it == of));
+            let is_part =
+                path.extension().is_some_and(|it| it == EXTENSION || it == legacy::EXTENSION);
             if is_part && !named.contains(&file.file_name()) {
                 fs::remove_file(&path).map_err(Error::io(&path))?;
             }
@@ -96,12 +102,22 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let has_annex = !self.annex.is_empty();
-        let mut out = [if has_annex { MAGIC_WITH_ANNEX } else { MAGIC }, &self.salt.0].concat();
-        put_varints(&mut out, [self.position.index, self.position.block, self.keys_kept_from]);
-        self.tables.iter().for_each(|runs| runs.encode(&mut out));
-        if has_annex {
+        let version = if self.tie.is_some() { 3 } else { 1 + u8::from(!self.annex.is_empty()) };
+        let mut out = [MAGIC, &[version, 0], &self.salt.0].concat();
+        put_varints(&mut out, [self.position.index, self.position.block]);
+        if version < 3 {
+            put_varint(&mut out, self.legacy.keys_kept_from);
+        }
+        self.runs.encode(&mut out);
+        if version < 3 {
+            self.legacy.runs.encode(&mut out);
+        }
+        if version > 1 {
             put_bytes(&mut out, &self.annex);
+        }
+        if let Some(Tie { hash, corrected }) = self.tie {
+            out.extend(hash);
+            put_varint(&mut out, corrected);
         }
         out.extend(crc32fast::hash(&out).to_le_bytes());
         out
@@ -112,20 +128,29 @@ impl Manifest {
         if crc32fast::hash(body) != u32::from_le_bytes(*stored) {
             return Err(DecodeError("the manifest's checksum is wrong"));
         }
-        let mut reader = Reader::new(body);
-        let has_annex = match reader.take(MAGIC.len())? {
-            MAGIC => false,
-            MAGIC_WITH_ANNEX => true,
-            magic if magic.starts_with(b"FWSTOR") => return Err(DecodeError::TOO_NEW),
-            _ => return Err(DecodeError("unknown format")),
+        let mut reader =
+            Reader::new(body.strip_prefix(MAGIC).ok_or(DecodeError("unknown format"))?);
+        let version @ 1..=3 = u16::from_le_bytes(reader.array()?) else {
+            return Err(DecodeError::TOO_NEW);
         };
-        let manifest = Self {
+        let mut manifest = Self {
             salt: Salt(reader.array()?),
             position: Position { index: reader.varint()?, block: reader.varint()? },
-            keys_kept_from: reader.varint()?,
-            tables: [reader.read()?, reader.read()?],
-            annex: if has_annex { reader.shared_bytes()? } else { Bytes::new() },
+            ..Self::default()
         };
+        if version < 3 {
+            manifest.legacy.keys_kept_from = reader.varint()?;
+        }
+        manifest.runs = reader.read()?;
+        if version < 3 {
+            manifest.legacy.runs = reader.read()?;
+        }
+        if version > 1 {
+            manifest.annex = reader.shared_bytes()?;
+        }
+        if version == 3 {
+            manifest.tie = Some(Tie { hash: reader.array()?.into(), corrected: reader.varint()? });
+        }
         reader.finish().map(|()| manifest)
     }
 }

@@ -10,10 +10,11 @@ use std::ops::Range;
 use forewarn_disk::Disk;
 use forewarn_types::wire::DecodeError;
 
+use crate::entries::{Entries, Placed};
 use crate::options::INPUT_CHUNKS;
 use crate::page::{BLOCK_BYTES, PageReader};
+use crate::prefix::Prefixes;
 use crate::run::{Part, Run};
-use crate::table::{Prefixes, Table};
 use crate::{Error, Result};
 
 /// About what a record of a batch takes in memory, with its value and its rank.
@@ -25,16 +26,16 @@ const BATCH_RECORDS: Range<usize> = 64..2048;
 const DIGIT_BITS: u32 = 9;
 
 /// A place in one run. It lets go of each part that it passes, so the disk space can be freed.
-struct Cursor<T: Table> {
+struct Cursor {
     part: Part,
     prefixes: Prefixes,
     later: VecDeque<(Part, Prefixes)>,
     pages: PageReader,
     chunk_bytes: usize,
     /// Where decoding goes on in the page, and the key before that.
-    decoded: (usize, T::Key),
+    decoded: (usize, Placed),
     /// Keys of `part`, and where their values are in `values`.
-    records: Vec<(T::Key, Range<u32>)>,
+    records: Vec<(Placed, Range<u32>)>,
     values: Vec<u8>,
     /// How many of `records` have been in a batch.
     taken: usize,
@@ -42,7 +43,7 @@ struct Cursor<T: Table> {
     quota: usize,
 }
 
-impl<T: Table> Cursor<T> {
+impl Cursor {
     fn new(
         mut later: VecDeque<(Part, Prefixes)>,
         chunk_bytes: usize,
@@ -50,7 +51,7 @@ impl<T: Table> Cursor<T> {
     ) -> Option<Self> {
         let (part, prefixes) = later.pop_front()?;
         Some(Self {
-            pages: PageReader::new(part.span::<T>(&prefixes)),
+            pages: PageReader::new(part.span(&prefixes)),
             part,
             prefixes,
             later,
@@ -101,9 +102,9 @@ impl<T: Table> Cursor<T> {
         // On the stack, its length can stay in a register.
         let (mut records, quota) = (std::mem::take(&mut self.records), self.quota);
         while records.len() < quota
-            && let Some(value) = T::decode(payload, &mut at, &mut key)?
+            && let Some(value) = Entries::decode(payload, &mut at, &mut key)?
         {
-            if (first..=last).contains(&T::prefix(&key)) {
+            if (first..=last).contains(&key.prefix) {
                 to = value.end;
                 records.push((key, moved(value.start)..moved(value.end)));
             }
@@ -128,10 +129,10 @@ struct Rank {
     record: u16,
 }
 
-pub struct Merge<'a, T: Table> {
+pub struct Merge<'a> {
     disk: &'a Disk,
     /// The unfinished runs, oldest first.
-    cursors: Vec<Cursor<T>>,
+    cursors: Vec<Cursor>,
     /// The records in hand, in order, and room to sort them.
     batch: Vec<Rank>,
     spare: Vec<Rank>,
@@ -139,7 +140,7 @@ pub struct Merge<'a, T: Table> {
     at: usize,
 }
 
-impl<'a, T: Table> Merge<'a, T> {
+impl<'a> Merge<'a> {
     /// `runs` are newest first. They share `chunk_bytes` times [`INPUT_CHUNKS`], of which one chunk
     /// is for the batch and the rest for reading ahead.
     pub fn new(
@@ -176,19 +177,18 @@ impl<'a, T: Table> Merge<'a, T> {
     }
 
     #[inline]
-    pub fn current(&self) -> Option<(&T::Key, &[u8])> {
+    pub fn current(&self) -> Option<(&Placed, &[u8])> {
         self.batch().next()
     }
 
     /// The current record, and those that follow it up to [`Self::next_batch`].
     #[inline]
-    pub fn batch(&self) -> impl Iterator<Item = (&T::Key, &[u8])> {
+    pub fn batch(&self) -> impl Iterator<Item = (&Placed, &[u8])> {
         let cursors = &self.cursors[..];
         self.batch[self.at..].iter().map(|rank| {
             let cursor = &cursors[usize::from(rank.cursor)];
             let (key, value) = &cursor.records[usize::from(rank.record)];
-            // Without a check that could panic, a table with no values pays nothing for them.
-            (key, cursor.values.get(value.start as usize..value.end as usize).unwrap_or_default())
+            (key, &cursor.values[value.start as usize..value.end as usize])
         })
     }
 
@@ -212,16 +212,16 @@ impl<'a, T: Table> Merge<'a, T> {
         // No run has another key up to this one.
         let lasts = self.cursors.iter().filter_map(|cursor| cursor.records.last());
         let Some(last) = lasts.map(|(key, _)| *key).min() else { return Ok(()) };
-        let firsts = self.cursors.iter().map(|cursor| T::prefix(&cursor.records[0].0));
-        let first = firsts.fold(T::prefix(&last), u32::min);
-        let spread = u32::BITS - (T::prefix(&last) - first).leading_zeros();
+        let firsts = self.cursors.iter().map(|cursor| cursor.records[0].0.prefix);
+        let first = firsts.fold(last.prefix, u32::min);
+        let spread = u32::BITS - (last.prefix - first).leading_zeros();
         let shift = spread.saturating_sub(2 * DIGIT_BITS);
         for (number, cursor) in self.cursors.iter_mut().enumerate() {
             let number = u16::try_from(number).expect("runs are few");
             cursor.taken = cursor.records.partition_point(|(key, _)| *key <= last);
             let taken = cursor.records[..cursor.taken].iter().enumerate();
             self.batch.extend(taken.map(|(record, (key, _))| Rank {
-                digits: T::prefix(key).wrapping_sub(first) >> shift,
+                digits: key.prefix.wrapping_sub(first) >> shift,
                 cursor: number,
                 record: record as u16,
             }));

@@ -3,9 +3,9 @@
 //! The indexes come first. Of what they leave when the store opens:
 //!
 //! ```text
-//! 1/2   the chunks that merges read and write; in what is left, three write buffers (one active,
-//!       two waiting for the disk) and the sorting of a flush
-//! 1/2   the directory of flushed runs and the indexes' growth, then filters in what is left
+//! 1/3   the chunks that merges read and write; in what is left, three write buffers (one active,
+//!       two waiting for the disk)
+//! 2/3   the directory of flushed runs and the indexes' growth, then filters in what is left
 //! ```
 
 use crate::page::BLOCK_BYTES;
@@ -17,10 +17,10 @@ pub(crate) const FROZEN_MAX: usize = 2;
 /// a crash.
 pub(crate) const BUFFER_APPLIES_MAX: usize = 16_384;
 
-/// About 300,000 writes and 850,000 postings, or a second of a burst.
-pub(crate) const BUFFER_BYTES_MAX: usize = 48 << 20;
+/// About 300,000 writes, or a second of a burst.
+pub(crate) const BUFFER_BYTES_MAX: usize = 28 << 20;
 
-/// Merges of one table at once.
+/// Merges at once.
 pub(crate) const MERGES_MAX: usize = 4;
 
 /// The chunks that a merge's inputs and its batch share. Its output has one more.
@@ -30,7 +30,7 @@ pub(crate) const INPUT_CHUNKS: usize = 4;
 pub struct Options {
     /// Write buffers, indexes, filters and merge buffers together. Only three things can exceed
     /// it: a block larger than a write buffer, the entries' indexes (a thousandth of the state's
-    /// size on disk) if they alone take over three quarters, and under 4 MiB the merges' 80 KiB each.
+    /// size on disk) if they alone take over five sixths, and under 4 MiB the merges' 80 KiB each.
     pub memory_bytes: usize,
     /// The size at which a merge starts a new file, and frees the input that it has passed.
     pub part_bytes: u64,
@@ -38,7 +38,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_bytes: 340 << 20, part_bytes: 64 << 20 }
+        Self { memory_bytes: 256 << 20, part_bytes: 64 << 20 }
     }
 }
 
@@ -52,24 +52,23 @@ pub(crate) struct Budget {
 impl Budget {
     pub fn new(options: Options, index_bytes: u64) -> Self {
         let index_bytes = (index_bytes as usize).min(options.memory_bytes / 2);
-        Self { writing_bytes: (options.memory_bytes - index_bytes) / 2, options }
+        Self { writing_bytes: (options.memory_bytes - index_bytes) / 3, options }
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        let chunks = 2 * MERGES_MAX * (INPUT_CHUNKS + 1) * self.chunk_bytes();
+        let chunks = MERGES_MAX * (INPUT_CHUNKS + 1) * self.chunk_bytes();
         let room = self.writing_bytes - chunks.min(self.writing_bytes / 3);
-        // Sorting takes two fifths of a buffer.
-        (room * 5 / (5 * (1 + FROZEN_MAX) + 2)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
+        (room / (1 + FROZEN_MAX)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
     }
 
     /// About twelve cells for each key of a flush.
     pub fn directory_bytes(&self) -> usize {
-        self.buffer_bytes() / 8
+        self.buffer_bytes() / 4
     }
 
     /// The size of a sequential read or write.
     pub fn chunk_bytes(&self) -> usize {
-        (self.writing_bytes / 128 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
+        (self.writing_bytes / 64 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
     }
 
     /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
@@ -78,15 +77,8 @@ impl Budget {
         self.options.part_bytes.min(self.options.memory_bytes.max(16 << 20) as u64)
     }
 
-    /// The index that one run of postings may keep in memory. The rest of it stays on disk.
-    pub fn postings_index_bytes(&self) -> u64 {
-        (self.options.memory_bytes / 128) as u64
-    }
-
-    /// Room for each table's filters. Entries get most, as their reads are on a payment's path.
-    pub fn filter_bytes(&self, index_bytes: u64) -> [u64; 2] {
-        let half = self.options.memory_bytes - self.writing_bytes;
-        let spare = (half as u64).saturating_sub(self.directory_bytes() as u64 + index_bytes);
-        [spare / 4 * 3, spare / 4]
+    pub fn filter_bytes(&self, index_bytes: u64) -> u64 {
+        let rest = self.options.memory_bytes - self.writing_bytes;
+        (rest as u64).saturating_sub(self.directory_bytes() as u64 + index_bytes)
     }
 }

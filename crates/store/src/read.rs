@@ -1,6 +1,6 @@
-//! Reads of keys, buckets and postings. None is older than the last `apply` before it began.
+//! Reads of keys and buckets. None is older than the last `apply` before it began.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use forewarn_disk::Priority;
@@ -11,11 +11,10 @@ use smallvec::SmallVec;
 use crate::entries::{Entries, Placed, decode_value, prefetch_fences, visit_pages};
 use crate::filter::Columns;
 use crate::page::length;
-use crate::postings::{self, Postings};
+use crate::prefix::{Prefixes, prefix_range};
 use crate::run::{Part, Run};
 use crate::shared::{Shared, Version};
-use crate::table::{Prefixes, Table, prefix_range};
-use crate::{Posting, Result, Store};
+use crate::{Result, Store};
 
 fn buffered(bytes: &[u8]) -> Value {
     decode_value(bytes).expect("the buffer holds what it encoded")
@@ -37,7 +36,7 @@ impl Spot {
 
     #[inline]
     pub fn run(self, version: &Version) -> &Run {
-        &version.tables[Entries::NUMBER][self.run as usize]
+        &version.runs[self.run as usize]
     }
 
     #[inline]
@@ -58,7 +57,7 @@ impl Search {
     /// The value if memory can tell, or else the search and where it reads first.
     #[inline]
     pub fn start(shared: &Shared, version: &Version, key: Placed) -> Result<Value, (Self, Spot)> {
-        if let Some(value) = version.buffers().find_map(|buffer| buffer.entries.get(&key)) {
+        if let Some(value) = version.buffers().find_map(|buffer| buffer.get(&key)) {
             return Ok(buffered(value));
         }
         let columns = shared.directory.columns(&(key.prefix..=key.prefix));
@@ -69,15 +68,15 @@ impl Search {
     /// The next part that may hold the key.
     #[inline]
     pub fn next(&mut self, version: &Version) -> Option<Spot> {
-        version.tables[Entries::NUMBER][self.run..].iter().find_map(|run| {
+        version.runs[self.run..].iter().find_map(|run| {
             self.run += 1;
-            let part = run.is_among(self.columns).then(|| run.part_for::<Entries>(&self.key))??;
+            let part = run.is_among(self.columns).then(|| run.part_for(&self.key))??;
             Some(Spot::of(self.run - 1, run, part))
         })
     }
 
     fn span(&self, part: &Part) -> Range<u64> {
-        part.span::<Entries>(&(self.key.prefix..=self.key.prefix))
+        part.span(&(self.key.prefix..=self.key.prefix))
     }
 
     pub fn look(&self, part: &Part, offset: u64, bytes: &[u8]) -> Result<Option<Value>> {
@@ -91,14 +90,13 @@ impl Search {
         Ok(found)
     }
 
-    /// The value and where it is, unless no run has it.
     fn read_blocking(
         mut self,
         shared: &Shared,
         version: &Version,
         first: Spot,
         priority: Priority,
-    ) -> Result<Option<(Value, Spot)>> {
+    ) -> Result<Value> {
         let mut next = Some(first);
         while let Some(spot) = next {
             let part = spot.part(version);
@@ -106,11 +104,11 @@ impl Search {
             let bytes = shared.disk.read_blocking(file, span.start, length(&span), priority);
             let found = bytes.map_err(Into::into).and_then(|it| self.look(part, span.start, &it));
             if let Some(value) = found.map_err(|error| shared.noticed(error))? {
-                return Ok(Some((value, spot)));
+                return Ok(value);
             }
             next = self.next(version);
         }
-        Ok(None)
+        Ok(Value::Absent)
     }
 
     fn read(
@@ -143,7 +141,7 @@ pub(crate) struct Gathered(Vec<(Placed, usize, Value)>);
 impl Gathered {
     pub fn add_buffers(&mut self, version: &Version, prefixes: Prefixes) {
         for (age, buffer) in version.buffers().enumerate() {
-            let wanted = buffer.entries.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
+            let wanted = buffer.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
             self.0.extend(wanted.map(|(key, value)| (*key, age, buffered(value))));
         }
     }
@@ -182,7 +180,7 @@ pub(crate) fn holders<'a>(
     prefixes: Prefixes,
 ) -> impl Iterator<Item = (Spot, Prefixes)> + use<'a> {
     let columns = shared.directory.columns(&prefixes);
-    let runs = version.tables[Entries::NUMBER].iter().enumerate();
+    let runs = version.runs.iter().enumerate();
     runs.filter(move |(_, run)| run.is_among(columns)).flat_map(move |(number, run)| {
         run.overlaps(prefixes.clone())
             .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
@@ -193,17 +191,17 @@ pub(crate) fn holders<'a>(
 /// Brings what a [`Search`] will look at into the processor's cache, for a few dozen keys.
 /// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
 pub(crate) fn prefetch_searches(shared: &Shared, version: &Version, keys: &[Placed]) {
-    let runs = &version.tables[Entries::NUMBER];
+    let runs = &version.runs;
     for key in keys {
         shared.directory.prefetch(key.prefix);
-        version.buffers().for_each(|buffer| buffer.entries.prefetch_head(key));
+        version.buffers().for_each(|buffer| buffer.prefetch_head(key));
         // The oldest run is the largest, and has most of the keys that the cache lacks.
         let oldest = runs.last().and_then(|run| run.overlaps(key.prefix..=key.prefix).next());
         oldest.inspect(|(part, _)| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
     }
     let mut probes = SmallVec::<[_; 128]>::new();
     for key in keys {
-        version.buffers().for_each(|buffer| buffer.entries.prefetch_chain(key));
+        version.buffers().for_each(|buffer| buffer.prefetch_chain(key));
         let (probe, prefixes) = (Entries::probe(key), key.prefix..=key.prefix);
         let columns = shared.directory.columns(&prefixes);
         for run in runs.iter().filter(|run| run.is_among(columns)) {
@@ -243,33 +241,9 @@ impl Store {
         match Search::start(shared, &version, Placed::new(&shared.salt, key)) {
             Ok(value) => Ok((value, false)),
             Err((search, spot)) => {
-                let found = search.read_blocking(shared, &version, spot, priority)?;
-                Ok((found.map_or(Value::Absent, |(value, _)| value), true))
+                Ok((search.read_blocking(shared, &version, spot, priority)?, true))
             }
         }
-    }
-
-    /// The value, if the run that holds it shows that no block after `block` has written it. That
-    /// takes one read, where the postings take one for each run. Every write must have a posting.
-    pub fn get_if_unwritten_after(
-        &self,
-        key: &Key,
-        block: u64,
-        priority: Priority,
-    ) -> Result<Option<Value>> {
-        let (shared, version) = (self.shared(), self.shared().version());
-        let key = Placed::new(&shared.salt, key);
-        let found = match Search::start(shared, &version, key) {
-            Ok(_) if version.buffers().any(|it| it.entries.get(&key).is_some()) => return Ok(None),
-            Ok(_) => None,
-            Err((search, spot)) => search.read_blocking(shared, &version, spot, priority)?,
-        };
-        let (value, run) = match found {
-            Some((value, spot)) => (value, Some(spot.run(&version))),
-            // Only the oldest run forgets a deletion.
-            None => (Value::Absent, version.tables[Entries::NUMBER].last()),
-        };
-        Ok(run.is_some_and(|run| *run.blocks.end() <= block).then_some(value))
     }
 
     /// Gives `done` the accounts and slots whose place has `prefix` as its top `bits` bits, of
@@ -301,7 +275,7 @@ impl Store {
         let gathering = Arc::new(Mutex::new((gathered, reads.len(), Some(done))));
         for (spot, some) in reads {
             let part = spot.part(&version);
-            let (span, file) = (part.span::<Entries>(&some), &part.file().file);
+            let (span, file) = (part.span(&some), &part.file().file);
             let (version, shared, gathering) =
                 (version.clone(), self.shared().clone(), gathering.clone());
             self.shared().disk.read(file, span.start, length(&span), priority, move |bytes| {
@@ -315,48 +289,5 @@ impl Store {
                 }
             });
         }
-    }
-
-    /// False if the filters show that no block has `tag`. Never waits for the disk.
-    pub fn may_have_postings(&self, tag: u64) -> bool {
-        let (version, any) = (self.shared().version(), Posting { tag, block: 0 });
-        version.tables[Postings::NUMBER].iter().any(|run| run.part_for::<Postings>(&any).is_some())
-            || version.buffers().any(|buffer| buffer.postings.blocks(tag).next().is_some())
-    }
-
-    /// The first `limit` of `blocks` that have `tag`, ascending. Blocks, at [`Priority::Query`].
-    ///
-    /// Two things can share a tag, so the caller checks each block for itself.
-    pub fn postings(
-        &self,
-        tag: u64,
-        blocks: RangeInclusive<u64>,
-        limit: usize,
-    ) -> Result<Vec<u64>> {
-        let (shared, (first, mut last)) = (self.shared(), blocks.into_inner());
-        let (version, from) = (shared.version(), Posting { tag, block: first });
-        let mut found = Vec::new();
-        let settle = |found: &mut Vec<u64>| {
-            found.sort_unstable();
-            found.dedup();
-            found.truncate(limit);
-        };
-        for run in version.tables[Postings::NUMBER].iter().rev() {
-            if first.max(*run.blocks.start()) <= last.min(*run.blocks.end())
-                && let Some(part) = run.part_for::<Postings>(&from)
-            {
-                let more =
-                    postings::find(&shared.disk, part, from, Posting { tag, block: last }, limit);
-                found.extend(more.map_err(|error| shared.noticed(error))?);
-                settle(&mut found);
-                if found.len() == limit {
-                    last = found.last().copied().unwrap_or(0);
-                }
-            }
-        }
-        let buffered = version.buffers().flat_map(|buffer| buffer.postings.blocks(tag));
-        found.extend(buffered.filter(|block| (first..=last).contains(block)));
-        settle(&mut found);
-        Ok(found)
     }
 }

@@ -1,9 +1,9 @@
-//! A run is one table's records in order, cut by prefix into parts. A part is a file, written once
+//! A run is entries in order, cut by prefix into parts. A part is a file, written once
 //! and never changed, so nodes and checkpoints can share it by hard links.
 //!
 //! ```text
 //! part         data pages | filter page, if any | index page
-//! index page   "FWPART" | version u16 | the table's index
+//! index page   "FWPART" | version u16 | the pages' fences
 //! ```
 
 use std::ops::{Range, RangeInclusive};
@@ -14,23 +14,22 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_types::wire::DecodeError;
 
 use crate::Result;
+use crate::entries::{Entries, Placed};
 use crate::filter::{Column, Columns, Filter, Whole};
 use crate::page::{PageFile, PageWriter};
-use crate::table::{NAMES, Prefixes, Table};
+use crate::prefix::Prefixes;
 
-const MAGIC: &[u8] = b"FWPART\x01\0";
+pub const EXTENSION: &str = "entries";
+pub const MAGIC: &[u8] = b"FWPART\x01\0";
 
 #[derive(Clone)]
 pub struct Run<P = Part> {
     pub id: u64,
-    /// Includes the blocks of all its postings.
+    /// Includes the blocks of all its writes.
     pub blocks: RangeInclusive<u64>,
     /// Ascending and disjoint.
     pub parts: Vec<P>,
 }
-
-/// Each table's runs, newest first.
-pub type Tables<P = Part> = [Vec<Run<P>>; 2];
 
 impl Run {
     pub fn bytes(&self) -> u64 {
@@ -54,10 +53,10 @@ impl Run {
 
     /// The part that may hold `key`.
     #[inline]
-    pub fn part_for<T: Table>(&self, key: &T::Key) -> Option<&Part> {
-        let (part, _) = self.overlaps(T::prefix(key)..=T::prefix(key)).next()?;
+    pub fn part_for(&self, key: &Placed) -> Option<&Part> {
+        let (part, _) = self.overlaps(key.prefix..=key.prefix).next()?;
         match &part.filter {
-            Some(filter) if T::is_filtered(key) && !filter.may_hold(T::probe(key)) => None,
+            Some(filter) if !filter.may_hold(Entries::probe(key)) => None,
             _ => Some(part),
         }
     }
@@ -87,8 +86,8 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn file_name(&self, table: usize) -> String {
-        format!("{:016x}.{}", self.id, NAMES[table])
+    pub fn file_name(&self, extension: &str) -> String {
+        format!("{:016x}.{extension}", self.id)
     }
 
     pub fn filter_page(&self) -> Range<u64> {
@@ -106,7 +105,7 @@ pub struct Part {
     pub open: Arc<OpenPart>,
     /// Absent if the file has none, or memory has no room for it.
     pub filter: Option<Arc<Filter>>,
-    /// Only a flushed part of entries has one.
+    /// Only a flushed part has one.
     pub column: Option<Column>,
 }
 
@@ -116,9 +115,9 @@ pub struct OpenPart {
 }
 
 impl Part {
-    pub fn open(disk: &Disk, dir: &Path, table: usize, summary: Summary) -> Result<Self> {
+    pub fn open(disk: &Disk, dir: &Path, extension: &str, summary: Summary) -> Result<Self> {
         let file =
-            PageFile { id: summary.id, file: disk.open(dir.join(summary.file_name(table)))? };
+            PageFile { id: summary.id, file: disk.open(dir.join(summary.file_name(extension)))? };
         let size = file.file.size()?;
         if size != summary.bytes {
             let cause = DecodeError("the file's length is not the manifest's");
@@ -147,8 +146,8 @@ impl Part {
         &self.open.index
     }
 
-    pub fn span<T: Table>(&self, prefixes: &Prefixes) -> Range<u64> {
-        T::span(self.index(), self.summary.data_bytes, prefixes)
+    pub fn span(&self, prefixes: &Prefixes) -> Range<u64> {
+        Entries::span(self.index(), prefixes)
     }
 
     pub fn read_filter(&self, disk: &Disk) -> Result<Whole> {
@@ -162,27 +161,24 @@ pub struct Plan<'a> {
     pub disk: &'a Disk,
     pub dir: &'a Path,
     pub chunk_bytes: usize,
-    /// The run's expected size, and the memory that its index may take.
-    pub run_bytes: u64,
-    pub index_bytes: u64,
     /// The run's expected number of filtered keys, if the part is to have a filter.
     pub filtered_keys: Option<u64>,
 }
 
 /// Writes one part. The file is made with the first record.
-pub struct PartWriter<'a, T> {
+pub struct PartWriter<'a> {
     plan: Plan<'a>,
-    table: T,
+    table: Entries,
     pages: Option<PageWriter>,
     filter: Option<Whole>,
     summary: Summary,
 }
 
-impl<'a, T: Table> PartWriter<'a, T> {
+impl<'a> PartWriter<'a> {
     pub fn new(plan: Plan<'a>, id: u64) -> Self {
         Self {
             plan,
-            table: T::new(plan.run_bytes, plan.index_bytes),
+            table: Entries::new(),
             pages: None,
             filter: plan.filtered_keys.map(Whole::new),
             summary: Summary { id, ..Summary::default() },
@@ -197,7 +193,7 @@ impl<'a, T: Table> PartWriter<'a, T> {
         self.summary.last == prefix
     }
 
-    pub fn push(&mut self, key: &T::Key, value: &[u8]) -> Result<()> {
+    pub fn push(&mut self, key: &Placed, value: &[u8]) -> Result<()> {
         self.extend([(key, value)].into_iter())
     }
 
@@ -205,30 +201,25 @@ impl<'a, T: Table> PartWriter<'a, T> {
     #[inline]
     pub fn extend<'r>(
         &mut self,
-        records: impl Iterator<Item = (&'r T::Key, &'r [u8])>,
-    ) -> Result<()>
-    where
-        T::Key: 'r,
-    {
+        records: impl Iterator<Item = (&'r Placed, &'r [u8])>,
+    ) -> Result<()> {
         let Self { plan, table, pages, filter, summary } = self;
         let mut records = records;
         let Some(first) = records.next() else { return Ok(()) };
         let pages = match pages {
             Some(pages) => pages,
             None => {
-                let path = plan.dir.join(summary.file_name(T::NUMBER));
-                summary.first = T::prefix(first.0);
+                let path = plan.dir.join(summary.file_name(EXTENSION));
+                summary.first = first.0.prefix;
                 pages.insert(PageWriter::create(plan.disk, path, summary.id, plan.chunk_bytes)?)
             }
         };
         let mut next = Some(first);
         while let Some((key, value)) = next {
-            summary.last = T::prefix(key);
-            if T::is_filtered(key) {
-                summary.filtered_keys += 1;
-                if let Some(filter) = filter {
-                    filter.push(T::probe(key));
-                }
+            summary.last = key.prefix;
+            summary.filtered_keys += 1;
+            if let Some(filter) = filter {
+                filter.push(Entries::probe(key));
             }
             table.push(key, value, pages)?;
             next = records.next();

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use forewarn_types::wire::DecodeError;
 
+use crate::legacy::{self, Legacy};
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, BUFFER_BYTES_MAX};
 use crate::run::{OpenPart, Part, Run};
@@ -90,17 +91,19 @@ impl Shared {
             blocks: run.blocks.clone(),
             parts: run.parts.iter().map(|part| part.summary).collect(),
         };
+        let tie = self.ties.lock().at(version.flushed.index);
         let manifest = Manifest {
             salt: self.salt,
             position: version.flushed,
-            keys_kept_from: self.keys_kept_from(),
-            tables: version.tables.each_ref().map(|runs| runs.iter().map(summarise).collect()),
-            annex: self.annexes.lock().at(version.flushed.index).1.clone(),
+            runs: version.runs.iter().map(summarise).collect(),
+            annex: self.annexes.lock().at(version.flushed.index),
+            legacy: if tie.is_some() { Legacy::default() } else { saved.manifest.legacy.clone() },
+            tie,
         };
         // Until the rename is durable, a crash could leave either manifest.
         unsaved.named.extend(manifest.part_ids());
         let synced = saved.manifest.part_ids();
-        let fresh = parts(&version.tables).filter(|part| !synced.contains(&part.summary.id));
+        let fresh = parts(&version.runs).filter(|part| !synced.contains(&part.summary.id));
         let fresh: Vec<_> = fresh.map(|part| part.open.clone()).collect();
         drop((unsaved, version));
 
@@ -113,7 +116,10 @@ impl Shared {
         let unnamed = unsaved.take_unnamed();
         drop(unsaved);
         self.progress.lock().saved = manifest.position;
-        saved.manifest = manifest;
+        let before = std::mem::replace(&mut saved.manifest, manifest);
+        for part in before.legacy.parts().filter(|_| tie.is_some()) {
+            self.remove_file(&self.dir.join(part.file_name(legacy::EXTENSION)));
+        }
         self.remove(unnamed);
         Ok(())
     }
@@ -144,6 +150,7 @@ impl Shared {
                 return Err(saved.lost.insert(self.noticed(error)).clone());
             }
         }
+        self.before_save.get().inspect(|prepare| prepare(manifest.position));
         self.step("parts written")?;
         manifest.write(&self.disk, &self.dir)?;
         self.step("manifest replaced")

@@ -4,7 +4,7 @@
 //! needs no lock after that; parts that leave the store stay readable while a version holds them.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,16 +17,14 @@ use forewarn_types::wire::DecodeError;
 use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
-use crate::annex::Annexes;
+use crate::annex::Dated;
 use crate::buffer::Buffer;
 use crate::crowding::Crowding;
-use crate::entries::Entries;
 use crate::filter::Directory;
 use crate::options::Budget;
-use crate::run::{Part, Plan, Run, Tables};
+use crate::run::{Part, Plan, Run};
 use crate::save::{Saved, Unsaved};
-use crate::table::{NAMES, Table};
-use crate::{Error, Result, Salt, filter};
+use crate::{Error, Result, Salt, Tie, filter};
 
 #[derive(Clone)]
 pub struct Version {
@@ -35,7 +33,8 @@ pub struct Version {
     pub frozen: Vec<(Arc<Buffer>, Position)>,
     /// The position that the runs hold.
     pub flushed: Position,
-    pub tables: Tables,
+    /// Newest first.
+    pub runs: Vec<Run>,
 }
 
 impl Version {
@@ -46,12 +45,12 @@ impl Version {
     }
 }
 
-pub fn parts(tables: &Tables) -> impl Iterator<Item = &Part> {
-    tables.iter().flatten().flat_map(|run| &run.parts)
+pub fn parts(runs: &[Run]) -> impl Iterator<Item = &Part> {
+    runs.iter().flat_map(|run| &run.parts)
 }
 
-pub fn index_bytes(tables: &Tables) -> u64 {
-    parts(tables).map(|part| part.index().len() as u64).sum()
+pub fn index_bytes(runs: &[Run]) -> u64 {
+    parts(runs).map(|part| part.index().len() as u64).sum()
 }
 
 /// What threads wait on, with [`Shared::changed`].
@@ -92,17 +91,15 @@ pub struct Shared {
     pub saved: Mutex<Saved>,
     /// Held while the runs change, and never during a sync. Taken after `saved`.
     pub unsaved: Mutex<Unsaved>,
-    pub annexes: Mutex<Annexes>,
+    pub annexes: Mutex<Dated<bytes::Bytes>>,
+    pub ties: Mutex<Dated<Option<Tie>>>,
+    pub before_save: std::sync::OnceLock<Box<dyn Fn(Position) + Send + Sync>>,
     /// A flushed buffer. Reusing it saves the applier a page fault for every 50 writes.
     pub spare: Mutex<Option<Arc<Buffer>>>,
     pub progress: Mutex<Progress>,
     pub changed: Condvar,
     pub closing: AtomicBool,
     pub closed: Condvar,
-    /// Merges drop the postings of keys before this block. It is 0 after opening.
-    pub keys_wanted_from: AtomicU64,
-    /// Before this block, an earlier run or another node may have dropped them.
-    pub keys_whole_from: AtomicU64,
     /// Memory that flushes and merges are using.
     pub working_bytes: AtomicU64,
     pub damage: Mutex<Damage>,
@@ -115,10 +112,6 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn keys_kept_from(&self) -> u64 {
-        self.keys_wanted_from.load(Relaxed).max(self.keys_whole_from.load(Relaxed))
-    }
-
     #[inline]
     pub fn version(&self) -> Arc<Version> {
         self.version.read().clone()
@@ -183,35 +176,37 @@ impl Shared {
         result
     }
 
-    pub fn plan(&self, run_bytes: u64, filtered_keys: Option<u64>) -> Plan<'_> {
+    pub fn plan(&self, filtered_keys: Option<u64>) -> Plan<'_> {
         Plan {
             disk: &self.disk,
             dir: &self.dir,
             chunk_bytes: self.budget.chunk_bytes(),
-            run_bytes,
-            index_bytes: self.budget.postings_index_bytes(),
             filtered_keys,
         }
     }
 
     /// Changes the runs for readers, and for the next save. A flush gives the position that it
     /// reached, and its buffer leaves in the same step.
-    pub fn edit(&self, flushed: Option<Position>, change: impl FnOnce(&mut Tables)) -> Result<()> {
+    pub fn edit(
+        &self,
+        flushed: Option<Position>,
+        change: impl FnOnce(&mut Vec<Run>),
+    ) -> Result<()> {
         let mut unsaved = self.unsaved.lock();
         let before = self.version();
-        let mut tables = before.tables.clone();
-        change(&mut tables);
-        tables.iter_mut().for_each(|runs| runs.retain(|run| !run.parts.is_empty()));
-        filter::fit(&self.disk, &self.budget, &mut tables)
-            .inspect_err(|_| self.remove(parts_only_in(&tables, &before.tables)))?;
+        let mut runs = before.runs.clone();
+        change(&mut runs);
+        runs.retain(|run| !run.parts.is_empty());
+        filter::fit(&self.disk, &self.budget, &mut runs)
+            .inspect_err(|_| self.remove(parts_only_in(&runs, &before.runs)))?;
 
-        report(&tables);
-        let unnamed = unsaved.note(flushed.is_some(), parts_only_in(&before.tables, &tables));
+        report(&runs);
+        let unnamed = unsaved.note(flushed.is_some(), parts_only_in(&before.runs, &runs));
         let mut version = self.version.write();
         let mut frozen = version.frozen.clone();
         frozen.truncate(frozen.len() - usize::from(flushed.is_some()));
         let flushed = flushed.unwrap_or(before.flushed);
-        let next = Version { active: version.active.clone(), frozen, flushed, tables };
+        let next = Version { active: version.active.clone(), frozen, flushed, runs };
         let replaced = mem::replace(&mut *version, next.into());
         drop(version);
         drop((unsaved, before, replaced));
@@ -221,11 +216,12 @@ impl Shared {
 
     /// Removes parts that no manifest names.
     pub fn remove(&self, parts: impl IntoIterator<Item = Part>) {
-        for part in parts {
-            let path = part.file().file.path();
-            if let Err(error) = self.disk.discard(path, || fs::remove_file(path)) {
-                tracing::warn!(%error, path = %path.display(), "a part stays until the next start");
-            }
+        parts.into_iter().for_each(|part| self.remove_file(part.file().file.path()));
+    }
+
+    pub fn remove_file(&self, path: &Path) {
+        if let Err(error) = self.disk.discard(path, || fs::remove_file(path)) {
+            tracing::warn!(%error, path = %path.display(), "a part stays until the next start");
         }
     }
 
@@ -239,22 +235,20 @@ impl Shared {
     }
 }
 
-fn parts_only_in(these: &Tables, those: &Tables) -> Vec<Part> {
+fn parts_only_in(these: &[Run], those: &[Run]) -> Vec<Part> {
     let shared: HashSet<u64> = parts(those).map(|part| part.summary.id).collect();
     parts(these).filter(|part| !shared.contains(&part.summary.id)).cloned().collect()
 }
 
 /// What a cold key costs beyond the one read of the oldest run, which has no filter.
-pub fn extra_reads(tables: &Tables) -> f64 {
-    (filter::vain_reads(&tables[Entries::NUMBER]) - 1.0).max(0.0)
+pub fn extra_reads(runs: &[Run]) -> f64 {
+    (filter::vain_reads(runs) - 1.0).max(0.0)
 }
 
 /// Updates the metrics that describe the runs.
-pub fn report(tables: &Tables) {
-    gauge!("forewarn_store_extra_reads").set(extra_reads(tables));
-    for (runs, table) in tables.iter().zip(NAMES) {
-        let bytes: u64 = runs.iter().map(Run::bytes).sum();
-        gauge!("forewarn_store_runs", "table" => table).set(runs.len() as f64);
-        gauge!("forewarn_store_bytes", "table" => table).set(bytes as f64);
-    }
+pub fn report(runs: &[Run]) {
+    gauge!("forewarn_store_extra_reads").set(extra_reads(runs));
+    let bytes: u64 = runs.iter().map(Run::bytes).sum();
+    gauge!("forewarn_store_runs", "table" => "entries").set(runs.len() as f64);
+    gauge!("forewarn_store_bytes", "table" => "entries").set(bytes as f64);
 }

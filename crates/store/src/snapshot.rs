@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
 
-use crate::entries::{ABSENT, Entries, decode_value};
+use crate::entries::{ABSENT, decode_value};
 use crate::merge::Merge;
 use crate::page::PageReader;
-use crate::postings::Postings;
-use crate::run::{Run, Tables};
+use crate::prefix::prefix_range;
+use crate::run::Run;
 use crate::shared::Shared;
-use crate::table::{Table, prefix_range};
-use crate::{Posting, Result, workers};
+use crate::{Result, workers};
 
 /// About how much of the state one thread takes at a time.
 const TASK_BYTES: u64 = 16 << 20;
@@ -21,16 +20,16 @@ const SCAN_CHUNK_BYTES_MIN: usize = 256 << 10;
 pub struct Snapshot {
     shared: Arc<Shared>,
     position: Position,
-    tables: Tables,
+    runs: Vec<Run>,
 }
 
 impl Snapshot {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let version = shared.version();
-        let mut tables = version.tables.clone();
+        let mut runs = version.runs.clone();
         // A long scan must not keep the filters of parts that have since been merged.
-        tables.iter_mut().flatten().flat_map(|run| &mut run.parts).for_each(|it| *it = it.bare());
-        Self { shared, position: version.flushed, tables }
+        runs.iter_mut().flat_map(|run| &mut run.parts).for_each(|it| *it = it.bare());
+        Self { shared, position: version.flushed, runs }
     }
 
     pub fn position(&self) -> Position {
@@ -43,12 +42,12 @@ impl Snapshot {
         threads: usize,
         visit: impl Fn(&mut S, &Key, &Value) + Sync,
     ) -> Result<Vec<S>> {
-        let (shared, runs) = (&self.shared, &self.tables[Entries::NUMBER]);
+        let (shared, runs) = (&self.shared, &self.runs);
         let bits = (runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2();
         let chunk_bytes = shared.budget.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
         let scanned = workers::share(threads, 1 << bits, |tally, task| {
             let prefixes = prefix_range(task as u64, bits);
-            let mut merge = Merge::<Entries>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
+            let mut merge = Merge::new(&shared.disk, runs, prefixes, chunk_bytes)?;
             while let Some((key, value)) = merge.current() {
                 if value != ABSENT {
                     let value = decode_value(value).map_err(|cause| merge.damaged(cause))?;
@@ -61,37 +60,13 @@ impl Snapshot {
         scanned.map_err(|error| shared.noticed(error))
     }
 
-    /// Visits every posting once, in no order, and returns each thread's tally.
-    pub fn scan_postings<S: Default + Send>(
-        &self,
-        threads: usize,
-        visit: impl Fn(&mut S, &Posting) + Sync,
-    ) -> Result<Vec<S>> {
-        let (shared, runs) = (&self.shared, &self.tables[Postings::NUMBER]);
-        // A restored posting may be in two runs, so they are merged. A part is read whole for each
-        // range that it overlaps, so the ranges are few.
-        let (bits, chunk_bytes) = (threads.max(1).ilog2(), shared.budget.chunk_bytes());
-        let scanned = workers::share(threads, 1 << bits, |tally, task| {
-            let prefixes = prefix_range(task as u64, bits);
-            let mut merge = Merge::<Postings>::new(&shared.disk, runs, prefixes, chunk_bytes)?;
-            while let Some((posting, _)) = merge.current() {
-                visit(tally, posting);
-                merge.advance()?;
-            }
-            Ok(())
-        });
-        scanned.map_err(|error| shared.noticed(error))
-    }
-
-    /// Checks every page that [`Self::scan`] does not read: postings, indexes and filters.
+    /// Checks every page that [`Self::scan`] does not read: indexes and filters.
     pub fn check(&self, threads: usize) -> Result<()> {
         let mut spans = Vec::new();
-        for part in self.tables[Entries::NUMBER].iter().flat_map(|run| &run.parts) {
-            let scanned = part.span::<Entries>(&part.prefixes());
+        for part in self.runs.iter().flat_map(|run| &run.parts) {
+            let scanned = part.span(&part.prefixes());
             spans.extend([(part, 0..scanned.start), (part, scanned.end..part.summary.bytes)]);
         }
-        let postings = self.tables[Postings::NUMBER].iter().flat_map(|run| &run.parts);
-        spans.extend(postings.map(|part| (part, 0..part.summary.bytes)));
         let shared = &self.shared;
         let checked = workers::share(threads, spans.len(), |(): &mut (), task| {
             let (part, span) = &spans[task];

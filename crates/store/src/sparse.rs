@@ -6,11 +6,10 @@ use std::path::Path;
 use forewarn_disk::{Disk, Priority};
 use forewarn_types::{Key, Value};
 
-use crate::entries::{Entries, Placed, decode_value, visit_pages};
+use crate::entries::{Placed, decode_value, visit_pages};
 use crate::manifest::Manifest;
 use crate::page::{BLOCK_BYTES, PageFile, length};
 use crate::run::{Part, Summary};
-use crate::table::Table;
 use crate::{Result, Salt};
 
 pub struct Sparse {
@@ -35,12 +34,12 @@ struct Mark {
 impl Sparse {
     /// Its indexes take `memory_bytes` at most, and one mark for each part.
     pub fn open(dir: &Path, disk: Disk, memory_bytes: usize) -> Result<Self> {
-        let Manifest { salt, tables, .. } = Manifest::read(dir)?;
-        let summaries = tables[Entries::NUMBER].iter().flat_map(|run| &run.parts);
+        let Manifest { salt, runs, .. } = Manifest::read(dir)?;
+        let summaries = runs.iter().flat_map(|run| &run.parts);
         let bytes: u64 = summaries.clone().map(|summary| summary.data_bytes).sum();
         let stride = (bytes as usize / BLOCK_BYTES).div_ceil(memory_bytes / size_of::<Mark>());
         let open = |&summary: &Summary| {
-            let part = Part::open(&disk, dir, Entries::NUMBER, summary)?;
+            let part = Part::open(&disk, dir, crate::run::EXTENSION, summary)?;
             let file = PageFile { id: summary.id, file: part.file().file.clone() };
             Ok(SparsePart { summary, file, marks: marks(part.index(), stride) })
         };

@@ -10,17 +10,15 @@ use forewarn_disk::{Disk, DiskModel};
 use forewarn_types::{Key, Position, Write};
 use parking_lot::Mutex;
 
-use crate::annex::Annexes;
+use crate::annex::Dated;
 use crate::buffer::{Batch, Buffer};
-use crate::entries::Entries;
 use crate::filter::Directory;
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, Budget, FROZEN_MAX};
-use crate::run::{Part, Run, Tables};
+use crate::run::{EXTENSION, Part, Run};
 use crate::save::{Saved, Unsaved};
 use crate::shared::{Progress, Shared, Version, index_bytes, parts, report};
-use crate::table::Table;
-use crate::{Checkpoint, Error, Options, Posting, Result, Salt, Snapshot, TagKind};
+use crate::{Checkpoint, Error, Options, Result, Salt, Snapshot};
 use crate::{compaction, filter, flush, save};
 
 /// Dropping the last clone closes the store and loses its write buffers, as a crash would.
@@ -56,24 +54,22 @@ impl Store {
             TryLockError::Error(error) => Error::io(dir)(error),
         })?;
         let manifest = Manifest::read(dir)?;
-        let mut tables = Tables::default();
-        for (table, runs) in manifest.tables.iter().enumerate() {
-            for Run { id, blocks, parts } in runs.iter().cloned() {
-                let parts = parts.into_iter().map(|part| Part::open(&disk, dir, table, part));
-                tables[table].push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
-            }
+        let mut runs = Vec::new();
+        for Run { id, blocks, parts } in manifest.runs.iter().cloned() {
+            let parts = parts.into_iter().map(|part| Part::open(&disk, dir, EXTENSION, part));
+            runs.push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
         }
-        let budget = Budget::new(options, index_bytes(&tables));
-        filter::load(&disk, &budget, &mut tables)?;
+        let budget = Budget::new(options, index_bytes(&runs));
+        filter::load(&disk, &budget, &mut runs)?;
         // A process that died may have left this manifest unsynced, and the one before it needs
         // what is garbage to this one.
         disk.sync_dir(dir)?;
         manifest.remove_garbage(dir)?;
-        report(&tables);
+        report(&runs);
 
         let (batch, flushed) = (Batch::default(), manifest.position);
-        let active = Arc::new(Buffer::new(&budget, &batch, 0));
-        let version = Version { active: active.clone(), frozen: Vec::new(), flushed, tables };
+        let active = Arc::new(Buffer::within(&budget, &batch));
+        let version = Version { active: active.clone(), frozen: Vec::new(), flushed, runs };
         let shared = Arc::new(Shared {
             dir: dir.into(),
             disk,
@@ -86,9 +82,9 @@ impl Store {
             changed: Default::default(),
             closing: Default::default(),
             closed: Default::default(),
-            keys_wanted_from: Default::default(),
-            keys_whole_from: manifest.keys_kept_from.into(),
-            annexes: Annexes::new(manifest.annex.clone()).into(),
+            annexes: Dated::new(manifest.annex.clone()).into(),
+            ties: Dated::new(manifest.tie).into(),
+            before_save: Default::default(),
             unsaved: Unsaved::new(&manifest).into(),
             saved: Saved::new(manifest).into(),
             working_bytes: Default::default(),
@@ -123,8 +119,7 @@ impl Store {
     }
 
     /// The position that a crash would go back to.
-    #[cfg(test)]
-    pub(crate) fn saved(&self) -> Position {
+    pub fn saved(&self) -> Position {
         self.shared().progress.lock().saved
     }
 
@@ -138,31 +133,18 @@ impl Store {
         self.shared().salt.place(key)
     }
 
-    #[inline]
-    pub fn tag(&self, kind: TagKind, bytes: &[u8]) -> u64 {
-        self.shared().salt.tag(kind, bytes)
-    }
-
-    #[inline]
-    pub fn key_tag(&self, key: &Key) -> u64 {
-        self.shared().salt.key_tag(key)
-    }
-
     /// Applies one log entry, which must be committed and locally durable.
     ///
-    /// Every read that starts after this returns sees all of it. A read beside it may see some,
-    /// but a read of postings that follows a read of a new value sees the postings. It waits only
-    /// if the disk is two buffers behind; if the disk is also failing (full, say), it returns
-    /// that error with nothing applied, and may be called again.
-    pub fn apply(&self, position: Position, writes: &[Write], postings: &[Posting]) -> Result<()> {
+    /// Every read that starts after this returns sees all of it. A read beside it may see some.
+    /// It waits only if the disk is two buffers behind; if the disk is also failing (full, say), it
+    /// returns that error with nothing applied, and may be called again.
+    pub fn apply(&self, position: Position, writes: &[Write]) -> Result<()> {
         let applier = &mut *self.0.applier.lock();
         applier.batch.set(&self.shared().salt, writes);
-        if !applier.active.has_room(&applier.batch, postings.len())
-            || applier.applies == BUFFER_APPLIES_MAX
-        {
-            self.freeze(applier, postings.len())?;
+        if !applier.active.has_room(&applier.batch) || applier.applies == BUFFER_APPLIES_MAX {
+            self.freeze(applier)?;
         }
-        applier.active.insert(&applier.batch, postings);
+        applier.active.insert(&applier.batch);
         applier.applies += 1;
         *self.0.position.lock() = position;
         Ok(())
@@ -175,7 +157,7 @@ impl Store {
         let mut applier = self.0.applier.lock();
         if applier.applies > 0 {
             applier.batch = Batch::default();
-            self.freeze(&mut applier, 0)?;
+            self.freeze(&mut applier)?;
         }
         drop(applier);
         self.await_flushes(self.frozen())?;
@@ -195,37 +177,10 @@ impl Store {
         Checkpoint::write(&shared.disk, &shared.saved.lock().manifest, &shared.dir, dir)
     }
 
-    /// Lets later merges drop the [`TagKind::Key`] postings of blocks before `block`.
-    pub fn forget_keys_before(&self, block: u64) {
-        self.shared().keys_wanted_from.fetch_max(block, Relaxed);
-    }
-
-    /// The first block whose [`TagKind::Key`] postings are sure to be kept, across restarts too.
-    pub fn keys_kept_from(&self) -> u64 {
-        self.shared().keys_kept_from()
-    }
-
-    /// Gives back postings of blocks before [`Self::keys_kept_from`], which it may still hold.
-    pub fn restore_postings(&self, postings: &[Posting]) -> Result<()> {
-        let applier = &mut *self.0.applier.lock();
-        applier.batch.set(&self.shared().salt, &[]);
-        if !applier.active.has_room(&applier.batch, postings.len()) {
-            self.freeze(applier, postings.len())?;
-        }
-        applier.active.postings.insert(postings);
-        // These shorten no replay, so they count only as far as a flush must find them.
-        applier.applies = applier.applies.max(1);
-        Ok(())
-    }
-
-    /// Lowers [`Self::keys_kept_from`] to `block`, durably. The postings of keys in all the blocks
-    /// between must have been restored since the store was opened.
-    pub fn keys_restored_from(&self, block: u64) -> Result<()> {
-        // First, or a crash could keep the promise and lose the postings.
-        self.flush()?;
-        self.shared().keys_whole_from.fetch_min(block, Relaxed);
-        self.shared().unsaved.lock().touch();
-        self.shared().save()
+    /// Has each save first call `prepare` with its position, so that what the owner keeps beside the
+    /// store is durable as far as that. It must not use the store. Only the first call counts.
+    pub fn before_save(&self, prepare: impl Fn(Position) + Send + Sync + 'static) {
+        self.shared().before_save.get_or_init(|| Box::new(prepare));
     }
 
     /// Calls `alarm` once, with the first damage that any read or merge finds or has found. No
@@ -247,28 +202,28 @@ impl Store {
 
     /// About how large the state is on disk.
     pub fn entry_bytes(&self) -> u64 {
-        self.shared().version().tables[Entries::NUMBER].iter().map(Run::bytes).sum()
+        self.shared().version().runs.iter().map(Run::bytes).sum()
     }
 
     /// The memory in use now, which [`Options::memory_bytes`] bounds.
     pub fn memory_bytes(&self) -> usize {
         let version = self.shared().version();
         let buffers: usize = version.buffers().map(Buffer::bytes).sum();
-        let filters = parts(&version.tables).filter_map(|part| part.filter.as_ref());
+        let filters = parts(&version.runs).filter_map(|part| part.filter.as_ref());
         let filters: usize = filters.map(|filter| filter.bytes()).sum();
-        let rest = index_bytes(&version.tables) + self.shared().working_bytes.load(Relaxed);
+        let rest = index_bytes(&version.runs) + self.shared().working_bytes.load(Relaxed);
         let spare = self.shared().spare.lock().as_deref().map_or(0, Buffer::bytes);
         buffers + spare + filters + self.shared().directory.bytes() + rest as usize
     }
 
     /// Hands the active buffer to the flusher, and starts one with room for the block in hand.
-    fn freeze(&self, applier: &mut Applier, postings: usize) -> Result<()> {
+    fn freeze(&self, applier: &mut Applier) -> Result<()> {
         let shared = self.shared();
         self.await_flushes((self.frozen() + 1).saturating_sub(FROZEN_MAX as u64))?;
         let mut spare = shared.spare.lock().take().and_then(Arc::into_inner);
         spare.iter_mut().for_each(Buffer::clear);
-        let spare = spare.filter(|it| it.has_room(&applier.batch, postings));
-        let fresh = || Buffer::new(&shared.budget, &applier.batch, postings);
+        let spare = spare.filter(|it| it.has_room(&applier.batch));
+        let fresh = || Buffer::within(&shared.budget, &applier.batch);
         applier.active = spare.unwrap_or_else(fresh).into();
         applier.applies = 0;
         let position = self.position();

@@ -97,6 +97,7 @@ codes! {
         RepairFailing,
         ScrubFailing,
         IndexingFailing,
+        IndexIncomplete,
         LogUnreadable,
         LinksJammed,
         /// What a later version's code is read as.

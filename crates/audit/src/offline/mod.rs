@@ -17,15 +17,15 @@ use alloy_primitives::B256;
 use forewarn_block::Genesis;
 use forewarn_config::{FolderLock, NodeFolder, is_unwritable};
 use forewarn_disk::Disk;
-use forewarn_ledger::{Folders, read_genesis};
+use forewarn_ledger::{Folders, IndexCheck, Tagger, check_index, read_genesis};
 use forewarn_log::Log;
 use forewarn_store::Scratch;
 use forewarn_types::Position;
+use rayon::prelude::*;
 pub use scan::{check_store, scan_state};
 
 use self::chain::Chain;
 use self::rerun::Rerun;
-use self::scan::IndexCheck;
 use crate::{Error, Progress, Result};
 
 /// The log is read in pieces of this size, which for payments is about one batch.
@@ -106,7 +106,8 @@ fn check_in(
     let started = Instant::now();
     let mut chain = Chain::new(genesis);
     let mut rerun = executed_from.map(|from| Rerun::new(genesis, &oldest.store, from));
-    let mut index = IndexCheck::new(&newest.store)?;
+    let mut index = check_index(&node.data(), disk, genesis, &newest.store, &log)?;
+    let tagger = Tagger(newest.store.salt());
     let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
     let mut unchecked = Vec::new();
     while chain.position().index < log.end().index {
@@ -117,7 +118,11 @@ fn check_in(
         if let Some(rerun) = &mut rerun {
             rerun.run(&batch.blocks, chain.position())?;
         }
-        index.expect(&batch.blocks);
+        let sums =
+            batch.blocks.par_iter().map(|it| (it.number(), IndexCheck::sum(&tagger.posted(it))));
+        for (number, sum) in sums.collect::<Vec<_>>() {
+            index.expect(number, sum).map_err(forewarn_ledger::Error::from)?;
+        }
         let at_store = batch.state_roots.iter().find(|(position, _)| *position == stored);
         stored_root = stored_root.or(at_store.map(|&(_, root)| root));
         progress.advance(batch.blocks.len() as u64);
@@ -128,8 +133,9 @@ fn check_in(
     progress.start("scanning the newest state", None);
     let stored_root = stored_root.ok_or(Error::Position(stored))?;
     let store_entries = check_store(&newest.store, stored_root, threads, progress)?;
+    forewarn_ledger::check_tie(&genesis.spec, &newest.store, &log)?;
     progress.start("checking the index", None);
-    index.finish(threads)?;
+    index.finish().map_err(forewarn_ledger::Error::from)?;
 
     Ok(Report {
         blocks: chain.position().block,

@@ -78,7 +78,7 @@ impl<'a> Rerun<'a> {
             old: writes[0].1.old.clone(),
             new: writes[writes.len() - 1].1.new.clone(),
         });
-        Ok(self.store.apply(end, &net.collect::<Vec<_>>(), &[])?)
+        Ok(self.store.apply(end, &net.collect::<Vec<_>>())?)
     }
 }
 

@@ -1,14 +1,8 @@
-//! Full scans of a store: its state against a state root, and its index against the log.
-
-use std::hash::BuildHasher;
-use std::sync::Arc;
+//! A full scan of a store, against a state root.
 
 use alloy_primitives::B256;
-use foldhash::quality::FixedState;
-use forewarn_block::{Block, Lattice};
-use forewarn_ledger::{correction_tag, postings, posts_corrections};
-use forewarn_store::{Posting, Snapshot, Store, TagKind};
-use rayon::prelude::*;
+use forewarn_block::Lattice;
+use forewarn_store::{Snapshot, Store};
 
 use crate::{Error, Progress, Result};
 
@@ -48,67 +42,4 @@ pub fn scan_state(
     let mut lattice = Lattice::default();
     parts.iter().for_each(|(part, _)| lattice.merge(part));
     Ok((lattice, parts.iter().map(|(_, entries)| entries).sum()))
-}
-
-/// Compares a store's postings with those that its blocks call for.
-pub(super) struct IndexCheck<'a> {
-    store: &'a Store,
-    keys_kept_from: u64,
-    /// The store may lack any of this tag's postings.
-    optional_tag: Option<u64>,
-    expected: PostingSum,
-}
-
-impl<'a> IndexCheck<'a> {
-    pub fn new(store: &'a Store) -> Result<Self> {
-        let optional_tag = (!posts_corrections(store)?).then(|| correction_tag(&store.salt()));
-        let (keys_kept_from, expected) = (store.keys_kept_from(), PostingSum::default());
-        Ok(Self { store, keys_kept_from, optional_tag, expected })
-    }
-
-    pub fn expect(&mut self, blocks: &[Arc<Block>]) {
-        let (salt, last) = (self.store.salt(), self.store.position().block);
-        let sums = blocks.par_iter().filter(|block| block.number() <= last).map(|block| {
-            let mut sum = PostingSum::default();
-            let mut postings = postings(&salt, block);
-            // Two keys of one block may share a tag, and the store holds a posting once.
-            postings.sort_unstable();
-            postings.dedup();
-            postings.iter().for_each(|posting| self.add(&mut sum, posting));
-            sum
-        });
-        self.expected = self.expected.merged(sums.reduce(PostingSum::default, PostingSum::merged));
-    }
-
-    pub fn finish(self, threads: usize) -> Result<()> {
-        let add = |sum: &mut PostingSum, posting: &Posting| self.add(sum, posting);
-        let sums = self.store.snapshot()?.scan_postings(threads, add)?;
-        let held = sums.into_iter().fold(PostingSum::default(), PostingSum::merged);
-        if held != self.expected {
-            return Err(Error::Postings { held: held.count, expected: self.expected.count });
-        }
-        Ok(())
-    }
-
-    /// Leaves out what the store is free to lack.
-    fn add(&self, sum: &mut PostingSum, &Posting { tag, block }: &Posting) {
-        let may_be_dropped = block < self.keys_kept_from && TagKind::Key.marks(tag);
-        if !may_be_dropped && Some(tag) != self.optional_tag {
-            let hash = FixedState::default().hash_one((tag, block));
-            *sum = sum.merged(PostingSum { count: 1, sum: hash });
-        }
-    }
-}
-
-/// A checksum of a set of postings, in any order.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct PostingSum {
-    count: u64,
-    sum: u64,
-}
-
-impl PostingSum {
-    fn merged(self, other: Self) -> Self {
-        Self { count: self.count + other.count, sum: self.sum.wrapping_add(other.sum) }
-    }
 }

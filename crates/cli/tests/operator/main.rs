@@ -84,9 +84,7 @@ fn invent(devnet: &mut Devnet, id: u8, accounts: &[Address]) {
     let account = Account { balance: U256::from(1000), ..Account::default() };
     for &address in accounts {
         let (old, new) = (forewarn_types::Value::Absent, forewarn_types::Value::Account(account));
-        store
-            .apply(store.position(), &[Write { key: Key::Account(address), old, new }], &[])
-            .unwrap();
+        store.apply(store.position(), &[Write { key: Key::Account(address), old, new }]).unwrap();
     }
     store.flush().unwrap();
     drop(store);

@@ -108,8 +108,8 @@ fn a_part_of_entries_is_repaired() {
 }
 
 #[test]
-fn a_part_of_postings_is_repaired() {
-    sweep(|data| part(&data.join("store"), "postings"));
+fn a_run_of_the_index_is_made_again() {
+    sweep(|data| files(&data.join("index"), |extension| extension == "run").remove(0));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod last_copies;
 mod members;
 mod missing;
 mod moves;
+mod periods;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
 mod shaped;
@@ -169,7 +170,7 @@ fn add_wrong_slot(data: &Path) {
     let store =
         Store::open(&data.join("store"), Disk::cached().unwrap(), Default::default()).unwrap();
     let (key, new) = (Key::Slot(PAYEE, Default::default()), Value::slot(U256::ONE));
-    store.apply(store.position(), &[Write { key, old: Value::Absent, new }], &[]).unwrap();
+    store.apply(store.position(), &[Write { key, old: Value::Absent, new }]).unwrap();
     store.flush().unwrap();
 }
 

@@ -13,7 +13,7 @@ fn cut_unevenly() -> (Cluster, ReadFaults) {
     cluster.await_payments();
     cluster.devnet.stop();
     let cut = |id| {
-        cut_entry_by_entry(&cluster.data(id), ByteSize::kib(4 + u64::from(id)));
+        cut_entry_by_entry(&cluster.data(id), ByteSize::kib([4, 5, 6, 7, 9][usize::from(id)]));
         segments(&cluster.data(id))[1].file_name().unwrap().to_owned()
     };
     assert_eq!(BTreeSet::from_iter((0..5).map(cut)).len(), 5);
@@ -23,6 +23,9 @@ fn cut_unevenly() -> (Cluster, ReadFaults) {
 
 /// The files overlap, and each begins with another entry.
 fn second_segments(cluster: &Cluster) -> Vec<PathBuf> {
+    let name =
+        |id, place: usize| segments(&cluster.data(id))[place].file_name().unwrap().to_owned();
+    assert!(name(0, 2) <= name(4, 1), "some entry is in all five");
     (0..5).map(|id| segments(&cluster.data(id)).remove(1)).collect()
 }
 

@@ -92,7 +92,7 @@ pub fn run(test: Test) -> Vec<Verdict> {
     let pre = test.pre();
     let create =
         |(key, new): (&Key, &Value)| Write { key: *key, old: Value::Absent, new: new.clone() };
-    store.apply(next(&store), &pre.iter().map(create).collect::<Vec<_>>(), &[]).unwrap();
+    store.apply(next(&store), &pre.iter().map(create).collect::<Vec<_>>()).unwrap();
 
     let genesis = Genesis { spec: test.spec(), header: Default::default(), lattice: lattice(&pre) };
     let run = |case| check(&store, &genesis, &test.env, case);
@@ -108,7 +108,7 @@ fn check(store: &Store, genesis: &Genesis, env: &Env, case: &Case) -> Result<(),
     if let Ok(block) = &outcome {
         let undo = |Write { key, old, new }| Write { key, old: new, new: old };
         let undone: Vec<_> = block.writes.iter().cloned().map(undo).collect();
-        store.apply(next(store), &undone, &[]).unwrap();
+        store.apply(next(store), &undone).unwrap();
         require(lattice(&post).digest() == block.header.state_root, "the lattice differs")?;
         logs = block.transactions[0].to_unsealed().outcome.logs;
     }
@@ -151,7 +151,7 @@ fn execute(
     Ok(unhinted.map(|(transactions, writes)| {
         let body = Body::new(BlockEnv { number: 1, ..env }, 0, transactions, writes);
         let block = Block::decode(spec, &genesis.tip().seal(body).1).unwrap();
-        state.apply(next(store), &block.writes, &[]).unwrap();
+        state.apply(next(store), &block.writes).unwrap();
         block
     }))
 }

@@ -256,7 +256,7 @@ fn try_leader(seed: u64, runs_ahead: bool) -> (u64, u64, u64) {
             unfollowed.push_back((position, writes));
         }
         while let Some((position, writes)) = unapplied.pop_front_if(|_| world.dice.one_in(apply)) {
-            leaders.apply(position, &writes, &[]).unwrap();
+            leaders.apply(position, &writes).unwrap();
             // The executor may run between the apply and its news.
             if world.dice.one_in(2) {
                 rig.step();
@@ -265,7 +265,7 @@ fn try_leader(seed: u64, runs_ahead: bool) -> (u64, u64, u64) {
         }
         while let Some((position, writes)) = unfollowed.pop_front_if(|_| world.dice.one_in(follow))
         {
-            followers.apply(position, &writes, &[]).unwrap();
+            followers.apply(position, &writes).unwrap();
         }
         if included == CALLS {
             break;

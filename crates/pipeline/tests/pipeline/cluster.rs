@@ -385,7 +385,7 @@ impl Cluster {
         let writes = block.writes.iter().map(|it| (it.key, (it.old.clone(), it.new.clone())));
         assert_eq!(changed, writes.collect());
         let position = Position { index: block.number(), block: block.number() };
-        self.rig.desk.state.apply(position, &block.writes, &[]).unwrap();
+        self.rig.desk.state.apply(position, &block.writes).unwrap();
         self.rig.leader.applied(block.number());
         self.unlearnt.extend((0..GATEWAYS).map(|node| (node, block.clone())));
     }

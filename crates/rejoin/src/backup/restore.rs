@@ -103,7 +103,7 @@ fn copy_log(
 
 /// Brings the store in `data` up to the entry `last`.
 pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<()> {
-    let ledger = Ledger::open(data, Disk::cached()?, log.clone(), Default::default())?;
+    let ledger = Ledger::open_to_apply(data, log.clone())?;
     let mut report = Report::new("applying", "blocks", log.end().block);
     while ledger.position().index < last {
         let entries = log.entries(ledger.position().index + 1, READ_BYTES)?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{U64, keccak256};
 use bytes::Bytes;
 use forewarn_pipeline::{Answer, Committed};
-use forewarn_types::Refusal;
+use forewarn_types::{Outline, Refusal};
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::time::{self, sleep};
 
@@ -21,7 +21,6 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{SMALL_BYTES_MAX, SUBMIT_TIMEOUT, SUBMIT_TIMEOUT_MAX};
 use crate::objects::receipt_bytes;
-use crate::outline::Outline;
 use crate::protocol::Params;
 use crate::request::Request;
 

@@ -226,7 +226,7 @@ impl Station {
 
     pub fn apply(&mut self, index: u64, block: &Block) {
         let position = Position { index, block: block.number() };
-        self.state.apply(position, &block.writes, &[]).expect("memory does not fail");
+        self.state.apply(position, &block.writes).expect("memory does not fail");
     }
 
     pub fn caught_up(&mut self, memory: &Memory) {

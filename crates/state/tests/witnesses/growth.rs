@@ -19,7 +19,7 @@ fn a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart() {
     let write =
         |number| Write { key: key(number * 8), old: Value::Absent, new: Value::slot(U256::MAX) };
     let writes: Vec<_> = (0..KEYS).map(write).collect();
-    state.apply(Position { index: 1, block: 1 }, &writes, &[]).unwrap();
+    state.apply(Position { index: 1, block: 1 }, &writes).unwrap();
     state.store().flush().unwrap();
     let takes_witnesses = (0..300).any(|_| {
         thread::sleep(Duration::from_millis(10));
@@ -58,7 +58,7 @@ fn larger_sums_that_are_built_beside_writes_are_exact_and_the_cache_makes_room()
         chain.lock().churn();
         block += 1;
         let writes = chain.lock().blocks.last().unwrap().clone();
-        node.state.apply(Position { index: block, block }, &writes, &[]).unwrap();
+        node.state.apply(Position { index: block, block }, &writes).unwrap();
         // Each is in the cache, and must stay true while that shrinks.
         for Write { key, new, .. } in &writes[..2] {
             assert_eq!(node.state.load_blocking(*key, Priority::Query).unwrap(), *new);

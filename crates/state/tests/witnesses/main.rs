@@ -149,7 +149,7 @@ impl Node {
         Store::create(&dir.path().join("store"), SALT).unwrap();
         let disk = Disk::new(DiskModel::Io2).unwrap();
         let store = Store::open(&dir.path().join("store"), disk, Default::default()).unwrap();
-        store.apply(Position { index: 1, block: 1 }, &chain.lock().blocks[0], &[]).unwrap();
+        store.apply(Position { index: 1, block: 1 }, &chain.lock().blocks[0]).unwrap();
         store.flush().unwrap();
         dir
     }
@@ -212,7 +212,7 @@ impl Node {
         let blocks = self.chain.lock().blocks.clone();
         let applied = self.state.store().position().block;
         for (block, writes) in (1..).zip(&blocks).skip(applied as usize) {
-            self.state.apply(Position { index: block, block }, writes, &[]).unwrap();
+            self.state.apply(Position { index: block, block }, writes).unwrap();
         }
     }
 

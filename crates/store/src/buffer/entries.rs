@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::{END, GROUP, Heads, Link};
 use crate::Salt;
 use crate::entries::Placed;
-use crate::table::{Prefixes, prefix};
+use crate::prefix::{Prefixes, prefix};
 
 /// Followed in the arena by its value.
 struct Node {
@@ -67,7 +67,7 @@ struct Filled {
     keys: u64,
 }
 
-pub struct EntryBuffer {
+pub struct Buffer {
     heads: Heads,
     /// A link is one more than its node's first word.
     arena: Box<[Word]>,
@@ -76,9 +76,9 @@ pub struct EntryBuffer {
 
 // SAFETY: words of the arena are written only under `filled`'s lock, past every node, and before
 // the release store that links them. After that only a node's atomic `next` changes.
-unsafe impl Sync for EntryBuffer {}
+unsafe impl Sync for Buffer {}
 
-impl EntryBuffer {
+impl Buffer {
     pub fn new(bytes: usize) -> Self {
         let words = bytes / size_of::<Word>();
         assert!(words < u32::MAX as usize, "a write buffer is under 16 GiB");

@@ -12,9 +12,9 @@ use alloy_primitives::{Address, U256};
 use forewarn_types::{Key, Value, Write};
 use shuttle::thread;
 
-use super::{Batch, Buffer, EntryBuffer, PostingBuffer};
+use super::{Batch, Buffer};
+use crate::Salt;
 use crate::entries::{Placed, decode_value};
-use crate::{Posting, Salt};
 
 thread_local! {
     /// Shuttle runs all its threads on one, and other tests' threads must be left alone.
@@ -54,7 +54,6 @@ impl Link {
     }
 }
 
-const TAG: u64 = 5;
 /// The slots that each block sets to its number. They share a chain, which the second block
 /// changes at its head, inside and at its end.
 const BLOCKS: [&[u64]; 2] = [&[1, 3], &[1, 2, 3]];
@@ -73,7 +72,7 @@ fn apply(buffer: &Buffer, block: usize) {
     let write = |&number: &u64| Write { key: slot(number), old: Value::Absent, new: new.clone() };
     let mut batch = Batch::default();
     batch.set(&Salt::default(), &Vec::from_iter(BLOCKS[block - 1].iter().map(write)));
-    buffer.insert(&batch, &[Posting { tag: TAG, block: block as u64 }]);
+    buffer.insert(&batch);
 }
 
 fn block_of(value: &[u8]) -> usize {
@@ -86,8 +85,7 @@ fn block_of(value: &[u8]) -> usize {
 fn explore(read: fn(&Buffer, usize)) {
     let scheduler = shuttle::scheduler::DfsScheduler::new(None, false);
     let schedules = shuttle::Runner::new(scheduler, shuttle::Config::new()).run(move || {
-        let (entries, postings) = (EntryBuffer::new(1024), PostingBuffer::new(4));
-        let shared = Arc::new((Buffer { entries, postings }, AtomicUsize::new(1)));
+        let shared = Arc::new((Buffer::new(1024), AtomicUsize::new(1)));
         SCHEDULE.set(SCHEDULE.get() + 1);
         EXPLORING.set(false);
         apply(&shared.0, 1);
@@ -105,7 +103,7 @@ fn explore(read: fn(&Buffer, usize)) {
 #[test]
 fn a_key_is_never_lost_torn_or_old_while_its_chain_changes() {
     explore(|buffer, applied| {
-        let value = buffer.entries.get(&Placed::new(&Salt::default(), &slot(3)));
+        let value = buffer.get(&Placed::new(&Salt::default(), &slot(3)));
         assert!(block_of(value.expect("it is in every block")) >= applied);
     });
 }
@@ -114,20 +112,10 @@ fn a_key_is_never_lost_torn_or_old_while_its_chain_changes() {
 fn a_range_has_each_key_once_and_in_order_while_its_chain_changes() {
     explore(|buffer, applied| {
         let prefix = Placed::new(&Salt::default(), &slot(1)).prefix;
-        let entries: Vec<_> = buffer.entries.range(prefix..=prefix).collect();
+        let entries: Vec<_> = buffer.range(prefix..=prefix).collect();
         assert!(entries.is_sorted_by(|a, b| a.0 < b.0));
         assert!(entries.iter().all(|(_, value)| block_of(value) >= applied));
         let has = |number: &u64| entries.iter().any(|(key, _)| key.key() == slot(*number));
         assert!(BLOCKS[applied - 1].iter().all(has));
-    });
-}
-
-#[test]
-fn a_value_is_never_seen_before_its_blocks_postings() {
-    explore(|buffer, _| {
-        let value = buffer.entries.get(&Placed::new(&Salt::default(), &slot(1)));
-        let (block, postings) =
-            (block_of(value.unwrap()), Vec::from_iter(buffer.postings.blocks(TAG)));
-        assert!(postings == [2, 1] || (postings == [1] && block == 1), "{block} and {postings:?}");
     });
 }

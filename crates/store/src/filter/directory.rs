@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use forewarn_types::{on_huge_pages, prefetch};
 
-use crate::table::Prefixes;
+use crate::prefix::Prefixes;
 
 const WORD_CELLS: usize = 4;
 /// The first column of each cell in a word.

@@ -18,9 +18,9 @@ pub use self::whole::Whole;
 use crate::Result;
 use crate::options::Budget;
 use crate::page::length;
-use crate::run::{Part, Run, Tables};
+use crate::prefix::Prefixes;
+use crate::run::{Part, Run};
 use crate::shared::index_bytes;
-use crate::table::Prefixes;
 
 /// 2^64 divided by the golden ratio.
 pub const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -106,44 +106,42 @@ pub fn vain_reads(runs: &[Run]) -> f64 {
 }
 
 /// Gives a store's parts their filters, as it opens.
-pub fn load(disk: &Disk, budget: &Budget, tables: &mut Tables) -> Result<()> {
+pub fn load(disk: &Disk, budget: &Budget, runs: &mut [Run]) -> Result<()> {
     let stored = |part: &Part| if part.summary.filter_page().is_empty() { NO_FILTER } else { 0 };
-    share_room(disk, budget, tables, stored)
+    share_room(disk, budget, runs, stored)
 }
 
 /// Lowers grades until the filters fit. None is ever raised: that would read a filter again for
 /// every small change in the runs, and a merge soon replaces the part anyway.
-pub fn fit(disk: &Disk, budget: &Budget, tables: &mut Tables) -> Result<()> {
-    share_room(disk, budget, tables, grade)
+pub fn fit(disk: &Disk, budget: &Budget, runs: &mut [Run]) -> Result<()> {
+    share_room(disk, budget, runs, grade)
 }
 
 fn share_room(
     disk: &Disk,
     budget: &Budget,
-    tables: &mut Tables,
+    runs: &mut [Run],
     best: impl Fn(&Part) -> usize,
 ) -> Result<()> {
-    let rooms = budget.filter_bytes(index_bytes(tables));
-    for (runs, room) in tables.iter_mut().zip(rooms) {
-        let parts = runs.iter_mut().flat_map(|run| &mut run.parts);
-        let mut parts: Vec<_> = parts.map(|part| (best(part), part)).collect();
-        let mut bytes: u64 = parts.iter().map(|(grade, part)| bytes_at(part, *grade)).sum();
-        // Each step frees memory where that adds the fewest reads for each byte.
-        while bytes > room {
-            let price = |(grade, part): &&mut (usize, &mut Part)| {
-                let ((bits, vain), (fewer, more)) = (GRADES[*grade], GRADES[grade + 1]);
-                let freed = f64::from(bits - fewer) * part.summary.filtered_keys as f64;
-                (more - vain) * coverage(part) / freed
-            };
-            let filtered = parts.iter_mut().filter(|(grade, _)| *grade < NO_FILTER);
-            let cheapest = filtered.min_by(|a, b| price(a).total_cmp(&price(b)));
-            let (grade, part) = cheapest.expect("the bytes are some filter's");
-            bytes = bytes - bytes_at(part, *grade) + bytes_at(part, *grade + 1);
-            *grade += 1;
-        }
-        for (wanted, part) in parts.into_iter().filter(|(wanted, part)| *wanted != grade(part)) {
-            part.filter = at_grade(disk, part, wanted)?.map(Arc::new);
-        }
+    let room = budget.filter_bytes(index_bytes(runs));
+    let parts = runs.iter_mut().flat_map(|run| &mut run.parts);
+    let mut parts: Vec<_> = parts.map(|part| (best(part), part)).collect();
+    let mut bytes: u64 = parts.iter().map(|(grade, part)| bytes_at(part, *grade)).sum();
+    // Each step frees memory where that adds the fewest reads for each byte.
+    while bytes > room {
+        let price = |(grade, part): &&mut (usize, &mut Part)| {
+            let ((bits, vain), (fewer, more)) = (GRADES[*grade], GRADES[grade + 1]);
+            let freed = f64::from(bits - fewer) * part.summary.filtered_keys as f64;
+            (more - vain) * coverage(part) / freed
+        };
+        let filtered = parts.iter_mut().filter(|(grade, _)| *grade < NO_FILTER);
+        let cheapest = filtered.min_by(|a, b| price(a).total_cmp(&price(b)));
+        let (grade, part) = cheapest.expect("the bytes are some filter's");
+        bytes = bytes - bytes_at(part, *grade) + bytes_at(part, *grade + 1);
+        *grade += 1;
+    }
+    for (wanted, part) in parts.into_iter().filter(|(wanted, part)| *wanted != grade(part)) {
+        part.filter = at_grade(disk, part, wanted)?.map(Arc::new);
     }
     Ok(())
 }

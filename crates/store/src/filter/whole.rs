@@ -13,7 +13,7 @@ use forewarn_types::prefetch;
 use forewarn_types::wire::{DecodeError, Reader};
 
 use super::Probe;
-use crate::table::Prefixes;
+use crate::prefix::Prefixes;
 
 const CELL_KEYS: u64 = 16;
 const SPOT_BITS: u32 = 10;

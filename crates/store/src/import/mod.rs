@@ -18,11 +18,10 @@ use forewarn_types::{Key, Value, prefetch};
 use parking_lot::Mutex;
 
 use self::bin::{Bin, Record, put_record};
-use crate::entries::{ABSENT, Entries, Placed, decode_value};
+use crate::entries::{ABSENT, Placed, decode_value};
 use crate::manifest::Manifest;
 use crate::run::{PartWriter, Plan, Run};
-use crate::table::Table;
-use crate::{Conflict, Error, Result, Salt, table, workers};
+use crate::{Conflict, Error, Result, Salt, prefix, workers};
 
 const BIN_BITS: u32 = 8;
 const BINS: usize = 1 << BIN_BITS;
@@ -85,8 +84,6 @@ impl Importer {
             disk: &disk,
             dir: &self.dir,
             chunk_bytes: self.tail_bytes(),
-            run_bytes: total as u64,
-            index_bytes: 0,
             filtered_keys: None,
         };
         let parts = Mutex::new(Vec::new());
@@ -113,7 +110,7 @@ impl Importer {
         let mut parts = parts.into_inner();
         parts.sort_by_key(|part| part.first);
         if !parts.is_empty() {
-            manifest.tables[Entries::NUMBER].push(Run { id: rand::random(), blocks: 0..=0, parts });
+            manifest.runs.push(Run { id: rand::random(), blocks: 0..=0, parts });
         }
         manifest.write_first(&disk, &self.dir)?;
         Ok(tallies)
@@ -131,7 +128,7 @@ impl ImportWriter<'_> {
     #[inline]
     pub fn put(&mut self, key: &Key, value: &Value) -> Result<()> {
         let importer = self.importer;
-        let prefix = table::prefix(importer.salt.place(key));
+        let prefix = prefix::prefix(importer.salt.place(key));
         let bin = (prefix >> (32 - BIN_BITS)) as usize;
         let records = &mut self.gathered[bin];
         put_record(records, prefix, key, value);
@@ -158,7 +155,7 @@ struct Sorter<'a> {
     records: Vec<u8>,
     resolve: &'a dyn Fn(&Key, &Value, &Value) -> Option<Value>,
     visit: &'a mut dyn FnMut(&Key, &Value),
-    writer: PartWriter<'a, Entries>,
+    writer: PartWriter<'a>,
 }
 
 impl Sorter<'_> {

@@ -1,4 +1,4 @@
-//! The manifest's annex, and its later versions.
+//! The manifest's annex and tie, and its later versions.
 
 use std::fs;
 
@@ -7,8 +7,12 @@ use bytes::Bytes;
 use super::*;
 use crate::manifest::{FILE_NAME, Manifest};
 
+fn tie_at(block: u64) -> Tie {
+    Tie { hash: keccak256(block.to_le_bytes()), corrected: block / 7 }
+}
+
 #[test]
-fn a_manifest_has_the_annex_of_its_own_position_whatever_is_applied_meanwhile() {
+fn a_manifest_has_the_annex_and_tie_of_its_own_position_whatever_is_applied_meanwhile() {
     let dir = tempfile::tempdir().unwrap();
     Store::create(dir.path(), SALT).unwrap();
     let (store, random) = (open(dir.path(), SMALL), &mut SmallRng::seed_from_u64(1));
@@ -18,13 +22,15 @@ fn a_manifest_has_the_annex_of_its_own_position_whatever_is_applied_meanwhile() 
         if block % 2 == 0 {
             store.set_annex(annex_at(block));
         }
+        store.set_tie(tie_at(block));
         let write = |key| Write { new: value(&key, random), old: Value::Absent, key };
         let writes = Vec::from_iter((0..200).map(|it| key(16 * (200 * block + it))).map(write));
-        store.apply(at(block), &writes, &[]).unwrap();
+        store.apply(at(block), &writes).unwrap();
         assert_eq!(store.annex(), annex_at(block));
         store.shared().save().unwrap();
-        let Manifest { position, annex, .. } = Manifest::read(dir.path()).unwrap();
+        let Manifest { position, annex, tie, .. } = Manifest::read(dir.path()).unwrap();
         assert_eq!(annex, annex_at(position.block));
+        assert_eq!(tie, (position.index > 0).then(|| tie_at(position.block)));
         saved_behind += usize::from(!annex.is_empty() && annex != store.annex());
     }
     assert!(saved_behind > 0);

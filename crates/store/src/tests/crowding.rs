@@ -1,8 +1,8 @@
 //! The reads that a witness takes, as a store is written.
 
 use super::*;
+use crate::prefix::prefix_range;
 use crate::read::holders;
-use crate::table::prefix_range;
 
 const BITS: u8 = 12;
 const KEYS: u64 = 20_000;
@@ -41,7 +41,7 @@ fn a_busy_disk_merges_the_runs_that_witnesses_pay_for_and_an_idle_one_does_not()
     for (block, step) in [(1, 1), (2, 5), (3, 6), (4, 7)] {
         let new = Value::slot(U256::MAX - U256::from(block));
         let write = |number| Write { key: slot(number), old: Value::Absent, new: new.clone() };
-        store.apply(at(block), &Vec::from_iter((0..KEYS).step_by(step).map(write)), &[]).unwrap();
+        store.apply(at(block), &Vec::from_iter((0..KEYS).step_by(step).map(write))).unwrap();
         store.flush().unwrap();
     }
     let before = scan(&store).unwrap();

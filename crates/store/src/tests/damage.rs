@@ -14,8 +14,7 @@ fn small_store(dir: &Path) -> Model {
     let mut model = Model::import(dir, &mut seeded(4));
     let store = open(dir, Options::default());
     model.apply(&store, 300, &mut seeded(5)).unwrap();
-    let postings: Vec<_> = (0..1_000).map(|it| Posting { tag: tag(it), block: 2 }).collect();
-    store.apply(at(2), &[], &postings).unwrap();
+    store.apply(at(2), &[]).unwrap();
     store.flush().unwrap();
     model
 }
@@ -75,12 +74,11 @@ fn every_kind_of_read_raises_the_alarm_for_pages_that_changed_places() {
         bytes[..8192].rotate_left(4096);
         fs::write(dir.path().join(name), bytes).unwrap();
     }
-    let (keys, tag) = (|| model.entries.keys(), model.postings.first().unwrap().tag);
+    let keys = || model.entries.keys();
     let reads = [
         &(|store: &Store| keys().find_map(|key| get(store, key).err())) as &dyn Fn(&Store) -> _,
         &|store| keys().find_map(|key| store.get_blocking(key, Priority::Query).err()),
         &|store| bucket(store, 0, 0).err(),
-        &|store| store.postings(tag, 0..=1, 1).err(),
         &|store| scan(store).err(),
     ];
     for read in reads {
@@ -107,7 +105,7 @@ fn no_caller_hears_of_damage_before_the_alarm_has_run() {
         thread::sleep(Duration::from_millis(200));
         finished.set(()).unwrap();
     });
-    store.apply(at(3), &[], &[Posting { tag: tag(0), block: 3 }]).unwrap();
+    store.apply(at(3), &[]).unwrap();
     thread::scope(|scope| {
         let (store, alarmed) = (&store, &alarmed);
         scope.spawn(move || {

@@ -154,10 +154,36 @@ fn flushes_go_on_while_merges_hang_and_after_they_fail() {
     });
     (0..60).for_each(|_| model.apply(&store, 40, random).unwrap());
     model.check_all(&store);
-    assert!(store.shared().version().tables[1].len() > 8);
+    assert!(store.shared().version().runs.len() > 8);
     drop(closed);
     model.apply(&store, 40, random).unwrap();
     model.check_all(&store);
     drop(store);
     assert_eq!(file_names(dir.path()), named_files(dir.path()));
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_migration_leaves_the_postings_or_the_tie() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, tie) = (root.path().join("store"), Tie { hash: B256::ZERO, corrected: 7 });
+    let model = Model::import(&dir, &mut seeded(9));
+    crate::rewrite_as_legacy(&dir, &[(b"one", 7), (b"other", 2), (b"one", 1)]).unwrap();
+    let (store, copies) = (open(&dir, SMALL), Arc::new(Mutex::new(Vec::new())));
+    let (from, noted) = (dir.clone(), copies.clone());
+    set_fault(&store, move |step| {
+        copy_crashed(&from, &from.with_file_name(step));
+        noted.lock().push(from.with_file_name(step));
+        Ok(())
+    });
+    store.adopt(tie);
+    drop(store);
+    assert!(file_names(&dir).iter().all(|name| !name.ends_with("postings")));
+    let state = |copy: &std::path::PathBuf| {
+        let store = open(copy, SMALL);
+        model.check_all(&store);
+        assert_eq!(file_names(copy), named_files(copy));
+        (store.tie(), store.legacy_blocks(b"one").unwrap())
+    };
+    let states = Vec::from_iter(copies.lock().iter().map(state));
+    assert_eq!(states, [(None, vec![1, 7]), (Some(tie), vec![])]);
 }

@@ -23,13 +23,12 @@ use forewarn_types::{Account, Key, Position, Value, Write};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Ask, Checkpoint, Error, Found, Importer, Options, Posting, Salt, Store, TagKind};
+use crate::{Ask, Checkpoint, Error, Found, Importer, Options, Salt, Store, Tie};
 
 const SALT: Salt = Salt([7; 16]);
-const KINDS: [TagKind; 4] = [TagKind::Transaction, TagKind::Key, TagKind::Address, TagKind::Topic];
 
 /// So small that a few blocks make a flush, and a merge writes many parts.
-const SMALL: Options = Options { memory_bytes: 256 << 10, part_bytes: 8 << 10 };
+const SMALL: Options = Options { memory_bytes: 192 << 10, part_bytes: 8 << 10 };
 
 fn open(dir: &Path, options: Options) -> Store {
     Store::open(dir, Disk::new(DiskModel::None).unwrap(), options).unwrap()
@@ -59,10 +58,6 @@ fn value(key: &Key, random: &mut SmallRng) -> Value {
             Value::code(vec![random.random(); length + 1].into())
         }
     }
-}
-
-fn tag(number: u64) -> u64 {
-    SALT.tag(KINDS[number as usize % KINDS.len()], &number.to_le_bytes())
 }
 
 fn at(block: u64) -> Position {
@@ -115,12 +110,10 @@ fn named_files(dir: &Path) -> BTreeSet<String> {
 struct Model {
     position: Position,
     entries: BTreeMap<Key, Value>,
-    postings: BTreeSet<Posting>,
 }
 
 impl Model {
     const KEYS: u64 = 2_000;
-    const TAGS: u64 = 4_000;
 
     /// Imports every other key.
     fn import(dir: &Path, random: &mut SmallRng) -> Self {
@@ -149,13 +142,8 @@ impl Model {
                 Write { key, old: Value::Absent, new }
             })
             .collect();
-        let postings: Vec<_> = (0..4 * size)
-            .map(|_| tag(random.random_range(0..Self::TAGS) >> random.random_range(0..12)))
-            .map(|tag| Posting { tag, block: position.block })
-            .collect();
-        store.apply(position, &writes, &postings)?;
+        store.apply(position, &writes)?;
         self.position = position;
-        self.postings.extend(postings);
         self.entries.extend(writes.into_iter().map(|write| (write.key, write.new)));
         self.entries.retain(|_, value| !value.is_absent());
         Ok(())
@@ -165,12 +153,6 @@ impl Model {
         self.entries.get(key).cloned().unwrap_or_default()
     }
 
-    fn blocks(&self, tag: u64, first: u64, last: u64, limit: usize) -> Vec<u64> {
-        let found =
-            self.postings.range(Posting { tag, block: first }..=Posting { tag, block: last });
-        found.map(|posting| posting.block).take(limit).collect()
-    }
-
     /// Compares a sample of every kind of read.
     fn check(&self, store: &Store, random: &mut SmallRng) {
         assert_eq!(store.position(), self.position);
@@ -178,14 +160,6 @@ impl Model {
             let key = key(random.random_range(0..Self::KEYS + 100));
             assert_eq!(get(store, &key).unwrap(), self.value(&key), "{key:?}");
             assert_eq!(store.get_blocking(&key, Priority::Needed).unwrap(), self.value(&key));
-
-            let tag = tag(random.random_range(0..Self::TAGS) >> random.random_range(0..12));
-            let first = random.random_range(0..=self.position.block);
-            let last = random.random_range(first..=self.position.block + 5);
-            let limit = [0, 1, 3, usize::MAX][random.random_range(0..4)];
-            let found = store.postings(tag, first..=last, limit).unwrap();
-            assert_eq!(found, self.blocks(tag, first, last, limit));
-            assert!(found.is_empty() || store.may_have_postings(tag));
         }
         self.check_lookups(store, random);
         for bits in [0, 3, 7, 12, 32] {
@@ -231,10 +205,6 @@ impl Model {
         assert_eq!(scan(store).unwrap(), self.all());
         let snapshot = store.snapshot().unwrap();
         assert_eq!(snapshot.position(), self.position);
-        let tallies = snapshot.scan_postings(2, |all: &mut Vec<_>, posting| all.push(*posting));
-        let mut postings = tallies.unwrap().concat();
-        postings.sort();
-        assert!(postings.iter().eq(&self.postings));
     }
 
     fn all(&self) -> Vec<(Key, Value)> {

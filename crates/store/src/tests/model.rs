@@ -69,31 +69,12 @@ proptest! {
                 }
             }
             model.check(&store, random);
-            let block = random.random_range(0..history.len());
-            for key in (0..Model::KEYS).step_by(23).map(key) {
-                let value = store.get_if_unwritten_after(&key, block as u64, Priority::Audit);
-                let has_held = |value| history[block..].iter().all(|it| it.value(&key) == value);
-                prop_assert!(value.unwrap().is_none_or(has_held), "{key:?} after {block}");
-            }
         }
         model.check_all(&store);
     }
 }
 
-#[test]
-fn a_key_that_only_the_oldest_run_can_hold_is_known_to_be_unwritten() {
-    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(3));
-    let genesis = Model::import(dir.path(), random);
-    let (store, mut model) = (open(dir.path(), Options::default()), genesis.clone());
-    model.apply(&store, 10, random).and_then(|()| store.flush()).unwrap();
-    model.apply(&store, 10, random).unwrap();
-    let is_known = |key: &Key| {
-        store.get_if_unwritten_after(key, 0, Priority::Audit).unwrap() == Some(genesis.value(key))
-    };
-    assert!((0..Model::KEYS).map(key).filter(is_known).count() as u64 >= Model::KEYS - 20);
-}
-
-/// Block `n` sets a tenth of the keys to `n`, and posts their tags.
+/// Block `n` sets a tenth of the keys to `n`.
 #[test]
 fn a_read_beside_the_applier_is_never_stale() {
     const KEYS: u64 = 500;
@@ -117,10 +98,6 @@ fn a_read_beside_the_applier_is_never_stale() {
             assert!(before < 10 || block >= oldest, "saw block {block} after {before}");
             if block > 0 {
                 assert_eq!(block % 10, number % 10);
-                assert_eq!(
-                    store.postings(store.key_tag(&key), block..=BLOCKS, 1).unwrap(),
-                    [block]
-                );
             }
         }
     };
@@ -129,11 +106,8 @@ fn a_read_beside_the_applier_is_never_stale() {
         for block in 1..=BLOCKS {
             let keys = (block % 10..KEYS).step_by(10).map(key);
             let new = Value::slot(U256::from(block));
-            let writes =
-                keys.clone().map(|key| Write { key, old: Value::Absent, new: new.clone() });
-            let postings: Vec<_> =
-                keys.map(|key| Posting { tag: store.key_tag(&key), block }).collect();
-            store.apply(at(block), &writes.collect::<Vec<_>>(), &postings).unwrap();
+            let writes = keys.map(|key| Write { key, old: Value::Absent, new: new.clone() });
+            store.apply(at(block), &writes.collect::<Vec<_>>()).unwrap();
             applied.store(block, SeqCst);
         }
     });
@@ -149,7 +123,7 @@ fn a_get_is_not_overtaken_by_a_later_write() {
     let (key, old) = model.all().remove(0);
     let (sender, receiver) = mpsc::channel();
     assert!(store.get(&key, Priority::Needed, move |value| sender.send(value).unwrap()).is_none());
-    store.apply(at(1), &[Write { key, old: old.clone(), new: Value::Absent }], &[]).unwrap();
+    store.apply(at(1), &[Write { key, old: old.clone(), new: Value::Absent }]).unwrap();
     store.flush().unwrap();
     assert_eq!(receiver.recv().unwrap().unwrap(), old);
 }

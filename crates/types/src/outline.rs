@@ -5,7 +5,7 @@ use alloy_primitives::Address;
 use alloy_rlp::{Decodable, EMPTY_LIST_CODE, Header};
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Outline {
+pub struct Outline {
     pub kind: u8,
     pub nonce: u64,
     pub gas_limit: u64,
@@ -13,6 +13,7 @@ pub(crate) struct Outline {
     /// `None` in a transaction that names one price.
     pub tip_max: Option<u128>,
     pub to: Option<Address>,
+    pub has_value: bool,
 }
 
 impl Outline {
@@ -31,7 +32,8 @@ impl Outline {
         let tip_max = if kind > 1 { Some(u128::decode(fields).ok()?) } else { None };
         let (price_max, gas_limit) = (u128::decode(fields).ok()?, u64::decode(fields).ok()?);
         let to = Address::try_from(Header::decode_bytes(fields, false).ok()?).ok();
-        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to })
+        let has_value = !Header::decode_bytes(fields, false).ok()?.is_empty();
+        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to, has_value })
     }
 
     /// What it pays for each unit of gas.
@@ -57,13 +59,14 @@ mod tests {
         #[test]
         fn reads_what_a_whole_decode_reads(
             kind in 0..4, nonce: u64, gas_limit: u64, prices: [u128; 2], shift in 0..128u32,
-            to: Option<[u8; 20]>, base_fee: u64,
+            to: Option<[u8; 20]>, base_fee: u64, wei in 0..3u64,
         ) {
+            let value = alloy_primitives::U256::from(127 * wei);
             let [gas_price, tip] = prices.map(|price| price >> shift);
             let (to, signature) = (to.map(Address::from), Signature::test_signature());
             macro_rules! signed {
                 ($kind:ident { $($fields:tt)* }) => {
-                    $kind { nonce, gas_limit, $($fields)*, ..Default::default() }
+                    $kind { nonce, gas_limit, value, $($fields)*, ..Default::default() }
                         .into_signed(signature)
                         .into()
                 };
@@ -82,7 +85,7 @@ mod tests {
             let outline = Outline::of(&tx.encoded_2718()).unwrap();
             prop_assert_eq!(outline.price(base_fee), tx.effective_gas_price(Some(base_fee)));
             let (kind, price_max, tip_max) = (tx.ty(), gas_price, tx.max_priority_fee_per_gas());
-            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to: tx.to() };
+            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to: tx.to(), has_value: wei > 0 };
             prop_assert_eq!(outline, expected);
         }
     }

@@ -1,0 +1,69 @@
+//! Which blocks hold a transaction, a transfer, a log or a write.
+//!
+//! ```text
+//! add -> buffer --flush--> runs --freeze--> one piece a period --> summaries of many periods
+//! ```
+//!
+//! A [`Posting`] says that something with some tag is in some block. A *period* is a stretch of
+//! blocks whose bounds follow from the committed log alone. Its *piece* has all its postings, is
+//! the same bytes on every node, and is never rewritten. A *summary* says which of many periods have
+//! a tag, so that a search need not ask each. All three kinds of file are [tables](table).
+//!
+//! Everything here is made from the log, so nothing is ever copied from a peer and a crash loses
+//! nothing. Each file says what it covers, and there is no manifest. What is missing, damaged or of
+//! another chain is made again, and until then a search that needs it fails: it never says "none".
+
+mod buffer;
+mod check;
+mod cover;
+mod filter;
+mod folder;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+mod index;
+mod merge;
+mod open;
+mod pieces;
+mod posting;
+mod search;
+mod table;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+mod view;
+
+use std::io;
+use std::ops::RangeInclusive;
+
+pub use check::Check;
+pub use index::{Index, Options, Period};
+pub use posting::{Edge, Kind, Order, Posted, Posting};
+pub use upkeep::Workers;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the index of blocks {} to {} is being made again", .0.start(), .0.end())]
+    Lacking(RangeInclusive<u64>),
+    #[error(
+        "the log's block {0} does not follow the one before, so one of its files is from another \
+         time or cluster. Move this node's data aside, and start it again"
+    )]
+    Seam(u64),
+    /// Damage is [`forewarn_disk::Fault::Corrupt`], and names its file.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What an index is made from. It is asked only about blocks that have been added.
+pub trait Chain: Send + Sync {
+    /// The first few of `blocks`: at least one.
+    fn read(&self, blocks: RangeInclusive<u64>) -> io::Result<Vec<Posted>>;
+
+    /// A period ends with `block` if that brings its blocks' encodings to this many bytes.
+    fn period_bytes(&self, block: u64) -> u64;
+
+    /// Sees to it that no crash takes the node back to before `block`. False if it is too soon.
+    fn keep(&self, block: u64) -> io::Result<bool>;
+}

@@ -1,0 +1,171 @@
+//! Merges tables into one, with a bounded number open at a time.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::cover::Family;
+use crate::folder::Draft;
+use crate::posting::Span;
+use crate::table::{Plan, Role, Table};
+use crate::view::Run;
+use crate::{Error, Index, Kind, Posting, Result};
+
+/// Inputs of like size in one merge.
+pub const WIDTH: usize = 16;
+
+/// The postings that one table gives a merge.
+pub struct Input<'a> {
+    table: Arc<Table>,
+    pub span: Span,
+    unread: Range<u64>,
+    /// If it is a piece that is being summarised, its period.
+    summarised: Option<u64>,
+    /// Ascending, and taken from `next` on.
+    chunk: Vec<Posting>,
+    next: usize,
+    _draft: Option<Draft<'a>>,
+}
+
+impl<'a> Input<'a> {
+    pub fn run(Run { table, span }: Run) -> Self {
+        let (unread, chunk) = (1..table.header.pages, Vec::new());
+        Self { table, span, unread, summarised: None, chunk, next: 0, _draft: None }
+    }
+
+    pub fn draft(draft: Draft<'a>) -> io::Result<Self> {
+        let whole = Self::run(Run::whole(draft.open()?));
+        Ok(Self { _draft: Some(draft), ..whole })
+    }
+
+    /// Each of a piece's tags of `family`, once, at its period.
+    pub fn summary_of(piece: Arc<Table>, family: Family) -> Self {
+        let (at, last) = (piece.plan().periods.0, piece.span().last);
+        let time = Kind::Time.exact(piece.header.last_time_ms);
+        let own = [time, Kind::Bound.exact(last.block), Kind::Link.exact(last.link)];
+        let (unread, chunk) = match family {
+            Family::Hashes => (piece.hash_pages(), Vec::new()),
+            Family::Tags => (piece.tree_pages(), own.map(|tag| Posting { tag, at }).into()),
+        };
+        Self { unread, chunk, summarised: Some(at), ..Self::run(Run::whole(piece)) }
+    }
+
+    #[inline]
+    pub fn next(&mut self, index: &Index) -> Result<Option<Posting>> {
+        if self.next == self.chunk.len() {
+            self.refill(index)?;
+        }
+        self.next = self.chunk.len().min(self.next + 1);
+        Ok(self.next.checked_sub(1).map(|at| self.chunk[at]))
+    }
+
+    #[cold]
+    fn refill(&mut self, index: &Index) -> Result<()> {
+        let (mut last_tag, blocks) = (self.chunk.last().map(|it| it.tag), self.span.blocks());
+        let (is_whole, summarised) = (self.span == self.table.span(), self.summarised);
+        self.chunk.clear();
+        self.next = 0;
+        while self.chunk.is_empty() && !self.unread.is_empty() {
+            index.check_open()?;
+            let read =
+                self.table.scan(
+                    &mut self.unread,
+                    |posting @ Posting { tag, at }| match summarised {
+                        None if is_whole || blocks.contains(&at) => self.chunk.push(posting),
+                        Some(_) if Kind::Time.marks(tag) || Kind::Size.marks(tag) => {}
+                        Some(at) if last_tag.replace(tag) != Some(tag) => {
+                            self.chunk.push(Posting { tag, at });
+                        }
+                        _ => {}
+                    },
+                );
+            index.heed(&self.table, read)?;
+        }
+        Ok(())
+    }
+
+    /// Exact, since a piece's layout depends on it, and must not on where a node's runs happened to end.
+    fn hashes(&self, index: &Index) -> Result<u64> {
+        if self.span == self.table.span() {
+            return Ok(self.table.plan().hashes);
+        }
+        let (mut count, mut pages, blocks) = (0, self.table.hash_pages(), self.span.blocks());
+        while !pages.is_empty() {
+            let read =
+                self.table.scan(&mut pages, |it| count += u64::from(blocks.contains(&it.at)));
+            index.heed(&self.table, read)?;
+        }
+        Ok(count)
+    }
+}
+
+/// Takes consecutive inputs, oldest first, and merges some into drafts whenever there are too many.
+pub struct Merge<'a> {
+    index: &'a Index,
+    role: Role,
+    /// Each with the number of merges that it has been through.
+    inputs: Vec<(Input<'a>, u32)>,
+}
+
+impl<'a> Merge<'a> {
+    /// Of runs or of summaries.
+    pub fn new(index: &'a Index, role: Role) -> Self {
+        Self { index, role, inputs: Vec::new() }
+    }
+
+    /// Fails with [`Error::Seam`] unless it follows the last.
+    pub fn push(&mut self, input: Input<'a>) -> Result<()> {
+        if self.inputs.last().is_some_and(|(last, _)| last.span.last != input.span.after) {
+            return Err(Error::Seam(input.span.after.block + 1));
+        }
+        while let Some(start) = self.inputs.len().checked_sub(2 * WIDTH)
+            && let level = self.inputs[start].1
+            && self.inputs.last().is_some_and(|last| last.1 == level)
+        {
+            let inputs = self.inputs.split_off(start);
+            let draft = Self { inputs, ..*self }.finish(None)?;
+            self.inputs.push((Input::draft(draft)?, level + 1));
+        }
+        self.inputs.push((input, 0));
+        Ok(())
+    }
+
+    /// With a period, the result is its piece.
+    pub fn finish(self, period: Option<u64>) -> Result<Draft<'a>> {
+        let index = self.index;
+        let mut inputs = Vec::from_iter(self.inputs.into_iter().map(|(input, _)| input));
+        let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
+        let (role, periods) = match (period, self.role) {
+            (Some(period), _) => (Role::Piece, (period, period)),
+            (None, Role::Run) => (Role::Run, (0, 0)),
+            (None, role) => (role, (first.table.plan().periods.0, last.table.plan().periods.1)),
+        };
+        let span = Span { after: first.span.after, last: last.span.last };
+        let hashes = inputs.iter().map(|it| it.hashes(index)).sum::<Result<u64>>()?;
+        let draft = index.folder.write(Plan { role, periods, span, hashes }, |out| {
+            // Inputs are in the order of `at`, so a tag and an input's number order all postings.
+            let key = |posting: Posting, input: usize| Reverse(posting.tag << 10 | input as u64);
+            let (mut heads, mut heap) = (Vec::new(), BinaryHeap::new());
+            for (number, input) in inputs.iter_mut().enumerate() {
+                let head = input.next(index).map_err(io::Error::other)?;
+                heap.extend(head.map(|it| key(it, number)));
+                heads.push(head.unwrap_or_default());
+            }
+            while let Some(mut least) = heap.peek_mut() {
+                let number = least.0 as usize % (1 << 10);
+                let head = &mut heads[number];
+                out.push(*head)?;
+                match inputs[number].next(index).map_err(io::Error::other)? {
+                    Some(next) if next.tag == head.tag => *head = next,
+                    Some(next) => (*head, *least) = (next, key(next, number)),
+                    None => drop(PeekMut::pop(least)),
+                }
+            }
+            Ok(())
+        });
+        draft.map_err(|error| error.downcast().unwrap_or_else(Error::Io))
+    }
+}

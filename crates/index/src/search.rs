@@ -1,0 +1,250 @@
+//! Searches. Each covers every block that was added before it began, or fails. They wait for the disk.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use forewarn_disk::Priority::{self, Query};
+
+use crate::cover::Family;
+use crate::pieces::LOOSE_MAX;
+use crate::table::Table;
+use crate::view::{Stretch, View};
+use crate::{Edge, Error, Index, Kind, Order, Posting, Result};
+
+/// While a summary is being made again, a search asks up to this many pieces in its place.
+const PIECES_ASKED_MAX: u64 = 512;
+/// Taken from a summary at a time.
+const PERIODS_AT_ONCE: usize = 64;
+
+/// One pass over all that may have a tag.
+struct Walk<'a, V> {
+    index: &'a Index,
+    view: &'a View,
+    tag: u64,
+    order: Order,
+    /// For each table.
+    limit: usize,
+    priority: Priority,
+    /// Gets each table's blocks, or why they are not known.
+    visit: V,
+}
+
+impl Index {
+    /// The first `limit` of `blocks` that have `tag`, in `order`.
+    pub fn find(
+        &self,
+        tag: u64,
+        blocks: RangeInclusive<u64>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let (mut found, mut outcome) = (Vec::new(), Ok(()));
+        self.walk(tag, &blocks, order, limit, |more| {
+            outcome = more.map(|more| found.extend(more));
+            if outcome.is_ok() && found.len() < limit { Continue(()) } else { Break(()) }
+        });
+        found.truncate(limit);
+        outcome.map(|()| found)
+    }
+
+    /// What `check` makes of some block that has `tag`. For things that are in one block at most: a
+    /// part of the index that is lacking matters only if no other has the answer.
+    pub fn find_any<T, E: From<Error>>(
+        &self,
+        tag: u64,
+        blocks: RangeInclusive<u64>,
+        mut check: impl FnMut(u64) -> Result<Option<T>, E>,
+    ) -> Result<Option<T>, E> {
+        let mut outcome = Ok(None);
+        // A range that ended inside a summary would cost a read more.
+        self.walk(tag, &(1..=u64::MAX), Order::Descending, usize::MAX, |found| {
+            let found = found.map_err(|error| outcome = Err(error.into())).unwrap_or_default();
+            for block in found.into_iter().filter(|it| blocks.contains(it)) {
+                match check(block) {
+                    Ok(None) => {}
+                    checked => outcome = checked,
+                }
+                if let Ok(Some(_)) = outcome {
+                    return Break(());
+                }
+            }
+            Continue(())
+        });
+        outcome
+    }
+
+    /// Whether the chain has the block that ends at `edge`, which must have been added.
+    pub fn holds(&self, Edge { block, link }: Edge) -> Result<bool> {
+        Ok(!self.find(link, block..=block, Order::Ascending, 1)?.is_empty())
+    }
+
+    /// False if memory alone shows that no block has this tag of a hash. It never waits for the disk.
+    pub fn may_have(&self, tag: u64) -> bool {
+        let piece = |period| self.pieces.lock().get(period);
+        let may_have = |(_, stretch)| match stretch {
+            Stretch::Summary(table) | Stretch::Run(table) => table.may_hold(tag),
+            Stretch::Pieces(mut periods) => {
+                periods.end - periods.start > LOOSE_MAX
+                    || periods.any(|period| piece(period).is_none_or(|it| it.may_hold(tag)))
+            }
+            Stretch::Gap => true,
+            Stretch::Buffer(buffer) => buffer.blocks(tag).next().is_some(),
+        };
+        self.doubt(1).is_some() || self.view().stretches(Family::Hashes).into_iter().any(may_have)
+    }
+
+    /// Some blocks such that all before them are older than `time_ms`, and none after them is. It is
+    /// one block, unless they are among the newest, and it is empty if all blocks are older.
+    pub fn around(&self, time_ms: u64) -> Result<RangeInclusive<u64>> {
+        self.doubt(1).map_or(Ok(()), Err)?;
+        let (head, view) = (self.head(), self.view());
+        let first = |table: &Arc<Table>| match table.header.last_time_ms < time_ms {
+            true => Ok(None),
+            false => Ok(self.heed(table, table.first(Kind::Time.from(time_ms), Query))?),
+        };
+        for (span, stretch) in view.stretches(Family::Tags) {
+            let periods = match stretch {
+                Stretch::Summary(table) => first(table)?.map_or(0..0, |it| it.at..it.at + 1),
+                Stretch::Pieces(all) if all.end - all.start <= PIECES_ASKED_MAX => all,
+                Stretch::Run(table) => match first(table)? {
+                    Some(Posting { at, .. }) if at <= span.last.block => return Ok(at..=at),
+                    _ => continue,
+                },
+                Stretch::Pieces(_) | Stretch::Gap => return Err(Error::Lacking(span.blocks())),
+                Stretch::Buffer(_) => return Ok(span.after.block + 1..=head),
+            };
+            for period in periods {
+                let found: Result<_> = first(&self.piece(&view, period, Query)?);
+                if let Some(Posting { at, .. }) = found? {
+                    return Ok(at..=at);
+                }
+            }
+        }
+        unreachable!("the last stretch is a buffer")
+    }
+
+    /// Why nothing can be said of the blocks from `first` on, whatever the tables hold.
+    fn doubt(&self, first: u64) -> Option<Error> {
+        let seam = self.seam.read().filter(|&seam| first < seam).map(Error::Seam);
+        seam.or_else(|| self.check_open().err().map(Error::Io))
+    }
+
+    fn walk(
+        &self,
+        tag: u64,
+        blocks: &RangeInclusive<u64>,
+        order: Order,
+        limit: usize,
+        mut visit: impl FnMut(Result<Vec<u64>>) -> ControlFlow<()>,
+    ) {
+        let mut blocks = blocks.clone();
+        if let Some(error) = self.doubt(*blocks.start()) {
+            let next = if let Error::Seam(seam) = error { seam } else { u64::MAX };
+            if visit(Err(error)).is_break() {
+                return;
+            }
+            blocks = next..=*blocks.end();
+        }
+        let view = &*self.view();
+        let mut walk = Walk { index: self, view, tag, order, limit, priority: Query, visit };
+        let stretches = order.arrange(view.stretches(Family::of(tag))).into_iter();
+        let mut wanted = stretches.filter_map(|(span, it)| Some((span.within(&blocks)?, it)));
+        let _ = wanted.try_for_each(|(blocks, stretch)| walk.stretch(stretch, &blocks));
+    }
+}
+
+impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
+    fn stretch(&mut self, stretch: Stretch, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
+        match stretch {
+            Stretch::Summary(table) => self.summary(table, blocks),
+            Stretch::Pieces(periods) => self.pieces(periods, blocks),
+            Stretch::Run(table) => self.table(table, blocks),
+            Stretch::Gap => (self.visit)(Err(Error::Lacking(blocks.clone()))),
+            Stretch::Buffer(buffer) => {
+                let chain = buffer.blocks(self.tag).take_while(|it| it >= blocks.start());
+                let mut found = Vec::from_iter(chain.filter(|it| it <= blocks.end()));
+                found.dedup();
+                found.reverse();
+                (self.visit)(Ok(self.order.arrange(found)))
+            }
+        }
+    }
+
+    fn find(&self, table: &Arc<Table>, at: &RangeInclusive<u64>, limit: usize) -> Result<Vec<u64>> {
+        let found = table.find(Posting::of(self.tag, at), self.order, limit, self.priority);
+        Ok(self.index.heed(table, found)?.iter().map(|posting| posting.at).collect())
+    }
+
+    fn table(&mut self, table: &Arc<Table>, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
+        let found = self.find(table, blocks, self.limit);
+        (self.visit)(found)
+    }
+
+    fn piece(&mut self, period: u64, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
+        match self.index.piece(self.view, period, self.priority) {
+            Ok(table) if table.span().within(blocks).is_some() => self.table(&table, blocks),
+            Ok(_) => Continue(()),
+            Err(_) if self.is_outside(period, blocks) => Continue(()),
+            Err(error) => (self.visit)(Err(error)),
+        }
+    }
+
+    /// Whether a neighbour shows that the period has none of `blocks`.
+    fn is_outside(&self, period: u64, blocks: &RangeInclusive<u64>) -> bool {
+        let span = |period| Some(self.index.piece(self.view, period, self.priority).ok()?.span());
+        let next = Some(period + 1).filter(|&it| it < self.view.periods);
+        period.checked_sub(1).and_then(span).is_some_and(|it| *blocks.end() <= it.last.block)
+            || next.and_then(span).is_some_and(|it| *blocks.start() > it.after.block)
+    }
+
+    fn pieces(&mut self, periods: Range<u64>, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
+        let periods = self.narrow(periods, blocks);
+        if periods.end.saturating_sub(periods.start) > PIECES_ASKED_MAX {
+            return (self.visit)(Err(Error::Lacking(blocks.clone())));
+        }
+        self.order.arrange(periods.collect()).into_iter().try_for_each(|it| self.piece(it, blocks))
+    }
+
+    fn summary(&mut self, table: &Arc<Table>, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
+        let (first, last) = table.plan().periods;
+        let mut periods = first..last + 1;
+        if *blocks != table.span().blocks() {
+            periods = self.narrow(periods, blocks);
+        }
+        // One piece is as cheap to ask as the summary, and all of them stand in for one that fails.
+        while periods.start + 1 < periods.end
+            && let Ok(found) = self.find(table, &(periods.start..=periods.end - 1), PERIODS_AT_ONCE)
+        {
+            found.iter().try_for_each(|&period| self.piece(period, blocks))?;
+            match (found.get(PERIODS_AT_ONCE - 1), self.order) {
+                (None, _) => return Continue(()),
+                (Some(&last), Order::Ascending) => periods.start = last + 1,
+                (Some(&last), Order::Descending) => periods.end = last,
+            }
+        }
+        match periods.end.saturating_sub(periods.start) {
+            1 => self.piece(periods.start, blocks),
+            _ => self.pieces(periods, blocks),
+        }
+    }
+
+    /// Leaves out the periods that a summary shows to be outside `blocks`.
+    fn narrow(&self, periods: Range<u64>, blocks: &RangeInclusive<u64>) -> Range<u64> {
+        let period_of = |block: u64| {
+            let summaries = &self.view.summaries[Family::Tags as usize];
+            let table = summaries.iter().find(|it| it.span().blocks().contains(&block))?;
+            match table.span().blocks().into_inner() {
+                (first, _) if block == first => Some(table.plan().periods.0),
+                (_, last) if block == last => Some(table.plan().periods.1),
+                _ => {
+                    let bound = table.first(Kind::Bound.from(block), self.priority);
+                    Some(self.index.heed(table, bound).ok()??.at)
+                }
+            }
+        };
+        let first = period_of(*blocks.start());
+        let last = if blocks.start() == blocks.end() { first } else { period_of(*blocks.end()) };
+        first.unwrap_or(0).max(periods.start)..last.map_or(u64::MAX, |it| it + 1).min(periods.end)
+    }
+}

@@ -1,0 +1,124 @@
+//! Finding blocks and transactions by anything but their place. `None` means that no block up to the
+//! head has it: while the index lacks some blocks, the answer is an error.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256};
+use forewarn_block::{Block, Included};
+use forewarn_index::Order;
+use forewarn_types::Outline;
+
+use crate::tags::Subject;
+use crate::{Asset, Direction, Ledger, Result};
+
+impl Ledger {
+    pub fn block_by_hash(&self, hash: B256) -> Result<Option<Arc<Block>>> {
+        let known = self.0.recent.read().block_number(&hash);
+        if let Some(number) = known.or((hash == self.0.genesis_block.hash).then_some(0)) {
+            return self.block(number);
+        }
+        let tag = self.0.tagger.edge(0, &hash).link;
+        self.index().find_any(tag, 1..=self.head_number(), |number| {
+            Ok(Some(self.committed_block(number)?).filter(|block| block.hash == hash))
+        })
+    }
+
+    /// The transaction's block and its index there, if the block is kept in memory.
+    pub fn recent_transaction(&self, hash: B256) -> Option<(Arc<Block>, usize)> {
+        self.0.recent.read().transaction(&hash)
+    }
+
+    /// False if memory alone shows that no block holds the transaction.
+    pub fn may_have_transaction(&self, hash: B256) -> bool {
+        self.index().may_have(self.0.tagger.tag(Subject::Transaction(&hash)))
+    }
+
+    /// The transaction's block and its index there.
+    pub fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
+        match self.recent_transaction(hash) {
+            None => self.find_included(Subject::Transaction(&hash), |it| it.hash == hash),
+            found => Ok(found),
+        }
+    }
+
+    /// The same by sender and nonce. A nonce that an authorisation used has no transaction.
+    pub fn transaction_by_nonce(
+        &self,
+        sender: Address,
+        nonce: u64,
+    ) -> Result<Option<(Arc<Block>, usize)>> {
+        self.find_included(Subject::Nonce(&sender, nonce), |it| {
+            it.sender == sender && Outline::of(&it.raw).is_some_and(|it| it.nonce == nonce)
+        })
+    }
+
+    fn find_included(
+        &self,
+        subject: Subject,
+        is_it: impl Fn(&Included) -> bool,
+    ) -> Result<Option<(Arc<Block>, usize)>> {
+        self.index().find_any(self.0.tagger.tag(subject), 1..=self.head_number(), |number| {
+            let block = self.committed_block(number)?;
+            Ok(block.transactions.iter().position(&is_it).map(|index| (block, index)))
+        })
+    }
+
+    /// The first `limit` blocks of `range`, in `order`, in which `account` has a transfer in one of
+    /// `directions`. Very few of them may have none.
+    pub fn blocks_with_transfers(
+        &self,
+        (account, directions, asset): (Address, &[Direction], Asset),
+        range: RangeInclusive<u64>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        self.check_committed(*range.end())?;
+        let (mut blocks, (mut first, mut last)) = (Vec::new(), range.into_inner());
+        for &direction in directions {
+            let tag = self.0.tagger.tag(Subject::Transfer(&account.into_word(), direction, asset));
+            blocks.extend(self.index().find(tag, first..=last, order, limit)?);
+            blocks.sort_unstable_by_key(|&it| if order == Order::Ascending { it } else { !it });
+            blocks.dedup();
+            blocks.truncate(limit);
+            if let Some(&end) = blocks.last().filter(|_| blocks.len() == limit) {
+                *(if order == Order::Ascending { &mut last } else { &mut first }) = end;
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// The number of the last block that is no later than `time_ms`, or 0 if there is none.
+    pub fn block_at_time(&self, time_ms: u64) -> Result<u64> {
+        let head = self.head_number();
+        let (first, last) = self.index().around(time_ms.saturating_add(1))?.into_inner();
+        let (mut low, mut high) = (head.min(first - 1), head.min(last));
+        while low < high {
+            match high - (high - low) / 2 {
+                middle if self.committed_block(middle)?.timestamp_ms <= time_ms => low = middle,
+                middle => high = middle - 1,
+            }
+        }
+        Ok(low)
+    }
+
+    /// The first answer that `check` gives for a block of `range`, in `order`, that is posted under `tag`.
+    pub(crate) fn find<T>(
+        &self,
+        tag: u64,
+        mut range: RangeInclusive<u64>,
+        order: Order,
+        check: impl Fn(Arc<Block>) -> Option<T>,
+    ) -> Result<Option<T>> {
+        while let Some(&number) = self.index().find(tag, range.clone(), order, 1)?.first() {
+            if let Some(answer) = check(self.committed_block(number)?) {
+                return Ok(Some(answer));
+            }
+            range = match order {
+                Order::Ascending => number + 1..=*range.end(),
+                Order::Descending => *range.start()..=number - 1,
+            };
+        }
+        Ok(None)
+    }
+}
