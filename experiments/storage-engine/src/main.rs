@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use alloy_primitives::{Address, B256, U256};
-use forewarn_store::{Posting, Salt, TagKind};
+use forewarn_store::Salt;
 use forewarn_types::{Key, Value, Write};
 
 /// As in the product.
@@ -28,14 +28,31 @@ const BLOCK_WRITES: u64 = 1_000;
 const BLOCK_POSTINGS: u64 = 2_000;
 const GETS: u64 = 200_000;
 
+#[cfg_attr(not(feature = "rocksdb"), expect(dead_code))]
+struct Posting {
+    tag: u64,
+    block: u64,
+}
+
+enum TagKind {
+    Transaction = 0,
+    Key = 2,
+    Topic = 4,
+}
+
 trait Engine: Sized {
+    /// Forewarn's store had them up to 0.4.0.
+    const HAS_POSTINGS: bool = false;
+
     fn load(dir: &Path, slots: u64);
     /// `direct` reads bypass the page cache.
     fn open(dir: &Path, direct: bool) -> Self;
     fn get(&self, key: &Key) -> Value;
     /// Reads keys that exist.
     fn get_many(&self, keys: &[Key]);
-    fn first_posting(&self, tag: u64, from: u64) -> Option<u64>;
+    fn first_posting(&self, _tag: u64, _from: u64) -> Option<u64> {
+        None
+    }
     fn apply(&mut self, block: u64, writes: &[Write], postings: &[Posting]);
     fn flush(&mut self);
     fn memory_bytes(&self) -> u64;
@@ -188,9 +205,17 @@ fn run<E: Engine>(dir: &Path, slots: u64, seconds: u64) {
     settle(dir);
     gets("cached get, after writes", &engine, 3, GETS);
     batches("cached batch, after writes", &engine, 6);
+    if E::HAS_POSTINGS {
+        measure_postings(&mut engine, dir, blocks);
+    }
+    drop(engine);
+    gets("direct get, after writes", &E::open(dir, true), 4, GETS / 10);
+}
+
+fn measure_postings(engine: &mut impl Engine, dir: &Path, blocks: u64) {
     let written = folder_bytes(dir);
     measure("posting", blocks * BLOCK_POSTINGS, || {
-        offer(&mut engine, blocks, |number| {
+        offer(engine, blocks, |number| {
             let block = 1 + blocks + number;
             (
                 block,
@@ -221,8 +246,6 @@ fn run<E: Engine>(dir: &Path, slots: u64, seconds: u64) {
             engine.first_posting(tag(1 + blocks + mix(!it) % blocks, 1), from);
         }
     });
-    drop(engine);
-    gets("direct get, after writes", &E::open(dir, true), 4, GETS / 10);
 }
 
 /// Writes 70,000 keys a second, with gets among them. On 40 million slots and 8 MiB, as much of the

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
 use forewarn_disk::{Disk, DiskModel, Priority};
-use forewarn_store::{Importer, Options, Posting, Store};
+use forewarn_store::{Importer, Options, Store};
 use forewarn_types::{Key, Position, Value, Write};
 
-use crate::{Engine, SALT, key, value};
+use crate::{Engine, Posting, SALT, key, value};
 
 pub struct Ours<const MEMORY_MIB: usize>(Store);
 
@@ -65,12 +65,8 @@ impl<const MEMORY_MIB: usize> Engine for Ours<MEMORY_MIB> {
         }
     }
 
-    fn first_posting(&self, tag: u64, from: u64) -> Option<u64> {
-        self.0.postings(tag, from..=u64::MAX, 1).unwrap().pop()
-    }
-
-    fn apply(&mut self, block: u64, writes: &[Write], postings: &[Posting]) {
-        self.0.apply(Position { index: block, block }, writes, postings).unwrap();
+    fn apply(&mut self, block: u64, writes: &[Write], _: &[Posting]) {
+        self.0.apply(Position { index: block, block }, writes).unwrap();
     }
 
     fn flush(&mut self) {

@@ -10,11 +10,10 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::{mem, ptr, slice};
 
-use forewarn_store::Posting;
 use forewarn_types::wire::{Reader, Wire};
 use forewarn_types::{Key, Value, Write};
 
-use crate::{Engine, SALT, key, value};
+use crate::{Engine, Posting, SALT, key, value};
 
 type Handle = *mut c_void;
 type Failure = *mut *mut c_char;
@@ -256,6 +255,8 @@ impl<const INGEST: bool> Rocks<INGEST> {
 impl<const INGEST: bool> Engine for Rocks<INGEST> {
     /// Each of eight threads makes every key and sorts its share in memory, so the time is not
     /// comparable with an import in bounded memory.
+    const HAS_POSTINGS: bool = true;
+
     fn load(dir: &Path, slots: u64) {
         let database = &Database::open(dir.join("entries"), "}", false);
         thread::scope(|scope| {

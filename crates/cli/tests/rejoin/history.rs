@@ -1,4 +1,4 @@
-//! A copy of a store that has dropped old state, on a node that wants it.
+//! A copy from nodes that serve no old state, on a node that does.
 
 use alloy_primitives::U64;
 
@@ -41,7 +41,7 @@ fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
     devnet.end_node(0, Signal::KILL);
     fs::remove_dir_all(devnet.node_dir(0).join("data")).unwrap();
     devnet.start_node(0);
-    // New blocks' postings meanwhile share the buffers, flushes and merges with the old ones.
+    // New blocks are indexed meanwhile, beside the old ones.
     let (rejoined, payee) = (devnet.client(0), Address::repeat_byte(0x78));
     std::thread::scope(|scope| {
         let waiter = scope.spawn(|| await_whole_history(&rejoined, &blocks));
