@@ -135,6 +135,17 @@ need_haproxy() {
     unpack_package haproxy
 }
 
+# SeaweedFS, the S3 server of the archive's tests. Debian lacks it, so it comes from conda-forge.
+# Fails if it is not here, and nor is micromamba.
+has_seaweedfs() {
+    local prefix=$target/seaweedfs
+    PATH="$PATH:$prefix/bin"
+    command -v weed >/dev/null && return
+    command -v micromamba >/dev/null || return
+    say "Installing SeaweedFS"
+    micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge seaweedfs || exit
+}
+
 need_clients() {
     need_haproxy
     need_python tests/clients/requirements.txt

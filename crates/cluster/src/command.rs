@@ -5,6 +5,7 @@ use std::fmt;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
+use crate::archives::{Finding, Job, Reach};
 use crate::{DisabledPaths, PathId, Progress};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
@@ -48,6 +49,11 @@ pub enum Command {
     /// From the next block on, a period of history ends at so many bytes of blocks.
     #[n(8)]
     SetPeriod(#[n(0)] u64),
+    /// The node that orders this reaches these archives, and no others.
+    #[n(20)]
+    ReachArchives(#[n(0)] Reach),
+    #[n(21)]
+    NotePeriod(#[n(0)] Job, #[n(1)] Finding),
 }
 
 tagged_wire!(Order, Command);
@@ -65,6 +71,7 @@ impl Command {
                 Versions::FIRST
             }
             Self::SetPeriod(_) => Versions::FIRST,
+            Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
         }
     }
 
@@ -74,6 +81,7 @@ impl Command {
             Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
+            Self::ReachArchives(_) | Self::NotePeriod(..) => true,
         }
     }
 
@@ -85,12 +93,13 @@ impl Command {
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) => false,
             Self::SetPeriod(_) => false,
+            Self::ReachArchives(_) | Self::NotePeriod(..) => false,
         }
     }
 
     /// Whether it comes so often that its records would crowd out the others. It is never refused.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::NoteSweep(_))
+        matches!(self, Self::NoteSweep(_) | Self::ReachArchives(_) | Self::NotePeriod(..))
     }
 }
 
@@ -104,6 +113,8 @@ impl fmt::Display for Command {
             Self::NoteSweep(_) => write!(out, "note the check of retired programs' calls"),
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
+            Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
+            Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),
         }
     }
 }

@@ -20,6 +20,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod archives;
 mod command;
 mod nodes;
 mod paths;

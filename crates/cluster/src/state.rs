@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
+use crate::archives::Archives;
 use crate::versions::Versioning;
 use crate::{Command, DisabledPaths, Nodes, Order, Orderer, Periods};
 
@@ -26,6 +27,8 @@ pub struct ClusterState {
     disabled_paths: DisabledPaths,
     #[cbor(n(3), default)]
     periods: Periods,
+    #[cbor(n(8), default)]
+    archives: Archives,
 }
 
 /// Who ordered something, and when.
@@ -77,6 +80,10 @@ impl ClusterState {
         &self.periods
     }
 
+    pub fn archives(&self) -> &Archives {
+        &self.archives
+    }
+
     /// After each order: says which block follows it.
     pub fn date(&mut self, next_block: u64) {
         self.periods.date(next_block);
@@ -91,6 +98,7 @@ impl ClusterState {
     pub fn set_nodes(&mut self, nodes: Nodes) {
         self.versioning.forget_all_but(&nodes);
         self.disabled_paths.refound(nodes.founded_at);
+        self.archives.forget_all_but(&nodes);
         self.nodes = nodes;
     }
 
@@ -128,6 +136,8 @@ impl ClusterState {
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
             Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
+            Command::ReachArchives(reach) => next.archives.set_reach(reach, stamp, nodes),
+            Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),
         }
         Ok(next)
     }

@@ -1,0 +1,60 @@
+//! History as immutable objects, stored once for the whole cluster.
+//!
+//! ```text
+//! a node's log and index --period--> objects --visit--> an Archive --History--> blocks
+//!                                               ^ |
+//!                                   Retention: jobs, and their reports for the log
+//! ```
+//!
+//! Every node makes the same bytes for a period. Each object is named by its digest, a period's [`Seal`]
+//! names its objects and earlier seals, and the cluster's log names the newest seal. So nothing that an
+//! archive returns is believed: it is right, or it is an error. None of those errors means "no such block".
+//!
+//! Only [`folder`] and [`bucket`] touch a disk, a socket or a clock. All else runs in the tests' simulation.
+
+#![forbid(unsafe_code)]
+
+mod archive;
+mod history;
+mod objects;
+mod part;
+mod period;
+mod retention;
+mod seal;
+mod storage;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod visit;
+
+use std::io;
+
+pub use archive::Archive;
+use forewarn_types::wire::DecodeError;
+pub use history::History;
+pub use objects::Objects;
+pub use period::{Bounds, Source};
+pub use retention::{Retention, Timing, View, Work};
+pub use seal::Seal;
+pub use storage::{bucket, folder};
+pub use visit::Visit;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The archive answered, and the object is missing or wrong.
+    #[error("{0} is missing or damaged")]
+    Damaged(String),
+    #[error("{0} is no longer the archive that it was. It has been emptied, or is not mounted")]
+    Replaced(String),
+    #[error("the archive did not keep what this node wrote for period {0}")]
+    NotKept(u64),
+    #[error("no archive that this node reaches holds {0}")]
+    NotHeld(String),
+    #[error("this node's log does not give the seal that the cluster recorded for period {0}")]
+    Differs(u64),
+    #[error("an object of the archive cannot be read: {0}")]
+    Format(#[from] DecodeError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

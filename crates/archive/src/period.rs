@@ -1,0 +1,81 @@
+//! Makes a period's objects from a node's own log and index. They depend only on committed entries, so
+//! every node makes the same bytes.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use forewarn_types::{Entry, LogId, Payload};
+
+use crate::archive::{Kind, Name};
+use crate::part::{OBJECT_BYTES, Writer};
+use crate::seal::Object;
+use crate::{Result, Seal};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    /// From the one after the previous period's last block, to its own last block.
+    pub entries: RangeInclusive<u64>,
+    pub blocks: RangeInclusive<u64>,
+    pub last_hash: [u8; 32],
+    /// Of its piece of the index.
+    pub index_bytes: u64,
+}
+
+/// A node's own copy of history.
+pub trait Source {
+    /// Fails unless the node holds the period, frozen.
+    fn bounds(&self, period: u64) -> io::Result<Bounds>;
+
+    /// A few entries from `first` on: at least one.
+    fn entries(&self, first: u64) -> io::Result<Vec<Entry>>;
+
+    /// Whether the block in entry `index` was taken out of the chain.
+    fn is_withdrawn(&self, index: u64, number: u64) -> bool;
+
+    fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes>;
+}
+
+/// Gives each object but the seal to `take`, one at a time. The seal has yet to be put [`Seal::after`] another.
+pub(crate) fn make(
+    source: &dyn Source,
+    period: u64,
+    mut take: impl FnMut(Name, Bytes) -> Result<()>,
+) -> Result<Seal> {
+    let Bounds { entries, blocks, last_hash, index_bytes } = source.bounds(period)?;
+    let gap = || io::Error::other(format!("this node's log has a gap in period {period}"));
+    let (mut parts, mut writer) = (Vec::new(), Writer::default());
+    let mut last_entry = LogId { term: 0, index: entries.start() - 1 };
+    let mut last_block = blocks.start() - 1;
+    let mut read = Vec::new().into_iter();
+    for index in entries.clone() {
+        if read.len() == 0 {
+            read = source.entries(index)?.into_iter();
+        }
+        let entry = read.next().filter(|it| it.id.index == index).ok_or_else(gap)?;
+        let is_in_chain = match entry.payload {
+            Payload::Block { number, .. } if source.is_withdrawn(index, number) => false,
+            Payload::Block { number, .. } if number == last_block + 1 => true,
+            Payload::Block { .. } => return Err(gap().into()),
+            _ => false,
+        };
+        writer.push(&entry, is_in_chain);
+        (last_entry, last_block) = (entry.id, last_block + u64::from(is_in_chain));
+        if writer.is_full() || index == *entries.end() {
+            let (part, bytes) = std::mem::take(&mut writer).finish(last_block);
+            take(part.object.name(period, Kind::Blocks), bytes)?;
+            parts.push(part);
+        }
+    }
+    if last_block != *blocks.end() {
+        return Err(gap().into());
+    }
+    let mut index = Vec::new();
+    for start in (0..index_bytes).step_by(OBJECT_BYTES) {
+        let bytes = source.index(period, start..index_bytes.min(start + OBJECT_BYTES as u64))?;
+        let object = Object::of(&bytes);
+        take(object.name(period, Kind::Index), bytes)?;
+        index.push(object);
+    }
+    Ok(Seal { period, last_entry, last_block, last_hash, parts, index, earlier: Vec::new() })
+}

@@ -1,0 +1,309 @@
+//! Decides a node's share of the archives' work, what it tells the log, and its alarms. It does no I/O.
+//!
+//! Nobody hands out work. The cluster's state says which job is next in each of an archive's lanes, and
+//! ranks the nodes for it. The first begins at once, and each later one after waiting that much longer
+//! for the lane to move. Whoever last got a job done ranks first, so a node that is down costs one wait.
+//! Two nodes at one job only waste effort.
+//!
+//! A *place* is an entry of `upkeep.archive`. Each has one piece of work at a time, so a slow one holds
+//! up no other.
+
+use std::cmp::Reverse;
+
+use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Reach, Task};
+use forewarn_cluster::{ClusterState, Command};
+use forewarn_types::alarm::Alarm;
+use forewarn_types::{NodeId, alarm};
+
+use crate::archive::digest;
+use crate::{Error, Result};
+
+/// The wait after a failure doubles this many times.
+const DOUBLINGS_MAX: u32 = 5;
+/// An archive that lacks more periods than this is not keeping up: an hour's, at 20,000 payments a second.
+const BEHIND_MAX: u64 = 36;
+
+/// In milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// For each node that ranks higher. A job should take less.
+    pub patience: u64,
+    /// After a first failure.
+    pub retry: u64,
+    /// Between looks at which archive is in a place.
+    pub look: u64,
+    /// Between the starts of two scrubs.
+    pub scrub: u64,
+}
+
+/// What the node knows now.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub state: &'a ClusterState,
+    /// How many of the first periods it has frozen, and the cluster has checked.
+    pub ready_periods: u64,
+    pub leader: Option<NodeId>,
+    /// Never goes back.
+    pub now_ms: u64,
+    /// Unix time. Only the scrub goes by it.
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Do [`Archive::reach`](crate::Archive::reach), and tell [`Retention::looked`].
+    Look,
+    /// Do a [`Visit`](crate::Visit), and tell [`Retention::visited`].
+    Visit(Job),
+}
+
+pub struct Retention {
+    id: NodeId,
+    is_durable: bool,
+    timing: Timing,
+    places: Vec<Place>,
+}
+
+#[derive(Default)]
+struct Place {
+    /// Which archive is there, and since when this node has known that.
+    archive: Option<(ArchiveId, u64)>,
+    look_at_ms: u64,
+    /// Why the last look failed.
+    unreachable: Option<String>,
+    lanes: [Watch; 2],
+    /// It takes the lanes in turn.
+    last_lane: usize,
+}
+
+/// A node's view of one lane.
+#[derive(Default)]
+struct Watch {
+    /// The step at which a job is due, and since when.
+    due: Option<(u64, u64)>,
+    /// The same for the lane's [`progress`].
+    stalled: Option<(u64, u64)>,
+    /// The period that its last job wrote.
+    written: Option<u64>,
+    /// Until the log has it, or has moved on.
+    report: Option<(Job, Finding)>,
+    failures: u32,
+    rest_until_ms: u64,
+    /// Why its last job failed, and at what [`progress`].
+    failure: Option<(u64, String)>,
+}
+
+impl Retention {
+    pub fn new(id: NodeId, places: usize, is_durable: bool, timing: Timing) -> Self {
+        Self { id, is_durable, timing, places: (0..places).map(|_| Place::default()).collect() }
+    }
+
+    /// What to do next in a place that is idle.
+    pub fn work(&mut self, place: usize, view: &View) -> Option<Work> {
+        self.observe(view);
+        let Self { id, timing, .. } = *self;
+        let is_first = self.first_with(self.places[place].id()) == Some(place);
+        let place = &mut self.places[place];
+        if place.look_at_ms <= view.now_ms {
+            return Some(Work::Look);
+        }
+        let (archive, holding) = place.holding(view).filter(|_| is_first)?;
+        let own = |lane: usize| {
+            let (job, watch) =
+                (next_job(archive, holding, lane, view, timing)?, &place.lanes[lane]);
+            let turn_ms = watch.due?.1 + rank(id, holding, &job, view.leader)? * timing.patience;
+            let is_time = turn_ms.max(watch.rest_until_ms) <= view.now_ms;
+            (is_time && watch.report.is_none()).then_some(job)
+        };
+        let job = own(1 - place.last_lane).or_else(|| own(place.last_lane))?;
+        place.last_lane = job.task.lane();
+        Some(Work::Visit(job))
+    }
+
+    pub fn looked(&mut self, place: usize, found: Result<ArchiveId>, now_ms: u64) {
+        let place = &mut self.places[place];
+        let wait_ms = if found.is_ok() { self.timing.look } else { self.timing.retry };
+        let (unreachable, found) = (found.as_ref().err().map(Error::to_string), found.ok());
+        if place.id() != found {
+            *place = Place { archive: found.map(|id| (id, now_ms)), ..Place::default() };
+        }
+        (place.look_at_ms, place.unreachable) = (now_ms + wait_ms, unreachable);
+    }
+
+    pub fn visited(
+        &mut self,
+        place: usize,
+        job: Job,
+        outcome: Result<(Finding, Option<Error>)>,
+        now_ms: u64,
+    ) {
+        let place = &mut self.places[place];
+        let watch = &mut place.lanes[job.task.lane()];
+        watch.report = outcome.as_ref().ok().map(|(finding, _)| (job, *finding));
+        let written = matches!(outcome, Ok((Finding::Written(_), _))).then_some(job.period);
+        let again =
+            std::mem::replace(&mut watch.written, written).filter(|&it| Some(it) == written);
+        let error = outcome.map_or_else(Some, |(_, why)| why).or(again.map(Error::NotKept));
+        watch.failure = error.map(|it| (progress(&job), it.to_string()));
+        if watch.failure.is_none() {
+            watch.failures = 0;
+            return;
+        }
+        watch.rest_until_ms = now_ms + (self.timing.retry << watch.failures);
+        watch.failures = DOUBLINGS_MAX.min(watch.failures + 1);
+        place.look_at_ms = now_ms;
+    }
+
+    /// What to tell the log. It is asked again until the state shows that the log has it.
+    pub fn wish(&mut self, view: &View) -> Option<Command> {
+        self.observe(view);
+        view.state.nodes().get(self.id)?;
+        let logged = view.state.archives().reach_of(self.id);
+        let found = self.places.iter().filter_map(Place::id);
+        let mut reach = Reach::from_iter(found.map(|id| (id, self.is_durable)));
+        // A start says nothing against the places that have yet to answer.
+        let silent = self.places.iter().filter(|it| it.look_at_ms == 0).count();
+        let unseen = logged.iter().filter(|(id, _)| !reach.contains_key(id)).take(silent);
+        reach.extend(Vec::from_iter(unseen));
+        if reach != logged {
+            return Some(Command::ReachArchives(reach));
+        }
+        let mut watches = self.places.iter().flat_map(|it| &it.lanes);
+        watches.find_map(|it| it.report).map(|(job, finding)| Command::NotePeriod(job, finding))
+    }
+
+    /// Archives are numbered from 1, as the setting lists them.
+    pub fn alarms(&mut self, view: &View) -> Vec<Alarm> {
+        self.observe(view);
+        let (mut all, nodes) = (Vec::new(), view.state.nodes());
+        for (number, place) in (1usize..).zip(&self.places) {
+            let unreachable = alarm!(ArchiveFailing, "archive {} cannot be reached", number);
+            all.extend(place.unreachable.as_ref().map(|why| unreachable.because(why)));
+            let Some(((_, holding), (_, found_ms))) = place.holding(view).zip(place.archive) else {
+                continue;
+            };
+            let first = self.first_with(place.id()).map_or(number, |it| it + 1);
+            if first != number {
+                all.push(alarm!(ArchiveUnshared, "archives {} and {} are the same", first, number));
+                continue;
+            }
+            let is_overdue =
+                |since_ms, turns| since_ms + turns * self.timing.patience < view.now_ms;
+            if !holding.counts(nodes) && is_overdue(found_ms, 1) {
+                let reach = holding.nodes.len();
+                all.push(alarm!(
+                    ArchiveUnshared,
+                    "archive {} is reached by only {} of the nodes, so it is not used",
+                    number,
+                    reach
+                ));
+            }
+            let failure = place.lanes.iter().rev().find_map(|it| it.failure.as_ref());
+            let alarm = match holding.suspects.keys().next() {
+                Some(&at) => Some(alarm!(
+                    ArchiveDamaged,
+                    "archive {} is in doubt from period {}",
+                    number,
+                    at
+                )),
+                None => failure.map(|_| alarm!(ArchiveFailing, "work on archive {} fails", number)),
+            };
+            all.extend(alarm.map(|it| failure.iter().fold(it, |it, (_, why)| it.because(why))));
+            // Every node that may be down has had its turn.
+            let turns = nodes.voters.majority() as u64;
+            let is_stuck =
+                place.lanes.iter().flat_map(|it| it.stalled).any(|it| is_overdue(it.1, turns));
+            let behind = view.ready_periods.saturating_sub(holding.periods());
+            if is_stuck || (behind > BEHIND_MAX && holding.counts(nodes)) {
+                all.push(alarm!(
+                    ArchiveBehind,
+                    "archive {} is slow or stuck, and lacks {} periods",
+                    number,
+                    behind
+                ));
+            }
+        }
+        all
+    }
+
+    fn first_with(&self, archive: Option<ArchiveId>) -> Option<usize> {
+        self.places.iter().position(|it| it.id() == archive)
+    }
+
+    /// Dates what has come due, and forgets what the log has passed.
+    fn observe(&mut self, view: &View) {
+        for place in &mut self.places {
+            let Some((archive, holding)) = place.holding(view) else { continue };
+            for task in [Task::Add, Task::Scrub] {
+                let (watch, step) = (&mut place.lanes[task.lane()], holding.lane(task).step);
+                let job = next_job(archive, holding, task.lane(), view, self.timing);
+                let date = |old: Option<(u64, u64)>, at| {
+                    old.filter(|it| it.0 == at).unwrap_or((at, view.now_ms))
+                };
+                watch.due = job.map(|_| date(watch.due, step));
+                watch.stalled = job.map(|job| date(watch.stalled, progress(&job)));
+                watch.report.take_if(|(job, _)| job.step != step);
+                let is_mending = task != Task::Add && !holding.suspects.is_empty();
+                watch.failure.take_if(|it| Some(it.0) != job.as_ref().map(progress) && !is_mending);
+            }
+        }
+    }
+}
+
+/// It rises when the lane gets somewhere. Steps alone do not show that: nodes may store one period for ever.
+fn progress(job: &Job) -> u64 {
+    if job.task == Task::Add { job.period } else { job.step }
+}
+
+impl Place {
+    fn id(&self) -> Option<ArchiveId> {
+        self.archive.map(|(id, _)| id)
+    }
+
+    fn holding<'a>(&self, view: &View<'a>) -> Option<(ArchiveId, &'a Holding)> {
+        self.id().and_then(|id| Some((id, view.state.archives().get(&id)?)))
+    }
+}
+
+fn next_job(
+    archive: ArchiveId,
+    holding: &Holding,
+    lane: usize,
+    view: &View,
+    timing: Timing,
+) -> Option<Job> {
+    let job = |task, period| Job { archive, task, period, step: holding.lane(task).step };
+    if !holding.counts(view.state.nodes()) {
+        return None;
+    } else if lane == Task::Add.lane() {
+        return Some(job(Task::Add, holding.periods())).filter(|it| it.period < view.ready_periods);
+    }
+    // Either clock may be wrong, and one that was ahead must not put the scrub off.
+    let is_time = view.wall_ms.abs_diff(holding.scrub_began_ms) >= timing.scrub;
+    let is_scrubbing = holding.may_scrub() && (holding.scrub_next > 0 || is_time);
+    let scrub = is_scrubbing.then(|| job(Task::Scrub, holding.scrub_next));
+    let mends = holding.suspects.keys().map(|&period| job(Task::Mend, period));
+    // By lot, so that damage which cannot be mended holds up nothing else for good.
+    let lot = digest(&holding.lane(Task::Mend).step.to_le_bytes())[0];
+    let count = holding.suspects.len() + usize::from(is_scrubbing);
+    mends.chain(scrub).nth(usize::from(lot).checked_rem(count)?)
+}
+
+/// How many nodes come before `id` for the job. The leader has payments to order, and a node cannot
+/// confirm its own work.
+fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Option<u64> {
+    let key = |&node: &NodeId| {
+        let has_had_its_say = match job.task {
+            Task::Add => holding.offers.contains_key(&node),
+            Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
+        };
+        let done_at = holding.lane(job.task).done_at.get(&node);
+        // So that the lanes begin with different nodes.
+        let place = if job.task == Task::Add { node } else { !node };
+        (has_had_its_say, Some(node) == leader, Reverse(done_at), place)
+    };
+    holding.nodes.get(&id)?;
+    let before = holding.nodes.keys().filter(|it| key(it) < key(&id)).count();
+    // If all have had their say, none repeats it at once.
+    Some(before as u64 + u64::from(key(&id).0))
+}

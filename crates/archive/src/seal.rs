@@ -1,0 +1,145 @@
+//! A period's seal, which names its objects and leads to every earlier period.
+//!
+//! ```text
+//! "FWSEAL\0" and the version (1), `Seal` with tagged fields, CRC-32 of both
+//! ```
+//!
+//! Periods are in groups of 256, those in groups of 256, and so on. A seal names the earlier periods of
+//! its own group, and the last period of each earlier group at every level. So among 16 million periods
+//! any seal is three steps from the newest.
+
+use bytes::Bytes;
+use forewarn_cluster::archives::{Digest, SealId};
+use forewarn_types::{LogId, tagged};
+
+use crate::Result;
+use crate::archive::{Kind, Name, digest};
+
+const MAGIC: &[u8; 8] = b"FWSEAL\0\x01";
+const GROUP_BITS: u32 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Seal {
+    #[n(0)]
+    pub period: u64,
+    /// That of the last block.
+    #[n(1)]
+    pub last_entry: LogId,
+    #[n(2)]
+    pub last_block: u64,
+    #[cbor(n(3), with = "tagged::bytes")]
+    pub last_hash: [u8; 32],
+    #[n(4)]
+    pub(crate) parts: Vec<Part>,
+    /// The index's piece, cut into objects.
+    #[n(5)]
+    pub(crate) index: Vec<Object>,
+    /// Oldest first.
+    #[n(6)]
+    pub(crate) earlier: Vec<SealId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub(crate) struct Object {
+    #[cbor(n(0), with = "tagged::bytes")]
+    pub digest: Digest,
+    #[n(1)]
+    pub bytes: u32,
+}
+
+/// An object of [entries](crate::part).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub(crate) struct Part {
+    #[n(0)]
+    pub object: Object,
+    /// The start of the object.
+    #[n(1)]
+    pub table: Object,
+    /// The chain's last block as of its last entry.
+    #[n(2)]
+    pub last_block: u64,
+}
+
+impl Object {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { digest: digest(bytes), bytes: bytes.len() as u32 }
+    }
+
+    pub fn name(&self, period: u64, kind: Kind) -> Name {
+        Name { period, kind, digest: self.digest }
+    }
+}
+
+impl From<SealId> for Name {
+    fn from(SealId { period, digest, .. }: SealId) -> Self {
+        Self { period, kind: Kind::Seal, digest }
+    }
+}
+
+impl Seal {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(tagged::unseal(MAGIC, bytes)?)
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        tagged::seal(MAGIC, self).into()
+    }
+
+    pub fn id(&self) -> SealId {
+        SealId { period: self.period, last_block: self.last_block, digest: digest(&self.encode()) }
+    }
+
+    /// Puts it in its place in the chain of seals.
+    pub(crate) fn after(self, previous: Option<&Self>) -> Self {
+        let earlier = previous.map(|it| links(&it.earlier, it.id())).unwrap_or_default();
+        Self { earlier, ..self }
+    }
+
+    /// Its period's objects, and last itself.
+    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
+        let parts = self.parts.iter().map(|it| it.object.name(self.period, Kind::Blocks));
+        let index = self.index.iter().map(|it| it.name(self.period, Kind::Index));
+        parts.chain(index).chain([self.id().into()])
+    }
+}
+
+/// Those of the seal after `previous`, whose own are `earlier`.
+fn links(earlier: &[SealId], previous: SealId) -> Vec<SealId> {
+    let period = previous.period + 1;
+    let stays = |link: &SealId| {
+        let levels = link.period.trailing_ones() / GROUP_BITS + 1;
+        (link.period ^ period).unbounded_shr(levels * GROUP_BITS) == 0
+    };
+    earlier.iter().copied().chain([previous]).filter(stays).collect()
+}
+
+/// Goes back from `tip` to the first seal that `is_late_enough`, as `tip` must be.
+pub(crate) fn walk<S: std::borrow::Borrow<Seal>>(
+    tip: SealId,
+    is_late_enough: impl Fn(&SealId) -> bool,
+    mut read: impl FnMut(SealId) -> Result<S>,
+) -> Result<S> {
+    let mut seal = read(tip)?;
+    while let Some(&link) = seal.borrow().earlier.iter().find(|it| is_late_enough(it)) {
+        seal = read(link)?;
+    }
+    Ok(seal)
+}
+
+#[test]
+fn any_period_is_three_steps_from_the_newest() {
+    let id = |period| SealId { period, last_block: period, digest: [0; 32] };
+    let (mut earlier, mut all) = (Vec::new(), Vec::<Vec<u32>>::new());
+    for period in 0..132_000 {
+        all.push(earlier.iter().map(|it: &SealId| it.period as u32).collect());
+        earlier = links(&earlier, id(period));
+        assert!(earlier.len() <= 3 * 255);
+    }
+    for tip in [0, 1, 255, 256, 257, 65_535, 65_536, 131_999] {
+        for wanted in 0..=tip {
+            let back = |at: &u32| all[*at as usize].iter().copied().find(|&it| it >= wanted);
+            let path = Vec::from_iter(std::iter::successors(Some(tip), back));
+            assert!(path.len() <= 4 && path.last() == Some(&wanted), "{path:?} to {wanted}");
+        }
+    }
+}

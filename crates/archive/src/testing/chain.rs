@@ -1,0 +1,98 @@
+//! A made-up log, with entries that are no blocks and blocks that were withdrawn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use forewarn_cluster::archives::SealId;
+use forewarn_types::{Entry, LogId, Payload};
+
+use crate::archive::digest;
+use crate::{Bounds, Seal, Source, period};
+
+#[derive(Clone, Default)]
+pub struct Chain {
+    entries: Vec<Entry>,
+    withdrawn: BTreeSet<u64>,
+    /// Each with its index.
+    periods: Vec<(Bounds, Bytes)>,
+    /// From block 1.
+    pub blocks: Vec<Bytes>,
+}
+
+fn noise(seed: usize, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(&(seed as u64).to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+impl Chain {
+    /// A period's index is as large as its blocks.
+    pub fn new(periods: u64, blocks_per_period: u64, block_bytes: usize) -> Self {
+        let mut chain = Self::default();
+        for period in 0..periods {
+            let first = chain.entries.len() as u64 + 1;
+            let blocks = period * blocks_per_period + 1..=(period + 1) * blocks_per_period;
+            for number in blocks.clone() {
+                if number % 5 == 1 {
+                    chain.push(Payload::Blank);
+                }
+                if number % 7 == 3 {
+                    let index = chain.push(Payload::Block { number, bytes: "withdrawn".into() });
+                    chain.withdrawn.insert(index);
+                    chain.push(Payload::Withdraw { kept: number - 1 });
+                }
+                let bytes = noise(chain.entries.len(), block_bytes + number as usize % 11);
+                chain.push(Payload::Block { number, bytes: bytes.clone() });
+                chain.blocks.push(bytes);
+            }
+            let index = noise(chain.entries.len(), blocks_per_period as usize * block_bytes);
+            let last_hash = digest(chain.blocks.last().expect("a period has a block"));
+            let (entries, index_bytes) = (first..=chain.entries.len() as u64, index.len() as u64);
+            chain.periods.push((Bounds { entries, blocks, last_hash, index_bytes }, index));
+        }
+        chain
+    }
+
+    fn push(&mut self, payload: Payload) -> u64 {
+        let index = self.entries.len() as u64 + 1;
+        self.entries.push(Entry { id: LogId { term: 1 + index / 100, index }, payload });
+        index
+    }
+
+    /// Each period's seal, and its objects by their names in the archive of `cluster`.
+    pub fn objects(&self, cluster: &str) -> Vec<(SealId, BTreeMap<String, Bytes>)> {
+        let mut previous = None::<Seal>;
+        let make = |period| {
+            let mut all = Vec::new();
+            let made = period::make(self, period, |name, bytes| {
+                all.push((name, bytes));
+                Ok(())
+            });
+            let seal = made.expect("the chain is whole").after(previous.as_ref());
+            all.push((seal.id().into(), seal.encode()));
+            let named = all.into_iter().map(|(name, bytes)| (format!("{cluster}/{name}"), bytes));
+            (previous.insert(seal).id(), named.collect())
+        };
+        (0..self.periods.len() as u64).map(make).collect()
+    }
+}
+
+impl Source for Chain {
+    fn bounds(&self, period: u64) -> io::Result<Bounds> {
+        Ok(self.periods.get(period as usize).ok_or(io::ErrorKind::NotFound)?.0.clone())
+    }
+
+    fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.entries[first as usize - 1..].iter().take(9).cloned().collect())
+    }
+
+    fn is_withdrawn(&self, index: u64, _: u64) -> bool {
+        self.withdrawn.contains(&index)
+    }
+
+    fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.periods[period as usize].1.slice(range.start as usize..range.end as usize))
+    }
+}

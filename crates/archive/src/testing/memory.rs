@@ -1,0 +1,91 @@
+//! Storage in memory, with faults.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::Objects;
+
+#[derive(Default)]
+pub struct Memory(Mutex<Shelf>);
+
+#[derive(Default)]
+pub struct Shelf {
+    pub objects: BTreeMap<String, Bytes>,
+    pub requests: u64,
+    pub written_bytes: usize,
+    pub is_away: bool,
+    pub is_full: bool,
+    /// It says that it has stored an object, and has not.
+    pub drops_writes: bool,
+    /// The request of this number takes effect, and its answer is lost.
+    pub fails_at: u64,
+}
+
+impl Memory {
+    pub fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.0.lock()
+    }
+
+    fn call<T>(&self, request: impl FnOnce(&mut Shelf) -> io::Result<T>) -> io::Result<T> {
+        let mut shelf = self.shelf();
+        shelf.requests += 1;
+        if shelf.is_away {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        let answer = request(&mut shelf);
+        if shelf.requests == shelf.fails_at { Err(ErrorKind::TimedOut.into()) } else { answer }
+    }
+}
+
+impl Shelf {
+    fn put(&mut self, name: &str, bytes: Bytes) -> io::Result<()> {
+        if self.is_full {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.written_bytes += bytes.len();
+        self.objects.extend((!self.drops_writes).then(|| (name.into(), bytes)));
+        Ok(())
+    }
+}
+
+impl Objects for Memory {
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let cut = |it: &Bytes| {
+            it.slice(it.len().min(range.start as usize)..it.len().min(range.end as usize))
+        };
+        self.call(|shelf| Ok(shelf.objects.get(name).map(cut)))
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.call(|shelf| match shelf.objects.contains_key(name) {
+            true => Ok(false),
+            false => shelf.put(name, bytes).map(|()| true),
+        })
+    }
+
+    fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.call(|shelf| shelf.put(name, bytes))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.call(|shelf| {
+            let names = shelf.objects.keys().filter_map(|it| it.rsplit_once('/'));
+            Ok(names.filter(|it| it.0 == folder).map(|it| it.1.into()).collect())
+        })
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.call(|shelf| Ok(shelf.objects.remove(name))).map(drop)
+    }
+}
+
+impl fmt::Display for Memory {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("memory")
+    }
+}

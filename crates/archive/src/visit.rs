@@ -1,0 +1,196 @@
+//! Does one job. Uploading, reading back, scrubbing and mending are all the same thing: work out what a
+//! period's objects must be, read each, and write those that are missing or wrong.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
+
+use crate::archive::{Name, from_any};
+use crate::seal::walk;
+use crate::{Archive, Error, Result, Seal, Source, period};
+
+/// The most periods that are made from the log to get one lost seal back. Their seals stay in memory.
+const REMADE_MAX: u64 = 4096;
+/// The most stored seals that are tried as the one before. Only a node with a wrong log stores a wrong one.
+const GUESSES_MAX: usize = 64;
+
+pub struct Visit<'a> {
+    pub job: Job,
+    /// As it was when the job was given.
+    pub state: &'a Archives,
+    /// All that the node reaches, with the job's among them.
+    pub archives: &'a [Archive],
+    pub source: &'a dyn Source,
+    /// Told how many bytes were read or written, and may wait.
+    pub pace: &'a dyn Fn(u64),
+}
+
+struct Visitor<'a> {
+    visit: &'a Visit<'a>,
+    target: &'a Archive,
+    has_written: Cell<bool>,
+}
+
+impl Visit<'_> {
+    /// An error says nothing of the period. [`Finding::Damaged`] comes with the reason.
+    pub fn run(&self) -> Result<(Finding, Option<Error>)> {
+        let target = self.archives.iter().find(|it| it.id() == self.job.archive);
+        let target = target.ok_or_else(|| Error::NotHeld(format!("period {}", self.job.period)))?;
+        let visitor = Visitor { visit: self, target, has_written: false.into() };
+        // Before, so that nothing fills a bare mount point. After, so that the finding is of this archive.
+        target.confirm()?;
+        let outcome = match self.job.task {
+            Task::Add => visitor.add()?,
+            Task::Scrub | Task::Mend => visitor.mend()?,
+        };
+        target.confirm()?;
+        Ok(match outcome {
+            Ok(seal) if visitor.has_written.get() => (Finding::Written(seal), None),
+            Ok(seal) => (Finding::Whole(seal), None),
+            Err(why) => (Finding::Damaged, Some(why)),
+        })
+    }
+}
+
+/// The inner error is why damage stays.
+type Outcome = Result<Result<SealId>>;
+
+impl Visitor<'_> {
+    fn add(&self) -> Outcome {
+        let Visit { job, source, .. } = *self.visit;
+        let previous = match self.tip(self.target).map(|it| self.target.read(&it.into())) {
+            Some(Err(damage @ Error::Damaged(_))) => return Ok(Err(damage)),
+            read => read.map(|it| Seal::decode(&it?)).transpose()?,
+        };
+        if let Err(lacking) = source.bounds(job.period) {
+            self.holders().next().ok_or(lacking)?;
+            return self.copy(previous.as_ref()).map(Ok);
+        }
+        let made = period::make(source, job.period, |name, it| self.ensure(&name, || Ok(it)))?;
+        let seal = made.after(previous.as_ref());
+        self.ensure(&seal.id().into(), || Ok(seal.encode()))?;
+        Ok(Ok(seal.id()))
+    }
+
+    /// Adds a period that the node lacks, from archives that hold it.
+    fn copy(&self, previous: Option<&Seal>) -> Result<SealId> {
+        let period = self.visit.job.period;
+        let seal = self.seal_from_holders()?;
+        if seal.earlier.last().copied() != previous.map(Seal::id) {
+            return Err(Error::Differs(period));
+        }
+        seal.names().try_for_each(|name| self.ensure(&name, || self.borrow(&name)))?;
+        Ok(seal.id())
+    }
+
+    fn mend(&self) -> Outcome {
+        let Visit { job, source, .. } = *self.visit;
+        let tip = self.tip(self.target).expect("only what is held is looked after");
+        let is_damaged = Cell::new(false);
+        let note = |name: &Name| {
+            tracing::warn!("an archive's {name} is missing or damaged");
+            metrics::counter!("forewarn_archive_damaged_objects_total").increment(1);
+            is_damaged.set(true);
+        };
+        // The seals on the way are mended too, since without them the archive cannot give this period.
+        let step = |id: SealId| match self.target.read(&id.into()) {
+            Err(Error::Damaged(_)) => {
+                note(&id.into());
+                let bytes = self.borrow(&id.into()).or_else(|_| self.remake(id))?;
+                self.write(&id.into(), bytes.clone())?;
+                Seal::decode(&bytes)
+            }
+            read => Seal::decode(&read?),
+        };
+        let mended = walk(tip, |it| it.period >= job.period, step).and_then(|seal| {
+            let mut lost = Vec::new();
+            for name in seal.names() {
+                if !self.holds(&name)? {
+                    note(&name);
+                    match self.borrow(&name) {
+                        Ok(bytes) => self.write(&name, bytes)?,
+                        Err(_) => lost.push(name),
+                    }
+                }
+            }
+            if !lost.is_empty() {
+                period::make(source, job.period, |name, bytes| {
+                    let is_lost = lost.extract_if(.., |it| *it == name).count() > 0;
+                    if is_lost { self.write(&name, bytes) } else { Ok(()) }
+                })?;
+            }
+            if lost.is_empty() { Ok(seal.id()) } else { Err(Error::Differs(job.period)) }
+        });
+        if is_damaged.get() { Ok(mended) } else { mended.map(Ok) }
+    }
+
+    /// Makes a seal that no archive has. That takes the seal before, which only the lost one names. So any
+    /// that is stored is tried, going back until the result has the right digest.
+    fn remake(&self, id: SealId) -> Result<Bytes> {
+        let (mut unlinked, mut guesses) = (Vec::new(), 0);
+        for period in (id.period.saturating_sub(REMADE_MAX)..=id.period).rev() {
+            unlinked.push(period::make(self.visit.source, period, |_, bytes| {
+                (self.visit.pace)(bytes.len() as u64);
+                Ok(())
+            })?);
+            let stored = period.checked_sub(1).map(|it| self.stored_seals(it).map(Some).collect());
+            for previous in stored.unwrap_or(vec![None]) {
+                let link = |last: Option<Seal>, it: &Seal| Some(it.clone().after(last.as_ref()));
+                match unlinked.iter().rfold(previous, link) {
+                    Some(seal) if seal.id() == id => return Ok(seal.encode()),
+                    _ if guesses == GUESSES_MAX => return Err(Error::Differs(id.period)),
+                    _ => guesses += 1,
+                }
+            }
+        }
+        Err(Error::Differs(id.period))
+    }
+
+    fn stored_seals(&self, period: u64) -> impl Iterator<Item = Seal> {
+        self.visit.archives.iter().flat_map(move |archive| {
+            let names = archive.seals(period).unwrap_or_default().into_iter().take(GUESSES_MAX);
+            let seals = names.flat_map(|name| Seal::decode(&archive.read(&name)?));
+            seals.filter(move |it| it.period == period)
+        })
+    }
+
+    fn tip(&self, archive: &Archive) -> Option<SealId> {
+        self.visit.state.get(&archive.id())?.tip
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Archive> {
+        self.visit.archives.iter().filter(|it| it.id() != self.target.id())
+    }
+
+    /// The others that hold the job's period.
+    fn holders(&self) -> impl Iterator<Item = &Archive> {
+        self.others().filter(|it| self.tip(it).is_some_and(|it| it.period >= self.visit.job.period))
+    }
+
+    fn seal_from_holders(&self) -> Result<Seal> {
+        let period = self.visit.job.period;
+        from_any(self.holders(), format_args!("period {period}"), |holder| {
+            let tip = self.tip(holder).expect("it holds a period");
+            walk(tip, |it| it.period >= period, |id| Seal::decode(&self.borrow(&id.into())?))
+        })
+    }
+
+    fn borrow(&self, name: &Name) -> Result<Bytes> {
+        from_any(self.others(), name, |archive| archive.read(name))
+    }
+
+    fn holds(&self, name: &Name) -> Result<bool> {
+        Ok(self.target.check(name)?.map(|bytes| (self.visit.pace)(bytes as u64)).is_some())
+    }
+
+    fn ensure(&self, name: &Name, bytes: impl FnOnce() -> Result<Bytes>) -> Result<()> {
+        if self.holds(name)? { Ok(()) } else { self.write(name, bytes()?) }
+    }
+
+    fn write(&self, name: &Name, bytes: Bytes) -> Result<()> {
+        self.has_written.set(true);
+        (self.visit.pace)(bytes.len() as u64);
+        self.target.write(name, bytes)
+    }
+}

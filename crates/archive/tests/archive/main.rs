@@ -1,0 +1,5 @@
+mod formats;
+mod objects;
+mod retention;
+mod storms;
+mod world;

@@ -1,0 +1,291 @@
+//! Which periods of history each archive holds, as nodes have reported it.
+//!
+//! An archive *holds* a period once one node has stored it, and another has made the same seal from its
+//! own log and has read every object back. Seals lead to all earlier ones, so only the newest is kept.
+//!
+//! An archive has two *lanes* of work: adding the next period, and looking after those that it holds.
+//! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::NodeId;
+use forewarn_types::tagged::{self, Raw};
+
+use crate::{Nodes, Orderer, Stamp};
+
+/// BLAKE3.
+pub type Digest = [u8; 32];
+/// Random, and kept in the archive itself. So two names for one place are one archive, and a place that
+/// was emptied is another.
+pub type ArchiveId = Raw<[u8; 16]>;
+
+/// Each of 32 voters may have four of its own, as when no shared volume is mounted.
+const ARCHIVES_MAX: usize = 160;
+/// With this many, the scrub waits for some to be mended.
+const SUSPECTS_MAX: usize = 64;
+
+/// Names a period's seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct SealId {
+    /// From 0.
+    #[n(0)]
+    pub period: u64,
+    #[n(1)]
+    pub last_block: u64,
+    #[cbor(n(2), with = "tagged::bytes")]
+    pub digest: Digest,
+}
+
+/// Every archive that a node reaches, and whether its settings declare that one durable.
+pub type Reach = BTreeMap<ArchiveId, bool>;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
+)]
+pub enum Task {
+    /// The period after the newest.
+    #[n(0)]
+    Add,
+    /// The next in the pass over all of them.
+    #[n(1)]
+    Scrub,
+    /// A suspect.
+    #[n(2)]
+    Mend,
+}
+
+/// How a node left a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub enum Finding {
+    /// It read every object, and wrote none.
+    #[n(0)]
+    Whole(#[n(0)] SealId),
+    /// It wrote those that were missing or wrong.
+    #[n(1)]
+    Written(#[n(0)] SealId),
+    /// Something is still missing or wrong. For [`Task::Add`], that is the seal before.
+    #[n(2)]
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Job {
+    #[n(0)]
+    pub archive: ArchiveId,
+    #[n(1)]
+    pub task: Task,
+    #[n(2)]
+    pub period: u64,
+    /// Its lane's, when it began.
+    #[n(3)]
+    pub step: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Lane {
+    /// Counts the reports.
+    #[n(0)]
+    pub step: u64,
+    /// The step at which each node last got a job done, unless it has failed since.
+    #[n(1)]
+    pub done_at: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Holding {
+    /// The nodes that reach the archive, and whether each declares it durable.
+    #[n(0)]
+    pub nodes: BTreeMap<NodeId, bool>,
+    /// The newest period that it holds. It holds all before that too.
+    #[n(1)]
+    pub tip: Option<SealId>,
+    /// The seal that each node has made for the next period, and has stored or found there.
+    #[n(2)]
+    pub offers: BTreeMap<NodeId, SealId>,
+    /// Periods that may be damaged, each with the node that has mended it, if one has.
+    #[n(3)]
+    pub suspects: BTreeMap<u64, Option<NodeId>>,
+    /// The next period to scrub. It is 0 between passes.
+    #[n(4)]
+    pub scrub_next: u64,
+    /// When the last pass began, or the first period was added. Unix time, by the leader's clock.
+    #[n(5)]
+    pub scrub_began_ms: u64,
+    #[n(6)]
+    lanes: [Lane; 2],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Archives {
+    #[n(0)]
+    holdings: BTreeMap<ArchiveId, Holding>,
+    /// See [`Nodes::founded_at`].
+    #[n(1)]
+    founded_at: u64,
+}
+
+impl Task {
+    pub fn lane(self) -> usize {
+        usize::from(self != Self::Add)
+    }
+}
+
+impl Holding {
+    pub fn periods(&self) -> u64 {
+        self.tip.map_or(0, |tip| tip.period + 1)
+    }
+
+    /// How many of the first periods it holds beyond doubt.
+    pub fn sound_periods(&self) -> u64 {
+        self.suspects.keys().next().copied().unwrap_or(self.periods())
+    }
+
+    pub fn lane(&self, task: Task) -> &Lane {
+        &self.lanes[task.lane()]
+    }
+
+    /// Only an archive that most voters reach counts. Nodes that are down still name one that has since
+    /// been emptied, and its place would otherwise count twice.
+    pub fn counts(&self, nodes: &Nodes) -> bool {
+        is_majority(nodes, |id| self.nodes.contains_key(id))
+    }
+
+    pub fn is_durable(&self, nodes: &Nodes) -> bool {
+        is_majority(nodes, |id| self.nodes.get(id) == Some(&true))
+    }
+
+    pub fn may_scrub(&self) -> bool {
+        self.tip.is_some() && self.suspects.len() < SUSPECTS_MAX
+    }
+
+    fn expects(&self, job: &Job, finding: Finding) -> bool {
+        let is_due = match job.task {
+            Task::Add => job.period == self.periods(),
+            Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
+            Task::Mend => self.suspects.contains_key(&job.period),
+        };
+        let is_of_another =
+            matches!(finding, Finding::Whole(it) | Finding::Written(it) if it.period != job.period);
+        is_due && !is_of_another && job.step == self.lane(job.task).step
+    }
+
+    fn note_next(&mut self, by: NodeId, finding: Finding, at_ms: u64) {
+        match finding {
+            Finding::Whole(seal) if self.offers.iter().any(|it| *it.0 != by && *it.1 == seal) => {
+                if self.tip.replace(seal).is_none() {
+                    self.scrub_began_ms = at_ms;
+                }
+                self.offers.clear();
+            }
+            Finding::Whole(seal) | Finding::Written(seal) => {
+                // What others saw is gone, and this node must not be the one to read its own writes back.
+                self.offers.retain(|_, offer| *offer != seal);
+                self.offers.insert(by, seal);
+            }
+            Finding::Damaged => self.tip.into_iter().for_each(|tip| self.suspect(tip.period)),
+        }
+    }
+
+    fn note_held(&mut self, by: NodeId, period: u64, finding: Finding) {
+        match finding {
+            Finding::Whole(_) if self.suspects.get(&period) == Some(&Some(by)) => {}
+            Finding::Whole(_) => _ = self.suspects.remove(&period),
+            Finding::Damaged => _ = self.suspects.insert(period, None),
+            Finding::Written(_) => {
+                self.suspects.insert(period, Some(by));
+                // Losses come in runs, and the scrub may take months to come by.
+                self.suspect(period.saturating_sub(1));
+                self.suspect(period + 1);
+            }
+        }
+    }
+
+    fn suspect(&mut self, period: u64) {
+        if period < self.periods() && self.suspects.len() < SUSPECTS_MAX {
+            self.suspects.entry(period).or_default();
+        }
+    }
+}
+
+fn is_majority(nodes: &Nodes, agrees: impl Fn(&NodeId) -> bool) -> bool {
+    nodes.voters.ids().filter(agrees).count() >= nodes.voters.majority()
+}
+
+impl Archives {
+    /// The most that one node may be given.
+    pub const PER_NODE_MAX: usize = 4;
+
+    pub fn get(&self, id: &ArchiveId) -> Option<&Holding> {
+        self.holdings.get(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&ArchiveId, &Holding)> {
+        self.holdings.iter()
+    }
+
+    pub fn reach_of(&self, node: NodeId) -> Reach {
+        self.iter().filter_map(|(id, it)| Some((*id, *it.nodes.get(&node)?))).collect()
+    }
+
+    /// How many of the first periods two archives hold, or one that is durable. No others may leave a node.
+    pub fn safe_periods(&self, nodes: &Nodes) -> u64 {
+        let counted = self.holdings.values().filter(|it| it.counts(nodes));
+        let copies = |it: &Holding| vec![it.sound_periods(); 1 + usize::from(it.is_durable(nodes))];
+        let mut sound = Vec::from_iter(counted.flat_map(copies));
+        sound.sort_unstable();
+        sound.into_iter().nth_back(1).unwrap_or(0)
+    }
+
+    pub(crate) fn set_reach(&mut self, reach: &Reach, stamp: &Stamp, nodes: &Nodes) {
+        let Orderer::Node(by) = stamp.by else { return };
+        self.holdings.values_mut().for_each(|it| _ = it.nodes.remove(&by));
+        for (id, &is_durable) in reach.iter().take(Self::PER_NODE_MAX) {
+            self.holdings.entry(*id).or_default().nodes.insert(by, is_durable);
+        }
+        self.forget_all_but(nodes);
+    }
+
+    pub(crate) fn note(&mut self, job: &Job, finding: Finding, stamp: &Stamp) {
+        let Orderer::Node(by) = stamp.by else { return };
+        let Some(holding) = self.holdings.get_mut(&job.archive) else { return };
+        if !holding.nodes.contains_key(&by) || !holding.expects(job, finding) {
+            return;
+        }
+        let lane = &mut holding.lanes[job.task.lane()];
+        lane.step += 1;
+        match finding {
+            Finding::Damaged => lane.done_at.remove(&by),
+            _ => lane.done_at.insert(by, lane.step),
+        };
+        if job.task == Task::Add {
+            return holding.note_next(by, finding, stamp.at_ms);
+        }
+        holding.note_held(by, job.period, finding);
+        if job.task == Task::Scrub {
+            holding.scrub_next = (job.period + 1) % holding.periods();
+            if job.period == 0 {
+                holding.scrub_began_ms = stamp.at_ms;
+            }
+        }
+    }
+
+    pub(crate) fn forget_all_but(&mut self, nodes: &Nodes) {
+        // A restored cluster has objects of its own, and may give old numbers to new blocks.
+        if std::mem::replace(&mut self.founded_at, nodes.founded_at) != nodes.founded_at {
+            self.holdings.clear();
+        }
+        let stays = |id: &NodeId| nodes.get(*id).is_some();
+        for holding in self.holdings.values_mut() {
+            holding.nodes.retain(|id, _| stays(id));
+            holding.offers.retain(|id, _| stays(id));
+            holding.lanes.iter_mut().for_each(|lane| lane.done_at.retain(|id, _| stays(id)));
+        }
+        // One that nobody reaches may only be away. If it is forgotten, it is read back from its start.
+        self.holdings.retain(|_, it| !it.nodes.is_empty() || it.lane(Task::Add).step > 0);
+        while self.holdings.len() > ARCHIVES_MAX {
+            let least = self.iter().min_by_key(|(_, it)| (it.nodes.len(), it.periods()));
+            let least = *least.expect("there are too many").0;
+            self.holdings.remove(&least);
+        }
+    }
+}
