@@ -1,11 +1,12 @@
 //! The check of one transaction of a block.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
 use forewarn_block::{Block, Included, Trail};
 use forewarn_evm::differences::{check_outcome, check_writes};
-use forewarn_evm::{Checks, Executed, Machine, StateView, Unavailable};
+use forewarn_evm::{Checks, Executed, Machine, Rehearsal, StateView, Unavailable};
 use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, prefetch};
 
 use crate::claims::Hashed;
@@ -18,11 +19,12 @@ const LIBRARY_ONE_IN: u8 = 32;
 const SCANNED_MAX: usize = 48;
 
 /// What a node has computed itself of a transaction that it forwarded. No other node's word is in it.
-#[derive(Debug)]
 pub struct Groundwork {
     pub transaction: Arc<Transaction>,
     pub sender: Address,
     pub reads: Option<Reads>,
+    /// A run under plain revm, on any values. It stands for the check's own run if those were right.
+    pub rehearsal: Option<Box<Rehearsal>>,
     /// It is likely to take far longer than a payment.
     pub is_costly: bool,
 }
@@ -62,6 +64,8 @@ pub struct Subject {
     index: usize,
     transaction: Arc<Transaction>,
     reads: Option<Reads>,
+    /// Taken by the first check.
+    rehearsal: RefCell<Option<Box<Rehearsal>>>,
 }
 
 impl Subject {
@@ -76,6 +80,7 @@ impl Subject {
             let Included { raw, hash, .. } = &block.transactions[index];
             let mut groundwork = groundwork.filter(|it| it.transaction.hash == *hash);
             let reads = groundwork.as_mut().and_then(|it| it.reads.take());
+            let rehearsal = groundwork.as_mut().and_then(|it| it.rehearsal.take()).into();
             // By the block's hash too, which the transaction's sender could not choose.
             let is_sampled = (block.hash[31] ^ hash[31]).is_multiple_of(LIBRARY_ONE_IN);
             let transaction = match groundwork.filter(|_| !is_sampled) {
@@ -95,7 +100,7 @@ impl Subject {
                 }
             };
             let reads = reads.filter(|reads| reads.since >= lineage.floor());
-            subjects.push(Self { index, transaction, reads });
+            subjects.push(Self { index, transaction, reads, rehearsal });
         }
         let signed = Vec::from_iter(unknown.iter().map(|at| &*subjects[*at].transaction));
         for (at, sender) in unknown.iter().zip(Transaction::recover_senders(&signed)) {
@@ -125,13 +130,16 @@ impl Subject {
         })
     }
 
-    /// The keys that its block says it writes, if it has no values from a hint. They can be read before
-    /// its first run.
-    pub fn likely_reads<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Key> {
-        let trail = lineage.claims().trail().ok().filter(|_| self.reads.is_none());
-        trail.into_iter().flat_map(|trail| {
-            trail.written_by(self.index).map(|place| &trail.net(lineage.block(), place).key)
-        })
+    /// What it will probably read and has no value for: all that its rehearsal read, or without a hint,
+    /// the keys that its block says it writes. They can be read together, before its first run.
+    pub fn likely_reads(&self, lineage: &Lineage) -> Vec<Key> {
+        match (&*self.rehearsal.borrow(), &self.reads, lineage.claims().trail()) {
+            (Some(rehearsal), ..) => rehearsal.reads().iter().map(|(key, _)| *key).collect(),
+            (None, None, Ok(trail)) => {
+                trail.written_by(self.index).map(|it| trail.net(lineage.block(), it).key).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Executes it, and compares all that its block claims of it. `machine` should be plain revm.
@@ -150,13 +158,13 @@ impl Subject {
         let included = &block.transactions[index];
         self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
         let mut view = AtItsTurn { subject: self, lineage, trail, applied, state, wrong_old: None };
-        let executed = machine.execute(
-            &mut view,
-            &block.env(),
-            &self.transaction,
-            included.sender,
-            Checks::All,
-        );
+        let env = block.env();
+        let executed = match self.rehearsal.take().and_then(|mut it| it.confirm(&mut view, &env)) {
+            Some(executed) => Ok(executed),
+            None => {
+                machine.execute(&mut view, &env, &self.transaction, included.sender, Checks::All)
+            }
+        };
         // First, since a second checker that believed that value would find nothing else.
         view.wrong_old.map_or(Ok(()), Err)?;
         let Executed { outcome, writes } = executed.map_err(|why| invalid(block, index, why))?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::{B256, U256};
 use forewarn_block::{Alone, Block, Body, Changes, Shares, Tip, Unsealed};
 use forewarn_check::{Finding, Groundwork, Reads, Subject, Window};
-use forewarn_evm::{Checks, Executed, Machine, MemoryState, StateView, Unavailable};
+use forewarn_evm::{Checks, Executed, Machine, MemoryState, Rehearser, StateView, Unavailable};
 use forewarn_ledger::testing::{REGISTER, SPEC, TestChain, Wallet, register_slot};
 use forewarn_types::{Account, BlockEnv, Key, NodeId, Transaction, Value, Write};
 use rand::rngs::SmallRng;
@@ -188,11 +188,16 @@ impl Chain {
         Machine::new(&SPEC)
             .execute(&mut view, &self.env(), &transaction, sender, Checks::Speculative)
             .unwrap();
+        let mut read =
+            |key: &Key| Some(value(&self.blocks[rng.random_range(parent - 1..=parent)].1, key));
+        let rehearsal =
+            Rehearser::new(&SPEC).rehearse(&mut read, 1, &transaction, sender).map(Box::new);
         let reads = rng.random_ratio(7, 8).then(|| Reads::new(since as u64, values));
         rng.random_ratio(7, 8).then(|| Groundwork {
             transaction: transaction.into(),
             sender,
             reads,
+            rehearsal: rehearsal.filter(|_| rng.random()),
             is_costly: false,
         })
     }

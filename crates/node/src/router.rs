@@ -83,6 +83,8 @@ impl Router {
         match message {
             Message::Downward(message) => self.gateway().hear(from, message),
             Message::Head { question, number } => self.gateway().head_answered(question, number),
+            Message::Cue(cue) => self.gateway().cue(from, cue),
+            Message::Rehearsed { id } => _ = self.leader().inspect(|leader| leader.rehearsed(id)),
             Message::Upward(message) => {
                 if let Some(leader) = self.leader() {
                     leader.hear(from, message);

@@ -12,7 +12,7 @@ use alloy_primitives::{Address, B256};
 use bytes::Bytes;
 use forewarn_evm::Inputs;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Key, NodeId, Proof, Refusal, Witnesses};
+use forewarn_types::{Key, NodeId, Proof, Refusal, Value, Witnesses};
 
 use crate::cost::{Cost, Function};
 
@@ -217,6 +217,41 @@ pub enum Message {
         question: u64,
         number: u64,
     },
+    Cue(Cue),
+    /// The cue's rehearsal is over, with or without a result.
+    Rehearsed {
+        id: u64,
+    },
+}
+
+/// Asks the checker of a slow transaction to rehearse it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cue {
+    pub id: u64,
+    pub raw: Bytes,
+    /// The leader's guesses at its block's time, and at up to [`HINT_KEYS_MAX`] of its values.
+    pub timestamp: u64,
+    pub values: Vec<(Key, Value)>,
+}
+
+impl Wire for Cue {
+    fn encode(&self, out: &mut Vec<u8>) {
+        [self.id, self.timestamp].into_iter().for_each(|field| put_varint(out, field));
+        put_bytes(out, &self.raw);
+        put_varint(out, self.values.len() as u64);
+        for (key, value) in &self.values {
+            key.encode(out);
+            value.encode(out);
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (id, timestamp, raw) = (reader.varint()?, reader.varint()?, reader.shared_bytes()?);
+        let count = Some(reader.count()?).filter(|count| *count <= HINT_KEYS_MAX);
+        let values = (0..count.ok_or(DecodeError("a cue has too many values"))?)
+            .map(|_| Ok((reader.read()?, reader.read()?)));
+        Ok(Self { id, raw, timestamp, values: values.collect::<Result<_, _>>()? })
+    }
 }
 
 impl Wire for Round {
@@ -433,6 +468,14 @@ impl Wire for Message {
                 out.push(3);
                 [question, number].into_iter().for_each(|field| put_varint(out, *field));
             }
+            Self::Cue(cue) => {
+                out.push(4);
+                cue.encode(out);
+            }
+            Self::Rehearsed { id } => {
+                out.push(5);
+                put_varint(out, *id);
+            }
         }
     }
 
@@ -457,6 +500,8 @@ impl Wire for Message {
             }),
             2 => Self::AskHead { term: reader.varint()?, question: reader.varint()? },
             3 => Self::Head { question: reader.varint()?, number: reader.varint()? },
+            4 => Self::Cue(reader.read()?),
+            5 => Self::Rehearsed { id: reader.varint()? },
             _ => return Err(DecodeError("unknown kind of gateway message")),
         })
     }

@@ -81,10 +81,10 @@ impl<'a> Before<'a> {
     }
 
     /// Adds these to the next round of reads.
-    pub fn want<'k>(&mut self, keys: impl Iterator<Item = &'k Key>) -> Result<()> {
+    pub fn want(&mut self, keys: impl Iterator<Item = Key>) -> Result<()> {
         for key in keys.take(MISSES_MAX) {
-            if !self.known.contains_key(key) && !self.is_overwritten(key)? {
-                self.misses.insert(*key);
+            if !self.known.contains_key(&key) && !self.is_overwritten(&key)? {
+                self.misses.insert(key);
             }
         }
         Ok(())

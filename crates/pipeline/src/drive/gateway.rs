@@ -22,13 +22,15 @@ use super::checker::{self, OVERHEAD_BYTES, Work};
 use super::faults::Spoiler;
 use super::heads::HeadQuestion;
 use super::hinter::{Hinter, Wanted};
+use super::leader::rehearsals_max;
 use super::pool::{Pool, Shape};
+use super::understudy::Understudy;
 use super::waiting::{Standing, Waiting};
 use crate::cost::{Function, Tier};
 use crate::gateway::{
     Answer, Batch, Call, Committed, Effects, Gateway, Search, SubmitError, Verdict,
 };
-use crate::protocol::{Downward, Hint, Message};
+use crate::protocol::{Cue, Downward, Hint, Message};
 use crate::room::has_room;
 use crate::stage::Stage;
 use crate::warm::Lessons;
@@ -187,6 +189,7 @@ impl Shared {
 
 pub struct GatewayDriver {
     shared: Arc<Shared>,
+    understudy: Arc<Understudy>,
     searches: Arc<Semaphore>,
     head: Mutex<HeadQuestion>,
     answered: AtomicU64,
@@ -253,8 +256,12 @@ impl GatewayDriver {
             let mut runner = ErrandRunner::new(&state);
             move |errands| runner.turn(errands)
         })?;
+        let (understudy, sender) =
+            (Understudy::new(rehearsals_max(options.workers)), shared.clone());
+        understudy
+            .start(shared.ledger.clone(), move |to, message| _ = (sender.link)(to, message))?;
         let searches = Arc::new(Semaphore::new(SEARCHES_MAX));
-        Ok(Self { shared, searches, head: Mutex::default(), answered: 0.into() })
+        Ok(Self { shared, understudy, searches, head: Mutex::default(), answered: 0.into() })
     }
 
     pub fn lessons(&self) -> &Lessons {
@@ -324,7 +331,15 @@ impl GatewayDriver {
 
     /// See [`Gateway::groundwork`].
     pub fn groundwork(&self, block: &Block, indexes: &[usize]) -> Vec<Option<Groundwork>> {
-        self.shared.gateway.lock().groundwork(block, indexes, &self.shared.lessons.costs)
+        let mut groundwork =
+            self.shared.gateway.lock().groundwork(block, indexes, &self.shared.lessons.costs);
+        self.understudy.supply(block, indexes, &mut groundwork);
+        groundwork
+    }
+
+    /// Rehearses a slow transaction that this node will have to check.
+    pub fn cue(&self, leader: NodeId, cue: Cue) {
+        self.understudy.take(leader, cue);
     }
 
     /// Reports that this node has applied an entry of `term`.

@@ -22,6 +22,7 @@ use slab::Slab;
 use super::Chain;
 use super::pool::{Pool, Shape};
 use super::sealer::{self, Sealed, Sealers};
+use super::understudy::Cues;
 use crate::cost::{Costs, Tier};
 use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Message, Upward};
@@ -93,6 +94,7 @@ struct Shared {
     inputs: Sender<Input>,
     arrivals_bytes: Mutex<Shares>,
     is_stopped: AtomicBool,
+    cues: Cues,
 }
 
 impl Shared {
@@ -124,8 +126,9 @@ impl LeaderDriver {
         let LeaderOptions { term, warming, workers, capacity, lessons } = options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
-        let (sealed, arrivals_bytes, is_stopped) = Default::default();
-        let shared = Shared { term, ledger, cluster, sealed, inputs, arrivals_bytes, is_stopped };
+        let (sealed, arrivals_bytes, is_stopped, cues) = Default::default();
+        let shared =
+            Shared { term, ledger, cluster, sealed, inputs, arrivals_bytes, is_stopped, cues };
         let shared = Arc::new(shared);
         // The executor, the sealers, the applier and the links need about three cores.
         let preparers = workers.saturating_sub(3).max(workers.div_ceil(2));
@@ -133,7 +136,7 @@ impl LeaderDriver {
             start_preparers(Tier::Ordinary, preparers, warming, &shared, &lessons)?,
             start_preparers(Tier::Large, preparers, warming, &shared, &lessons)?,
         ];
-        let rehearsals_max = workers.div_ceil(2).clamp(2, 4);
+        let rehearsals_max = rehearsals_max(workers);
         let rehearsers = start_rehearsers(rehearsals_max, &shared, &lessons.costs)?;
         let fetcher = start_fetcher(&shared)?;
         let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
@@ -192,6 +195,11 @@ impl LeaderDriver {
                 cluster.send(from, Message::Head { question, number: ledger.head_number() });
             }));
         }
+    }
+
+    /// Takes [`Message::Rehearsed`].
+    pub fn rehearsed(&self, id: u64) {
+        self.0.cues.rehearsed(id);
     }
 
     /// Block `number` as this term sealed it, which saves the ledger from decoding it.
@@ -288,6 +296,11 @@ fn start_fetcher(shared: &Arc<Shared>) -> io::Result<Pool<Fetch>> {
     Ok(pool)
 }
 
+/// The slow transactions that a node runs at once.
+pub(super) fn rehearsals_max(workers: usize) -> usize {
+    workers.div_ceil(2).clamp(2, 4)
+}
+
 fn start_rehearsers(
     threads: usize,
     shared: &Arc<Shared>,
@@ -305,7 +318,9 @@ fn start_rehearsers(
                 let load = |key: &Key| ledger.state().load_blocking(*key, Priority::Guess).ok();
                 // Made afresh, because a machine keeps the most memory that it has ever needed.
                 let rehearser = &mut Rehearser::new(ledger.spec());
-                rehearse(&mut job, rehearser, (timestamp, &costs), thread_cpu_time, load);
+                shared.cues.beside_checker(&*shared.cluster, (&mut job, timestamp), |job| {
+                    rehearse(job, rehearser, (timestamp, &costs), thread_cpu_time, load)
+                });
                 shared.tell(Input::Rehearsed(job));
             }
             0

@@ -35,7 +35,13 @@ impl<C> Gateway<C> {
             let (transaction, reads) = (kept.checked.transaction.clone(), kept.reads.take());
             self.read_bytes -= reads.as_ref().map_or(0, Reads::bytes);
             let is_costly = costs.guess(Function::of(&transaction)).tier() != Tier::Ordinary;
-            Some(Groundwork { transaction, sender: kept.checked.sender, reads, is_costly })
+            Some(Groundwork {
+                transaction,
+                sender: kept.checked.sender,
+                reads,
+                rehearsal: None,
+                is_costly,
+            })
         };
         indexes.iter().map(of).collect()
     }

@@ -9,7 +9,7 @@ use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
 use forewarn_evm::{Digests, Rehearsal, Run};
-use forewarn_types::{Key, Proof, Transaction, Value, prefetch};
+use forewarn_types::{Key, NodeId, Proof, Transaction, Value, prefetch};
 
 use super::ahead::Ahead;
 use super::intake::Intake;
@@ -17,7 +17,7 @@ use super::origins::Origins;
 use super::pending::Pending;
 use super::windows::{Seat, Source};
 use crate::cost::{Cost, Function, Tier};
-use crate::protocol::Hint;
+use crate::protocol::{Cue, HINT_KEYS_MAX, Hint};
 use crate::warm::{Pack, Warmth};
 
 /// Of a call's data, or of a cold code.
@@ -29,6 +29,8 @@ pub struct Label {
     pub(super) source: Source,
     /// Its gateway's run, which its block will name.
     pub(super) gateway: u64,
+    /// The node whose share it will be: its gateway's, unless another has rehearsed it.
+    pub(super) checker: NodeId,
     /// Whose window its seat is in: at first, the sender that its follower named.
     pub(super) sender: Address,
     pub(super) seat: Seat,
@@ -60,6 +62,7 @@ impl Label {
         Self {
             source,
             gateway,
+            checker: source.node,
             sender,
             seat,
             cost,
@@ -151,6 +154,16 @@ impl Job {
             bounces: 0,
             founded: 0,
         })
+    }
+
+    /// Chooses one of `followers` to rehearse it and then check it, and says what to tell that one.
+    pub fn cue(&mut self, id: u64, timestamp: u64, followers: &[NodeId]) -> Option<(NodeId, Cue)> {
+        if !followers.contains(&self.label.checker) {
+            self.label.checker = followers[(id as usize).checked_rem(followers.len())?];
+        }
+        let known = self.slow.iter().flat_map(|slow| &slow.known).take(HINT_KEYS_MAX);
+        let values = known.map(|(key, value)| (*key, value.clone())).collect();
+        Some((self.label.checker, Cue { id, raw: self.transaction.raw.clone(), timestamp, values }))
     }
 
     /// Whether its turn may take the executor milliseconds.

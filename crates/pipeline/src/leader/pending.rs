@@ -25,7 +25,7 @@ pub struct Cut {
     pub timestamp_ms: u64,
     pub transactions: Vec<Unsealed>,
     pub gateways: Vec<u64>,
-    /// The node that forwarded each.
+    /// The node that forwarded each, or that rehearsed it.
     pub origins: Vec<NodeId>,
     pub changes: Changes,
 }
@@ -140,7 +140,7 @@ impl Pending {
         let index = self.transactions.len() as u32;
         self.transactions.push(included);
         self.gateways.push(label.gateway);
-        self.origins.push(label.source.node);
+        self.origins.push(label.checker);
         for write in writes {
             let (entry, is_new) = self.ring.entry(&write.key, self.entries);
             self.entries += usize::from(is_new);

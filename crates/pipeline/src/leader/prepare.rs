@@ -184,13 +184,14 @@ fn check_senders(
 
 /// Runs a slow job to its end, on committed values from `load` and the newer ones that it
 /// brings. It may take seconds.
+/// Returns whether it gave a result.
 pub fn rehearse(
     job: &mut Job,
     rehearser: &mut Rehearser,
     (timestamp, costs): (u64, &Costs),
     mut cpu_time: impl FnMut() -> Duration,
     mut load: impl FnMut(&Key) -> Option<Value>,
-) {
+) -> bool {
     let slow = job.slow.get_or_insert_default();
     let mut read = |key: &Key| slow.known.get(key).cloned().or_else(|| load(key));
     let start = cpu_time();
@@ -206,4 +207,5 @@ pub fn rehearse(
         );
         costs.learn(Function::of(&job.transaction), cost);
     }
+    slow.rehearsal.is_some()
 }

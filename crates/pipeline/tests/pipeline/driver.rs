@@ -4,11 +4,11 @@ use std::pin::pin;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use forewarn_ledger::testing::{TestChain, Wallet};
+use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, contract};
 use forewarn_pipeline::SubmitError;
 use forewarn_pipeline::drive::{Arrival, GatewayDriver, GatewayOptions};
-use forewarn_pipeline::protocol::{Downward, Message, Reply};
-use forewarn_types::Refusal;
+use forewarn_pipeline::protocol::{Cue, Downward, Message, Reply};
+use forewarn_types::{Key, Refusal};
 use tokio::time::timeout;
 
 const PATIENT: Duration = Duration::from_secs(60);
@@ -49,4 +49,28 @@ async fn a_leaders_block_numbers_count_only_once_an_entry_of_its_term_is_applied
     gateway.applied(7);
     assert_eq!(head.await, Some(1));
     assert!(matches!(answer.await, Err(SubmitError::Refused(Refusal::NonceTooLow { .. }))));
+}
+
+/// The sender's earlier nonce is not committed here yet.
+#[test]
+fn a_cued_rehearsal_takes_the_leaders_values_as_guesses_but_never_its_code() {
+    let (mut leader, follower, mut wallet) =
+        (TestChain::default(), TestChain::default(), Wallet::new(0));
+    leader.commit([wallet.register(0, 1)]);
+    let mut before = leader.ledger.at(1).unwrap();
+    let (sender, raw) = (Key::Account(wallet.address), wallet.register(1, 2));
+    let code = Key::Code(before.value(&Key::Account(REGISTER)).unwrap().account().code_hash);
+    let [_, (_, stop)] = contract(REGISTER, &[0]);
+    let values = vec![(sender, before.value(&sender).unwrap()), (code, stop)];
+
+    let options = GatewayOptions { id: 0, workers: 1, stretches: false, faults: <_>::default() };
+    let (link, sent) = channel();
+    let link = Box::new(move |to, message| link.send((to, message)).is_ok());
+    let gateway = GatewayDriver::start(options, follower.ledger.clone(), link).unwrap();
+    gateway.cue(3, Cue { id: 9, raw: raw.clone(), timestamp: 0, values });
+    assert_eq!(sent.recv_timeout(PATIENT).unwrap(), (3, Message::Rehearsed { id: 9 }));
+
+    let block = leader.commit([raw]);
+    let mut rehearsal = gateway.groundwork(&block, &[0]).remove(0).unwrap().rehearsal.unwrap();
+    assert_eq!(rehearsal.confirm(&mut before, &block.env()).unwrap().writes, block.writes);
 }

@@ -11,7 +11,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Proof, Refusal, Value, Witness};
 use proptest::prelude::*;
 
-fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] {
+fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 6] {
     let round = Round { term: number, boot: !number, number: number / 3 };
     let (sender, flag) = (Address::from_word(hash), |bit: u8| number >> bit & 1 == 1);
     let kinds = [Key::Account(sender), Key::Slot(sender, hash), Key::Code(hash)];
@@ -74,6 +74,13 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 4] 
         }),
         Message::AskHead { term: number, question: !number },
         Message::Head { question: !number, number },
+        Message::Cue(forewarn_pipeline::protocol::Cue {
+            id: number,
+            raw: vec![2, 3].into(),
+            timestamp: !number,
+            values: vec![(Key::Code(<_>::default()), <_>::default())],
+        }),
+        Message::Rehearsed { id: number },
     ]
 }
 
