@@ -69,7 +69,7 @@ two to four times oversubscribed. The period was 512 MiB, so that one was frozen
 | Reads for all of a payer's transfers | 7, 16, 14 | 10, 9, 9 |
 
 The index is smaller although it holds more, because fingerprints went from 61 bits to 44 or 49, and from varints to an Exp-Golomb code. Those two were not measured apart.
-The threads behind the applier take about 1.3 µs more, which is under 1% of a node's CPU for a payment.
+The threads behind the applier take about 1.3 µs more, which is about 1% of a node's CPU for a payment.
 
 That table flatters the long run, since it has no summary yet, and its few wallets repeat within a period. Smaller periods stand in for more wallets:
 

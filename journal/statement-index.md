@@ -56,6 +56,6 @@ After 30 days at full load that is about 30 tables. So a quiet account pays abou
 
 ## Left for the methods
 
-- A row costs its block's decoding, at about 4 µs for each payment *in the block*. Fifty rows in blocks of 100 take 20 ms, which is far more than the index.
+- A row costs its block's decoding, by estimate 4 µs for each payment *in the block*. Fifty rows in blocks of 100 take 20 ms, which is far more than the index.
   2,000 pages a second need a decoder that skips the other transactions' hashes and the write set. A posting with the transaction's place would not help, since a block is one zstd frame.
 - The tables are asked in turn. Asking them at once would cut a quiet account's wait from 60 reads to about 3.
