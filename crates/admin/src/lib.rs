@@ -163,6 +163,9 @@ pub struct Report {
     /// The newest that its program supports.
     #[serde(default)]
     pub newest_version: Version,
+    /// The entry of the last order that it has applied.
+    #[serde(default)]
+    pub last_order: u64,
     /// Unix time. It tells a restarted node from one that has yet to stop.
     pub started_ms: u64,
     /// Unix time, by its own clock.

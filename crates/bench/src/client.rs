@@ -4,6 +4,7 @@
 //! several times what everything else does.
 
 use std::borrow::Cow;
+use std::ffi::OsStr;
 use std::fmt;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
@@ -16,48 +17,98 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 
 use crate::model::LogDigest;
+use crate::{Url, tunnel};
 
 /// EIP-1474's code for a call that was turned away, and may be tried again.
 pub const LIMIT_EXCEEDED: i64 = -32005;
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Endpoint {
+    /// Where to send plain HTTP.
     pub address: SocketAddr,
-    host: String,
-    path: String,
+    url: Url,
+    /// The lines that name the host and carry the key.
+    headers: String,
 }
 
 impl FromStr for Endpoint {
     type Err = anyhow::Error;
 
-    fn from_str(url: &str) -> Result<Self> {
-        let rest = url.strip_prefix("http://").context("the URL must begin with http://")?;
-        let (host, path) = rest.split_once('/').unwrap_or((rest, ""));
-        let address = host.to_socket_addrs().or_else(|_| (host, 80).to_socket_addrs()).ok();
+    fn from_str(text: &str) -> Result<Self> {
+        ensure!(text.contains("://"), "the URL must begin with http:// or https://");
+        let url: Url = text.parse()?;
+        let (host, port) = (url.host.as_str(), if url.is_tls { 443 } else { 80 });
+        let name = host.rsplit_once(':').filter(|_| !host.ends_with(']')).map_or(host, |it| it.0);
+        let name = name.trim_matches(['[', ']']);
+        let address = host
+            .to_socket_addrs()
+            .or_else(|_| (host.trim_matches(['[', ']']), port).to_socket_addrs())
+            .ok();
         let address = address.and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
         let address = address.with_context(|| format!("cannot resolve {host}"))?;
-        Ok(Self { address, host: host.to_owned(), path: format!("/{path}") })
+        let address = if url.is_tls { tunnel::open(name, address)? } else { address };
+        let key = url.authorization.as_ref().map(|it| format!("authorization: {it}\r\n"));
+        Ok(Self { address, headers: format!("host: {host}\r\n{}", key.unwrap_or_default()), url })
+    }
+}
+
+/// Parses an [`Endpoint`]. clap's own error would repeat the URL, and its key.
+#[derive(Clone)]
+pub(crate) struct EndpointParser;
+
+impl clap::builder::TypedValueParser for EndpointParser {
+    type Value = Endpoint;
+
+    fn parse_ref(
+        &self,
+        _: &clap::Command,
+        _: Option<&clap::Arg>,
+        url: &OsStr,
+    ) -> Result<Endpoint, clap::Error> {
+        let invalid = |cause| {
+            clap::Error::raw(
+                clap::error::ErrorKind::InvalidValue,
+                format!("--endpoints: {cause:#}\n"),
+            )
+        };
+        url.to_string_lossy().parse().map_err(invalid)
     }
 }
 
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "http://{}{}", self.host, self.path)
+        self.url.fmt(formatter)
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.url.fmt(formatter)
     }
 }
 
 impl Endpoint {
+    /// The request that opens a WebSocket.
+    pub fn handshake(&self) -> Result<ClientRequestBuilder> {
+        let Url { host, path, authorization, .. } = &self.url;
+        let request = ClientRequestBuilder::new(format!("ws://{host}{path}").parse()?);
+        Ok(authorization
+            .iter()
+            .fold(request, |request, it| request.with_header("authorization", it)))
+    }
+
     /// Appends a request that posts `body`.
     pub fn put_request(&self, out: &mut Vec<u8>, body: &[u8]) {
-        let Self { host, path, .. } = self;
+        let Self { url: Url { path, .. }, headers, .. } = self;
         let length = body.len();
         write!(
             out,
-            "POST {path} HTTP/1.1\r\nhost: {host}\r\ncontent-type: application/json\r\n\
+            "POST {path} HTTP/1.1\r\n{headers}content-type: application/json\r\n\
              content-length: {length}\r\n\r\n"
         )
         .expect("writing to memory");
@@ -254,7 +305,7 @@ impl Client {
     }
 
     pub fn get(&mut self, path: &str) -> Result<String> {
-        let request = format!("GET {path} HTTP/1.1\r\nhost: {}\r\n\r\n", self.endpoint.host);
+        let request = format!("GET {path} HTTP/1.1\r\n{}\r\n", self.endpoint.headers);
         Ok(String::from_utf8(self.exchange(request.as_bytes())?)?)
     }
 

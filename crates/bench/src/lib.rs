@@ -30,6 +30,8 @@ mod run;
 mod scenario;
 pub mod scratch;
 mod system;
+mod tunnel;
+mod url;
 pub mod wallets;
 pub mod workload;
 pub mod world;
@@ -44,6 +46,7 @@ pub use crate::args::Args;
 use crate::args::Printed;
 pub use crate::faults::FakeClock;
 use crate::scratch::Scratch;
+pub use crate::url::Url;
 use crate::world::World;
 
 /// Prints a report whose last line is JSON. Fails if any answer was wrong, or any condition missed.

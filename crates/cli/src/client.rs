@@ -1,32 +1,30 @@
 //! JSON-RPC to a node's public port.
 
 use std::fmt::{self, Display, Formatter};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use forewarn_bench::Url;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use ureq::tls::{RootCerts, TlsConfig};
 
 /// Far above the largest block with its receipts.
 const REPLY_BYTES_MAX: u64 = 1 << 30;
+const QUOTA_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Endpoint {
-    /// Any node's JSON-RPC address, over plain HTTP
-    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8545", value_parser = plain_http)]
+    /// A node or a balancer, by http:// or https://. A client's key is read from FOREWARN_CLIENT_KEY, unless the URL has one
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8545")]
     pub rpc: String,
 }
 
-fn plain_http(address: &str) -> Result<String> {
-    let is_plain = address.split_once("://").is_none_or(|(it, _)| it.eq_ignore_ascii_case("http"));
-    ensure!(is_plain, "only http:// is spoken here; name a node's own port, not a balancer's TLS");
-    Ok(address.into())
-}
-
 pub struct Client {
-    url: String,
+    url: Url,
     agent: ureq::Agent,
 }
 
@@ -53,22 +51,28 @@ impl std::error::Error for CallError {}
 
 impl Client {
     /// `address` is a URL or `host:port`.
-    pub fn new(address: &str, timeout: Duration) -> Self {
-        let url =
-            if address.contains("://") { address.into() } else { format!("http://{address}") };
+    pub fn new(address: &str, timeout: Duration) -> Result<Self> {
+        let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build();
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        Self { url, agent: config.timeout_global(Some(timeout)).build().new_agent() }
+        let agent = config.tls_config(tls).timeout_global(Some(timeout)).build().new_agent();
+        Ok(Self { url: address.parse()?, agent })
     }
 
+    /// Waits out the client's quota.
     pub fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
-        let response = self.agent.post(&self.url).send_json(request);
-        let body = response.and_then(|mut response| {
-            response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec()
-        });
-        let body = body.with_context(|| format!("no answer from {}", self.url))?;
+        let deadline = Instant::now() + QUOTA_PATIENCE;
         let unreadable = || format!("{} gave no JSON-RPC answer to {method}", self.url);
-        let Reply { result, error } = serde_json::from_slice(&body).with_context(unreadable)?;
+        let Reply { result, error } = loop {
+            let reply: Reply =
+                serde_json::from_slice(&self.post(&request)?).with_context(unreadable)?;
+            match reply.error.as_ref().and_then(|it| it["data"]["retryAfterMs"].as_u64()) {
+                Some(ms) if Instant::now() < deadline => {
+                    thread::sleep(Duration::from_millis(ms).min(QUOTA_PATIENCE))
+                }
+                _ => break reply,
+            }
+        };
         if let Some(error) = error {
             let message = error["message"].as_str().unwrap_or("an error with no message").into();
             return Err(CallError { code: error["code"].as_i64(), message })
@@ -76,5 +80,19 @@ impl Client {
         }
         serde_json::from_str(result.as_deref().map_or("null", RawValue::get))
             .with_context(unreadable)
+    }
+
+    pub fn health(&self) -> Result<Value> {
+        Ok(self.agent.get(format!("{}health", self.url)).call()?.body_mut().read_json()?)
+    }
+
+    fn post(&self, request: &Value) -> Result<Vec<u8>> {
+        let post = self.agent.post(self.url.to_string());
+        let post =
+            self.url.authorization.iter().fold(post, |post, it| post.header("authorization", it));
+        let body = post.send_json(request).and_then(|mut response| {
+            response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec()
+        });
+        body.with_context(|| format!("no answer from {}", self.url))
     }
 }

@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let client = Client::new(&args.endpoint.rpc, Duration::from_secs(60));
+    let client = Client::new(&args.endpoint.rpc, Duration::from_secs(60))?;
     let head = newest(&client, args.to)?;
     let (first, last) = (args.from, args.to.unwrap_or(head));
     ensure!(

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 
 use clap::Parser;
 
-use crate::operate::{backup, halt, init, members, orders, restart, resume, status};
+use crate::operate::{backup, clients, halt, init, members, orders, restart, resume, status};
 use crate::process::say;
 
 #[global_allocator]
@@ -55,6 +55,16 @@ enum Command {
     FinalizeUpgrade(operate::ClusterDir),
     /// List the latest changes to what the cluster agrees on, and who ordered each.
     Orders(operate::ClusterDir),
+    /// Let a client use the cluster, and print its key.
+    AddClient(clients::TermsArgs),
+    /// Change a client's roles or quotas. It keeps its key.
+    ChangeClient(clients::TermsArgs),
+    /// End a client's key, with its WebSockets and filters.
+    RemoveClient(clients::Named),
+    /// List the clients, and show whether the cluster is open.
+    Clients(clients::ListArgs),
+    /// Close or open the cluster, and name the web pages that may call it and its load balancers.
+    SetAccess(clients::AccessArgs),
     /// Make a folder for a new node, wait for it to start, and make it a member.
     AddNode(members::AddArgs),
     /// Add a node, and then remove the one that it replaces.
@@ -107,6 +117,11 @@ fn main() {
         Command::Restart(args) => restart::run(&args),
         Command::FinalizeUpgrade(dir) => orders::finalize_upgrade(&dir),
         Command::Orders(dir) => orders::list(&dir),
+        Command::AddClient(args) => clients::add(&args),
+        Command::ChangeClient(args) => clients::change(&args),
+        Command::RemoveClient(args) => clients::remove(&args),
+        Command::Clients(args) => clients::list(&args),
+        Command::SetAccess(args) => clients::set_access(&args),
         Command::AddNode(args) => members::add(&args),
         Command::ReplaceNode(args) => members::replace(&args),
         Command::RemoveNode(args) => members::remove(&args),

@@ -48,7 +48,7 @@ pub fn run(Args { endpoint, to, value }: &Args) -> Result<()> {
         &PublicKey::from_secret_key(&key).serialize_uncompressed()[1..],
     );
 
-    let client = Client::new(&endpoint.rpc, Duration::from_secs(60));
+    let client = Client::new(&endpoint.rpc, Duration::from_secs(60))?;
     let number = |method, params| client.call::<U64>(method, params).map(|number| number.to());
     let price = client.call::<U128>("eth_gasPrice", json!([]))?;
     let terms = json!([{"from": from, "to": to, "value": value, "maxFeePerGas": price}]);

@@ -12,6 +12,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
+use forewarn_cluster::{Access, AccessChange, Command, Order, Orderer};
 use forewarn_config::{
     ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_cache,
     parse_share, parse_witness_share,
@@ -19,9 +20,11 @@ use forewarn_config::{
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
 use forewarn_ledger::Folders;
+use forewarn_log::Log;
 use forewarn_peers::{Authority, Credentials};
 use forewarn_store::Checkpoint;
-use forewarn_types::{Key, Members, Warming};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, Key, LogId, Members, Moment, Payload, Warming};
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::operate::backup::Restoration;
@@ -97,7 +100,7 @@ impl Settings {
 
 /// What a new cluster's chain starts from.
 pub enum Origin<'a> {
-    Genesis(&'a GenesisArgs),
+    Genesis { args: &'a GenesisArgs, is_closed: bool },
     Backup(&'a Restoration<'a>),
 }
 
@@ -174,14 +177,14 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let scratch = Scratch::new(lock.dir.join(".creating"))?;
     let draft = OperatorFolder::new(&scratch.0);
     let data: Vec<_> = members.ids().map(|id| draft.node(id).data()).collect();
-    let is_new_chain = matches!(plan.origin, Origin::Genesis(_));
-    let mut inherited = None;
+    let is_new_chain = matches!(plan.origin, Origin::Genesis { .. });
+    let (mut inherited, made_ms) = (None, Moment::now().wall_ms);
     let genesis = match plan.origin {
         Origin::Backup(backup) => {
             inherited.clone_from(&backup.settings);
             backup.fill(&members.ids().map(|id| draft.node(id)).collect::<Vec<_>>(), &members)?
         }
-        Origin::Genesis(args) => {
+        Origin::Genesis { args, is_closed } => {
             let fresh = scratch.0.join("genesis");
             let (genesis, imported) = match &args.genesis_from {
                 Some(dir) => find_genesis(dir)?,
@@ -196,6 +199,9 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             for data in &data {
                 Checkpoint::link(&imported, &Folders::new(data).genesis)?;
                 forewarn_ledger::create(data, &genesis, &members)?;
+            }
+            if is_closed {
+                members.ids().try_for_each(|id| close(&draft.node(id), made_ms))?;
             }
             genesis
         }
@@ -239,6 +245,16 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     // Set-up makes hundreds of files and folders, and a power cut must not find some missing.
     rustix::fs::syncfs(fs::File::open(&lock.dir)?)?;
     Ok(roster)
+}
+
+/// Puts the order that closes the cluster in a new log, so that it is never open.
+fn close(node: &NodeFolder, at_ms: u64) -> Result<()> {
+    let change = AccessChange { is_closed: Some(true), ..AccessChange::default() };
+    let order = Order { by: Orderer::Operator, at_ms, command: Command::SetAccess(change) };
+    let (mut log, reader) = Log::open(&Folders::new(&node.data()).log, Disk::cached()?)?;
+    let id = LogId { term: 0, index: reader.end().index + 1 };
+    log.append(&[Entry { id, payload: Payload::Command(order.to_bytes()) }])?;
+    Ok(forewarn_node::access::save(node, &Access { is_closed: true, ..Access::default() })?)
 }
 
 /// A node's keys and configuration. Started with no more than these, it fetches its data from peers.

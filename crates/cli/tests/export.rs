@@ -63,7 +63,7 @@ fn an_export_ends_at_the_chains_newest_block_or_fails() {
 }
 
 #[test]
-fn an_address_that_needs_tls_is_refused_with_what_to_do() {
-    let error = fails(&mut forewarn(["export", "--rpc", "https://127.0.0.1:1"]));
-    assert!(error.contains("name a node's own port"), "{error}");
+fn a_url_of_another_kind_is_refused_without_showing_its_key() {
+    let error = fails(&mut forewarn(["export", "--rpc", "wss://127.0.0.1/fwk_secret"]));
+    assert!(error.contains("http:// or https://") && !error.contains("secret"), "{error}");
 }

@@ -72,7 +72,7 @@ fn init_makes_a_production_cluster_that_only_its_operator_administers() {
     let funded = json!({forewarn_genesis::DEVELOPMENT_ACCOUNT.to_string(): {"balance": u64::MAX}});
     fs::write(&genesis, json!({"config": {"chainId": 5}, "alloc": funded}).to_string()).unwrap();
     let init = |at: &Devnet, hosts: &str| {
-        let mut command = at.command(&["init", "--hosts", hosts]);
+        let mut command = at.command(&["init", "--open", "--hosts", hosts]);
         command.args(SMALL).arg("--genesis").arg(&genesis);
         command
     };
@@ -270,7 +270,7 @@ fn a_bare_majority_starts_a_stopped_cluster_only_when_forced() {
     write_genesis(&genesis);
     succeeds(
         cluster
-            .command(&["init", "--hosts", &hosts(&cluster, 5)])
+            .command(&["init", "--open", "--hosts", &hosts(&cluster, 5)])
             .args(SMALL)
             .arg("--genesis")
             .arg(genesis),

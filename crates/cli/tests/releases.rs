@@ -270,6 +270,7 @@ fn write_sample() {
     fs::create_dir(&volume).unwrap();
     let hosts: Vec<_> = (0..5).map(sample_host).collect();
     let mut init = cluster.command(&["init", "--hosts", &hosts.join(",")]);
+    init.env("FOREWARN_OPEN", "true");
     // The cache is small, so that the store flushes and merges.
     succeeds(init.args(["--cache", "256KiB", "--worker-threads", "2", "--genesis"]).arg(genesis));
     for id in 0..5 {

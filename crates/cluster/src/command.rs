@@ -6,7 +6,7 @@ use forewarn_types::tagged::Raw;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::{Finding, Job, Reach};
-use crate::{DisabledPaths, PathId, Progress};
+use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -54,6 +54,14 @@ pub enum Command {
     ReachArchives(#[n(0)] Reach),
     #[n(21)]
     NotePeriod(#[n(0)] Job, #[n(1)] Finding),
+    #[n(10)]
+    AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
+    #[n(11)]
+    ChangeClient(#[n(0)] String, #[n(1)] Terms),
+    #[n(12)]
+    RemoveClient(#[n(0)] String),
+    #[n(13)]
+    SetAccess(#[n(0)] AccessChange),
 }
 
 tagged_wire!(Order, Command);
@@ -72,6 +80,10 @@ impl Command {
             }
             Self::SetPeriod(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
+            Self::AddClient(..)
+            | Self::ChangeClient(..)
+            | Self::RemoveClient(_)
+            | Self::SetAccess(_) => Versions::FIRST,
         }
     }
 
@@ -82,6 +94,10 @@ impl Command {
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
+            Self::AddClient(..)
+            | Self::ChangeClient(..)
+            | Self::RemoveClient(_)
+            | Self::SetAccess(_) => false,
         }
     }
 
@@ -94,6 +110,11 @@ impl Command {
             Self::NoteSweep(_) => false,
             Self::SetPeriod(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => false,
+            // A key that has been ended stays so, and those in use go on working.
+            Self::AddClient(..)
+            | Self::ChangeClient(..)
+            | Self::RemoveClient(_)
+            | Self::SetAccess(_) => true,
         }
     }
 
@@ -115,6 +136,10 @@ impl fmt::Display for Command {
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
             Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
             Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),
+            Self::AddClient(name, _, terms) => write!(out, "add the client {name:.64}: {terms}"),
+            Self::ChangeClient(name, terms) => write!(out, "change the client {name:.64}: {terms}"),
+            Self::RemoveClient(name) => write!(out, "remove the client {name:.64}"),
+            Self::SetAccess(change) => write!(out, "set access: {change}"),
         }
     }
 }

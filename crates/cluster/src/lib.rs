@@ -20,6 +20,7 @@
 
 #![forbid(unsafe_code)]
 
+mod access;
 pub mod archives;
 mod command;
 mod nodes;
@@ -29,6 +30,7 @@ mod state;
 mod sweep;
 mod versions;
 
+pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
 pub use command::{Command, Order, Orderer};
 pub use nodes::Nodes;
 pub use paths::{DisabledPaths, PathId, Progress, Reason};

@@ -6,7 +6,7 @@ use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
 use crate::versions::Versioning;
-use crate::{Command, DisabledPaths, Nodes, Order, Orderer, Periods};
+use crate::{Access, Command, DisabledPaths, Nodes, Order, Orderer, Periods};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -29,6 +29,8 @@ pub struct ClusterState {
     periods: Periods,
     #[cbor(n(8), default)]
     archives: Archives,
+    #[cbor(n(5), default)]
+    access: Access,
 }
 
 /// Who ordered something, and when.
@@ -66,6 +68,10 @@ impl ClusterState {
     /// Those that the node's program supported when it last said so.
     pub fn versions_of(&self, node: NodeId) -> Versions {
         self.versioning.of(node)
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     pub fn nodes(&self) -> &Nodes {
@@ -138,6 +144,10 @@ impl ClusterState {
             Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
             Command::ReachArchives(reach) => next.archives.set_reach(reach, stamp, nodes),
             Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),
+            Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
+            Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
+            Command::RemoveClient(name) => _ = next.access.clients.remove(name),
+            Command::SetAccess(change) => next.access.change(change)?,
         }
         Ok(next)
     }

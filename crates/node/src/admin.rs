@@ -251,6 +251,11 @@ impl Node {
             version,
             cluster_version: self.cluster_version(),
             newest_version: Versions::SUPPORTED.newest,
+            last_order: self
+                .replica
+                .get()
+                .and_then(|it| Some(it.ledger.cluster().records().next_back()?.stamp.index))
+                .unwrap_or(0),
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
             has_unread: self.site.recovery.has_unread(),

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use forewarn_cluster::Access;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming};
 use forewarn_rpc::{
@@ -16,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
 use crate::replica::Replica;
-use crate::{Node, filters};
+use crate::{Node, access, filters};
 
 /// A follower that the leader has not heard from for this long is shown as unreachable.
 const SILENCE_MS_MAX: u64 = 1000;
@@ -138,6 +139,16 @@ impl Backend for Node {
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         self.peers.send(to, Channel::Rpc, message)
+    }
+
+    fn remembered_access(&self) -> Access {
+        access::load(&self.folder)
+    }
+
+    fn remember_access(&self, access: &Access) {
+        if let Err(error) = access::save(&self.folder, access) {
+            tracing::warn!(%error, "cannot keep the list of clients for the next start");
+        }
     }
 
     fn leave_filters(&self, left: &[u8]) {

@@ -2,6 +2,7 @@
 //!
 //! The public port opens first, and says "recovering" until the [`Replica`] has caught up.
 
+pub mod access;
 mod admin;
 mod alarms;
 mod applier;

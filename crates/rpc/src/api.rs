@@ -11,6 +11,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::budget::{Budget, Pinned};
+use crate::clients::usage::Usage;
+use crate::clients::{Client, Clients};
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
@@ -18,7 +20,7 @@ use crate::methods::handover::Witness;
 use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
-use crate::room::{Lanes, Room};
+use crate::room::Room;
 use crate::{Backend, Limits};
 
 pub(crate) struct Api {
@@ -33,7 +35,8 @@ pub(crate) struct Api {
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
     pub budget: Budget,
-    lanes: Arc<Lanes>,
+    pub clients: Clients,
+    pub usage: Usage,
     pub leader_head: LeaderHead,
     pub marks: Marks,
     pub claims: Claims,
@@ -51,7 +54,7 @@ impl Api {
         limits: Limits,
         filters: Filters,
     ) -> std::io::Result<Arc<Self>> {
-        let (feeds, pools) = (Feeds::start()?, Pools::start()?);
+        let (feeds, pools, budget) = (Feeds::start()?, Pools::start()?, Budget::default());
         Ok(Arc::new_cyclic(|api| Self {
             id: backend.status().id,
             started: Instant::now(),
@@ -63,8 +66,9 @@ impl Api {
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),
-            budget: Budget::default(),
-            lanes: Arc::default(),
+            clients: Clients::new(&backend.remembered_access(), &budget),
+            usage: Usage::default(),
+            budget,
             marks: Marks::default(),
             claims: Claims::new(),
             unapplied: Unapplied::default(),
@@ -88,27 +92,31 @@ impl Api {
     }
 
     /// A block at or below the head.
-    pub async fn block(&self, ledger: &Ledger, number: u64) -> Result<Pinned> {
+    pub async fn block(&self, client: &Client, ledger: &Ledger, number: u64) -> Result<Pinned> {
         if let Some(block) = ledger.recent_block(number) {
             return Ok(Pinned::recent(block));
         }
-        let (ledger, budget) = (ledger.clone(), self.budget.clone());
-        self.pools.lookups.run(move || Pinned::new(read_block(&ledger, number)?, &budget)).await
+        let (ledger, budget) = (ledger.clone(), client.budget.clone());
+        self.pools
+            .lookups
+            .run(client.id, move || Pinned::new(read_block(&ledger, number)?, &budget))
+            .await
     }
 
     /// Runs a `job` that may need much time and memory. It is given its room and its deadline.
     pub async fn work<T: Send + 'static>(
         &self,
+        client: &Client,
         pool: &Pool,
         job: impl FnOnce(&mut Room, Instant) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (hold, lanes) = (self.budget.hold(), self.lanes.clone());
+        let (hold, lanes) = (client.budget.hold(), client.lanes.clone());
         let work = move || {
             let deadline = Instant::now() + WORK_TIMEOUT;
             let mut room = Room::new(hold, lanes, deadline);
             Ok((job(&mut room, deadline), room.finish()))
         };
-        pool.run(work).await?.0
+        pool.run(client.id, work).await?.0
     }
 }
 

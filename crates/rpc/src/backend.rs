@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use forewarn_cluster::Access;
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::{Answer, Arrival, Batch};
 use forewarn_types::NodeId;
@@ -21,6 +22,14 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     fn status(&self) -> Status;
+
+    /// Who may see the node's status and metrics until it has a ledger. Called once.
+    fn remembered_access(&self) -> Access {
+        Access::default()
+    }
+
+    /// For the node's next run. One call is made at a time. May block.
+    fn remember_access(&self, _access: &Access) {}
 
     /// Unix time, unless no majority of the members agrees with this node's clock.
     fn time_ms(&self) -> Option<u64>;

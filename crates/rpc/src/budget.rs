@@ -2,7 +2,8 @@
 //! thousands of connections times megabytes each.
 //!
 //! Everything is counted in one sum, and each kind of claim may raise it only so far. So bulk never
-//! crowds out a small read, nor any read a payment.
+//! crowds out a small read, nor any read a payment. A named client gets half of each figure, so it
+//! never crowds out another.
 
 use std::collections::HashMap;
 use std::mem::take;
@@ -23,13 +24,20 @@ use crate::limits::{
 #[derive(Clone, Default)]
 pub(crate) struct Budget {
     used: Arc<AtomicUsize>,
+    /// The part that one client holds, if this is its share.
+    own: Option<Arc<AtomicUsize>>,
     /// By address, so that a thousand reads of one block count it once.
     pins: Arc<Mutex<HashMap<usize, Weak<Pin>>>>,
 }
 
 impl Budget {
     pub fn hold(&self) -> Hold {
-        Hold { used: self.used.clone(), bytes: 0 }
+        Hold { used: self.used.clone(), own: self.own.clone(), bytes: 0 }
+    }
+
+    /// The same budget, as one more client may use it.
+    pub fn share(&self) -> Self {
+        Self { own: Some(Arc::default()), ..self.clone() }
     }
 
     pub fn used(&self) -> usize {
@@ -52,6 +60,7 @@ pub(crate) enum Claim {
 /// One request's share of a [`Budget`], given back when dropped.
 pub(crate) struct Hold {
     used: Arc<AtomicUsize>,
+    own: Option<Arc<AtomicUsize>>,
     bytes: usize,
 }
 
@@ -62,13 +71,14 @@ impl Hold {
 
     pub fn release(&mut self) {
         if self.bytes > 0 {
+            self.own.iter().for_each(|own| _ = own.fetch_sub(self.bytes, Relaxed));
             self.used.fetch_sub(take(&mut self.bytes), Relaxed);
         }
     }
 
     /// Moves all of it into a new hold.
     pub fn split(&mut self) -> Self {
-        Self { used: self.used.clone(), bytes: take(&mut self.bytes) }
+        Self { used: self.used.clone(), own: self.own.clone(), bytes: take(&mut self.bytes) }
     }
 
     /// False, and no change, if the budget has no room.
@@ -84,8 +94,10 @@ impl Hold {
             Claim::Input => HELD_MAX,
         };
         let add = |used| Some(used + bytes).filter(|&sum| sum <= ceiling);
-        let fits = self.used.fetch_update(Relaxed, Relaxed, add).is_ok();
+        let fits = self.own.as_ref().is_none_or(|own| own.load(Relaxed) + bytes <= ceiling / 2)
+            && self.used.fetch_update(Relaxed, Relaxed, add).is_ok();
         if fits {
+            self.own.iter().for_each(|own| _ = own.fetch_add(bytes, Relaxed));
             self.bytes += bytes;
         }
         fits
@@ -166,6 +178,19 @@ mod tests {
     use std::iter::repeat_with;
 
     use super::*;
+
+    #[test]
+    fn a_client_that_holds_all_it_can_leaves_another_room_for_a_large_read() {
+        let budget = Budget::default();
+        let (greedy, other) = (budget.share(), budget.share());
+        let holds = repeat_with(|| greedy.hold());
+        let kept = Vec::from_iter(
+            holds.map_while(|mut it| it.grow(SMALL_BYTES_MAX, Claim::Request).then_some(it)),
+        );
+        assert!(!greedy.hold().grow(1, Claim::Read) && other.hold().grow(10 << 20, Claim::Read));
+        drop(kept);
+        assert!(greedy.hold().grow(10 << 20, Claim::Read));
+    }
 
     #[test]
     fn each_kind_of_claim_has_room_when_the_lesser_ones_have_filled_theirs() {

@@ -44,6 +44,11 @@ impl Error {
         Self::new(-32601, format_args!("the method {method:.100} does not exist/is not available"))
     }
 
+    /// EIP-1193's code.
+    pub fn unauthorized(cause: impl Display) -> Self {
+        Self::new(4100, format_args!("unauthorized: {cause}"))
+    }
+
     pub fn invalid_params(message: impl Display) -> Self {
         Self::new(-32602, message)
     }

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! server/    sockets, HTTP routes, WebSocket      bytes
+//! clients/   keys, roles and quotas               a client
 //! protocol   JSON-RPC framing                     calls
 //! args/      arguments, as geth reads them
 //! request/   one body: its height and its budget
@@ -23,6 +24,7 @@ mod attempt;
 mod backend;
 mod bloom;
 mod budget;
+mod clients;
 mod error;
 mod json;
 mod leader_head;

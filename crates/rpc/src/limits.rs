@@ -50,7 +50,8 @@ pub(crate) const FEE_HISTORY_BLOCKS_MAX: u64 = 1_024;
 pub(crate) const FEE_HISTORY_PERCENTILES_MAX: usize = 100;
 /// Addresses and topics in one log filter, all together.
 pub(crate) const FILTER_TERMS_MAX: usize = 1_000;
-/// Filters and subscriptions that one node keeps. Each counts once more for every
+/// Filters and subscriptions that a node keeps for one client, and half of what it keeps for all. Each
+/// counts once more for every
 /// [`WATCH_TERMS`] of its terms, which bounds their memory to some tens of megabytes.
 pub(crate) const WATCHES_MAX: usize = 16_384;
 pub(crate) const WATCH_TERMS: usize = 32;

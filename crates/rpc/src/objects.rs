@@ -35,8 +35,11 @@ pub(crate) fn transaction_bytes(included: &Included) -> usize {
 /// About the length of what [`Json::block`] writes.
 pub(crate) fn block_bytes(block: &Block, full: bool) -> usize {
     let transactions = block.transactions.iter();
-    1_800 + if full { transactions.map(transaction_bytes).sum() } else { 69 * transactions.len() }
+    HEADER_BYTES
+        + if full { transactions.map(transaction_bytes).sum() } else { 69 * transactions.len() }
 }
+
+pub(crate) const HEADER_BYTES: usize = 1_800;
 
 impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
@@ -96,12 +99,24 @@ impl Json {
 
     /// With whole transactions if `full`, else with their hashes.
     pub fn block(&mut self, block: &Block, full: bool) -> &mut Self {
-        self.open_header(block).raw(r#","size":"#).quantity(rlp_bytes(block) as u64);
-        self.raw(r#","uncles":[],"withdrawals":[],"transactions":"#);
-        self.array(block.transactions.iter().enumerate(), |json, (index, included)| {
-            if full { json.transaction(block, index) } else { json.data(included.hash) }
-        });
+        self.open_block(block).array(
+            block.transactions.iter().enumerate(),
+            |json, (index, included)| {
+                if full { json.transaction(block, index) } else { json.data(included.hash) }
+            },
+        );
         self.raw("}")
+    }
+
+    /// For a client that may not list a block. ethers cannot read one that lacks the list.
+    pub fn withheld_block(&mut self, block: &Block) -> &mut Self {
+        self.open_block(block).raw(r#"[],"transactionsWithheld":true}"#)
+    }
+
+    /// The block's object, up to the list of its transactions.
+    fn open_block(&mut self, block: &Block) -> &mut Self {
+        self.open_header(block).raw(r#","size":"#).quantity(rlp_bytes(block) as u64);
+        self.raw(r#","uncles":[],"withdrawals":[],"transactions":"#)
     }
 
     /// The header's object, without its closing brace.

@@ -2,6 +2,9 @@
 //!
 //! The server's own threads carry payments, so they only ever answer from memory. Each kind of
 //! slower work has its own pool, so that a flood of one kind refuses only its own kind.
+//!
+//! Each client has its own queue in a pool, and they take turns. A client starts a job only while it has fewer
+//! running than the pool has threads to spare. So one alone gets half, and another's job starts at once.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -14,6 +17,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use crate::clients::ClientId;
 use crate::error::{Error, Result};
 
 /// A queue whose oldest job has waited this long takes no more, however short it is.
@@ -52,53 +56,105 @@ impl Pools {
 
 pub(crate) struct Pool {
     name: &'static str,
-    threads_max: usize,
+    /// In one client's queue.
     jobs_max: usize,
     refusals: Counter,
     shared: Arc<Shared>,
 }
 
 struct Shared {
-    /// Jobs that are running, or whose results have not been taken. No budget counts those yet.
-    open_max: usize,
+    /// The most for all clients together.
+    all: Load,
     queue: Mutex<Queue>,
     work: Condvar,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Load {
+    running: usize,
+    /// Jobs that are running, or whose results have not been taken. No budget counts those yet.
+    open: usize,
+}
+
 #[derive(Default)]
 struct Queue {
-    jobs: VecDeque<(Instant, Job)>,
-    open: usize,
+    /// Of the clients that have any job, the next in turn first.
+    lines: Vec<Line>,
+    load: Load,
     threads: usize,
     closed: bool,
 }
 
+#[derive(Default)]
+struct Line {
+    client: ClientId,
+    jobs: VecDeque<(Instant, Job)>,
+    load: Load,
+}
+
 type Job = Box<dyn FnOnce(Open) + Send>;
 
+impl Queue {
+    fn line(&mut self, client: ClientId) -> &mut Line {
+        match self.lines.iter().position(|line| line.client == client) {
+            Some(at) => &mut self.lines[at],
+            None => self.lines.push_mut(Line { client, ..Line::default() }),
+        }
+    }
+
+    /// The first line whose job may start.
+    fn next(&self, all: Load) -> Option<usize> {
+        self.lines.iter().position(|Line { jobs, load, .. }| {
+            !jobs.is_empty()
+                && load.running + self.load.running < all.running
+                && load.open + self.load.open < all.open
+        })
+    }
+
+    fn start_next(&mut self, all: Load) -> Option<(ClientId, Job)> {
+        let mut line = self.lines.remove(self.next(all)?);
+        for load in [&mut self.load, &mut line.load] {
+            *load = Load { running: load.running + 1, open: load.open + 1 };
+        }
+        let line = self.lines.push_mut(line);
+        Some((line.client, line.jobs.pop_front()?.1))
+    }
+
+    fn release(&mut self, client: ClientId, lessen: fn(&mut Load)) {
+        lessen(&mut self.load);
+        lessen(&mut self.line(client).load);
+        self.lines.retain(|line| !line.jobs.is_empty() || line.load != Load::default());
+    }
+}
+
 /// A job's place among the open ones.
-struct Open(Arc<Shared>);
+struct Open(Arc<Shared>, ClientId);
 
 impl Drop for Open {
     fn drop(&mut self) {
         let mut queue = self.0.queue.lock();
-        queue.open -= 1;
-        if !queue.jobs.is_empty() {
+        queue.release(self.1, |load| load.open -= 1);
+        if queue.next(self.0.all).is_some() {
             self.0.work.notify_one();
         }
     }
 }
 
 impl Pool {
-    /// With one thread, so that it works even if a limit on tasks refuses it any more.
+    /// The limits are those of one client. With one thread, so that it works even if a limit on tasks refuses it any more.
     fn start(
         name: &'static str,
         threads_max: usize,
         jobs_max: usize,
         open_max: usize,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { open_max, queue: Mutex::default(), work: Condvar::new() });
+        let shared = Arc::new(Shared {
+            all: Load { running: 2 * threads_max, open: 2 * open_max },
+            queue: Mutex::default(),
+            work: Condvar::new(),
+        });
         let refusals = counter!("forewarn_rpc_busy_total", "pool" => name);
-        let pool = Self { name, threads_max, jobs_max, refusals, shared };
+        let pool = Self { name, jobs_max, refusals, shared };
         pool.add_thread(&mut pool.shared.queue.lock())?;
         Ok(pool)
     }
@@ -114,30 +170,36 @@ impl Pool {
     /// The caller must keep polling: results that nobody takes hold up the pool.
     pub async fn run<T: Send + 'static>(
         &self,
+        client: ClientId,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (done, result) = oneshot::channel();
-        self.push(Box::new(move |open| {
-            if !done.is_closed() {
-                let _ = done.send((job(), open));
-            }
-        }))?;
+        self.push(
+            client,
+            Box::new(move |open| {
+                if !done.is_closed() {
+                    let _ = done.send((job(), open));
+                }
+            }),
+        )?;
         result.await.map_err(|_| Error::internal("the read was abandoned"))?.0
     }
 
-    fn push(&self, job: Job) -> Result<()> {
+    fn push(&self, client: ClientId, job: Job) -> Result<()> {
         let now = Instant::now();
         let mut queue = self.shared.queue.lock();
-        let stale = queue.jobs.front().is_some_and(|(queued, _)| now - *queued > QUEUE_DELAY_MAX);
-        if stale || queue.jobs.len() >= self.jobs_max {
+        let Line { jobs, .. } = queue.line(client);
+        let stale = jobs.front().is_some_and(|(queued, _)| now - *queued > QUEUE_DELAY_MAX);
+        if stale || jobs.len() >= self.jobs_max {
             self.refusals.increment(1);
             let name = self.name;
             return Err(Error::limit(format_args!("server busy: too many {name} queued; retry")));
         }
-        if !self.shared.work.notify_one() && queue.threads < self.threads_max {
+        jobs.push_back((now, job));
+        let threads_max = self.shared.all.running / if queue.lines.len() > 1 { 1 } else { 2 };
+        if !self.shared.work.notify_one() && queue.threads < threads_max {
             let _ = self.add_thread(&mut queue);
         }
-        queue.jobs.push_back((now, job));
         Ok(())
     }
 }
@@ -155,18 +217,20 @@ impl Shared {
         let tidy = || TIDY.get().inspect(|tidy| tidy());
         let (mut queue, mut tidied_at, mut has_rested) = (self.queue.lock(), Instant::now(), true);
         while !queue.closed {
-            if queue.open < self.open_max
-                && let Some((_, job)) = queue.jobs.pop_front()
-            {
-                queue.open += 1;
+            if let Some((client, job)) = queue.start_next(self.all) {
+                // One job's end may make room for two clients.
+                if queue.next(self.all).is_some() {
+                    self.work.notify_one();
+                }
                 has_rested = false;
                 MutexGuard::unlocked(&mut queue, || {
-                    job(Open(self.clone()));
+                    job(Open(self.clone(), client));
                     if tidied_at.elapsed() >= TIDY_PERIOD {
                         tidy();
                         tidied_at = Instant::now();
                     }
                 });
+                queue.release(client, |load| load.running -= 1);
             } else if has_rested {
                 self.work.wait(&mut queue);
             } else if self.work.wait_for(&mut queue, TIDY_AFTER_REST).timed_out() {
@@ -210,26 +274,47 @@ mod tests {
 
     use super::*;
 
+    const ONE: ClientId = ClientId(1);
+
+    #[tokio::test]
+    async fn a_client_that_fills_its_threads_and_its_queue_holds_up_no_other() {
+        let pool = Pool::start("scans", 2, 4, 4).unwrap();
+        let (release, released) = tokio::sync::watch::channel(());
+        let mut stuck = Vec::new();
+        loop {
+            let mut released = released.clone();
+            let wait = move || Ok(futures::executor::block_on(released.changed()).is_err());
+            let mut job = Box::pin(pool.run(ONE, wait));
+            if (&mut job).now_or_never().is_some() {
+                break;
+            }
+            stuck.push(job);
+        }
+        assert_eq!(pool.run(ClientId(2), || Ok(7)).await, Ok(7));
+        drop(release);
+        assert!(futures::future::join_all(stuck).await.into_iter().all(|it| it == Ok(true)));
+    }
+
     #[tokio::test]
     async fn a_full_pool_refuses_at_once_and_recovers() {
         let pool = Pool::start("scans", 1, 1, 2).unwrap();
         let (release, released) = mpsc::channel();
         let (start, started) = mpsc::channel();
-        let mut running = Box::pin(pool.run(move || {
+        let mut running = Box::pin(pool.run(ONE, move || {
             start.send(()).unwrap();
             Ok(released.recv().unwrap())
         }));
         assert!((&mut running).now_or_never().is_none());
         started.recv().unwrap();
-        let mut queued = Box::pin(pool.run(|| Ok(2)));
+        let mut queued = Box::pin(pool.run(ONE, || Ok(2)));
         assert!((&mut queued).now_or_never().is_none());
 
-        let refused = pool.run(|| Ok(3)).now_or_never().unwrap().unwrap_err();
+        let refused = pool.run(ONE, || Ok(3)).now_or_never().unwrap().unwrap_err();
         assert_eq!(refused.code, -32005);
 
         release.send(1).unwrap();
         assert_eq!((running.await, queued.await), (Ok(1), Ok(2)));
-        assert_eq!(pool.run(|| Ok(4)).await, Ok(4));
+        assert_eq!(pool.run(ONE, || Ok(4)).await, Ok(4));
     }
 
     #[tokio::test]
@@ -238,12 +323,13 @@ mod tests {
         let (start, started) = mpsc::channel();
         let [mut first, mut second] = [1, 2].map(|number| {
             let start = start.clone();
-            Box::pin(pool.run(move || Ok(start.send(number).is_ok())))
+            Box::pin(pool.run(ONE, move || Ok(start.send(number).is_ok())))
         });
         // Polling may find the first finished, so keep it from starting until both are queued.
-        pool.shared.queue.lock().open += 1;
+        pool.shared.queue.lock().load.open += 1;
+        pool.shared.queue.lock().line(ONE).load.open += 1;
         assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());
-        drop(Open(pool.shared.clone()));
+        drop(Open(pool.shared.clone(), ONE));
         assert_eq!(started.recv(), Ok(1));
         assert!(started.recv_timeout(Duration::from_millis(100)).is_err());
         assert_eq!((first.await, second.await), (Ok(true), Ok(true)));

@@ -30,7 +30,18 @@ pub fn install_metrics() {
 
 pub(crate) fn render() -> String {
     crate::process::measure();
-    REGISTRY.render()
+    REGISTRY.render(|_| true)
+}
+
+/// For the status page, which asks every node each second. Clients may have thousands of series.
+pub(crate) fn render_without_clients() -> String {
+    crate::process::measure();
+    REGISTRY.render(|labels| !labels.starts_with("client="))
+}
+
+pub(crate) fn forget_client(name: &str) {
+    let label = format!("client={name:?}");
+    REGISTRY.series.lock().retain(|(_, labels), _| !labels.starts_with(&label));
 }
 
 struct Registry {
@@ -96,11 +107,11 @@ impl Registry {
         self.help.lock().insert(name.as_str().to_owned(), help);
     }
 
-    fn render(&self) -> String {
+    fn render(&self, wants_labels: fn(&str) -> bool) -> String {
         let (mut text, mut family) = (String::new(), "");
         // A copy, because a low-priority thread may be rendering, and any thread needs the lock.
         let all = self.series.lock().clone();
-        for ((name, labels), series) in all.iter() {
+        for ((name, labels), series) in all.iter().filter(|it| wants_labels(&it.0.1)) {
             if family != name {
                 family = name;
                 if let Some(help) = self.help.lock().get(name) {
@@ -197,7 +208,7 @@ mod tests {
             histogram!("wait_seconds").record_many(0.01, 2);
             histogram!("wait_seconds").record(60.0);
         });
-        let text = registry.render();
+        let text = registry.render(|_| true);
         for expected in [
             "# TYPE hints_total counter\nhints_total{follower=\"1\"} 5\nhints_total{follower=\"2\"} 1\n",
             "# TYPE load gauge\nload 0.5\n",

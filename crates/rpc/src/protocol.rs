@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::args::Arg;
 use crate::error::{Error, Result};
+use crate::methods::table::{Class, Method};
 use crate::shape::{Fill, Parsed, Shape, string};
 
 /// One more than any method takes, which is enough to say "too many".
@@ -18,19 +19,6 @@ const PARAMS_KEPT: usize = 5;
 const EXCESS_IDS_KEPT: usize = 16_384;
 /// How the name of either method that sends a transaction begins.
 pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
-/// Their answers decide a payment or end a search, so they fail rather than come from an old head.
-const STRICT_METHODS: [&str; 10] = [
-    "eth_estimateGas",
-    "eth_createAccessList",
-    "eth_fillTransaction",
-    "eth_getTransactionCount",
-    "eth_getLogs",
-    "eth_newFilter",
-    "eth_newBlockFilter",
-    "eth_newPendingTransactionFilter",
-    "eth_getFilterChanges",
-    "eth_getFilterLogs",
-];
 
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
@@ -46,6 +34,8 @@ pub(crate) struct Call<'a> {
     id: Option<&'a str>,
     jsonrpc: Option<&'a str>,
     method: Option<&'a str>,
+    /// The method's row, if it has one.
+    pub known: Option<&'static Method>,
     params: Params<'a>,
     params_form: Form,
 }
@@ -143,6 +133,7 @@ impl<'a> Shape<'a> for Call<'a> {
                 _ => {}
             }
         }
+        self.known = self.method.and_then(string).and_then(|name| Method::named(&name));
         Ok(())
     }
 }
@@ -204,7 +195,7 @@ impl<'a> Call<'a> {
     }
 
     pub fn pays(&self) -> bool {
-        self.method.is_some_and(|method| method.starts_with(SEND))
+        self.known.is_some_and(|method| method.class == Class::Payment)
     }
 
     pub fn polls(&self) -> bool {
@@ -214,7 +205,7 @@ impl<'a> Call<'a> {
     /// Whether its method is strict, or the block tag `pending` is among its arguments, at any depth.
     pub fn needs_current_head(&self) -> bool {
         !self.pays()
-            && (self.method().is_ok_and(|method| STRICT_METHODS.contains(&&*method))
+            && (self.known.is_some_and(|method| method.class == Class::Current)
                 || self.params.0.iter().any(|param| param.contains("\"pending\"")))
     }
 

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! message = kind: u8, ticket: u64 (little-endian), JSON
-//! kind 0: a JSON-RPC call     1: its result     2: its error
+//! kind 0: a JSON-RPC call     1: its result     2: its error     3: a call that wants no answer
 //! ```
 
 use std::collections::HashMap;
@@ -30,6 +30,7 @@ use crate::request::{Origin, Request};
 const CALL: u8 = 0;
 const RESULT: u8 = 1;
 const ERROR: u8 = 2;
+const NOTICE: u8 = 3;
 /// Calls in flight to other nodes, and again from them.
 pub(crate) const CALLS_MAX: usize = 4_096;
 /// How long a call waits before it is repeated, if it was sent and if it could not be.
@@ -98,6 +99,17 @@ impl Relay {
         timeout(wait, calls).await.ok()
     }
 
+    /// Sends a call once to each node, and wants no answer.
+    pub fn notify(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        method: &str,
+        params: impl Serialize,
+    ) {
+        let Json(call) = call(method, params);
+        nodes.for_each(|to| _ = self.send(to, NOTICE, 0, Json(call.clone())));
+    }
+
     fn ticket(&self) -> Result<(Ticket<'_>, oneshot::Receiver<Result<Json>>)> {
         // Random, so that an answer meant for this node's previous life matches nothing.
         let (number, (answer, answered)) = (rand::random(), oneshot::channel());
@@ -141,17 +153,24 @@ fn busy() -> Error {
 
 fn receive(api: Arc<Api>, runtime: &Handle, from: NodeId, mut message: Bytes) {
     let (Ok(kind), Ok(ticket)) = (message.try_get_u8(), message.try_get_u64_le()) else { return };
-    if kind == CALL {
+    if kind == CALL || kind == NOTICE {
         let Ok(permit) = api.relay.serving.clone().try_acquire_owned() else {
             return api.relay.answer(from, ticket, Err(busy()));
         };
         runtime.spawn(async move {
             if let Ok(Body::Single(call)) = Body::parse(&message, 1) {
-                let answer =
-                    Request::new(&api, Origin::Peer, api.budget.hold(), std::time::Instant::now())
-                        .answer(&call)
-                        .await;
-                api.relay.answer(from, ticket, answer);
+                let answer = Request::new(
+                    &api,
+                    &api.clients.peer,
+                    Origin::Peer,
+                    api.budget.hold(),
+                    std::time::Instant::now(),
+                )
+                .answer(&call)
+                .await;
+                if kind == CALL {
+                    api.relay.answer(from, ticket, answer);
+                }
             }
             drop(permit);
         });

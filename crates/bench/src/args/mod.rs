@@ -15,7 +15,7 @@ use serde::Serialize;
 use self::manner::Manner;
 pub use self::presets::Args;
 pub(crate) use self::presets::Variant;
-use crate::client::Endpoint;
+use crate::client::{Endpoint, EndpointParser};
 use crate::hardship::Half;
 use crate::load::{AfterRefusal, Confirm, Shard};
 use crate::outage::Fault;
@@ -218,8 +218,9 @@ pub(crate) struct Options {
     #[arg(long, help_heading = "Cluster")]
     pub keep: bool,
 
-    /// Aim at these Ethereum JSON-RPC URLs instead of starting a cluster.
-    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "URLS", conflicts_with_all = ["kill_at", "leader_cores", "replay", "hint_fault", "devnet"], help_heading = "Another ledger")]
+    /// Aim at these Ethereum JSON-RPC URLs instead of starting a cluster. A client's key is read from
+    /// FOREWARN_CLIENT_KEY, unless a URL has one.
+    #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, value_name = "URLS", value_parser = EndpointParser, conflicts_with_all = ["kill_at", "leader_cores", "replay", "hint_fault", "devnet"], help_heading = "Another ledger")]
     pub endpoints: Vec<Endpoint>,
     /// How to wait for receipts [default: sync, if the endpoints have it]
     #[arg(long, help_heading = "Another ledger")]

@@ -117,9 +117,9 @@ impl<R> Seat<R> {
             std::net::TcpStream::connect_timeout(&self.endpoint.address, HANDSHAKE_TIMEOUT)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        let url = self.endpoint.to_string().replacen("http", "ws", 1);
         // A node says nothing until it is asked, so no bytes are lost with the blocking socket.
-        tungstenite::client(url, &stream).map_err(|error| anyhow!("{error}"))?;
+        tungstenite::client(self.endpoint.handshake()?, &stream)
+            .map_err(|error| anyhow!("{error}"))?;
         stream.set_nonblocking(true)?;
         let mut stream = TcpStream::from_std(stream);
         let interest = Interest::READABLE | Interest::WRITABLE;

@@ -138,12 +138,7 @@ fn give_word(dir: PathBuf) {
             std::thread::sleep(INTERVAL);
             // Nodes may be added and removed meanwhile.
             let Ok(roster) = OperatorFolder::new(&dir).load_roster() else { continue };
-            let has_no_leader = |host: &Host| {
-                let client = Client::new(&host.rpc, Duration::from_secs(1));
-                client
-                    .call::<Value>("forewarn_status", json!([]))
-                    .is_ok_and(|it| it["leader"].is_null())
-            };
+            let has_no_leader = |host: &Host| role_of(host).is_some_and(|role| role != "leader");
             if roster.nodes.len() == Members::VOTERS_MIN
                 && roster.nodes.iter().all(has_no_leader)
                 && let Err(error) = resume::vouch_for_roster(&dir)
@@ -172,7 +167,7 @@ fn create(args: &Args, lock: &ClusterLock, signals: &StopSignals) -> Result<Rost
             hosts,
             for_testing: true,
             is_shipped: false,
-            origin: Origin::Genesis(&args.genesis),
+            origin: Origin::Genesis { args: &args.genesis, is_closed: false },
             settings: &args.settings,
         },
         signals,
@@ -263,11 +258,6 @@ fn wait_until_ready(
     children: &mut Children,
     signals: &StopSignals,
 ) -> Result<bool> {
-    let clients: Vec<_> =
-        roster.nodes.iter().map(|host| Client::new(&host.rpc, Duration::from_secs(1))).collect();
-    let role = |client: &Client| {
-        Some(client.call::<Value>("forewarn_status", json!([])).ok()?["role"].take())
-    };
     let (mut line, mut led_since) = (ProgressLine::new(), None);
     loop {
         if signals.arrives_within(Duration::from_millis(25)) {
@@ -276,7 +266,7 @@ fn wait_until_ready(
         if let Some(death) = children.reap() {
             bail!("{death}");
         }
-        let roles: Vec<_> = clients.iter().filter_map(role).collect();
+        let roles: Vec<_> = roster.nodes.iter().filter_map(role_of).collect();
         let count = |wanted: &str| roles.iter().filter(|role| *role == wanted).count();
         let (answering, recovering) = (roles.len(), count("recovering"));
         if answering == roster.nodes.len() && count("leader") == 1 {
@@ -310,4 +300,9 @@ fn announce(cluster: &OperatorFolder, roster: &Roster) {
         }
     }
     print("The cluster is ready. Ctrl-C stops it.");
+}
+
+/// By `/health`, which needs no key.
+fn role_of(host: &Host) -> Option<Value> {
+    Some(Client::new(&host.rpc, Duration::from_secs(1)).ok()?.health().ok()?.get("role")?.clone())
 }

@@ -13,6 +13,9 @@ use crate::setup::{
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Let anybody who reaches a node do anything. Otherwise a request needs a key from add-client
+    #[arg(long, env = "FOREWARN_OPEN", value_parser = clap::builder::BoolishValueParser::new())]
+    open: bool,
     #[command(flatten)]
     cluster: NewCluster,
     #[command(flatten)]
@@ -28,7 +31,7 @@ pub struct NewCluster {
     /// use PORT+33 and operators PORT+66
     #[arg(long, required = true, value_delimiter = ',', num_args = 1.., value_name = "HOST[:PORT]")]
     hosts: Vec<String>,
-    /// Allow the built-in genesis, and [faults] in the nodes' configuration. Never for production
+    /// Allow the built-in genesis, and [faults] in the nodes' configuration. With init, also --open. Never for production
     #[arg(long)]
     for_testing: bool,
     #[command(flatten)]
@@ -36,7 +39,8 @@ pub struct NewCluster {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    args.cluster.create(Origin::Genesis(&args.genesis))
+    let is_closed = !args.open && !args.cluster.for_testing;
+    args.cluster.create(Origin::Genesis { args: &args.genesis, is_closed })
 }
 
 impl NewCluster {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::{Declined, Report, Request};
+use forewarn_cluster::Access;
 use forewarn_config::{Host, Roster};
 use forewarn_types::{Member, Members, NodeId, Register};
 
@@ -156,6 +157,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     let credentials = authority.issue_to_newcomer(host.id)?;
     let host = Host { key: credentials.member_key(), ..host };
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
+    // With no leader to ask, the node shows nothing until it has caught up.
+    let unknown = || Access { is_closed: !roster.for_testing, ..Access::default() };
+    let state = cluster.find_leader().ok().and_then(|_| cluster.state().ok());
+    forewarn_node::access::save(
+        &folder.node(host.id),
+        &state.map_or_else(unknown, |it| it.access().clone()),
+    )?;
     folder.node(host.id).pack()?;
 
     roster.nodes.push(host.clone());

@@ -2,6 +2,7 @@
 //! over their admin ports with the keys in its `operator/`.
 
 pub mod backup;
+pub mod clients;
 pub mod halt;
 pub mod init;
 pub mod members;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use forewarn_cluster::Command;
+use forewarn_cluster::{Access, Command};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, Ledger};
@@ -20,7 +20,7 @@ const READ_BYTES: usize = 16 << 20;
 
 /// Makes each of `targets` the `data/` of a node in a new cluster of `members`, which goes on from
 /// the backup's block `head`. The first must pass `check`. The targets share what never changes by
-/// hard links. The operator's `commands` hold from the start.
+/// hard links. The operator's `commands` hold from the start. Returns who may use the new cluster.
 pub fn restore(
     backup: &Path,
     head: u64,
@@ -28,8 +28,8 @@ pub fn restore(
     members: &Members,
     commands: &[Command],
     check: impl Fn() -> Result<()>,
-) -> Result<()> {
-    let Some((first, others)) = targets.split_first() else { return Ok(()) };
+) -> Result<Access> {
+    let (first, others) = targets.split_first().context("a cluster needs nodes")?;
     let (from, to) = (Folders::new(backup), Folders::new(first));
     copy_genesis(&from, &to)?;
     let log = copy_log(&from.log, &to.log, head, members, commands)?;
@@ -37,17 +37,16 @@ pub fn restore(
         folder::remove_all(&Disk::plain(), &to.store)?;
         copy_store(store, &to.store, &to.genesis)?;
         // Up to the new members' entry, so that a check of the store covers every block.
-        apply_log(first, &log, log.end().index - 1)?;
-        check()
+        let access = apply_log(first, &log, log.end().index - 1)?;
+        check().map(|()| access)
     };
     // A store that is past the cut is not taken back: undoing blocks would believe their old
     // values, which may be what is wrong with them.
     let fits = Checkpoint::read(&from.store).is_ok_and(|it| it.position.index < log.end().index);
     let warn = |error: &_| tracing::warn!("{error:#}; making the state again from the genesis");
-    if !fits || start_from(&from.store).inspect_err(warn).is_err() {
-        start_from(&to.genesis)?;
-    }
-    others.iter().try_for_each(|other| share(&to, &Folders::new(other)))
+    let access = fits.then(|| start_from(&from.store).inspect_err(warn).ok()).flatten();
+    let access = access.map_or_else(|| start_from(&to.genesis), Ok)?;
+    others.iter().try_for_each(|other| share(&to, &Folders::new(other))).map(|()| access)
 }
 
 /// Makes a log of the entries before block `head + 1`, and one that names the new members.
@@ -102,7 +101,7 @@ fn copy_log(
 }
 
 /// Brings the store in `data` up to the entry `last`.
-pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<()> {
+pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<Access> {
     let ledger = Ledger::open_to_apply(data, log.clone())?;
     let mut report = Report::new("applying", "blocks", log.end().block);
     while ledger.position().index < last {
@@ -112,7 +111,8 @@ pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<()> {
         }
         report.show(ledger.head_number());
     }
-    Ok(ledger.store().flush()?)
+    ledger.store().flush()?;
+    Ok(ledger.cluster().access().clone())
 }
 
 fn share(from: &Folders, to: &Folders) -> Result<()> {

@@ -3,12 +3,13 @@
 use alloy_eips::BlockId;
 use alloy_primitives::U64;
 use forewarn_block::Block;
+use forewarn_cluster::ClientRole::Read;
 
 use crate::budget::{Claim, Pinned};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::SMALL_BYTES_MAX;
-use crate::objects::{block_bytes, receipt_bytes, transaction_bytes};
+use crate::objects::{HEADER_BYTES, block_bytes, receipt_bytes, transaction_bytes};
 use crate::protocol::Params;
 use crate::request::Request;
 
@@ -16,9 +17,16 @@ type Place = Option<(Pinned, usize)>;
 
 pub(super) async fn block(request: &Request<'_>, id: BlockId, params: &Params<'_>) -> Result<Json> {
     let full = params.at_most(2)?.optional(1)?.unwrap_or(false);
+    if full {
+        request.client.require(&[Read], "a block with its transactions")?;
+    }
     let Some(block) = request.find_block(id).await? else {
         return Ok(Json::null());
     };
+    // Each hash would give it a receipt, and so the whole ledger.
+    if !request.client.has(Read) {
+        return request.render(HEADER_BYTES, move |json| json.withheld_block(&block)).await;
+    }
     request.render(block_bytes(&block, full), move |json| json.block(&block, full)).await
 }
 

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::args::Filter;
 use crate::attempt::Attempt;
+use crate::clients::{Client, ClientId};
 use crate::error::{Error, Result};
 use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
 
@@ -113,6 +114,11 @@ pub(crate) struct Filters {
 }
 
 pub(super) type Cursors = Vec<(U128, Cursor)>;
+pub(super) type WatchRoom = (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit);
+
+/// A filter's id, and the client that gives it. Only its owner finds a filter.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Handle(pub U128, pub ClientId);
 
 struct Kept {
     cursor: Cursor,
@@ -121,11 +127,13 @@ struct Kept {
     heard: Instant,
     /// It is from the last run, and [another](super::handover) may have moved it since.
     is_doubted: bool,
-    _room: OwnedSemaphorePermit,
+    _room: WatchRoom,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Cursor {
+    #[serde(default)]
+    owner: ClientId,
     topic: Topic,
     /// The first change that no poll has taken.
     next: Place,
@@ -151,16 +159,20 @@ pub(super) fn not_found() -> Error {
 impl Filters {
     pub fn new() -> Self {
         let kept = Mutex::new(Some(HashMap::new()));
-        Self { kept, room: Arc::new(Semaphore::new(WATCHES_MAX)) }
+        Self { kept, room: Arc::new(Semaphore::new(2 * WATCHES_MAX)) }
     }
 
-    /// Room on this node for one more filter or subscription.
-    pub(super) fn reserve(&self, topic: &Topic) -> Result<OwnedSemaphorePermit> {
+    /// Room for one more filter or subscription: on this node, and in its client's half of that.
+    pub(super) fn reserve(&self, client: Option<&Client>, topic: &Topic) -> Result<WatchRoom> {
         let terms = if let Topic::Logs(filter) = topic { filter.terms() } else { 0 };
-        let weight = (1 + terms / WATCH_TERMS) as u32;
-        self.room.clone().try_acquire_many_owned(weight).map_err(|_| {
-            Error::limit(format_args!("too many filters and subscriptions: limit {WATCHES_MAX}"))
-        })
+        let take = |room: &Arc<Semaphore>| {
+            room.clone().try_acquire_many_owned((1 + terms / WATCH_TERMS) as u32).map_err(|_| {
+                Error::limit(format_args!(
+                    "too many filters and subscriptions: limit {WATCHES_MAX}"
+                ))
+            })
+        };
+        Ok((client.map(|it| take(&it.watches)).transpose()?, take(&self.room)?))
     }
 
     fn kept(&self) -> Result<MappedMutexGuard<'_, HashMap<U128, Kept>>> {
@@ -168,18 +180,36 @@ impl Filters {
             .map_err(|_| Error::unavailable("the node is stopping; try another"))
     }
 
-    pub(super) fn install(&self, id: U128, topic: Topic, head: BlockNumHash) -> Result<()> {
+    pub(super) fn install(
+        &self,
+        client: &Client,
+        id: U128,
+        topic: Topic,
+        head: BlockNumHash,
+    ) -> Result<()> {
         let next = topic.start().unwrap_or(Place::after(head.number));
         let (last, is_unsettled, is_polled, firsts, seconds) = Default::default();
         self.keep(
             id,
-            Cursor { topic, next, head, last, is_unsettled, is_polled, firsts, seconds },
-            false,
+            Cursor {
+                owner: client.id,
+                topic,
+                next,
+                head,
+                last,
+                is_unsettled,
+                is_polled,
+                firsts,
+                seconds,
+            },
+            Some(client),
         )
     }
 
-    fn keep(&self, id: U128, cursor: Cursor, is_doubted: bool) -> Result<()> {
-        let (_room, now) = (self.reserve(&cursor.topic)?, Instant::now());
+    /// With no `client`, it is from the last run.
+    fn keep(&self, id: U128, cursor: Cursor, client: Option<&Client>) -> Result<()> {
+        let is_doubted = client.is_none();
+        let (_room, now) = (self.reserve(client, &cursor.topic)?, Instant::now());
         self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, is_doubted, _room });
         Ok(())
     }
@@ -194,9 +224,16 @@ impl Filters {
         }
     }
 
-    pub(super) fn obey(&self, id: U128, order: Order) -> Result<Outcome> {
+    pub fn keep_only(&self, is_client: impl Fn(ClientId) -> bool) {
+        if let Ok(mut kept) = self.kept() {
+            kept.retain(|_, kept| is_client(kept.cursor.owner));
+        }
+    }
+
+    pub(super) fn obey(&self, Handle(id, client): Handle, order: Order) -> Result<Outcome> {
         let mut all = self.kept()?;
-        let outcome = all.get_mut(&id).ok_or_else(not_found)?.obey(order);
+        let kept = all.get_mut(&id).filter(|kept| kept.cursor.owner == client);
+        let outcome = kept.ok_or_else(not_found)?.obey(order);
         if outcome.is_none() || matches!(order, Order::Remove) {
             all.remove(&id);
         }
@@ -210,7 +247,7 @@ impl Filters {
 
     /// Their polls wait for [`Self::confirm`].
     pub(super) fn take_over(&self, cursors: Cursors) {
-        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, true));
+        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, None));
     }
 
     pub(super) fn confirm(&self, are_sound: bool) {

@@ -7,6 +7,7 @@ use alloy_eips::BlockId;
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 use forewarn_block::Included;
+use forewarn_cluster::ClientRole::Read;
 use forewarn_evm::{CallError, Sandbox};
 use forewarn_types::BlockEnv;
 
@@ -44,6 +45,10 @@ type Ran<T> = std::result::Result<T, CallError>;
 
 pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse(request, params, identity).await?;
+    // web3.js tries each payment this way before it sends it.
+    if call.from.is_none() || call.gas_price.or(call.max_fee_per_gas).is_none() {
+        request.client.require(&[Read], "a call that lacks a payment's sender and fee")?;
+    }
     let call = |sandbox: &mut Sandbox| sandbox.call(call).map(Json::of_data);
     run(request, &request.api.pools.calls, setting, call).await
 }
@@ -98,7 +103,7 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
     let options = params.at_most(2)?.optional(1)?.unwrap_or_default();
     let found = request.find_transaction(params.required(0)?).await?;
     let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
-    let block = block.counted(&request.api.budget)?;
+    let block = block.counted(&request.client.budget)?;
     let setting = Setting::replaying(block.clone(), index, index + 1);
     let trace =
         move |sandbox: &mut Sandbox| trace(sandbox, &block.transactions[index], &options).map(Json);
@@ -143,7 +148,7 @@ fn within<T>(
 
 async fn traceable(request: &Request<'_>, id: BlockId) -> Result<Pinned> {
     let block = request.find_block(id).await?.ok_or_else(|| Error::no_block_to_trace(id))?;
-    block.counted(&request.api.budget)
+    block.counted(&request.client.budget)
 }
 
 /// The arguments of `eth_call`: a call, a block, state overrides and block overrides.
@@ -154,7 +159,14 @@ async fn parse(
 ) -> Result<(TransactionRequest, Setting)> {
     let (call, state, block) =
         (params.at_most(4)?.required(0)?, params.optional(2)?, params.optional(3)?);
-    let setting = Setting::at(request, read_block(params.optional(1)?.unwrap_or_default())).await?;
+    let id: BlockId = params.optional(1)?.unwrap_or_default();
+    if !(matches!((&state, &block), (None, None)) && (id.is_latest() || id.is_pending())) {
+        request.client.require(
+            &[Read],
+            "a call with overrides, or at a block other than `latest` or `pending`,",
+        )?;
+    }
+    let setting = Setting::at(request, read_block(id)).await?;
     Ok((call, Setting { state, block, ..setting }))
 }
 
@@ -194,8 +206,8 @@ async fn run<T: Send + 'static>(
 ) -> Result<T> {
     let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
     let Setting { height, env, replay, state, block } = setting;
-    let spare = request.api.budget.hold();
-    let work = request.api.work(pool, move |room, deadline| {
+    let spare = request.client.budget.hold();
+    let work = request.api.work(request.client, pool, move |room, deadline| {
         let (mut view, mut room) = (ledger.at(height)?, |bytes| room.fit(bytes).is_ok());
         let mut sandbox =
             Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);

@@ -12,16 +12,17 @@ use alloy_primitives::{B256, U128};
 use forewarn_block::{Block, LogRef};
 use forewarn_ledger::Ledger;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use super::cursors::Topic;
+use super::cursors::{Topic, WatchRoom};
 use super::logs;
 use super::seams::Join;
 use super::sleepers::Sleepers;
 use crate::Backend;
 use crate::api::Api;
 use crate::budget::{Claim, Hold, Pinned};
+use crate::clients::Client;
 use crate::error::Result;
 use crate::json::Json;
 use crate::limits::{FEED_SILENCE_MAX, STALL_TIMEOUT, SUBSCRIBER_LAG_MAX};
@@ -117,6 +118,7 @@ impl Pings {
 
 pub(super) struct Feed {
     pub id: U128,
+    pub client: Arc<Client>,
     pub topic: Topic,
     /// Unless the client's own query gets further.
     pub next: u64,
@@ -125,7 +127,7 @@ pub(super) struct Feed {
     pub heads: watch::Receiver<u64>,
     pub sleepers: Arc<Sleepers>,
     pub outbox: mpsc::Sender<Notice>,
-    pub _room: OwnedSemaphorePermit,
+    pub _room: WatchRoom,
 }
 
 impl Feed {
@@ -193,7 +195,7 @@ impl Feed {
             }
             let search = || {
                 let (ledger, filter) = (ledger.clone(), filter.clone());
-                api.work(&api.pools.scans, move |_, deadline| {
+                api.work(&self.client, &api.pools.scans, move |_, deadline| {
                     let mut found = Vec::new();
                     for number in
                         ledger.blocks_with_logs(from..=head, &filter.addresses, &filter.topics)?
@@ -225,7 +227,7 @@ impl Feed {
 
     async fn deliver(&self, api: &Api, next: u64) -> Fed {
         let ledger = api.backend.ledger().ok_or(GONE)?;
-        let fetch = || patiently(|| api.block(&ledger, next));
+        let fetch = || patiently(|| api.block(&self.client, &ledger, next));
         let (mut block, mut sent) = (fetch().await?, 0);
         while self.items(&block).nth(sent).is_some() {
             // A feed that waits does not keep its block in memory.

@@ -67,7 +67,7 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
             reward: (!percentiles.is_empty()).then_some(rewards),
         }))
     };
-    request.api.work(&request.api.pools.scans, work).await
+    request.api.work(request.client, &request.api.pools.scans, work).await
 }
 
 /// The tip at each percentile of the block's gas.

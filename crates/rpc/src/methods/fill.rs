@@ -75,7 +75,11 @@ pub(super) fn explain(request: &Request, error: Error) -> Error {
         return error;
     }
     request.hand_back();
-    Error::new(DO_NOT_SIGN, format_args!("not filled in: {}", error.message))
+    not_filled(Error { data: None, ..error })
+}
+
+pub(crate) fn not_filled(error: Error) -> Error {
+    Error { code: DO_NOT_SIGN, message: format!("not filled in: {}", error.message), ..error }
 }
 
 /// A sender, as block `head` leaves it.

@@ -21,7 +21,7 @@ use forewarn_types::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cursors::{Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found};
+use super::cursors::{Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found};
 use super::logs::{self, Portion};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
@@ -71,6 +71,10 @@ pub(super) fn id(params: &Params) -> Result<U128> {
     Ok(U128::from(params.required::<u128>(0).unwrap_or(0)))
 }
 
+fn handle(request: &Request, params: &Params) -> Result<Handle> {
+    Ok(Handle(id(params)?, request.client.id))
+}
+
 pub(super) async fn new_blocks(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     params.at_most(0)?;
     install(request, Topic::Blocks).await
@@ -83,13 +87,13 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
     let (id, head) = (new_id(request.api.id), request.identify(request.current().await?).await?);
-    request.api.filters.install(id, topic, head).map(|()| Json::of(id))
+    request.api.filters.install(request.client, id, topic, head).map(|()| Json::of(id))
 }
 
 /// Has the filter's keeper carry out `order`.
-async fn give(api: &Api, id: U128, order: Order) -> Result<Outcome> {
-    let keeper = id.byte(0);
-    if keeper == api.id || !id.bit(127) {
+async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
+    let keeper = id.0.byte(0);
+    if keeper == api.id || !id.0.bit(127) {
         return api.filters.obey(id, order);
     }
     if !api.backend.has_peer(keeper) {
@@ -105,11 +109,11 @@ pub(super) fn obey(request: &Request, params: &Params) -> Result<Json> {
 }
 
 pub(super) async fn uninstall(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    Ok(Json::of(give(request.api, id(params)?, Order::Remove).await.is_ok()))
+    Ok(Json::of(give(request.api, handle(request, params)?, Order::Remove).await.is_ok()))
 }
 
 pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (id, head) = (id(params)?, request.current().await?);
+    let (id, head) = (handle(request, params)?, request.current().await?);
     let found = give(request.api, id, Order::LookAtAll(request.attempt)).await?;
     let Outcome::Found { topic: Topic::Logs(filter), next: unread, .. } = found else {
         return Err(not_found());
@@ -124,7 +128,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 }
 
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let (api, id) = (request.api, id(params)?);
+    let (api, id) = (request.api, handle(request, params)?);
     let head = request.identify(request.current().await?).await?;
     let deadline = Instant::now() + TURN_WAIT;
     loop {
@@ -149,7 +153,7 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
 /// The first changes from `from` on. `None` if another poll has taken them.
 async fn deliver(
     request: &Request<'_>,
-    id: U128,
+    id: Handle,
     topic: Topic,
     from: Place,
     head: BlockNumHash,
@@ -184,7 +188,7 @@ async fn deliver(
 /// Moves the cursor past changes that the reply will have. False if another call has taken them.
 async fn take_changes(
     request: &Request<'_>,
-    id: U128,
+    id: Handle,
     from: Place,
     next: Place,
     head: BlockNumHash,
@@ -216,11 +220,11 @@ async fn search(
     let ledger = request.ledger()?.clone();
     let list =
         move |room: &mut Room, deadline| list(&ledger, &topic, range, portion, room, deadline);
-    request.api.work(&request.api.pools.scans, list).await
+    request.api.work(request.client, &request.api.pools.scans, list).await
 }
 
 /// Tells the keeper what becomes of a poll's changes. A batch or a slow client may take long.
-async fn settle(api: Arc<Api>, id: U128, poll: Poll, mut fate: oneshot::Receiver<Fate>) {
+async fn settle(api: Arc<Api>, id: Handle, poll: Poll, mut fate: oneshot::Receiver<Fate>) {
     let fate = loop {
         match timeout(SILENCE_MAX / 5, &mut fate).await {
             Ok(fate) => break fate.unwrap_or(Fate::Lost),

@@ -96,7 +96,7 @@ pub(super) async fn page(
     let search = move |room: &mut Room, deadline| {
         search(&ledger, &filter, range, portion, &limits, room, deadline)
     };
-    request.api.work(&request.api.pools.scans, search).await
+    request.api.work(request.client, &request.api.pools.scans, search).await
 }
 
 fn search(

@@ -1,4 +1,4 @@
-//! The table of methods.
+//! Runs a call that its client may make. `table` says who may make which.
 
 mod blocks;
 mod claims;
@@ -18,6 +18,7 @@ mod sleepers;
 mod state;
 mod submit;
 mod subscribe;
+pub(crate) mod table;
 mod unapplied;
 
 use alloy_eips::BlockId;
@@ -26,14 +27,16 @@ use alloy_primitives::{Bytes, keccak256};
 pub(crate) use self::claims::Claims;
 pub(crate) use self::cursors::Filters;
 pub(crate) use self::feed::{Feeds, Notice};
+pub(crate) use self::fill::not_filled;
 pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Subscriber, Subscriptions};
 pub(crate) use self::unapplied::Unapplied;
+use crate::clients::usage;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::protocol::Params;
-use crate::request::{Origin, Request};
+use crate::request::Request;
 
 pub(crate) const FILL: &str = "eth_fillTransaction";
 const CLIENT_VERSION: &str = concat!("forewarn/v", env!("CARGO_PKG_VERSION"));
@@ -59,11 +62,10 @@ pub(crate) async fn dispatch(
             params.at_most(0)?;
             Ok(Json::of_quantity(request.ledger()?.spec().chain_id))
         }
-        filters::ORDER if matches!(request.origin, Origin::Peer) => filters::obey(request, params),
-        claims::NOTE if matches!(request.origin, Origin::Peer) => claims::note(request.api, params),
-        handover::WITNESS if matches!(request.origin, Origin::Peer) => {
-            Box::pin(handover::witness(request, params)).await
-        }
+        filters::ORDER => filters::obey(request, params),
+        claims::NOTE => claims::note(request.api, params),
+        handover::WITNESS => Box::pin(handover::witness(request, params)).await,
+        usage::NOTE => usage::note(request.api, params),
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,
     }

@@ -26,8 +26,9 @@ pub(super) async fn report(request: &Request<'_>, params: &Params<'_>) -> Result
     }
     let (status, started) = (api.backend.status(), api.started);
     let report = move || {
-        let (metrics, uptime) = (prometheus::render(), started.elapsed().as_millis());
+        let (metrics, uptime) =
+            (prometheus::render_without_clients(), started.elapsed().as_millis());
         Ok(Json::of(json!({"status": status, "metrics": metrics, "uptimeMillis": uptime})))
     };
-    api.pools.lookups.run(report).await
+    api.pools.lookups.run(request.client.id, report).await
 }

@@ -83,5 +83,5 @@ pub(super) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result
         return Ok(value);
     }
     let view = ledger.at(height)?;
-    request.api.pools.lookups.run(move || Ok(view.value(&key)?)).await
+    request.api.pools.lookups.run(request.client.id, move || Ok(view.value(&key)?)).await
 }

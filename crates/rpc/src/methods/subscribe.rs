@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use alloy_primitives::U128;
+use forewarn_cluster::ClientRole::Read;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -107,13 +108,16 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
             return Err(Error::invalid_params(format_args!("unknown subscription; use {known}")));
         }
     };
+    if !matches!(topic, Topic::Blocks) {
+        request.client.require(&[Read], "a subscription to anything but newHeads")?;
+    }
     let mut active = subscriber.subscriptions.active.lock();
     if active.len() >= SUBSCRIPTIONS_MAX {
         let message =
             format_args!("too many subscriptions: limit {SUBSCRIPTIONS_MAX} a connection");
         return Err(Error::limit(message));
     }
-    let room = request.api.filters.reserve(&topic)?;
+    let room = request.api.filters.reserve(Some(request.client), &topic)?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
     let (heads, sleepers) = request.api.feeds.heads(ledger, &request.api.backend);
@@ -126,6 +130,7 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
     let next = topic.start().map_or(newest + 1, |start| start.block);
     let feed = Feed {
         id,
+        client: request.client.clone(),
         topic,
         next,
         join,

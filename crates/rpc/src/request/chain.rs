@@ -142,7 +142,7 @@ impl Request<'_> {
         let ledger = self.ledger()?;
         let hash = match ledger.block_hash(number) {
             Some(hash) => hash,
-            None => self.api.block(ledger, number).await?.hash,
+            None => self.api.block(self.client, ledger, number).await?.hash,
         };
         Ok(BlockNumHash { number, hash })
     }
@@ -174,8 +174,8 @@ impl Request<'_> {
         match id {
             BlockId::Hash(RpcBlockHash { block_hash, .. }) => {
                 let search = || {
-                    let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
-                    self.api.pools.lookups.run(move || {
+                    let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
+                    self.api.pools.lookups.run(self.client.id, move || {
                         let found = ledger.block_by_hash(block_hash)?;
                         found.map(|block| Pinned::new(block, &budget)).transpose()
                     })
@@ -185,7 +185,7 @@ impl Request<'_> {
             }
             BlockId::Number(tag) => match self.number(tag).await? {
                 number if self.has_block(number).await? => {
-                    self.api.block(ledger, number).await.map(Some)
+                    self.api.block(self.client, ledger, number).await.map(Some)
                 }
                 _ => Ok(None),
             },
@@ -204,12 +204,12 @@ impl Request<'_> {
             if !ledger.may_have_transaction(hash) {
                 return Ok(None);
             }
-            let (ledger, budget) = (ledger.clone(), self.api.budget.clone());
+            let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
             let find = move || {
                 let found = ledger.find_transaction(hash)?;
                 found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
             };
-            self.api.pools.lookups.run(find).await
+            self.api.pools.lookups.run(self.client.id, find).await
         };
         let found = self.find(search, Unknown("transaction", hash)).await?;
         found.map(|place| self.api.vouch(place.0.number()).map(|()| place)).transpose()

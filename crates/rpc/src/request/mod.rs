@@ -4,10 +4,11 @@
 //! is a consistent snapshot.
 
 mod chain;
+mod rights;
 mod sharing;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
 use forewarn_ledger::Ledger;
@@ -26,6 +27,7 @@ use crate::Batch;
 use crate::api::Api;
 use crate::attempt::Attempt;
 use crate::budget::{Claim, Hold};
+use crate::clients::Client;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::{
@@ -52,6 +54,7 @@ pub(crate) enum Origin<'a> {
 
 pub(crate) struct Request<'a> {
     pub api: &'a Arc<Api>,
+    pub client: &'a Arc<Client>,
     pub origin: Origin<'a>,
     pub arrived: Arrival,
     pub attempt: Attempt,
@@ -69,6 +72,8 @@ pub(crate) struct Request<'a> {
     deadline: tokio::time::Instant,
     /// Whether one of them has ended in vain.
     is_behind: AtomicBool,
+    /// Its calls that each kind of quota has refused.
+    over_quota: [AtomicU32; 2],
     /// In a batch with polls.
     sharing: Option<Box<Sharing>>,
     held: Mutex<Held>,
@@ -85,9 +90,16 @@ struct Held {
 
 impl<'a> Request<'a> {
     /// `hold` counts the body.
-    pub fn new(api: &'a Arc<Api>, origin: Origin<'a>, hold: Hold, arrived: Instant) -> Self {
+    pub fn new(
+        api: &'a Arc<Api>,
+        client: &'a Arc<Client>,
+        origin: Origin<'a>,
+        hold: Hold,
+        arrived: Instant,
+    ) -> Self {
         Self {
             api,
+            client,
             origin,
             arrived: Arrival { earliest: arrived, is_relayed: false },
             attempt: Attempt::default(),
@@ -99,6 +111,7 @@ impl<'a> Request<'a> {
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
             is_behind: AtomicBool::new(false),
+            over_quota: Default::default(),
             sharing: None,
             held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
         }
@@ -107,6 +120,11 @@ impl<'a> Request<'a> {
     /// Makes it fail at once, and change nothing, as it would at a recovering node.
     pub fn turn_away(&mut self) {
         self.ledger = Err(CLOSING);
+    }
+
+    /// Keeps the chain from a request that was admitted while the node was recovering.
+    pub fn keep_recovering(&mut self) {
+        self.ledger = Err(RECOVERING);
     }
 
     /// Empty if the body holds only notifications.
@@ -118,7 +136,7 @@ impl<'a> Request<'a> {
         };
         let calls = body.calls();
         if let Err(error) = self.take_on(&body).await {
-            return Reply::refusal_of(&body, &error, self.api.budget.hold());
+            return Reply::refusal_of(&body, &error, self.client.budget.hold());
         }
         let is_only = |method| matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == method));
         // web3.py asks for the chain's id after each payment, and reports the payment as failed if five
@@ -145,6 +163,7 @@ impl<'a> Request<'a> {
             }
             _ => self.answer_batch(calls).await,
         };
+        self.slow_a_storm(calls.len()).await;
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
         let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
@@ -224,6 +243,7 @@ impl<'a> Request<'a> {
 
     pub async fn answer(&self, call: &Call<'_>) -> Result<Json> {
         let (method, params) = call.open()?;
+        self.permit(&method, call.known)?;
         let answer = methods::dispatch(self, &method, params).await;
         // A revert's data is as large as the contract likes.
         if let Err(error) = &answer {
@@ -303,7 +323,7 @@ impl<'a> Request<'a> {
 
     /// Counts what a read keeps while it waits.
     pub fn reserve(&self, bytes: usize) -> Result<Hold> {
-        let mut hold = self.api.budget.hold();
+        let mut hold = self.client.budget.hold();
         hold.grow(bytes, Claim::Read).then_some(hold).ok_or_else(Error::out_of_memory)
     }
 

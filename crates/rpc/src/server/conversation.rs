@@ -2,9 +2,11 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
 use http::StatusCode;
 use tokio::io;
 use tokio::net::TcpStream;
@@ -20,6 +22,7 @@ use super::response::Response;
 use super::socket::{Input, Output, Wire};
 use super::turns::Turns;
 use crate::budget::Hold;
+use crate::clients::Client;
 use crate::error::Error;
 use crate::request::RECOVERING;
 use crate::seat::Seat;
@@ -33,7 +36,7 @@ enum Ending {
     Last,
     /// The client has sent nothing more, so a plain close loses no reply.
     Quiet,
-    Upgrade,
+    Upgrade(Arc<Client>),
 }
 
 impl Server {
@@ -63,7 +66,10 @@ impl Server {
         let mut turns = Turns::new(self, &mut outbox);
         let ending = self.requests(&mut input, &mut turns, seat).await.unwrap_or_else(|broken| {
             if let Broken::Refused(status, error) = broken {
-                turns.push_ready(Response::refusal(status, error), Some(Manner::LAST));
+                turns.push_ready(
+                    Response::refusal(status, error).read_by(self.readers_of_all()),
+                    Some(Manner::LAST),
+                );
             }
             Ending::Last
         });
@@ -73,7 +79,9 @@ impl Server {
         match ending {
             Ending::Quiet if !is_over => {}
             Ending::Last | Ending::Quiet => _ = Box::pin(close(&mut input, &mut outbox)).await,
-            Ending::Upgrade => Box::pin(self.websocket(&mut input, &mut outbox, seat)).await,
+            Ending::Upgrade(client) => {
+                Box::pin(self.websocket(&client, &mut input, &mut outbox, seat)).await
+            }
         }
         outbox.settle().await;
     }
@@ -91,38 +99,45 @@ impl Server {
         loop {
             turns.room().await?;
             let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
-            let Some(head) = next.await? else { return Ok(Ending::Quiet) };
+            let Some(mut head) = next.await? else { return Ok(Ending::Quiet) };
             // Not by its end, which the client may have had no room to send.
             let arrived = input.arrived();
+            let (pass, readers) = self.admit(&mut head, input.from);
             let stamp =
                 head.time_ms.map(|ms| self.clocks.note(input.from, head.target.stamped(), ms));
-            let body = self.body(&head, input, turns, seat).await?;
+            let client = pass.as_ref().ok().map(|pass| &*pass.client);
+            let body = self.body(&head, client, input, turns, seat).await?;
             let Head { target, manner, .. } = head;
-            match (target, body) {
-                (_, Err((status, error))) => {
-                    turns.push_ready(Response::refusal(status, error), Some(manner));
+            match (target, pass, body) {
+                (_, Err(refusal), _) => turns.push_ready(refusal.read_by(readers), Some(manner)),
+                (_, _, Err((status, error))) => {
+                    turns.push_ready(
+                        Response::refusal(status, error).read_by(readers),
+                        Some(manner),
+                    );
                 }
                 // A library that reconnects repeats the payments that were in flight, and would hand
                 // its caller this node's refusal of one that is made. Turned away, it tries again.
-                (Target::WebSocket(Ok(_)), _) if self.api.backend.ledger().is_none() => {
+                (Target::WebSocket(Ok(_)), Ok(pass), _) if !pass.is_current => {
                     let error = Error::unavailable(RECOVERING);
                     let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
                     turns.push_ready(refusal, Some(manner));
                 }
-                (Target::WebSocket(Ok(key)), _) => {
+                (Target::WebSocket(Ok(key)), Ok(pass), _) => {
                     let accepted = Response::empty(StatusCode::SWITCHING_PROTOCOLS)
                         .with("connection", "upgrade")
                         .with("upgrade", "websocket")
                         .with("sec-websocket-accept", &derive_accept_key(key.as_bytes()));
                     turns.push_ready(accepted, None);
-                    return Ok(Ending::Upgrade);
+                    return Ok(Ending::Upgrade(pass.client));
                 }
-                (target, Ok((body, hold))) => {
+                (target, Ok(pass), Ok((body, hold))) => {
                     let is_call = matches!(target, Target::Post { .. });
                     let share = if is_call { Share::of(&body) } else { Share::read(&body) };
                     let kept = target.bytes();
                     turns.push(
-                        self.respond(target, body, hold, arrived, stamp, seat),
+                        self.respond(target, pass, (body, hold), arrived, stamp, seat)
+                            .map(|response| response.read_by(readers)),
                         Some(manner),
                         share,
                         kept,
@@ -164,10 +179,11 @@ impl Server {
         .await
     }
 
-    /// The inner error leaves the connection fit for another request.
+    /// The inner error leaves the connection fit for another request. With no `client`, nothing is kept.
     async fn body(
         &self,
         head: &Head,
+        client: Option<&Client>,
         input: &mut Input<'_>,
         turns: &mut Turns<'_, '_>,
         seat: &Seat,
@@ -181,7 +197,10 @@ impl Server {
         if head.expects_continue {
             turns.push_ready(Response::empty(StatusCode::CONTINUE), None);
         }
-        let mut intake = Intake::new(&self.api.budget, seat);
+        let mut intake = Intake::new(client.map_or(&self.api.budget, |it| &it.budget), seat);
+        if client.is_none() {
+            intake.discard();
+        }
         let whole = if head.length.is_some_and(|length| length <= input.unread().len()) {
             head.read_body(input, &mut intake, limit).await?
         } else {
@@ -203,7 +222,10 @@ impl Server {
             let error = Error::limit(format_args!("too many connections: limit {limit}"));
             let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
             let mut outbox = Outbox::new(Output::new(&mut output, &input));
-            refusal.with("connection", "close").send(&mut outbox, None);
+            refusal
+                .read_by(self.readers_of_all())
+                .with("connection", "close")
+                .send(&mut outbox, None);
             let _ = close(&mut input, &mut outbox).await;
         }
     }

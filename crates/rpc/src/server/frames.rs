@@ -16,7 +16,7 @@ use super::intake::{Intake, too_large};
 use super::outbox::{Outbox, TURN_BYTES};
 use super::socket::Input;
 use crate::api::Api;
-use crate::budget::Hold;
+use crate::budget::{Budget, Hold};
 use crate::json::Json;
 use crate::limits::STALL_TIMEOUT;
 use crate::reply::{Reply, with_kept};
@@ -37,6 +37,7 @@ pub(super) enum Incoming {
 pub(super) struct Reader<'a, 'b> {
     input: &'a mut Input<'b>,
     api: &'a Api,
+    budget: &'a Budget,
     seat: &'a Seat,
     /// A ping may interrupt it.
     partial: Option<Partial<'a>>,
@@ -51,8 +52,8 @@ struct Partial<'a> {
 }
 
 impl<'a, 'b> Reader<'a, 'b> {
-    pub fn new(input: &'a mut Input<'b>, api: &'a Api, seat: &'a Seat) -> Self {
-        Self { input, api, seat, partial: None }
+    pub fn new(input: &'a mut Input<'b>, api: &'a Api, budget: &'a Budget, seat: &'a Seat) -> Self {
+        Self { input, api, budget, seat, partial: None }
     }
 
     /// Loses its place if cancelled.
@@ -98,7 +99,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             }
             (OpCode::Data(Data::Continue), Some(partial)) => partial,
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), None) => {
-                let intake = Intake::new(&self.api.budget, self.seat);
+                let intake = Intake::new(self.budget, self.seat);
                 Partial {
                     intake,
                     is_text: kind == Data::Text,

@@ -13,6 +13,7 @@ use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
 
 use super::clocks::Stamped;
+use super::gate::{Sender, key_in_header, key_in_path};
 use super::intake::Intake;
 use super::socket::{BUFFER_BYTES_MAX, Input};
 use crate::attempt::Attempt;
@@ -26,6 +27,7 @@ const HEADERS_MAX: usize = 100;
 /// Any of these shows that a request comes through a proxy.
 const PROXY_HEADERS: [&str; 5] =
     ["forewarn-request", "forwarded", "via", "x-forwarded-for", "x-real-ip"];
+const BALANCER_HEADERS: [&str; 3] = ["forewarn-request", "forewarn-try", "forewarn-time"];
 /// viem calls `fetch`, which adds one of these wherever it runs. ethers under Node sends none, and asks
 /// for gzip alone.
 const FETCH_HEADERS: [&str; 4] = ["accept", "user-agent", "sec-fetch-mode", "cf-worker"];
@@ -35,6 +37,7 @@ pub(super) const OVERRUN_MAX: usize = 4;
 /// What a request says before its body.
 pub(super) struct Head {
     pub target: Target,
+    pub sender: Sender,
     /// `None` if the body comes in chunks.
     pub length: Option<usize>,
     pub expects_continue: bool,
@@ -76,11 +79,12 @@ pub(super) enum Target {
 }
 
 impl Target {
+    pub fn is_health(&self) -> bool {
+        matches!(self, Self::Get(path) if [HEALTH, DRAIN].contains(&path.as_str()))
+    }
+
     pub fn stamped(&self) -> Stamped {
-        match self {
-            Self::Get(path) if [HEALTH, DRAIN].contains(&path.as_str()) => Stamped::Check,
-            _ => Stamped::Request,
-        }
+        if self.is_health() { Stamped::Check } else { Stamped::Request }
     }
 
     /// The text that it keeps.
@@ -213,6 +217,18 @@ impl Head {
         };
         let uri = Uri::try_from(request.path.unwrap_or_default())
             .map_err(|_| Broken::malformed("the request's target is no URI"))?;
+        let (key, path) = key_in_path(uri.path());
+        // A proxy may have changed the host. No page can set either header.
+        let is_own = |origin: &[u8]| {
+            let rest = values("host").next().and_then(|host| origin.strip_suffix(host));
+            rest.is_some_and(|it| it.ends_with(b"://")) || lists("sec-fetch-site", "same-origin")
+        };
+        let origin = values("origin").next().filter(|it| !is_own(it));
+        let sender = Sender {
+            keys: [key, values("authorization").next().and_then(key_in_header)],
+            origin: origin.map(|it| String::from_utf8_lossy(it).into()),
+            is_balancer: has_any(&BALANCER_HEADERS),
+        };
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
             "POST" => Target::Post {
@@ -235,10 +251,8 @@ impl Head {
                 _ if !is_websocket_key(&key) => Err("a WebSocket's key is 16 bytes in base64"),
                 _ => Ok(key),
             }),
-            "GET" if uri.path_and_query().is_some_and(|it| it == DRAIN) => {
-                Target::Get(DRAIN.into())
-            }
-            "GET" | "HEAD" => Target::Get(uri.path().into()),
+            "GET" if path == HEALTH && uri.query() == Some("drain") => Target::Get(DRAIN.into()),
+            "GET" | "HEAD" => Target::Get(path.into()),
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.
                 None if values("access-control-request-method").next().is_none() => {
@@ -250,6 +264,7 @@ impl Head {
         };
         Ok(Self {
             target,
+            sender,
             length,
             expects_continue: !is_old && lists("expect", "100-continue"),
             time_ms: values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64),

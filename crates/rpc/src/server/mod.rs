@@ -9,6 +9,7 @@ mod flight;
 mod frames;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod gate;
 mod health;
 mod http;
 mod intake;
@@ -38,6 +39,7 @@ use self::clocks::Clocks;
 use self::files::Share;
 use self::health::Progress;
 use crate::api::Api;
+use crate::clients::usage;
 use crate::limits::DRAIN_TIMEOUT;
 use crate::methods::{Filters, handover};
 use crate::pool::Background;
@@ -158,6 +160,8 @@ async fn serve_clients(
         () = accept => {}
         () = server.vigil.keep() => {}
         () = server.watch_progress() => {}
+        () = server.api.watch_clients() => {}
+        () = usage::tell(&server.api) => {}
         () = server.api.filters.expire() => {}
     }
 

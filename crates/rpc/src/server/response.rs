@@ -12,12 +12,21 @@ use crate::reply::{Reply, with_kept};
 
 pub(super) const JSON: &str = "application/json";
 
+/// The web pages that may read a response.
+pub(super) enum Readers {
+    /// Those that this server has served.
+    Own,
+    Only(String),
+    Any,
+}
+
 pub(super) struct Response {
     pub status: StatusCode,
     /// `None` if the status allows no body.
     pub content: Option<(&'static str, Reply)>,
     /// Whole lines.
     pub headers: String,
+    pub readers: Readers,
     pub body_wanted: bool,
     pub is_proxied: bool,
 }
@@ -28,7 +37,14 @@ impl Response {
     }
 
     pub fn empty(status: StatusCode) -> Self {
-        Self { status, content: None, headers: String::new(), body_wanted: true, is_proxied: false }
+        Self {
+            status,
+            content: None,
+            headers: String::new(),
+            readers: Readers::Own,
+            body_wanted: true,
+            is_proxied: false,
+        }
     }
 
     pub fn refusal(status: StatusCode, error: Error) -> Self {
@@ -40,16 +56,26 @@ impl Response {
         self
     }
 
+    pub fn read_by(self, readers: Readers) -> Self {
+        Self { readers, ..self }
+    }
+
     /// `hold` counts its head, until that has been written.
     pub fn send(self, outbox: &mut Outbox, hold: Option<Hold>) {
-        let Self { status, content, headers, body_wanted, is_proxied } = self;
+        let Self { status, content, headers, readers, body_wanted, is_proxied } = self;
         let mut head = Vec::with_capacity(192 + headers.len());
         let mut put = |parts: &[&str]| parts.iter().for_each(|it| head.extend(it.as_bytes()));
         let reason = status.canonical_reason().unwrap_or_default();
         put(&["HTTP/1.1 ", status.as_str(), " ", reason, "\r\n", &headers]);
         if !status.is_informational() {
-            // The port is public and takes no credentials, so any page may call it.
-            with_date(|date| put(&["access-control-allow-origin: *\r\ndate: ", date, "\r\n"]));
+            match &readers {
+                Readers::Own => {}
+                Readers::Only(origin) => {
+                    put(&["access-control-allow-origin: ", origin, "\r\nvary: origin\r\n"])
+                }
+                Readers::Any => put(&["access-control-allow-origin: *\r\n"]),
+            }
+            with_date(|date| put(&["date: ", date, "\r\n"]));
         }
         if let Some((content_type, body)) = &content {
             put(&["content-type: ", content_type, "\r\ncontent-length: "]);

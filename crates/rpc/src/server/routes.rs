@@ -8,6 +8,7 @@ use metrics::gauge;
 use serde_json::json;
 
 use super::Server;
+use super::gate::Pass;
 use super::http::{DRAIN, HEALTH, Target};
 use super::response::{JSON, Response};
 use crate::attempt::Stamp;
@@ -26,18 +27,22 @@ impl Server {
     pub(super) async fn respond(
         &self,
         target: Target,
-        body: Vec<u8>,
-        hold: Hold,
+        pass: Pass,
+        (body, hold): (Vec<u8>, Hold),
         arrived: Instant,
         stamp: Option<Stamp>,
         seat: &Seat,
     ) -> Response {
         match target {
             Target::Post { attempt, reads_any_size } => {
-                let mut request = Request::new(&self.api, Origin::Http(seat), hold, arrived);
+                let mut request =
+                    Request::new(&self.api, &pass.client, Origin::Http(seat), hold, arrived);
                 (request.attempt, request.arrived) =
                     (attempt, attempt.began(arrived, stamp, &*self.api.backend));
                 request.reads_any_size = reads_any_size;
+                if !pass.is_current {
+                    request.keep_recovering();
+                }
                 let reply = request.reply(&body).await;
                 let status = match reply.is_for_another {
                     true => StatusCode::SERVICE_UNAVAILABLE,

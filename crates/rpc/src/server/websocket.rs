@@ -2,7 +2,8 @@
 //!
 //! However a socket ends, the requests that were read run to their end, and their replies come
 //! before the closing frame. That may take seconds. So when it is the node that ends the socket, it
-//! reads on and turns each request away: one may be the nonce that the others wait for.
+//! reads on and turns each request away: one may be the nonce that the others wait for. Only the
+//! socket of a client that has been removed is cut short.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -25,6 +26,7 @@ use super::frames::{self, Incoming, Reader};
 use super::outbox::{Outbox, come_back};
 use super::socket::Input;
 use crate::budget::Hold;
+use crate::clients::Client;
 use crate::limits::STALL_TIMEOUT;
 use crate::methods::{Notice, Subscriber, Subscriptions};
 use crate::reply::{Fate, Reply};
@@ -35,6 +37,8 @@ use crate::seat::Seat;
 const PING_PERIOD: Duration = Duration::from_secs(30);
 /// How long a stop waits for a client to close its end.
 const STOP_LINGER: Duration = Duration::from_secs(1);
+/// How long a removed client's socket gets to end in good order.
+const REMOVAL_GRACE: Duration = Duration::from_millis(500);
 /// Each write carries the news that a client has gone past one more proxy.
 const PROBE_PERIOD: Duration = Duration::from_millis(25);
 
@@ -44,12 +48,26 @@ type Ending = io::Result<(CloseCode, String)>;
 impl Server {
     pub(super) async fn websocket(
         &self,
+        client: &Arc<Client>,
+        input: &mut Input<'_>,
+        outbox: &mut Outbox<'_>,
+        seat: &Seat,
+    ) {
+        tokio::select! {
+            () = self.serve_socket(client, input, outbox, seat) => {}
+            () = client.ended().then(|()| sleep(REMOVAL_GRACE)) => {}
+        }
+    }
+
+    async fn serve_socket(
+        &self,
+        client: &Arc<Client>,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
     ) {
         let mut withheld = Vec::new();
-        let ending = self.exchange(input, outbox, seat, &mut withheld).await;
+        let ending = self.exchange(client, input, outbox, seat, &mut withheld).await;
         if !withheld.is_empty() {
             let is_open = probe(outbox).await;
             // A client that has left the network refuses nothing either, so its filter must end.
@@ -83,14 +101,16 @@ impl Server {
     /// `withheld` gets the replies with a poll's changes whose client has closed its side, and may have gone.
     async fn exchange(
         &self,
+        client: &Arc<Client>,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
         withheld: &mut Vec<Reply>,
     ) -> Ending {
-        let mut incoming = pin!(unfold(Reader::new(input, &self.api, seat), |mut reader| async {
-            Some((reader.next().await, reader))
-        }));
+        let mut incoming =
+            pin!(unfold(Reader::new(input, &self.api, &client.budget, seat), |mut reader| async {
+                Some((reader.next().await, reader))
+            }));
         // One slot: a feed renders no further than its client has read.
         let (feeds, mut notices) = mpsc::channel(1);
         let subscriptions = Arc::new(Subscriptions::new(feeds));
@@ -99,6 +119,7 @@ impl Server {
         let closing = self.api.closing.child_token();
         let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
         let mut evicted = pin!(self.progress.eviction().cancelled_owned());
+        let mut removed = pin!(client.ended());
         // The requests that came before the ending. The socket is read for as long as they last.
         let (mut awaited, mut has_read_all) = (0, false);
         let mut pinged = 0;
@@ -109,6 +130,9 @@ impl Server {
             if ending.is_none() && evicted.as_mut().poll(context).is_ready() {
                 let reason = "the node no longer follows the chain; connect to another";
                 ending = Some(Ok((CloseCode::Again, reason.into())));
+            }
+            if ending.is_none() && removed.as_mut().poll(context).is_ready() {
+                ending = Some(Ok((CloseCode::Policy, Client::ENDED.into())));
             }
             has_read_all |= ending.is_some() && awaited == 0;
             // Nothing is taken on while the client is slow to read. But requests run on, so that
@@ -131,8 +155,8 @@ impl Server {
                         let is_late = ending.is_some();
                         awaited += usize::from(!is_late);
                         let answer = self.answer(
-                            body,
-                            hold,
+                            client,
+                            (body, hold),
                             arrived,
                             is_late,
                             seat,
@@ -191,14 +215,15 @@ impl Server {
 
     async fn answer(
         &self,
-        body: Vec<u8>,
-        hold: Hold,
+        client: &Arc<Client>,
+        (body, hold): (Vec<u8>, Hold),
         arrived: std::time::Instant,
         is_late: bool,
         seat: &Seat,
         subscriber: Subscriber,
     ) -> (Reply, Subscriber) {
-        let mut request = Request::new(&self.api, Origin::Socket(seat, &subscriber), hold, arrived);
+        let mut request =
+            Request::new(&self.api, client, Origin::Socket(seat, &subscriber), hold, arrived);
         if is_late {
             request.turn_away();
         }

@@ -8,13 +8,15 @@ use std::time::Duration;
 use alloy_primitives::{hex, keccak256};
 use bytes::Bytes;
 use forewarn_block::Block;
+use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_ledger::testing::TestChain;
 use forewarn_ledger::{Ledger, Options};
 use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, Limits, PeerHandler, Role, Status, SubmitError,
 };
-use forewarn_types::NodeId;
 use forewarn_types::alarm::{Alarm, Audience, Board};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, LogId, NodeId, Payload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -140,6 +142,15 @@ impl Cluster {
     /// Commits a block on every node that is not held back.
     pub fn commit(&self, transactions: impl IntoIterator<Item = Bytes>) -> Arc<Block> {
         self.shared.commit(transactions.into_iter().collect())
+    }
+
+    /// Commits an operator's order on every node.
+    pub fn order(&self, command: Command) {
+        let order = Order { by: Orderer::Operator, at_ms: 0, command }.to_bytes();
+        for (chain, _) in &mut self.shared.chains.lock().nodes {
+            let id = LogId { term: 1, index: chain.ledger.position().index + 1 };
+            chain.commit_entries(&[Entry { id, payload: Payload::Command(order.clone()) }]);
+        }
     }
 
     /// Holds a node back, or lets it catch up. Node 0 leads, so only blocks that are to be given up pass it by.

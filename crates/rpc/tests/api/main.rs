@@ -4,6 +4,7 @@
 mod arguments;
 mod balancer;
 mod chain;
+mod clients;
 mod cluster;
 mod crowded;
 mod deliveries;

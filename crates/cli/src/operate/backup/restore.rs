@@ -83,12 +83,20 @@ impl Restoration<'_> {
         start_logging(&Logging::default());
         let noted =
             self.retirements.as_deref().map_or(Ok(None), forewarn_audit::inherit_retirements)?;
-        forewarn_rejoin::restore(self.data, self.head, &data, members, noted.as_slice(), || {
-            if self.verifies {
-                say(check::run(forewarn_audit::verify, nodes[0].dir())?);
-            }
-            Ok(())
-        })?;
+        let access = forewarn_rejoin::restore(
+            self.data,
+            self.head,
+            &data,
+            members,
+            noted.as_slice(),
+            || {
+                if self.verifies {
+                    say(check::run(forewarn_audit::verify, nodes[0].dir())?);
+                }
+                Ok(())
+            },
+        )?;
+        nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
         Ok(forewarn_ledger::read_genesis(self.data)?)
     }
 }

@@ -1,0 +1,72 @@
+//! Whether a call may run: by its client's roles, and then by its quota. One that may not has done nothing.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{Origin, Request};
+use crate::clients::{Kind, Verdict};
+use crate::error::{Error, Result};
+use crate::methods::table::{Class, Method};
+use crate::methods::{self, FILL};
+
+/// A refusal costs about as much as a cheap answer, so a client that asks again at once must be slowed.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
+
+impl Request<'_> {
+    pub(super) fn permit(&self, name: &str, method: Option<&'static Method>) -> Result<()> {
+        if matches!(self.origin, Origin::Peer) {
+            return Ok(());
+        }
+        let method = method.filter(|it| it.class != Class::Peer);
+        self.client.count_call(method);
+        let Some(method) = method else {
+            return self.charge(Kind::Reads, "").and(Err(Error::no_such_method(name)));
+        };
+        let (kind, advice) = match method.class {
+            Class::Payment => {
+                (Kind::Payments, " with the same signed bytes, and do not sign again")
+            }
+            Class::Confirmation => {
+                (Kind::Reads, ". A payment that was sent may be applied, so do not sign again")
+            }
+            _ => (Kind::Reads, ""),
+        };
+        match self.client.require(method.roles, name).and_then(|()| self.charge(kind, advice)) {
+            // The first try may have been let through.
+            Err(_) if kind == Kind::Payments && self.attempt.is_second => {
+                Err(methods::unknown_outcome())
+            }
+            Err(error) if name == FILL && error.is_limit() => Err(methods::not_filled(error)),
+            verdict => verdict,
+        }
+    }
+
+    fn charge(&self, kind: Kind, advice: &str) -> Result<()> {
+        let refused = &self.over_quota[kind as usize];
+        match self.client.quota(kind).take(refused.load(Relaxed)) {
+            Verdict::Admitted { is_urgent: false } => {}
+            Verdict::Admitted { is_urgent: true } => self.api.usage.urgent.notify_one(),
+            Verdict::Refused { wait, per_second } => {
+                refused.fetch_add(1, Relaxed);
+                self.client.count_refusal(Some(kind));
+                let (name, what, ms) = (&self.client.name, kind.name(), wait.as_millis() + 1);
+                let message = format_args!(
+                    "quota exceeded: the client {name} may make {per_second} {what} a second, and this call \
+                     has not run; retry in {ms} ms{advice}"
+                );
+                return Err(Error::limit(message).with_data(json!({"retryAfterMs": ms})));
+            }
+        }
+        Ok(())
+    }
+
+    /// Holds back the reply to so many `calls`, if all were reads past their quota.
+    pub(super) async fn slow_a_storm(&self, calls: usize) {
+        if self.over_quota[Kind::Reads as usize].load(Relaxed) as usize == calls {
+            Box::pin(sleep(REFUSAL_PAUSE)).await;
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! Keys, roles, quotas, owners, origins and balancers.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use forewarn_cluster::ClientRole::{self, Monitor, Pay, Read};
+use forewarn_cluster::{AccessChange, Command, KeyHash, Terms};
+use forewarn_ledger::testing::{REGISTER, Wallet};
+use futures::{SinkExt, StreamExt};
+use reqwest::RequestBuilder;
+use serde_json::{Value, json};
+use tokio::sync::Barrier;
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::connect_async;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+
+use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, eventually, hex};
+use crate::websocket::Client;
+
+async fn closed(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes).await;
+    cluster.order(close());
+    cluster
+}
+
+fn close() -> Command {
+    Command::SetAccess(AccessChange { is_closed: Some(true), ..AccessChange::default() })
+}
+
+fn terms(roles: &[ClientRole], quotas: [u32; 2]) -> Terms {
+    let [payments_per_second, reads_per_second] = quotas.map(NonZeroU32::new);
+    Terms { roles: roles.iter().copied().collect(), payments_per_second, reads_per_second }
+}
+
+/// Returns its key. A quota of 0 is none.
+fn add(cluster: &Cluster, name: &str, roles: &[ClientRole], quotas: [u32; 2]) -> String {
+    let key = format!("fwk_{:032x}", rand::random::<u128>());
+    cluster.order(Command::AddClient(
+        name.into(),
+        KeyHash::of(key.as_bytes()),
+        terms(roles, quotas),
+    ));
+    key
+}
+
+fn post(node: &Node, key: &str, body: &Value) -> RequestBuilder {
+    node.http.post(node.url(&format!("/{key}"))).json(body)
+}
+
+async fn reply(request: RequestBuilder) -> Value {
+    request.send().await.unwrap().json().await.unwrap()
+}
+
+async fn status(request: RequestBuilder) -> u16 {
+    request.send().await.unwrap().status().as_u16()
+}
+
+async fn ask(node: &Node, key: &str, method: &str, params: Value) -> Value {
+    reply(post(node, key, &call(1, method, params))).await
+}
+
+async fn socket(node: &Node, key: &str) -> Client {
+    Client(connect_async(format!("ws://{}/{key}", node.address)).await.unwrap().0)
+}
+
+fn chain_id() -> Value {
+    call(1, "eth_chainId", json!([]))
+}
+
+fn payments(wallet: &mut Wallet, count: usize) -> Value {
+    (0..count)
+        .map(|id| call(id, "eth_sendRawTransaction", json!([hex(wallet.register(1, 1))])))
+        .collect()
+}
+
+/// How many of a batch's calls succeeded. They must be its first.
+fn admitted(replies: &Value) -> usize {
+    let replies = replies.as_array().unwrap();
+    let count = replies.iter().take_while(|it| it["error"].is_null()).count();
+    replies[count..].iter().for_each(|it| assert_error(&it["error"], -32005, "quota exceeded"));
+    count
+}
+
+#[tokio::test]
+async fn a_closed_cluster_takes_a_key_in_three_ways_and_shows_only_its_health_without() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "all", &ClientRole::ALL, [0, 0]));
+    let ways = |key: &str| {
+        let bare = || post(node, "", &chain_id());
+        [post(node, key, &chain_id()), bare().bearer_auth(key), bare().basic_auth("any", Some(key))]
+    };
+    for request in ways(&key) {
+        assert_eq!(reply(request).await["result"], "0x539");
+    }
+    for request in ways(&format!("{key}0")).into_iter().chain(ways("")) {
+        let response = request.send().await.unwrap();
+        assert!(response.status() == 401 && response.headers().contains_key("www-authenticate"));
+        assert!(!response.text().await.unwrap().contains(&key));
+    }
+    for path in ["/", "/metrics", "/status.js"] {
+        assert_eq!(node.get(path).await.status(), 401);
+        assert_eq!(node.get(&format!("/{key}{path}")).await.status(), 200);
+    }
+    assert!(connect_async(format!("ws://{}", node.address)).await.is_err());
+    assert_eq!(node.get("/health").await.status(), 200);
+    let metrics = node.get(&format!("/{key}/metrics")).await.text().await.unwrap();
+    assert!(
+        metrics.contains("forewarn_client_calls_total{client=\"all\",method=\"eth_chainId\"} 3")
+    );
+    assert!(!metrics.contains("fwk_"));
+}
+
+#[tokio::test]
+async fn each_role_has_its_own_methods() {
+    let cluster = closed(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let keys = ClientRole::ALL.map(|role| (role, add(&cluster, role.name(), &[role], [0, 0])));
+    let (from, hash) =
+        (wallet.address, cluster.commit([wallet.register(1, 1)]).transactions[0].hash);
+    let trial = json!({"from": from, "to": REGISTER, "gasPrice": "0x7"});
+    for (roles, method, params) in [
+        (&[Pay][..], "eth_sendRawTransactionSync", json!([hex(wallet.register(1, 2))])),
+        (&[Pay], "eth_fillTransaction", json!([trial])),
+        (&[Pay, Read], "eth_getTransactionReceipt", json!([hash])),
+        (&[Pay, Read], "eth_getBlockByNumber", json!(["0x1", false])),
+        (&[Pay, Read], "eth_estimateGas", json!([trial])),
+        (&[Pay, Read], "eth_call", json!([trial, "latest"])),
+        (&[Read], "eth_call", json!([{"from": from, "to": REGISTER}])),
+        (&[Read], "eth_call", json!([trial, "0x1"])),
+        (&[Read], "eth_estimateGas", json!([trial, "latest", {}])),
+        (&[Read], "eth_getBlockByNumber", json!(["0x1", true])),
+        (&[Read], "eth_getBalance", json!([from])),
+        (&[Read], "eth_getLogs", json!([{}])),
+        (&[Read], "eth_newPendingTransactionFilter", json!([])),
+        (&[Read], "debug_traceTransaction", json!([hash])),
+        (&[Read, Monitor], "forewarn_status", json!([])),
+        (&[Monitor], "forewarn_report", json!([])),
+    ] {
+        for (role, key) in &keys {
+            let answer = ask(node, key, method, params.clone()).await;
+            match roles.contains(role) {
+                true => assert!(!answer["result"].is_null(), "{method}: {answer}"),
+                false => assert_error(&answer["error"], 4100, "needs the role"),
+            }
+        }
+    }
+    let payer = &keys[0].1;
+    let block = &ask(node, payer, "eth_getBlockByNumber", json!(["0x1"])).await["result"];
+    assert_eq!(
+        (&block["transactions"], &block["transactionsWithheld"]),
+        (&json!([]), &json!(true))
+    );
+    assert_eq!(node.get(&format!("/{payer}/metrics")).await.status(), 403);
+    assert_error(
+        &ask(node, payer, "forewarn_noteUsage", json!([])).await["error"],
+        -32601,
+        "not exist",
+    );
+    let mut socket = socket(node, payer).await;
+    socket.0.send(call(1, "eth_subscribe", json!(["logs"])).to_string().into()).await.unwrap();
+    assert_error(&socket.next().await["error"], 4100, "role read");
+    assert!(socket.ask("eth_subscribe", json!(["newHeads"])).await.is_string());
+}
+
+#[tokio::test]
+async fn a_quota_counts_each_call_and_runs_none_that_it_refuses() {
+    let cluster = closed(1).await;
+    let (node, mut wallet, began) = (&cluster.nodes[0], Wallet::new(0), Instant::now());
+    let key = add(&cluster, "bank", &[Pay], [5, 3]);
+    let batch = payments(&mut wallet, 200);
+    let replies = reply(post(node, &key, &batch)).await;
+    let paid = admitted(&replies);
+    assert!((5..=10 + 5 * began.elapsed().as_secs() as usize).contains(&paid), "{paid}");
+    let nonce = ask(node, &key, "eth_getTransactionCount", json!([wallet.address])).await;
+    assert_eq!(nonce["result"], format!("{paid:#x}"));
+
+    sleep(Duration::from_millis(replies[paid]["error"]["data"]["retryAfterMs"].as_u64().unwrap()))
+        .await;
+    assert!(reply(post(node, &key, &batch[paid])).await["result"].is_string());
+
+    let mut socket = socket(node, &key).await;
+    let mut reads = vec![chain_id(); 200];
+    reads.push(call(2, "eth_fillTransaction", json!([{"from": wallet.address}])));
+    socket.0.send(json!(reads).to_string().into()).await.unwrap();
+    let replies = socket.next().await;
+    assert_error(&replies[199]["error"], -32005, "3 reads a second");
+    assert_error(&replies[200]["error"], 3, "not filled in: quota exceeded");
+
+    let second_try = reply(post(node, &key, &batch).header("forewarn-try", "again")).await;
+    assert_error(&second_try[199]["error"], 4, "may still be applied");
+}
+
+#[tokio::test]
+async fn what_a_client_uses_at_one_node_counts_at_the_others() {
+    let cluster = closed(3).await;
+    let [key, other] = ["one", "other"].map(|name| add(&cluster, name, &[Read], [0, 100]));
+    let (batch, began, mut total) = (json!(vec![chain_id(); 100]), Instant::now(), 0);
+    for node in cluster.nodes.iter().cycle() {
+        total += admitted(&reply(post(node, &key, &batch)).await);
+        if total >= 700 {
+            break;
+        }
+    }
+    // All three may have spent the last bucket at once. Counted apart, this would take 1.3 s.
+    assert!(began.elapsed() > Duration::from_millis(3_900), "{:?}", began.elapsed());
+    assert_eq!(admitted(&reply(post(&cluster.nodes[0], &other, &batch)).await), 100);
+}
+
+#[tokio::test]
+async fn only_its_owner_finds_a_filter_through_any_node() {
+    let cluster = closed(2).await;
+    let [owner, other] = ["owner", "stranger"].map(|name| add(&cluster, name, &[Read], [0, 0]));
+    let id =
+        json!([ask(&cluster.nodes[0], &owner, "eth_newBlockFilter", json!([])).await["result"]]);
+    let block = cluster.commit([]);
+    for node in &cluster.nodes {
+        assert_error(
+            &ask(node, &other, "eth_getFilterChanges", id.clone()).await["error"],
+            -32000,
+            "not found",
+        );
+        assert_eq!(ask(node, &other, "eth_uninstallFilter", id.clone()).await["result"], false);
+    }
+    let poll = async || ask(&cluster.nodes[1], &owner, "eth_getFilterChanges", id.clone()).await;
+    assert_eq!(poll().await["result"], json!([block.hash]));
+
+    cluster.order(Command::RemoveClient("owner".into()));
+    assert_eq!(status(post(&cluster.nodes[0], &owner, &chain_id())).await, 401);
+    cluster.order(Command::AddClient(
+        "owner".into(),
+        KeyHash::of(owner.as_bytes()),
+        terms(&[Read], [0, 0]),
+    ));
+    assert_error(&poll().await["error"], -32000, "not found");
+}
+
+#[tokio::test]
+async fn a_socket_ends_with_its_clients_rights_and_outlasts_a_new_quota() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let [gone, lessened, kept] =
+        ["gone", "lessened", "kept"].map(|name| add(&cluster, name, &[Pay, Read], [0, 0]));
+    let (mut waiting, mut kept) = (socket(node, &gone).await, socket(node, &kept).await);
+    cluster.script().gate = Some(Arc::new(Barrier::new(2)));
+    waiting.0.send(payments(&mut Wallet::new(0), 1).to_string().into()).await.unwrap();
+    eventually(async || cluster.script().last_timeout.is_some()).await;
+    cluster.order(Command::ChangeClient("kept".into(), terms(&[Pay, Read], [9, 9])));
+    for (key, order) in [
+        (gone.as_str(), Command::RemoveClient("gone".into())),
+        (&lessened, Command::ChangeClient("lessened".into(), terms(&[Pay], [0, 0]))),
+        ("", close()),
+    ] {
+        let mut socket = socket(node, key).await;
+        cluster.order(order);
+        assert_eq!(socket.close_code().await, CloseCode::Policy);
+    }
+    // Its payment is never answered.
+    assert!(timeout(PATIENT / 4, waiting.0.next()).await.unwrap().is_none_or(|it| it.is_err()));
+    assert_eq!(kept.ask("eth_chainId", json!([])).await, "0x539");
+}
+
+#[tokio::test]
+async fn only_named_origins_and_balancers_are_served() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "shop", &[Pay], [0, 0]));
+    let with = |name, value: &str| post(node, &key, &chain_id()).header(name, value);
+    let shop = "https://shop.example";
+    assert_eq!(status(with("origin", shop)).await, 403);
+    assert_eq!(status(with("origin", &node.url(""))).await, 200);
+    assert_eq!(status(with("forewarn-try", "first")).await, 200);
+    let name = |balancer: &str| {
+        let (origins, balancers) = (Some(vec![shop.into()]), Some(vec![balancer.into()]));
+        cluster.order(Command::SetAccess(AccessChange { is_closed: None, origins, balancers }));
+    };
+    name("127.0.1.0/24");
+    let preflight =
+        node.http.request(reqwest::Method::OPTIONS, node.url("/")).header("origin", shop);
+    for request in [with("origin", shop), preflight.header("access-control-request-method", "POST")]
+    {
+        let response = request.send().await.unwrap();
+        assert!(response.status().is_success());
+        assert_eq!(response.headers()["access-control-allow-origin"], shop);
+    }
+    assert_eq!(status(with("origin", "https://shop.example.net")).await, 403);
+    assert_error(&reply(with("forewarn-try", "first")).await["error"], 4100, "127.0.0.1 sends");
+    assert_eq!(status(node.http.get(node.url("/health")).header("forewarn-time", "1")).await, 200);
+    name("127.0.0.0/24");
+    assert_eq!(status(with("forewarn-try", "first")).await, 200);
+}
+
+#[tokio::test]
+async fn a_recovering_node_serves_its_monitor_and_sends_a_key_that_it_lacks_elsewhere() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "watch", &[Monitor], [0, 0]));
+    let metrics = async |key: &str| node.get(&format!("{key}/metrics")).await.status();
+    assert_eq!(metrics(&format!("/{key}")).await, 200);
+    cluster.script().recovering = true;
+    assert_eq!(metrics(&format!("/{key}")).await, 200);
+    assert_eq!([metrics("").await, metrics("/fwk_new").await], [401, 503]);
+}
