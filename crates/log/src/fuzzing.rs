@@ -9,7 +9,7 @@ use forewarn_types::{Position, tagged};
 
 use crate::base::Base;
 use crate::format::{self, HEADER_BYTES, Link, SEGMENT_MAGIC};
-use crate::{Log, segment};
+use crate::{Log, record, segment};
 
 /// Panics if a decoder does, or if a log that opens does not serve all that it claims. `dir` is an
 /// empty folder, and is left so.
@@ -17,6 +17,7 @@ pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
     let trailer = [bytes.len() as u32, crc32fast::hash(bytes)].map(u32::to_le_bytes);
     let _ = format::decode_footer(&[bytes, trailer.as_flattened()].concat());
     let _ = tagged::read::<Base>(&mut Reader::new(bytes));
+    let _ = (record::decode(bytes), tagged::read::<record::Record>(&mut Reader::new(bytes)));
     let _ = format::decode_number(format::TERM_MAGIC, bytes);
 
     // Each record is a length, a place and a body. What is left over goes in as it is.

@@ -5,7 +5,7 @@
 //! log/base                                    where the log begins, if not at entry 1; see `base.rs`
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
-//! log/garbled                                 see [`Log::garbled_mark`]
+//! log/record                                  that entries may have been lost; see `record.rs`
 //! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
 //!
@@ -26,6 +26,7 @@ mod format;
 pub mod fuzzing;
 mod mark;
 mod reader;
+mod record;
 mod remains;
 mod segment;
 #[cfg(feature = "testing")]
@@ -41,6 +42,7 @@ use catalog::{Catalog, Found, Shared};
 use forewarn_disk::{Disk, Fault};
 use forewarn_types::{Entry, LogId, Members, Payload, Position};
 pub use reader::LogReader;
+pub use record::Loss;
 pub use remains::{BadSectors, Remains};
 pub use writer::LogWriter;
 
@@ -101,7 +103,8 @@ impl Log {
 
     /// Like [`Self::open`], but a segment near the end that is damaged becomes [`Remains`], with all
     /// that follow it, and a damaged term is forgotten. The log must meet their claim before it is
-    /// used for anything else.
+    /// used for anything else. If it may have held entries that nothing names any more, that [`Loss`] is
+    /// recorded before anything is cut.
     pub fn salvage(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
         let found = loop {
             match Catalog::find(dir, &disk) {
@@ -117,7 +120,7 @@ impl Log {
         };
         if found.is_garbled || remains::may_hide_entries(dir, &disk, found.catalog.shape.last())? {
             tracing::warn!("the log's end is unreadable, and may have held entries that committed");
-            disk.replace(Self::garbled_mark(dir), b"")?;
+            Self::mark_loss(dir, &disk, Loss::DamagedEnd)?;
         }
         if let Err(damage @ Error::Damaged { .. }) = read_number(&disk, dir, TERM_FILE) {
             tracing::error!("{damage}; the node does without it");
@@ -125,13 +128,6 @@ impl Log {
         }
         let term = read_number(&disk, dir, TERM_FILE)?;
         Self::start(dir, disk, found, term)
-    }
-
-    /// A file that [`Self::salvage`] makes, before anything is cut or mended, if the log may have
-    /// held entries that nothing names any more: its last write is unreadable and not merely short,
-    /// or it has lost its end.
-    pub fn garbled_mark(dir: &Path) -> PathBuf {
-        dir.join("garbled")
     }
 
     /// Opens a stopped node's log, and changes nothing: a torn last write is left out, not cut.

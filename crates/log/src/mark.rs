@@ -57,11 +57,6 @@ impl LogReader {
         Ok(file)
     }
 
-    /// Durably makes the file [`Log::garbled_mark`].
-    pub fn mark_garbled(&self) -> Result<()> {
-        Ok(self.shared.disk.replace(Log::garbled_mark(&self.shared.dir), b"")?)
-    }
-
     /// Makes the mark survive a power cut. It is written again first, since a sync that failed has left its
     /// page clean, and another would pass without storing it.
     pub fn sync_commit_mark(&self) -> Result<()> {

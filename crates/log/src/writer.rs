@@ -88,7 +88,9 @@ impl LogWriter {
         let reader = || LogReader::new(self.shared.clone());
         match write {
             LogWrite::Term(term) => self.set_term(*term),
-            LogWrite::Copied => reader().mark_garbled(),
+            LogWrite::Copied => {
+                crate::Log::mark_loss(&self.shared.dir, &self.shared.disk, crate::Loss::Unused)
+            }
             LogWrite::TruncateAfter(index) => {
                 reader().keep_if_forced_out(*index, self.term)?;
                 self.truncate_after(*index)

@@ -189,7 +189,7 @@ impl Storm {
         let is_true = uncut.chain([&possible]).any(|it| it.starts_with(&self.entries));
         assert!(is_true, "it serves an entry that it should not have");
 
-        let (disk, mark) = (self.memory.disk(), Log::garbled_mark(DIR.as_ref()));
+        let (disk, mark) = (self.memory.disk(), Log::record_file(DIR.as_ref()));
         let admits_loss = disk.volume().exists(&mark).unwrap();
         println!(
             "started at {}, marked {:?}, {admits_loss}",

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use forewarn_consensus::{Claim, LogShape};
+use forewarn_log::Loss;
 use forewarn_types::{LogId, Members, NodeId, Position};
 
 use crate::{Description, Failure, Order, Reach, Result, Standing};
@@ -93,20 +94,6 @@ pub enum Action {
     Finish,
     /// The last action: no peer and no wait can put this right.
     Fail(Failure),
-}
-
-/// Why a disk may lack what its node once acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Loss {
-    NoLog,
-    /// The log ends before what the node once applied.
-    OldLog,
-    /// The folder is as `init` made it, and the cluster has run.
-    Unused,
-    OtherHistory,
-    BadSectors,
-    FalseRecords,
-    GivenUp,
 }
 
 /// How the last action ended, and how things stand after it.

@@ -25,9 +25,10 @@ mod runner;
 mod shared;
 mod source;
 
-pub use action::{Action, Finding, Input, LogView, Loss, PeerLog, StoreView, Survey};
+pub use action::{Action, Finding, Input, LogView, PeerLog, StoreView, Survey};
 pub use copy::copy_log;
 pub use failure::{Cause, Context, Failure, Result, disk_alarm};
+pub use forewarn_log::Loss;
 pub use host::{Description, Host, Peer, Reach, Standing};
 pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings};
 pub use runner::{Opened, Setup, start};

@@ -70,6 +70,7 @@ impl<H: Host> Runner<'_, H> {
             Action::Tidy => {
                 host.tidy()?;
                 blank::remove_drafts(shared);
+                shared.adopt_record()?;
             }
             Action::Survey => return host.survey().map(Finding::Survey),
             Action::OpenLog { applied_block } => self.log = Some(self.open_log(applied_block)?),

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use forewarn_consensus::{Force, Shown};
-use forewarn_disk::Disk;
+use forewarn_disk::{Disk, Fault};
 use forewarn_log::{Log, LogReader, Remains};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{LogId, NodeId};
@@ -125,8 +125,7 @@ impl Shared {
 
     /// Whether the disk may lack what the node once acknowledged, so that consensus must count it as empty.
     pub fn is_emptied(&self) -> bool {
-        let may_exist = |mark: &PathBuf| !matches!(self.disk.volume().exists(mark), Ok(false));
-        self.is_unmarked_empty.load(SeqCst) || self.marks().iter().any(may_exist)
+        self.is_unmarked_empty.load(SeqCst) || !matches!(self.loss(), Ok(None))
     }
 
     /// Has this run count its disk as emptied until it has caught up.
@@ -134,31 +133,36 @@ impl Shared {
         self.is_unmarked_empty.store(true, SeqCst);
     }
 
-    pub(crate) fn mark(&self, _: Loss) -> Result<()> {
-        let [mark, _] = self.marks();
-        // An attempt that failed in its last sync has left a mark that is not durable.
-        if self.is_unmarked_empty.swap(true, SeqCst)
-            && !forewarn_types::planted("failed-sync-is-believed")
-            || !self.disk.volume().exists(&mark)?
-        {
-            self.disk.replace(mark, b"")?;
+    pub(crate) fn mark(&self, loss: Loss) -> Result<()> {
+        // An attempt that failed in its last sync has left a record that is not durable.
+        if self.is_unmarked_empty.swap(true, SeqCst) || self.loss()?.is_none() {
+            Log::mark_loss(&self.log_dir, &self.disk, loss)?;
         }
         self.is_unmarked_empty.store(false, SeqCst);
         Ok(())
     }
 
-    fn marks(&self) -> [PathBuf; 2] {
-        [self.log_dir.with_file_name("copied"), Log::garbled_mark(&self.log_dir)]
+    /// Fails only on a later version's. What cannot be read or migrated counts as a loss.
+    pub(crate) fn adopt_record(&self) -> Result<()> {
+        let _ = Log::migrate_marks(&self.log_dir, &self.disk);
+        match self.loss() {
+            Err(failure) if failure.fault() == Some(Fault::TooNew) => return Err(failure),
+            Ok(None) | Err(_) => {}
+            Ok(Some(loss)) => {
+                tracing::warn!(?loss, "this disk counts as emptied until it has caught up")
+            }
+        }
+        Ok(())
+    }
+
+    fn loss(&self) -> Result<Option<Loss>> {
+        Ok(Log::loss(&self.log_dir, &self.disk)?)
     }
 
     /// Records that the node has caught up, so its log is its own again.
     pub fn caught_up(&self) -> Result<()> {
         self.is_unmarked_empty.store(false, SeqCst);
-        let removed = self.marks().iter().try_for_each(|mark| {
-            self.disk.volume().remove_file(mark)?;
-            // Or a power cut would bring it back, and count against a disk that is sound.
-            self.disk.sync_dir(mark.with_file_name("."))
-        });
+        let removed = Log::clear_loss(&self.log_dir, &self.disk);
         let remains = self.unread.lock().take().filter(Remains::is_claim_met);
         self.note_unread(false);
         remains.map_or(Ok(()), |mut it| it.discard())?;

@@ -522,7 +522,7 @@ fn a_member_is_replaced_by_a_new_one_that_then_counts() {
 #[test]
 fn an_unused_disk_is_marked_when_it_joins_a_cluster_that_has_run_and_not_in_a_first_start() {
     let mut cluster = Cluster::start(5, u64::MAX);
-    let is_marked = |cluster: &Cluster, id| Log::garbled_mark(&cluster.log_dir(id)).exists();
+    let is_marked = |cluster: &Cluster, id| Log::record_file(&cluster.log_dir(id)).exists();
     assert!(!(0..5).any(|id| is_marked(&cluster, id)));
     cluster.nodes[4] = None;
     std::fs::remove_dir_all(cluster.log_dir(4)).unwrap();

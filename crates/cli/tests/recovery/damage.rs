@@ -96,5 +96,5 @@ fn a_last_write_that_is_unreadable_on_a_majority_stops_the_cluster() {
     }
     succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1,2"]));
     cluster.check();
-    assert!(!Log::garbled_mark(&cluster.data(0).join("log")).exists());
+    assert!(!Log::record_file(&cluster.data(0).join("log")).exists());
 }

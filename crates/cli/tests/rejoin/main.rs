@@ -128,7 +128,7 @@ impl Cluster {
         assert_eq!(client.balance(PAYEE, &self.third), U256::from(3));
         self.devnet.end_node(id, Signal::TERM);
         succeeds(&mut self.devnet.node_command(id, &["verify"]));
-        for leftover in ["rejoin", "damaged", "copied"] {
+        for leftover in ["rejoin", "damaged", "copied", "log/record"] {
             assert!(!self.data(id).join(leftover).exists(), "{leftover} is still there");
         }
     }

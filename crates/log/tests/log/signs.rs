@@ -35,7 +35,7 @@ const RECORD_BYTES: usize = 121;
 
 fn start(subject: &Subject) -> (Remains, bool) {
     let (_, reader) = Log::salvage(subject.dir.path(), subject.disk.clone()).unwrap();
-    (Remains::open(&reader).unwrap(), Log::garbled_mark(subject.dir.path()).exists())
+    (Remains::open(&reader).unwrap(), Log::record_file(subject.dir.path()).exists())
 }
 
 const ELSEWHERE: [(&str, Harm); 5] = [

@@ -114,7 +114,7 @@ impl Files {
             applied: self.store().unwrap_or_default().index,
             commit_mark: self.commit_mark(),
             remains,
-            copied: disk.volume().exists(&Log::garbled_mark(dir)).expect("nothing fails here"),
+            copied: disk.volume().exists(&Log::record_file(dir)).expect("nothing fails here"),
         }
     }
 
