@@ -1,7 +1,7 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
 //! `follower`, `election`, `muster`, `leader`, `roll`, `membership` and `removal`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload};
 
@@ -10,9 +10,7 @@ use crate::follower::Following;
 use crate::leader::Leadership;
 use crate::message::Body;
 use crate::writes::{Stored, Writes};
-use crate::{
-    Boot, Config, Event, LogShape, LogWrite, Message, Origin, Output, Role, Status, Witnessed,
-};
+use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status, Voter};
 
 /// More than 2,000 forced starts skip. A term never falls, so one wild message could otherwise use
 /// up all that there are.
@@ -22,12 +20,8 @@ const TERM_JUMP_MAX: u64 = 1 << 36;
 pub struct Core {
     pub(crate) config: Config,
     pub(crate) id: NodeId,
-    pub(crate) nonce: u64,
+    pub(crate) voter: Voter,
     pub(crate) copied: bool,
-    pub(crate) origin: Origin,
-    pub(crate) remembered: LogId,
-    pub(crate) witnessed: BTreeMap<NodeId, Witnessed>,
-    pub(crate) missed: BTreeSet<NodeId>,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) clock_agreed: bool,
     pub(crate) heir: Option<NodeId>,
@@ -79,33 +73,19 @@ pub(crate) enum Seat {
 
 impl Core {
     /// `now_ms` is any monotonic clock, the same one in every call.
-    pub fn new(config: Config, boot: Boot, now_ms: u64) -> Self {
-        let Boot {
-            id,
-            nonce,
-            term,
-            log,
-            applied,
-            commit_mark,
-            copied,
-            origin,
-            remembered,
-            witnessed,
-            missed,
-        } = boot;
+    /// An order that the `voter` was given by another lapses.
+    pub fn new(config: Config, mut voter: Voter, boot: Boot, now_ms: u64) -> Self {
+        let Boot { nonce, term, log, applied, commit_mark, copied } = boot;
+        (voter.nonce, voter.order) = (nonce, None);
         let term = term.max(log.last().term);
         let commit = applied.min(log.last_index);
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
         let mut core = Self {
             deadline_ms: now_ms + config.turn_ms,
             config,
-            id,
-            nonce,
-            copied: copied || log.last() < remembered,
-            origin,
-            remembered,
-            witnessed,
-            missed,
+            id: voter.id,
+            copied: copied || log.last() < voter.past.remembered,
+            voter,
             clock_agreed: true,
             heir: None,
             now_ms,
@@ -167,7 +147,10 @@ impl Core {
             return self.dismiss_if_removed(from);
         }
         let Message { term, body } = message;
-        if term > self.term + TERM_JUMP_MAX {
+        if body == Body::Dismissed && self.voter.dismissed_by.is_none() {
+            self.ask_others();
+        }
+        if term > self.term + TERM_JUMP_MAX || !self.voter.heeds(now_ms, from, &body) {
             return;
         }
         // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off
@@ -407,7 +390,7 @@ impl Core {
         if let Standing::Trusted { admitted_at } = self.standing
             && self.log.id_at(committed) >= admitted_at
         {
-            self.standing = Standing::CaughtUp;
+            (self.standing, self.voter.has_unread) = (Standing::CaughtUp, false);
             self.outputs.push_back(Output::Event(Event::CaughtUp));
         }
         self.announce_role(role);

@@ -11,7 +11,7 @@ use forewarn_types::{LogId, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
 use crate::muster::Muster;
-use crate::{Force, Origin, Wait};
+use crate::{Force, Shown, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 /// The longest must outlast a term's two syncs on a disk that is only just not stalled.
@@ -31,8 +31,6 @@ pub(crate) struct Campaign {
     pub waiting: Option<Wait>,
     /// All the members that there are, by the operator's word.
     pub word: Option<Vec<NodeId>>,
-    /// The operator's order, and when it lapses.
-    pub force: Option<(Force, u64)>,
     /// Nodes that are not asked, but have polled with a better log: its end, and when that lapses.
     strangers: BTreeMap<NodeId, (LogId, u64)>,
 }
@@ -59,6 +57,10 @@ pub(crate) struct Canvass {
 impl Core {
     pub(crate) fn may_stand(&self) -> bool {
         self.log.voters().contains(self.id) && self.is_healthy() && self.is_term_durable()
+    }
+
+    pub(crate) fn end_campaign(&mut self) {
+        (self.campaign, self.voter.order) = (Campaign::default(), None);
     }
 
     /// Restarts the election timer.
@@ -200,7 +202,7 @@ impl Core {
             muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
         for id in asked.into_iter().filter(|id| votes.get(id) != Some(&true)) {
             let (last, muster) = (self.log.last(), muster.as_ref().map(|nonces| nonces[&id]));
-            self.send(id, Body::Canvass { candidate: self.nonce, last, muster, forced });
+            self.send(id, Body::Canvass { candidate: self.voter.nonce, last, muster, forced });
         }
     }
 
@@ -213,7 +215,7 @@ impl Core {
         muster: Option<u64>,
     ) {
         let entitled = match muster {
-            Some(nonce) => nonce == self.nonce,
+            Some(nonce) => nonce == self.voter.nonce,
             None => self.is_trusted() || planted!(self.config, RecoveringNodeVotes),
         };
         // Voting only by raising the term gives one vote a term without storing for whom.
@@ -247,7 +249,7 @@ impl Core {
         let retry_ms = self.now_ms + self.backed_off(self.config.heartbeat_ms + self.turn_ms(0));
         let Seat::Canvassing(canvass) = &mut self.seat else { return };
         // An old disk can make a node stand twice in one term, with different logs.
-        if candidate != self.nonce {
+        if candidate != self.voter.nonce {
             return;
         }
         if !granted && self.campaign.elections <= HASTY_ELECTIONS_MAX {
@@ -312,21 +314,19 @@ impl Core {
         let loyal_ms = self.config.election_ms.saturating_sub(self.config.heartbeat_ms);
         let hears_leader =
             self.following.leader.is_some() && self.now_ms <= self.following.heard_ms + loyal_ms;
-        Answer {
-            nonce: self.nonce,
+        let disk = Shown {
+            term: self.term,
             last: self.last_to_vote_by(),
             committed: self.log.id_at(self.known_commit()),
-            // A forced start may have given it up before this node recovered.
-            remembered: if self.is_trusted() { LogId::default() } else { self.remembered },
-            witnessed: self.witnessed.clone(),
-            missed: if self.is_trusted() { Default::default() } else { self.missed.clone() },
-            trusted: self.is_trusted(),
-            emptied: self.is_emptied(),
+            copied: self.is_emptied(),
             unused: self.log.is_unused(self.term),
+            is_stuck: false,
+        };
+        Answer {
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             unable: !self.is_healthy(),
-            origin: if self.is_trusted() { Origin::Original } else { self.origin },
             member: self.log.voters().contains(self.id),
+            ..self.voter.answer(disk, self.is_trusted())
         }
     }
 
@@ -346,7 +346,7 @@ impl Core {
 
     /// A number up to `max`, by SplitMix64's finaliser.
     fn draw(&self, max: u64) -> u64 {
-        let mut x = self.nonce ^ self.now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut x = self.voter.nonce ^ self.now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         (x ^ (x >> 31)) % (max + 1)

@@ -4,7 +4,6 @@
 use forewarn_types::{Entry, LogId, NodeId};
 
 use crate::core::{Core, Seat, Standing};
-use crate::election::Campaign;
 use crate::message::{Ack, Admission, Body};
 use crate::{Alarm, Event, Output};
 
@@ -36,7 +35,10 @@ impl Core {
         self.hear_leader(leader, commit);
         if !self.log.contains(previous) {
             let hint = self.log.last_possibly_shared(previous);
-            self.send(leader, Body::Mismatch { nonce: self.nonce, previous: previous.index, hint });
+            self.send(
+                leader,
+                Body::Mismatch { nonce: self.voter.nonce, previous: previous.index, hint },
+            );
             return;
         }
         let matched = previous.index + entries.len() as u64;
@@ -69,7 +71,7 @@ impl Core {
         commit: u64,
         admission: Option<Admission>,
     ) {
-        if let Some(admission) = admission.filter(|admission| admission.nonce == self.nonce) {
+        if let Some(admission) = admission.filter(|admission| admission.nonce == self.voter.nonce) {
             self.following.admission_index.get_or_insert(admission.index);
         }
         self.following.ack_due_to = Some(leader);
@@ -94,7 +96,7 @@ impl Core {
     pub(crate) fn acknowledge(&mut self) {
         if let Some(leader) = self.following.ack_due_to.take() {
             let ack = Ack {
-                nonce: self.nonce,
+                nonce: self.voter.nonce,
                 matched: self.following.matched,
                 durable: self.durably_matched(),
                 trusted: self.is_trusted(),
@@ -116,7 +118,7 @@ impl Core {
         self.following.leader_commit = self.following.leader_commit.max(commit);
         if !self.following.resigned {
             self.seat = Seat::Follower;
-            self.campaign = Campaign::default();
+            self.end_campaign();
             self.following.leader = Some(leader);
             self.following.heard_ms = self.now_ms;
             self.await_leader();

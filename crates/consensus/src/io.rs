@@ -1,7 +1,5 @@
 //! What passes between the core and its driver.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use forewarn_types::alarm::{Code, Public};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, alarm};
 
@@ -10,9 +8,9 @@ use crate::{LogShape, Message};
 /// What a node found when it started. Any of it may be out of date.
 #[derive(Clone, Debug)]
 pub struct Boot {
-    pub id: NodeId,
     /// Names this run of the node, and seeds its timers. Fresh from the operating system: a value
-    /// that repeats would let messages meant for an earlier run vouch for this one.
+    /// that repeats would let messages meant for an earlier run vouch for this one. Nor may it be the
+    /// [`Voter`](crate::Voter)'s, whose votes until now no term records.
     pub nonce: u64,
     /// The last [`LogWrite::Term`], or 0.
     pub term: u64,
@@ -25,20 +23,12 @@ pub struct Boot {
     /// It may lack what this node once promised, so a muster counts the disk as empty until the node
     /// is trusted again.
     pub copied: bool,
-    pub origin: Origin,
-    /// An entry that an earlier run saw commit, by a record that outlasts the log. A log that is worse
-    /// counts as copied, and only a forced muster goes on if every log is.
-    pub remembered: LogId,
-    /// What [`Core::witness`](crate::Core::witness) was last told of each other node, in any run.
-    pub witnessed: BTreeMap<NodeId, Witnessed>,
-    /// The members that had long been silent when `remembered` was noted.
-    pub missed: BTreeSet<NodeId>,
 }
 
 /// What a node has told the others of its disk. One that later shows less of either has gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Witnessed {
-    /// It is durable as the node's next [`Boot::remembered`], which no copy from a peer can move.
+    /// It is durable as the node's next [`Past::remembered`](crate::Past::remembered), which no copy from a peer can move.
     pub noted: LogId,
     /// It is committed, and durable in the node's log. That takes no further sync, so it is more recent.
     pub applied: LogId,

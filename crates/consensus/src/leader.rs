@@ -6,7 +6,6 @@ use bytes::Bytes;
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 
 use crate::core::{Core, Seat, Standing};
-use crate::election::Campaign;
 use crate::membership::Change;
 use crate::message::{Ack, Body};
 use crate::progress::{Progress, Trust};
@@ -138,7 +137,7 @@ impl Core {
             roll: Roll::default(),
             forced,
         });
-        self.campaign = Campaign::default();
+        self.end_campaign();
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         self.others().into_iter().for_each(|id| self.send_heartbeat(id));
     }

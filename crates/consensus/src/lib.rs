@@ -62,7 +62,7 @@ mod progress;
 mod removal;
 mod roll;
 mod shape;
-mod stand_in;
+mod voter;
 mod writes;
 
 pub use self::core::Core;
@@ -77,4 +77,4 @@ pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;
 pub use muster::Force;
 pub use shape::LogShape;
-pub use stand_in::{Shown, StandIn};
+pub use voter::{Order, Past, Reply, Shown, Voter};

@@ -134,16 +134,6 @@ impl Message {
     pub fn is_ordered(&self) -> bool {
         matches!(self.body, Body::Append { .. })
     }
-
-    /// Whether it asks for a vote in a forced muster.
-    pub fn is_forced_canvass(&self) -> bool {
-        matches!(self.body, Body::Canvass { forced: true, .. })
-    }
-
-    /// Whether it tells a node of its removal, which cannot be taken back.
-    pub fn is_dismissal(&self) -> bool {
-        self.body == Body::Dismissed
-    }
 }
 
 impl Wire for Message {

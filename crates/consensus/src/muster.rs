@@ -21,7 +21,7 @@ use forewarn_types::{Entry, LogId, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::election::Poll;
 use crate::message::{Answer, check_sequence};
-use crate::{Origin, Wait, Witnessed};
+use crate::{Order, Origin, Wait, Witnessed};
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
@@ -72,12 +72,17 @@ impl Core {
     }
 
     pub fn witness(&mut self, node: NodeId, told: Witnessed) {
-        self.witnessed.insert(node, told);
+        self.voter.past.witnessed.insert(node, told);
     }
 
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
-    pub fn force(&mut self, now_ms: u64, force: Force) {
-        self.campaign.force = Some((force, now_ms + Force::LAPSE_MS));
+    pub fn force(&mut self, now_ms: u64, order: impl Into<Order>) {
+        self.voter.force(now_ms, order.into());
+    }
+
+    /// See [`Voter::has_unread`](crate::Voter::has_unread).
+    pub fn set_unread(&mut self, has_unread: bool) {
+        self.voter.has_unread = has_unread;
     }
 
     /// Answers a [`Wait::NewestUnable`] with the `entries` that follow `last` in that node's log, so
@@ -101,7 +106,10 @@ impl Core {
     }
 
     fn forced_by(&self) -> Option<&Force> {
-        self.campaign.force.as_ref().filter(|(_, until_ms)| self.now_ms < *until_ms).map(|it| &it.0)
+        self.voter
+            .order(self.now_ms)
+            .filter(|_| !self.voter.abstains(self.now_ms))
+            .map(|it| &it.force)
     }
 
     /// Whose answers are weighed. A member that was named as lost still counts if it does answer.

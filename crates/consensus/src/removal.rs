@@ -10,9 +10,8 @@ use std::collections::BTreeSet;
 use forewarn_types::{Members, NodeId, Register};
 
 use crate::core::{Core, Seat, Standing};
-use crate::election::Campaign;
 use crate::message::Body;
-use crate::{Event, Output, StandIn};
+use crate::{Event, Output};
 
 impl Core {
     /// Ends this node's part. [`Event::Removed`] follows.
@@ -21,7 +20,8 @@ impl Core {
             return;
         }
         self.step_down();
-        (self.following.leader, self.campaign) = (None, Campaign::default());
+        self.following.leader = None;
+        self.end_campaign();
         self.announce();
         (self.seat, self.deadline_ms) = (Seat::Halted, u64::MAX);
         self.outputs.push_back(Output::Event(Event::Removed));
@@ -51,7 +51,7 @@ impl Core {
     /// so once the node has caught up, in this run or in the one that it remembers.
     fn knows_cluster(&self) -> bool {
         self.standing == Standing::CaughtUp
-            || self.remembered.index > 0 && self.log.last() >= self.remembered
+            || self.voter.past.remembered.index > 0 && self.log.last() >= self.voter.past.remembered
     }
 
     /// The index of the entry that follows the removal of `id`, and repeats it, or of its bar.
@@ -87,8 +87,13 @@ impl Core {
     pub(crate) fn ask_without_standing(&mut self) {
         let has_joined = self.log.rosters().iter().any(|(_, members)| !members.contains(self.id));
         if !self.log.voters().contains(self.id) || has_joined && !self.is_healthy() {
-            let poll = StandIn::poll(self.log.id_at(self.known_commit()), self.remembered).body;
-            self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
+            self.ask_others();
         }
+    }
+
+    /// Each that knows this node to be removed says so.
+    pub(crate) fn ask_others(&mut self) {
+        let poll = self.voter.poll(self.log.id_at(self.known_commit())).body;
+        self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
     }
 }

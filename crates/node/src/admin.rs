@@ -132,13 +132,11 @@ impl Node {
             }
             Request::Force { members, lost, running } => {
                 let force = Force { members: members.clone(), lost: lost.clone() };
-                let (recovery, now_ms) = (&self.site.recovery, self.site.now_ms());
-                recovery.force(
-                    now_ms,
-                    forewarn_recovery::Order { force: force.clone(), running: running.clone() },
-                );
-                let replica = self.replica.get().filter(|_| !recovery.abstains_from_force(now_ms));
-                replica.inspect(|replica| replica.replication.force(force));
+                let order = forewarn_replication::Order { force, running: running.clone() };
+                self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
+                if let Some(replica) = self.replica.get() {
+                    replica.replication.force(order, self.site.recovery.has_unread());
+                }
                 return Ok(Value::Null);
             }
             Request::LastForced => {

@@ -168,7 +168,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
         node.site.recovery.caught_up().unwrap_or_else(|error| tracing::warn!("{error}"));
         router.gateway().applied(log.shape().id_at(ledger.position().index).term);
-        node.remembered.clone().keep(log.clone(), ledger.clone())?;
+        crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
         self.replica.auditor.caught_up();

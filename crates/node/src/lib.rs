@@ -46,14 +46,14 @@ use anyhow::Context;
 use forewarn_config::{FolderLock, NodeConfig, NodeFolder};
 use forewarn_disk::Disk;
 use forewarn_peers::{Credentials, Peers};
+use forewarn_recovery::NodeRecord;
 use forewarn_rejoin::Site;
-use forewarn_replication::StandIn;
+use forewarn_replication::EarlyVoting;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
 pub use crate::memory::machine_memory;
-use crate::remembered::Remembered;
 use crate::replica::Replica;
 pub use crate::signals::StopSignals;
 
@@ -81,9 +81,9 @@ struct Node {
     is_restarting: Arc<AtomicBool>,
     removed: Arc<AtomicBool>,
     leaves: strength::Leaves,
-    remembered: Remembered,
-    /// Shows what the node remembers, until its start has got far enough to say more.
-    witness: Mutex<Option<StandIn>>,
+    remembered: Arc<NodeRecord>,
+    /// Holds the node's voter until replication takes it over.
+    voting: Arc<EarlyVoting>,
     pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
@@ -156,7 +156,7 @@ impl Node {
         }
         let credentials =
             Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
-        let remembered = Remembered::new(&folder, config.id, &credentials);
+        let remembered = Arc::new(remembered::read(&folder, config.id, &credentials)?);
         let authority = credentials.authority().into();
         let options = forewarn_peers::Options {
             id: config.id,
@@ -170,8 +170,10 @@ impl Node {
         let is_removed = folder.is_removed()?;
         // Before anything touches `data/`, which may hang: old disks that do not name this node would
         // otherwise start without what it remembers.
-        let witness =
-            (!is_removed).then(|| StandIn::start(&peers, &remembered.past(), || None, || ()));
+        let voting = EarlyVoting::start(&peers, remembered.past.clone())?;
+        if is_removed {
+            voting.end();
+        }
         let (disk, pinned) = volumes::pin(&folder, disk)?;
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
@@ -189,7 +191,7 @@ impl Node {
             removed: Arc::new(is_removed.into()),
             leaves: strength::Leaves::numbered_from(started_ms),
             remembered,
-            witness: witness.into(),
+            voting,
             pinned,
             authority,
             program,

@@ -2,18 +2,18 @@
 //! with the feature `planted-bugs` has them; docs/promises.md lists them all.
 
 use forewarn_log::LogWriter;
-use forewarn_replication::{Bug, Options};
+use forewarn_replication::{Bug, Options, Voter};
 use forewarn_types::{Position, planted};
 
 use crate::Node;
 
 const UNSYNCED_ENTRIES: u64 = 8;
 
-pub(crate) fn in_consensus(mut options: Options) -> Options {
+pub(crate) fn in_consensus(mut options: Options, voter: &mut Voter) -> Options {
     options.config.bug = planted("vote-while-recovering").then_some(Bug::RecoveringNodeVotes);
     if planted("receipt-before-fsync") {
         // The note is among the writes that are lost. Otherwise the cluster would stop.
-        options.remembered = Default::default();
+        voter.past.remembered = Default::default();
     }
     options
 }

@@ -6,11 +6,11 @@ use std::sync::atomic::AtomicBool;
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
 use forewarn_ledger::Ledger;
-use forewarn_log::LogReader;
+use forewarn_log::{Log, LogReader};
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_recovery::{Opened, Standing};
 use forewarn_rejoin::Server;
-use forewarn_replication::{Abstention, Events, Replication, Role, StandIn};
+use forewarn_replication::{Events, Replication, Role, Shown, StartingNode};
 use forewarn_types::alarm::Alarm;
 use parking_lot::Mutex;
 
@@ -38,6 +38,20 @@ pub(crate) struct Replica {
     pub correction: Mutex<Option<(u64, Lattice)>>,
 }
 
+impl StartingNode for Node {
+    fn shown(&self) -> Option<Shown> {
+        self.site.recovery.shown()
+    }
+
+    fn has_unread(&self) -> bool {
+        self.site.recovery.has_unread()
+    }
+
+    fn dismissed(&self) {
+        self.take_dismissal();
+    }
+}
+
 impl Replica {
     pub fn open(node: &Arc<Node>) -> anyhow::Result<(Self, Events)> {
         let Node { config, peers, site, .. } = &**node;
@@ -51,17 +65,16 @@ impl Replica {
         if node.remembered.is_unread {
             site.recovery.count_as_emptied();
         }
-        let (origin, own) = (node.remembered.origin(&node.folder), site.clone());
-        let abstention = Abstention::when(move || own.recovery.abstains_from_force(own.now_ms()));
-        let past = forewarn_replication::Options { origin, abstention, ..node.remembered.past() };
-        let (own, dismissed) = (node.clone(), node.clone());
-        let shown =
-            move || own.site.recovery.shown(own.site.now_ms()).filter(|_| !own.is_removed());
-        drop(node.witness.lock().take());
-        let stand_in = StandIn::start(peers, &past, shown, move || dismissed.take_dismissal());
-        let Opened { writer, reader, store: ledger } = site.recover(&options, past.remembered)?;
-        let copied = site.recovery.is_emptied();
-        drop(stand_in);
+        let log = forewarn_ledger::Folders::new(&node.folder.data()).log;
+        let origin =
+            node.remembered.origin(Log::has_commit_mark(&log) || Log::has_damaged_mark(&log));
+        node.voting.with(|voter, _| voter.origin = origin);
+        node.voting.speak_for(node.clone());
+        let order = || node.voting.with(|voter, now_ms| voter.order(now_ms).cloned()).flatten();
+        let Opened { writer, reader, store: ledger } =
+            site.recover(&options, node.remembered.past.remembered, &order)?;
+        let (copied, mut voter) = (site.recovery.is_emptied(), node.voting.end());
+        voter.has_unread = site.recovery.has_unread();
         let damaged = node.damaged.clone();
         site.keep_up(&ledger, &reader, move || {
             damaged.send_replace(true);
@@ -75,14 +88,14 @@ impl Replica {
         let router = Router::start(peers.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options = forewarn_replication::Options { copied, ..past };
+        let options = forewarn_replication::Options { copied, ..Default::default() };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
-            crate::planted::in_consensus(options),
+            crate::planted::in_consensus(options, &mut voter),
             crate::planted::lose_unsynced_writes(node, writer, reader.end(), ledger.position())?,
         );
         let (replication, events) =
-            Replication::start(writer, &reader, peers.clone(), ledger.position(), options)?;
+            Replication::start(writer, &reader, peers.clone(), ledger.position(), voter, options)?;
         crate::borrow::start(site.clone(), replication.clone(), reader.clone())?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(

@@ -10,7 +10,7 @@ use forewarn_log::LogReader;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 
-use crate::{Failure, Result, Source, Survey};
+use crate::{Failure, Order, Result, Source, Survey};
 
 /// Most methods carry out the [`Action`](crate::Action) of the same name. Those with a body are for
 /// files that a host need not have: the store's parts, and the archive.
@@ -20,6 +20,9 @@ pub trait Host {
 
     fn now_ms(&self) -> u64;
     async fn sleep(&self, ms: u64);
+    /// The [voter's](forewarn_consensus::Voter::order). It lets the start give up damaged entries of which
+    /// none but the lost could have a copy, or the unreadable sectors of those that are named but run.
+    fn order(&self) -> Option<Order>;
 
     /// The peers that answer, and stand no worse than `worst`. Any order of equals is kept.
     async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<Self::Peer>;

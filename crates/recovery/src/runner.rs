@@ -54,7 +54,7 @@ pub async fn start<H: Host>(host: &H, shared: &Shared, setup: Setup) -> Result<O
         };
         let (now_ms, log) = (host.now_ms(), runner.log.as_ref());
         let view = log.map(OpenLog::view).unwrap_or_default();
-        machine.step(now_ms, Input { outcome, log: view, order: shared.order(now_ms) });
+        machine.step(now_ms, Input { outcome, log: view, order: host.order() });
         shared.publish(&machine.outlook, log.map(|it| &it.own.log));
         if members != machine.members {
             members = machine.members.clone();

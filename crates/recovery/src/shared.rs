@@ -6,25 +6,22 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use forewarn_consensus::{Force, Shown};
+use forewarn_consensus::Shown;
 use forewarn_disk::{Disk, Fault};
 use forewarn_log::{Log, LogReader, Remains};
+use forewarn_types::LogId;
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{LogId, NodeId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::machine::{Ballot, Outlook};
 use crate::source::marked;
 use crate::{Failure, Loss, Phase, Result, Source};
 
-/// One for each run of a node. Times are by the [`Host`](crate::Host)'s clock.
+/// One for each run of a node.
 pub struct Shared {
-    id: NodeId,
     pub(crate) disk: Disk,
     pub(crate) log_dir: PathBuf,
     outlook: Mutex<(Outlook, Option<LogReader>)>,
-    /// With the time at which it lapses.
-    order: Mutex<Option<(Order, u64)>>,
     /// The disk counts as emptied, and no durable mark says so.
     is_unmarked_empty: AtomicBool,
     has_unread: Arc<AtomicBool>,
@@ -32,29 +29,12 @@ pub struct Shared {
     pub(crate) unread: Mutex<Option<Remains>>,
 }
 
-/// The operator's, to force a start.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Order {
-    pub force: Force,
-    /// Named as lost too, but they run.
-    pub running: Vec<NodeId>,
-}
-
-impl Order {
-    /// Whether what node `id` cannot read may be done without.
-    pub(crate) fn names(&self, id: NodeId) -> bool {
-        self.force.lost.contains(&id) || self.running.contains(&id)
-    }
-}
-
 impl Shared {
-    pub fn new(id: NodeId, disk: Disk, log_dir: &Path) -> Self {
+    pub fn new(disk: Disk, log_dir: &Path) -> Self {
         Self {
-            id,
             disk,
             log_dir: log_dir.into(),
             outlook: Mutex::default(),
-            order: Mutex::default(),
             is_unmarked_empty: false.into(),
             has_unread: Arc::default(),
             unread: Mutex::default(),
@@ -81,46 +61,27 @@ impl Shared {
     }
 
     /// What the node votes by in a cold start, until its data is open. `None` while it may not vote.
-    pub fn shown(&self, now_ms: u64) -> Option<Shown> {
+    pub fn shown(&self) -> Option<Shown> {
         let outlook = self.outlook.lock();
         let (Outlook { ballot, unnoted, .. }, log) = &*outlook;
         let shown = match *ballot {
             Ballot::None => return None,
-            // A forced start would give up what the disk may yet show.
-            Ballot::Stuck { .. } if self.order(now_ms).is_some_and(|it| !it.names(self.id)) => {
-                return None;
-            }
             Ballot::Stuck { term, claim } => {
                 let (last, committed) = (claim.best(), claim.committed);
-                Shown { term, last, committed, copied: true, unused: false }
+                Shown { term, last, committed, copied: true, unused: false, is_stuck: true }
             }
             Ballot::Copying { term, unused } => {
                 let log = log.as_ref()?;
                 let (committed, last) = (marked(log).unwrap_or_default(), log.shape().last());
-                Shown { term, last, committed, copied: self.is_emptied(), unused }
+                Shown { term, last, committed, copied: self.is_emptied(), unused, is_stuck: false }
             }
         };
         (shown.last.index >= *unnoted).then_some(shown)
     }
 
-    /// Lets the start give up damaged entries of which none but the lost could have a copy, or the
-    /// unreadable sectors of those that are named but run.
-    pub fn force(&self, now_ms: u64, order: Order) {
-        *self.order.lock() = Some((order, now_ms + Force::LAPSE_MS));
-    }
-
-    pub(crate) fn order(&self, now_ms: u64) -> Option<Order> {
-        self.order.lock().clone().filter(|(_, until_ms)| now_ms < *until_ms).map(|it| it.0)
-    }
-
     /// Whether sectors of the log's end cannot be read.
     pub fn has_unread(&self) -> bool {
         self.has_unread.load(SeqCst)
-    }
-
-    /// A forced start gives up what those sectors hold, so it gets this node's vote only by naming it.
-    pub fn abstains_from_force(&self, now_ms: u64) -> bool {
-        self.has_unread() && !self.order(now_ms).is_some_and(|order| order.names(self.id))
     }
 
     /// Whether the disk may lack what the node once acknowledged, so that consensus must count it as empty.

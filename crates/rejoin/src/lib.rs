@@ -76,15 +76,13 @@ pub struct Site {
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
     pub recovery: Shared,
-    started: Instant,
 }
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
         let folders = Folders::new(data);
         Self {
-            recovery: Shared::new(peers.id(), disk.clone(), &folders.log),
-            started: Instant::now(),
+            recovery: Shared::new(disk.clone(), &folders.log),
             data: data.into(),
             folders,
             disk,
@@ -104,11 +102,6 @@ impl Site {
             Some(alarm!(DataIncomplete, "the archive does not answer").in_full(error))
         };
         self.recovery.waiting().or_else(hang)
-    }
-
-    /// The clock that [`Self::recovery`] goes by.
-    pub fn now_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
     }
 
     /// If `error` is damage, discards the file, and says whether that worked.

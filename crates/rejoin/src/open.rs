@@ -13,11 +13,11 @@ use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, check_seam_past, read_genesis};
 use forewarn_log::LogReader;
 use forewarn_recovery::{
-    Failure, Host, Opened, Reach, Result, Settings, Setup, Source, Standing, StoreView, Survey,
-    ensure,
+    Failure, Host, Opened, Order, Reach, Result, Settings, Setup, Source, Standing, StoreView,
+    Survey, ensure,
 };
 use forewarn_store::Checkpoint;
-use forewarn_types::{LogId, Members, Position};
+use forewarn_types::{LogId, Members, Moment, Position};
 
 use self::spares::Spares;
 use crate::donor::{self, Donor, blocking};
@@ -31,6 +31,7 @@ use crate::{Report, Site, folder, log};
 struct Start<'a> {
     site: &'a Site,
     options: &'a ledger::Options,
+    order: &'a dyn Fn() -> Option<Order>,
     /// As the last survey found them.
     own: RefCell<OwnFiles>,
     /// The parts of the checkpoint being copied that only its donor has.
@@ -51,10 +52,16 @@ struct OwnFiles {
 impl Site {
     /// Blocks until the data is whole: see [`forewarn_recovery::start`]. `remembered` is an entry that the
     /// node once applied.
-    pub fn recover(&self, options: &ledger::Options, remembered: LogId) -> Result<Opened<Ledger>> {
+    pub fn recover(
+        &self,
+        options: &ledger::Options,
+        remembered: LogId,
+        order: &dyn Fn() -> Option<Order>,
+    ) -> Result<Opened<Ledger>> {
         let host = Start {
             site: self,
             options,
+            order,
             own: RefCell::default(),
             donors_own: RefCell::default(),
             suspects: Suspects::noted(self).into(),
@@ -85,7 +92,11 @@ impl Host for Start<'_> {
     type Store = Ledger;
 
     fn now_ms(&self) -> u64 {
-        self.site.now_ms()
+        Moment::now().steady_ms
+    }
+
+    fn order(&self) -> Option<Order> {
+        (self.order)()
     }
 
     async fn sleep(&self, ms: u64) {

@@ -20,9 +20,7 @@ use forewarn_types::{Members, NodeId, Register};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::loader::{Load, Unread};
-use crate::Abstention;
 use crate::apply::Mailbox;
-use crate::dismissals::Dismissals;
 use crate::events::Done;
 use crate::ordered::Ordered;
 use crate::tail::Tail;
@@ -33,7 +31,6 @@ pub struct Driver {
     pub peers: Peers,
     pub log: LogReader,
     started: Instant,
-    abstention: Abstention,
     /// When the write under way will count as stalled: at once if it has failed, never if none is.
     pub stalled_at_ms: AtomicU64,
     /// Why the last write failed, if it did.
@@ -70,7 +67,6 @@ pub struct State {
     pub changer: Option<SyncSender<Result<(), ChangeError>>>,
     /// As the links have it.
     register: Register,
-    dismissals: Dismissals,
     /// When the timer thread will next wake by itself.
     alarm_ms: u64,
     pub stopped: bool,
@@ -84,13 +80,7 @@ impl State {
 
 impl Driver {
     /// `core` must have been made at time 0.
-    pub fn new(
-        core: Core,
-        peers: Peers,
-        log: LogReader,
-        applied: u64,
-        abstention: Abstention,
-    ) -> Self {
+    pub fn new(core: Core, peers: Peers, log: LogReader, applied: u64) -> Self {
         let state = State {
             core,
             ordered: Ordered::new(peers.id()),
@@ -101,7 +91,6 @@ impl Driver {
             mailbox: Mailbox::new(applied),
             changer: None,
             register: Register::default(),
-            dismissals: Dismissals::default(),
             alarm_ms: 0,
             stopped: false,
         };
@@ -111,7 +100,6 @@ impl Driver {
             peers,
             log,
             started: Instant::now(),
-            abstention,
             stalled_at_ms: u64::MAX.into(),
             write_failure: Mutex::default(),
             has_wrong_clock: false.into(),
@@ -209,8 +197,6 @@ impl Driver {
         match Message::from_bytes(bytes) {
             // There a relay names the sender.
             Ok(message) if channel == Channel::Entries && !message.is_ordered() => {}
-            Ok(message) if message.is_dismissal() && !state.dismissals.is_seconded(from) => {}
-            Ok(message) if self.abstention.ignores(&message) => {}
             // Each new leader sends a window of entries, which a stalled disk would pile up.
             // Dropped ones are sent again.
             Ok(message) if message.is_ordered() && state.writes.is_full() => {}

@@ -12,18 +12,15 @@
 
 #![forbid(unsafe_code)]
 
-mod abstention;
 pub mod apply;
-mod dismissals;
 mod driver;
+mod early;
 mod events;
 mod ordered;
 mod relay;
-mod stand_in;
 mod tail;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,14 +28,15 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-pub use abstention::Abstention;
 use bytes::Bytes;
 use driver::Driver;
+pub use early::{EarlyVoting, StartingNode};
 pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
-    Alarm, ChangeError, Config, FollowerStatus, Force, Origin, Role, Status, Wait, Witnessed,
+    Alarm, ChangeError, Config, FollowerStatus, Force, Order, Past, Role, Shown, Status, Voter,
+    Wait, Witnessed,
 };
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
@@ -48,7 +46,6 @@ use forewarn_types::{Entry, LogId, Member, Niceness, NodeId, Position, Register}
 use parking_lot::Mutex;
 #[cfg(feature = "fuzzing")]
 pub use relay::Frame;
-pub use stand_in::StandIn;
 
 /// How long a leader that has handed over waits to hear its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,14 +55,6 @@ pub struct Options {
     pub config: Config,
     /// The log is a peer's copy, and this node has not caught up since it was made.
     pub copied: bool,
-    pub origin: Origin,
-    /// See [`Boot::remembered`].
-    pub remembered: LogId,
-    /// See [`Boot::witnessed`].
-    pub witnessed: BTreeMap<NodeId, Witnessed>,
-    /// See [`Boot::missed`].
-    pub missed: BTreeSet<NodeId>,
-    pub abstention: Abstention,
 }
 
 /// One node's part in replication. It runs until [`Self::stop`].
@@ -83,26 +72,22 @@ impl Replication {
         reader: &LogReader,
         peers: Peers,
         applied: Position,
+        voter: Voter,
         options: Options,
     ) -> io::Result<(Self, Events)> {
         let boot = Boot {
-            id: peers.id(),
             nonce: rand::random(),
             term: writer.term(),
             log: reader.shape(),
             applied: applied.index,
             commit_mark: reader.commit_mark(),
             copied: options.copied,
-            origin: options.origin,
-            remembered: options.remembered,
-            witnessed: options.witnessed,
-            missed: options.missed,
         };
         let mut config = options.config;
         config.patience_ms += forewarn_peers::REDIAL_DELAY_MAX.as_millis() as u64;
-        let core = Core::new(config, boot, 0);
+        let core = Core::new(config, voter, boot, 0);
         let log = reader.with_priority(Priority::Needed);
-        let driver = Arc::new(Driver::new(core, peers, log, applied.index, options.abstention));
+        let driver = Arc::new(Driver::new(core, peers, log, applied.index));
         driver.pass_on_register(&mut driver.state.lock());
         for channel in [Channel::Control, Channel::Entries] {
             let handler = driver.clone();
@@ -270,8 +255,10 @@ impl Replication {
     }
 
     /// Passes on the operator's order to do without some members.
-    pub fn force(&self, force: Force) {
-        self.driver.state.lock().core.force(self.driver.now_ms(), force);
+    pub fn force(&self, order: Order, has_unread: bool) {
+        let core = &mut self.driver.state.lock().core;
+        core.set_unread(has_unread);
+        core.force(self.driver.now_ms(), order);
     }
 
     /// Passes on the operator's word that these removed nodes can never vote again. Fails if the

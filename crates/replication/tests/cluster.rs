@@ -15,7 +15,7 @@ use forewarn_disk::{Disk, DiskModel};
 use forewarn_log::Log;
 use forewarn_peers::{Authority, Peers};
 use forewarn_replication::apply::{Event, News};
-use forewarn_replication::{ChangeError, Options, Replication, Role};
+use forewarn_replication::{ChangeError, Options, Replication, Role, Voter};
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use parking_lot::Mutex;
@@ -150,6 +150,7 @@ impl Cluster {
             &reader,
             peers.clone(),
             Position::default(),
+            Voter::new(id, 0, Default::default()),
             Options::default(),
         )
         .unwrap();

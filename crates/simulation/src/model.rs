@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forewarn_consensus::{
-    Boot, Bug, Config, Core, Event, Force, Message, Output, Role, StandIn, Wait,
+    Boot, Bug, Config, Core, Event, Force, Message, Output, Reply, Role, Voter, Wait,
 };
 
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
@@ -146,19 +146,15 @@ impl Cluster {
 
     fn boot(&self, id: NodeId, nonce: u64, disk: Image, state: &State) -> Node {
         let boot = Boot {
-            id,
             nonce,
             term: disk.term,
             log: disk.shape(),
             applied: 0,
             commit_mark: None,
             copied: false,
-            origin: Default::default(),
-            remembered: LogId::default(),
-            missed: Default::default(),
-            witnessed: Default::default(),
         };
-        let core = Core::new(self.config.clone(), boot, 0);
+        let core =
+            Core::new(self.config.clone(), Voter::new(id, nonce, Default::default()), boot, 0);
         Node {
             core,
             nonce,
@@ -325,11 +321,12 @@ impl State {
             for (from, to, message) in std::mem::take(&mut wave) {
                 let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
                 if copying {
-                    let stand_in =
-                        StandIn { nonce, remembered: LogId::default(), origin: Default::default() };
-                    wave.extend(
-                        stand_in.reply(&message, Default::default()).map(|it| (to, from, it)),
-                    );
+                    let mut voter = Voter::new(to, nonce, Default::default());
+                    if let Some(Reply::Send(reply)) =
+                        voter.receive(0, from, &message, Some(Default::default()))
+                    {
+                        wave.push((to, from, reply));
+                    }
                 } else if self.broken.is_none() {
                     self.feed(to, &mut wave, |core| core.receive(0, from, message));
                 }

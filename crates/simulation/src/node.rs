@@ -138,7 +138,11 @@ impl World {
             Input::Timer => self.borrow_end(id),
             Input::Poll if !self.is_up(id) => self.poll(id),
             Input::Message { from, bytes } if !self.is_up(id) => {
-                self.stand_in(id, *from, &Message::from_bytes(bytes).expect("a core encoded it"));
+                self.vote_early(
+                    id,
+                    *from,
+                    &Message::from_bytes(bytes).expect("a core encoded it"),
+                )?;
             }
             _ => {}
         }
@@ -332,6 +336,13 @@ impl World {
         }
     }
 
+    pub fn take_dismissal(&mut self, id: NodeId) -> Checked {
+        self.nodes[usize::from(id)].removed = true;
+        self.crash(id, Crash::Kill);
+        let is_true = !self.history.members.contains(id) || self.overridden;
+        require(is_true, Promise::TrueRemoval, || format!("node {id} is a member"))
+    }
+
     fn observe(&mut self, id: NodeId, event: Event) -> Checked {
         if self.setup.trace {
             eprintln!("{:>6} node {id}: {event:?}", self.now_ms);
@@ -360,12 +371,7 @@ impl World {
                 }
             }
             Event::Leading { .. } => self.force = None,
-            Event::Removed => {
-                node.removed = true;
-                self.crash(id, Crash::Kill);
-                let is_true = !self.history.members.contains(id) || self.overridden;
-                require(is_true, Promise::TrueRemoval, || format!("node {id} is a member"))?;
-            }
+            Event::Removed => self.take_dismissal(id)?,
             Event::Decided(_) | Event::Following { .. } | Event::Confirmed => {}
             Event::CaughtUp => {
                 let (has, needs) = (process.announced, process.committed_at_boot);

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use forewarn_consensus::{Bug, Message, StandIn};
+use forewarn_consensus::{Bug, Message, Past, Reply, Voter};
 use forewarn_disk::Disk;
 use forewarn_recovery::{Opened, Order, Phase, Result, Settings, Shared, Source};
 use forewarn_types::NodeId;
@@ -23,8 +23,10 @@ use crate::world::{Crash, World};
 pub struct Run {
     pub shared: Rc<Shared>,
     host: Host,
-    /// Its nonce also tells this run from the node's others.
-    stand_in: StandIn,
+    /// Tells this run from the node's others.
+    nonce: u64,
+    /// Until the core takes it over.
+    pub voter: Voter,
     /// Ends with the index that the store has applied.
     start: Option<Start>,
     has_mended: bool,
@@ -34,7 +36,7 @@ type Start = Pin<Box<dyn Future<Output = Result<Opened<u64>>>>>;
 
 impl Run {
     pub fn id(&self) -> u64 {
-        self.stand_in.nonce
+        self.nonce
     }
 
     pub fn disk(&self) -> &Disk {
@@ -73,7 +75,7 @@ impl World {
             let _ = disk.volume().create_dir(dir);
             disk.pinned(dir).unwrap_or(disk)
         });
-        let shared = Rc::new(Shared::new(id, disk.clone(), LOG.as_ref()));
+        let shared = Rc::new(Shared::new(disk.clone(), LOG.as_ref()));
         // Its settings are from when it joined.
         let joined = self.history.rosters().find(|it| it.contains(id));
         let members = joined.unwrap_or(&self.history.members).clone();
@@ -83,8 +85,10 @@ impl World {
         let setup = forewarn_recovery::Setup { settings, manifests: vec![STORE.into()] };
         let own = (host.clone(), shared.clone());
         let start = Box::pin(async move { forewarn_recovery::start(&own.0, &own.1, setup).await });
-        let stand_in = StandIn { nonce: self.rng.random(), remembered, origin: node.origin };
-        node.run = Some(Run { shared, host, stand_in, start: Some(start), has_mended: false });
+        let (nonce, witnessed) = (self.rng.random(), node.note.witnessed.clone());
+        let mut voter = Voter::new(id, nonce, Past { remembered, witnessed, ..Past::default() });
+        voter.origin = node.origin;
+        node.run = Some(Run { shared, host, nonce, voter, start: Some(start), has_mended: false });
         for input in [Input::Wake, Input::Poll, Input::Upkeep] {
             self.schedule(self.now_ms, id, input);
         }
@@ -98,8 +102,9 @@ impl World {
             (run.start.take().expect("it waits"), run.host.clone(), run.shared.clone());
         host.0.now_ms.set(self.now_ms);
         if let Some(force) = self.force.clone() {
-            shared.force(self.now_ms, Order { force, running: Vec::new() });
+            run.voter.force(self.now_ms, Order { force, running: Vec::new() });
         }
+        host.0.order.replace(run.voter.order(self.now_ms).cloned());
         let ended = loop {
             if let Poll::Ready(ended) = start.as_mut().poll(&mut Context::from_waker(Waker::noop()))
             {
@@ -159,21 +164,23 @@ impl World {
     /// For a node with no core yet.
     pub fn poll(&mut self, id: NodeId) {
         let run = self.nodes[usize::from(id)].run.as_ref().expect("it runs");
-        let committed = run.shared.shown(self.now_ms).unwrap_or_default().committed;
-        let poll = StandIn::poll(committed, run.stand_in.remembered);
+        let committed = run.shared.shown().unwrap_or_default().committed;
+        let poll = run.voter.poll(committed);
         self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
-        self.schedule(self.now_ms + StandIn::POLL_MS, id, Input::Poll);
+        self.schedule(self.now_ms + Voter::POLL_MS, id, Input::Poll);
     }
 
     /// Likewise.
-    pub fn stand_in(&mut self, id: NodeId, from: NodeId, message: &Message) {
-        let node = &self.nodes[usize::from(id)];
-        if let Some(run) = &node.run
-            && let Some(reply) =
-                run.shared.shown(self.now_ms).and_then(|it| run.stand_in.reply(message, it))
-        {
-            let reply = StandIn::testify(reply, &node.note.witnessed, &Default::default());
-            self.send(id, from, &reply);
+    pub fn vote_early(&mut self, id: NodeId, from: NodeId, message: &Message) -> Checked {
+        let Some(Run { shared, voter, .. }) = &mut self.nodes[usize::from(id)].run else {
+            return Ok(());
+        };
+        voter.has_unread = shared.has_unread();
+        match voter.receive(self.now_ms, from, message, shared.shown()) {
+            Some(Reply::Send(reply)) => self.send(id, from, &reply),
+            Some(Reply::Dismissed) => return self.take_dismissal(id),
+            None => {}
         }
+        Ok(())
     }
 }

@@ -243,23 +243,21 @@ impl World {
         let (term, nonce) = (writer.term(), self.rng.random());
         node.disk.written = Image { term, log: entries.clone(), ..Image::default() };
         node.disk.flushed = entries;
+        let run = node.run.as_mut().expect("it runs");
+        run.voter.has_unread = run.shared.has_unread();
+        let voter = run.voter.clone();
         let boot = Boot {
-            id,
             nonce,
             term,
             log: shape,
             applied,
             commit_mark: reader.commit_mark(),
-            copied: node.run.as_ref().expect("it runs").shared.is_emptied(),
-            origin: node.origin,
-            remembered: node.note.remembered,
-            missed: Default::default(),
-            witnessed: node.note.witnessed.clone(),
+            copied: run.shared.is_emptied(),
         };
         // Its replica is in memory, so it applies from the first entry.
         let mut mailbox = Mailbox::new(0);
         mailbox.hear(&Event::Committed(applied));
-        let mut core = Core::new(self.setup.consensus.clone(), boot, self.now_ms);
+        let mut core = Core::new(self.setup.consensus.clone(), voter, boot, self.now_ms);
         // Whoever deploys the cluster is there to give the word.
         if self.history.terms_led() == 0 {
             core.vouch(self.history.members.ids().collect());

@@ -3,7 +3,7 @@
 //! Followers do it too, so a new leader has the time at once. A node without it makes no blocks,
 //! hands over if it leads, and stands last in elections. It still votes, and serves clients.
 //!
-//! The same messages carry every member's vitals to every other, and what it has durably [`Remembered`].
+//! The same messages carry every member's vitals to every other, and what it has synced in its [`NodeRecord`].
 //!
 //! ```text
 //! 0 question   varint the asker's steady clock, that entry, its standing, and the report of its vitals once it has one
@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
+use forewarn_recovery::NodeRecord;
 use forewarn_replication::{Replication, Witnessed};
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
@@ -30,7 +31,6 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
-use crate::remembered::Remembered;
 use crate::vitals::{Report, Standing, Vitals};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -43,7 +43,7 @@ pub(crate) struct Timekeeper {
     replication: Replication,
     ledger: Ledger,
     vitals: Arc<Vitals>,
-    remembered: Remembered,
+    remembered: Arc<NodeRecord>,
     state: Mutex<State>,
     /// When this machine booted, by the median of the members' clocks.
     median_origin_ms: AtomicI64,
@@ -65,7 +65,7 @@ impl Timekeeper {
         replication: Replication,
         ledger: Ledger,
         vitals: Arc<Vitals>,
-        remembered: Remembered,
+        remembered: Arc<NodeRecord>,
     ) -> io::Result<Arc<Self>> {
         let (survey, members) = (Survey::new(peers.id()), replication.status().members);
         let state = Mutex::new(State { survey, members, is_agreed: false });
@@ -132,7 +132,7 @@ impl Timekeeper {
             Ok(Message::Question { asked_ms, told, standing, report }) => {
                 self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
                 self.vitals.hear(from, standing, report);
-                if self.remembered.witness(from, told) {
+                if self.remembered.witness(Moment::now().steady_ms, from, told) {
                     self.replication.witness(from, told);
                 }
             }

@@ -9,7 +9,7 @@ use forewarn_consensus::Piece;
 use forewarn_disk::Disk;
 use forewarn_log::LogReader;
 use forewarn_recovery::{
-    Cause, Description, Failure, Reach, Result, Source, Standing, StoreView, Survey, ensure,
+    Cause, Description, Failure, Order, Reach, Result, Source, Standing, StoreView, Survey, ensure,
 };
 use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use rand::RngExt;
@@ -30,6 +30,7 @@ pub struct Inner {
     id: NodeId,
     pub disk: Disk,
     pub now_ms: Cell<u64>,
+    pub order: RefCell<Option<Order>>,
     /// Why the start is pending.
     pub wish: Cell<Option<Wish>>,
     pub source: RefCell<Option<Source>>,
@@ -109,13 +110,14 @@ impl Host {
         lacks_parts: bool,
         copied_at_ms: u64,
     ) -> Self {
-        let (now_ms, wish, source, members) = Default::default();
+        let (now_ms, order, wish, source, members) = Default::default();
         Self(Rc::new(Inner {
             id,
             disk,
             now_ms,
             wish,
             source,
+            order,
             seeds,
             members,
             copied_at_ms,
@@ -190,6 +192,10 @@ impl forewarn_recovery::Host for Host {
             calls
         })
         .await
+    }
+
+    fn order(&self) -> Option<Order> {
+        self.0.order.borrow().clone()
     }
 
     fn set_members(&self, members: Members) {

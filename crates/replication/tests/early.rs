@@ -1,19 +1,19 @@
-//! A stand-in, over real sockets.
+//! A voter with no core yet, over real sockets.
 
 #[path = "../../peers/tests/support/mod.rs"]
 mod support;
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use forewarn_consensus::{self as consensus, Message, Shown};
+use forewarn_consensus::{Message, Past, Shown, Voter};
 use forewarn_peers::{Authority, Channel, Incoming, Peers};
-use forewarn_replication::{Options, StandIn};
+use forewarn_replication::{EarlyVoting, StartingNode};
 use forewarn_types::wire::Wire;
 use forewarn_types::{LogId, Members};
 
 #[test]
-fn a_stand_in_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_it() {
+fn a_starting_node_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_it() {
     let shown = Shown { last: LogId { term: 4, index: 80 }, committed: KNOWN, ..Shown::default() };
     polls_with_what_is_known(Some(shown), LogId { term: 3, index: 70 });
 }
@@ -25,6 +25,20 @@ fn one_whose_log_does_not_open_shows_what_it_remembers() {
 
 const KNOWN: LogId = LogId { term: 3, index: 77 };
 
+struct Showing(Option<Shown>);
+
+impl StartingNode for Showing {
+    fn shown(&self) -> Option<Shown> {
+        self.0
+    }
+
+    fn has_unread(&self) -> bool {
+        false
+    }
+
+    fn dismissed(&self) {}
+}
+
 fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
     let (authority, both) = (Authority::generate().unwrap(), support::members(2));
     let start = |id: u8, members| {
@@ -34,16 +48,16 @@ fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
         Peers::start(forewarn_peers::Options { id, listen, members, credentials, genesis }).unwrap()
     };
     let (founder, later) = (start(0, Members(both.0[..1].to_vec())), start(1, both.clone()));
+    let voting = EarlyVoting::start(&later, Past { remembered, ..Past::default() }).unwrap();
+    voting.speak_for(Arc::new(Showing(shown)));
     let (sender, heard) = mpsc::channel();
     founder.on(Channel::Control, move |_, incoming| {
         if let Incoming::Message(bytes) = incoming {
             let _ = sender.send(Message::from_bytes(&bytes));
         }
     });
-    let options = Options { remembered, ..Options::default() };
-    let _stand_in = StandIn::start(&later, &options, move || shown, || ());
     for _ in 0..3 {
         let poll = heard.recv_timeout(Duration::from_secs(30)).unwrap();
-        assert_eq!(poll, Ok(consensus::StandIn::poll(KNOWN, LogId::default())));
+        assert_eq!(poll, Ok(Voter::new(1, 0, Past::default()).poll(KNOWN)));
     }
 }
