@@ -19,6 +19,8 @@ mod quorum;
 mod repair;
 mod stall;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use forewarn_consensus::Claim;
 use forewarn_types::alarm::Alarm;

@@ -26,7 +26,7 @@ use crate::protocol::Part;
 use crate::serve::serve_log;
 use crate::unreadable::parts::Suspects;
 use crate::upkeep::ARCHIVING;
-use crate::{Report, Site, folder, log};
+use crate::{Report, Site, folder, log, pool};
 
 struct Start<'a> {
     site: &'a Site,
@@ -130,7 +130,7 @@ impl Host for Start<'_> {
         self.own.replace(OwnFiles { has_genesis_record, genesis_is_whole, lacking });
         let candidate = look_at(&site.candidate()).unwrap_or(None).map(|it| it.0);
         let parts = self.donors_own.borrow();
-        let held = parts.iter().filter(|it| folder::holds(&site.pool(), it)).map(|it| it.bytes);
+        let held = parts.iter().map(|it| pool::gathered_bytes(&site.pool(), it));
         let sunk_ms = held.sum::<u64>() / site.upkeep.copy_rate.as_u64().div_ceil(1_000).max(1);
         Ok(Survey { genesis_is_whole, store, candidate, sunk_ms })
     }

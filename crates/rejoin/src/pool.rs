@@ -4,7 +4,7 @@
 //! from which a later attempt goes on, with any donor that has that part.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -37,6 +37,13 @@ struct Work<'a> {
 pub struct Pool<'a> {
     disk: &'a Disk,
     pub dir: PathBuf,
+}
+
+/// How much of `part` the pool in `dir` has.
+pub fn gathered_bytes(dir: &Path, part: &Part) -> u64 {
+    let path = dir.join(&part.name);
+    let found = path.metadata().or_else(|_| path.with_added_extension("partial").metadata());
+    found.map_or(0, |file| file.len())
 }
 
 impl<'a> Pool<'a> {

@@ -3,6 +3,7 @@
 mod archive;
 mod bad_sectors;
 mod damage;
+mod donors;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod history;

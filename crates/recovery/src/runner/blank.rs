@@ -67,3 +67,21 @@ pub fn remove_drafts(Shared { disk, log_dir, .. }: &Shared) {
         }
     }
 }
+
+#[test]
+fn a_file_whose_sectors_have_healed_meanwhile_is_not_blanked() {
+    for heals in [false, true] {
+        let (memory, dir) = (forewarn_disk::simulated::Memory::new(0), Path::new("/log"));
+        let shared = Shared::new(memory.disk(), dir);
+        Log::create_on(dir, &shared.disk, None).unwrap();
+        let segment = dir.join(&shared.disk.volume().list(dir).unwrap()[0]);
+        memory.spoil_sector(&segment, 0);
+        assert!(Log::salvage(dir, shared.disk.clone()).is_err());
+        assert_eq!(find(&shared, true, &[]).as_ref(), Some(&segment));
+        if heals {
+            memory.heal_sectors();
+        }
+        replace(&shared, &segment).unwrap();
+        assert_eq!(shared.is_emptied(), !heals);
+    }
+}
