@@ -146,7 +146,8 @@ impl World {
             }
             _ => {}
         }
-        let Node { disk, process: Some(process), .. } = &mut self.nodes[usize::from(id)] else {
+        let Node { disk, run, process: Some(process), .. } = &mut self.nodes[usize::from(id)]
+        else {
             return Ok(());
         };
         let core = &mut process.core;
@@ -158,7 +159,10 @@ impl World {
                 if core.status().waiting == Some(Wait::Word) {
                     core.vouch(self.history.members.ids().collect());
                 }
-                self.force.iter().for_each(|force| core.force(now_ms, force.clone()));
+                if let (Some(force), Some(run)) = (&self.force, run) {
+                    core.set_unread(run.shared.has_unread());
+                    core.force(now_ms, force.clone());
+                }
             }
             Input::Wake | Input::Poll | Input::Upkeep | Input::Volume(_) => return Ok(()),
             Input::Message { from, bytes } => {

@@ -73,6 +73,7 @@ impl Scene {
                 Action::FetchState { .. } => Finding::Candidate(CHECKPOINT),
                 Action::CopyLog { .. } => Finding::Copied(CHECKPOINT.index),
                 Action::FindBadFile { .. } => Finding::BadFile("segment".into()),
+                Action::ReadInPlace => Finding::InPlace { term: 1, claim: self.log.claim },
                 Action::Sleep { .. } if self.now_ms >= end_ms => return None,
                 Action::Sleep { ms } => {
                     self.now_ms += ms;
