@@ -110,7 +110,7 @@ impl Shared {
             Err(failure) if failure.fault() == Some(Fault::TooNew) => return Err(failure),
             Ok(None) | Err(_) => {}
             Ok(Some(loss)) => {
-                tracing::warn!(?loss, "this disk counts as emptied until it has caught up")
+                tracing::warn!(?loss, "this disk counts as emptied while the node recovers")
             }
         }
         Ok(())
