@@ -185,6 +185,27 @@ test("viem sends a payment with fixed gas and fees that it has just prepared", a
   assert.equal(await paid(), 1n);
 });
 
+test("viem pays with the gas that it has just estimated at fixed fees, and gets no receipt twice", async () => {
+  for (const fees of [{ gasPrice: 1_000n }, { maxFeePerGas: 2_000n, maxPriorityFeePerGas: 0n }]) {
+    const { key, to, paid } = await newPayer();
+    const [client, payment] = [connect(balancer, privateKeyToAccount(key)), { to, value: 1n, ...fees }];
+    const gas = await client.estimateGas(payment);
+    assert.equal(await receiptsOf([1, 2].map(() => client.sendTransactionSync({ ...payment, gas }))), await paid());
+  }
+});
+
+// No node can tell that estimate from a payment. This keeps the manual's warning and its advice true.
+test("viem's estimate uses up a payment whose gas and fees are fixed, unless it is told not to prepare", async () => {
+  const pay = async (prepare) => {
+    const { key, to } = await newPayer();
+    const client = connect(balancer, privateKeyToAccount(key));
+    await client.estimateGas({ to, ...FIXED, prepare });
+    return client.sendTransactionSync({ to, ...FIXED });
+  };
+  await assert.rejects(pay(true), { details: /^not filled in/ });
+  assert.equal((await pay(false)).status, "success");
+});
+
 test("viem's equal payments differ where gas is free, though the payer has no ether", async (context) => {
   const genesis = join(scratch, "free.json");
   writeFileSync(genesis, JSON.stringify({ config: { chainId: chain.id, zeroBaseFee: true } }));

@@ -168,7 +168,9 @@ async fn fill_for(
         let mark = if is_ahead || has_code { mark.lowest_first() } else { mark };
         let Varied { terms, spread, is_private } = room.vary((gas, price, tip), mark, residue);
         let (raw, filled) = complete(call.clone(), terms, spec.base_fee)?;
-        let digest = keccak256([from.as_slice(), &raw].concat());
+        // viem's `estimateGas` is a fill too. The payment that then gives this gas is no second one.
+        let has_raised_gas = u8::from(terms.0 > gas);
+        let digest = keccak256([from.as_slice(), &[has_raised_gas], &raw].concat());
         let digest = U256::from_be_bytes(digest.0).wrapping_to();
         let is_new = match is_private {
             // Only thousands of equal payments bring a number round, so a full table need not stop it.

@@ -112,3 +112,17 @@ async fn a_node_that_cannot_fill_in_now_does_not_leave_viem_to_sign_equal_bytes(
         assert_error(&response.json::<Value>().await.unwrap()["error"], 3, words);
     }
 }
+
+/// viem's `estimateGas` is a fill too, of which it keeps only the gas.
+#[tokio::test]
+async fn the_gas_that_a_fill_chose_is_good_for_one_payment_that_gives_it() {
+    let cluster = Cluster::start(3).await;
+    for nonce in ["0x0", "0x4"] {
+        let mut payment = fixed(1);
+        (payment[0]["gas"], payment[0]["nonce"]) = (Value::Null, json!(nonce));
+        payment[0]["gas"] = cluster.nodes[1].ask(FILL, payment.clone()).await["tx"]["gas"].take();
+        let filled = cluster.nodes[1].ask(FILL, payment.clone()).await;
+        assert_eq!(filled["tx"]["gas"], payment[0]["gas"]);
+        assert_error(&cluster.nodes[2].error(FILL, payment).await, 3, EQUAL);
+    }
+}
