@@ -24,6 +24,10 @@ The files are dropped after each failure, and not after the success, so a node t
 | `data/copied` and `data/unpacked` were taken for durable if they were there, though their folder's sync had failed | They are made again |
 | A copy into the archive whose sync had failed was taken for whole | It is removed |
 
-**Not covered.** If another program's `syncfs` gets the error first, the node is never told.
+**If another program is told first.** This entry once said that the node then never is. The independent tester ran `sync -f` before the start, and the node voted on a folder whose settings, keys, genesis and manifest the disk never got.
+But each file keeps its own error. So every start now also syncs the settings and keys one by one, and a start with no `remembered` all the files. Doing that always would cost a flush for each segment of the log.
+`so_does_one_whose_settings_alone_show_a_lost_write` failed before.
+
+**Not covered.** A program that has synced those very files, and been given their errors. It then failed in the operator's sight.
 
 **Test.** `a_node_whose_first_sync_fails_reads_its_folder_again_from_the_disk`, in `crates/cli/tests/operator/durable.rs`, has `strace` fail the call.

@@ -63,7 +63,13 @@ impl NodeFolder {
             Ok(())
         };
         let synced = paths.iter().try_for_each(|path| sync(path).map_err(failed(path)));
-        synced.inspect_err(|_| paths.iter().for_each(|path| rescue(path)))
+        // Another program may have been given the volume's error. Each file keeps its own, so ask those that
+        // no peer may have.
+        let is_new = !self.remembered_file().exists();
+        let asked = if is_new { &paths[1..] } else { &own[1..] };
+        synced
+            .and_then(|()| files(asked).try_for_each(|it| check_writes(&it).map_err(failed(&it))))
+            .inspect_err(|_| files(&paths).for_each(|path| rescue(&path)))
     }
 }
 
@@ -79,23 +85,37 @@ pub fn is_mount_point(dir: &Path) -> io::Result<bool> {
     Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) || above != Some(device(dir)?))
 }
 
-/// It follows no link below `path`, since the archive may hang. What cannot be opened misleads nobody.
-fn rescue(path: &Path) {
-    match fs::read_dir(path) {
-        Ok(entries) => entries
-            .flatten()
-            .filter(|it| it.file_type().is_ok_and(|kind| kind.is_file() || kind.is_dir()))
-            .for_each(|it| rescue(&it.path())),
-        Err(_) => {
-            let Ok(mut file) = File::open(path) else { return };
-            if file.sync_data().is_err()
-                && let Ok(mut same) = File::options().write(true).open(path)
-            {
-                // As `dyn`, so that the bytes come from the cache, and the kernel does not copy blocks.
-                let _ = io::copy(&mut file as &mut dyn io::Read, &mut same);
-                let _ = same.sync_data();
-            }
-            let _ = fadvise(file, 0, None, Advice::DontNeed);
+/// It follows no link below `paths`, since the archive may hang.
+fn files(paths: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    let mut left = paths.to_vec();
+    std::iter::from_fn(move || {
+        loop {
+            let path = left.pop()?;
+            let Ok(entries) = fs::read_dir(&path) else { return Some(path) };
+            let is_plain = |kind: fs::FileType| kind.is_file() || kind.is_dir();
+            let plain = entries.flatten().filter(|it| it.file_type().is_ok_and(is_plain));
+            left.extend(plain.map(|it| it.path()));
         }
+    })
+}
+
+/// Fails if the file has lost a write, and writes it again. What cannot be opened misleads nobody.
+fn check_writes(path: &Path) -> io::Result<()> {
+    let Ok(mut file) = File::open(path) else { return Ok(()) };
+    let Err(error) = file.sync_data() else { return Ok(()) };
+    // Its file system takes no writes.
+    if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem) {
+        return Ok(());
     }
+    if let Ok(mut same) = File::options().write(true).open(path) {
+        // As `dyn`, so that the bytes come from the cache, and the kernel does not copy blocks.
+        let _ = io::copy(&mut file as &mut dyn io::Read, &mut same);
+        let _ = same.sync_data();
+    }
+    Err(error)
+}
+
+fn rescue(path: &Path) {
+    let _ = check_writes(path);
+    let _ = File::open(path).map(|file| fadvise(file, 0, None, Advice::DontNeed));
 }

@@ -57,10 +57,22 @@ fn a_node_syncs_its_whole_folder_before_it_stores_anything() {
 /// The first such call of each run fails, and any other succeeds, as on Linux after a lost write.
 #[test]
 fn a_node_whose_first_sync_fails_reads_its_folder_again_from_the_disk() {
+    assert_folder_is_read_again("syncfs");
+}
+
+/// Another program's `syncfs` has taken the volume's error, and only the file still has one.
+#[test]
+fn so_does_one_whose_settings_alone_show_a_lost_write() {
+    assert_folder_is_read_again("fdatasync");
+}
+
+fn assert_folder_is_read_again(failing: &str) {
     let mut devnet = Devnet::start(4, &[]);
     devnet.end_node(1, Signal::TERM);
     let (trace, node) = (devnet.scratch().join("trace"), devnet.node_command(1, &["node"]));
-    let calls = ["trace=syncfs,fadvise64,execve", "inject=syncfs:error=EIO:when=1"];
+    let calls =
+        [format!("trace={failing},fadvise64,execve"), format!("inject={failing}:error=EIO:when=1")];
+    let calls = calls.each_ref().map(String::as_str);
     let (log, mut node) = (devnet.scratch().join("log"), traced_by(&calls, &node, &trace));
     let mut node = node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
     let run = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
