@@ -95,7 +95,7 @@ It costs ten unsynced writes a second to a tmpfs.
 | Silent for 5 s, by the witness's own clock | A node that outlives a power cut, or was paused, would name everybody |
 | **Silent for 5 s before a majority was last heard** | Chosen. It needs only a steady clock, and never names more than a minority |
 
-The set is a fourth line of `remembered`, and is synced whenever it changes. A member that has got past the witness's entry does not count, so an old disk cannot accuse one that came back long ago.
+The set is a fourth line of `remembered`, and is synced whenever it changes. A member that has got past [a recent entry of the witness's](H-unheard-member-counts-as-away.md) does not count, so an old disk cannot accuse one that came back long ago.
 The honest case that now waits: members are away for over 5 s, the rest stop, and other disks come back empty or torn, so that they are a majority together. A shutdown of one machine after another, and then one lost disk, is such a case.
 `resume --lost` then loses nothing, as a test shows.
 

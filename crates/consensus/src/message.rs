@@ -6,7 +6,7 @@
 //! option    flag, then the value if the flag is 1
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
@@ -113,7 +113,7 @@ pub(crate) struct Answer {
     /// As [`Boot::witnessed`](crate::Boot::witnessed).
     pub witnessed: BTreeMap<NodeId, Witnessed>,
     /// As [`Boot::missed`](crate::Boot::missed).
-    pub missed: BTreeSet<NodeId>,
+    pub missed: BTreeMap<NodeId, LogId>,
     pub trusted: bool,
     /// Its disk shows that it may have lost entries, and cannot say which.
     pub emptied: bool,
@@ -206,7 +206,10 @@ impl Wire for Message {
                     told.encode(out);
                 }
                 put_varint(out, missed.len() as u64);
-                out.extend(missed);
+                for (node, recent) in missed {
+                    out.push(*node);
+                    recent.encode(out);
+                }
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
             }
@@ -267,7 +270,7 @@ impl Wire for Message {
                 committed: log_id(reader)?,
                 remembered: log_id(reader)?,
                 witnessed: by_node(reader, |it| it.read())?,
-                missed: by_node(reader, |_| Ok(()))?.into_keys().collect(),
+                missed: by_node(reader, log_id)?,
                 trusted: reader.flag()?,
                 emptied: reader.flag()?,
                 unused: reader.flag()?,

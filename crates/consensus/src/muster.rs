@@ -191,10 +191,11 @@ impl Core {
                 return Err(Wait::Forgotten { node, index: answer.remembered.index });
             }
             // Members that were away cannot show the others to be snapshots, and an empty disk may have
-            // been the one that could. One that has been back since has got further than the note of that.
+            // been the one that could. Its own record shows if one was only unheard, or had come back.
             let was_away = |(id, it): &(_, &Answer)| {
                 let reached = if it.trusted { it.committed } else { it.remembered };
-                let misses = |by: &Answer| by.missed.contains(*id) && reached <= by.remembered;
+                let misses =
+                    |by: &Answer| by.missed.get(*id).is_some_and(|recent| reached <= *recent);
                 !empty.contains(*id) && present().any(|(_, witness)| misses(witness))
             };
             let absent = Vec::from_iter(present().filter(was_away).map(|(id, _)| *id));

@@ -5,7 +5,7 @@
 //! run is over. A voter can say both while its node is still repairing or copying. It then stores no term,
 //! and like any such voter it counts only beside a majority that does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use forewarn_types::{LogId, NodeId};
 
@@ -35,8 +35,9 @@ pub struct Past {
     pub remembered: LogId,
     /// What [`Core::witness`](crate::Core::witness) was last told of each other node.
     pub witnessed: BTreeMap<NodeId, Witnessed>,
-    /// The members that had long been silent when `remembered` was noted.
-    pub missed: BTreeSet<NodeId>,
+    /// The members that had long been silent when `remembered` was noted. Each has an entry from shortly
+    /// before then, and was not away if it got further.
+    pub missed: BTreeMap<NodeId, LogId>,
 }
 
 /// What a disk shows at the moment.
@@ -173,7 +174,7 @@ impl Voter {
             // A forced start may have given it up before this node recovered.
             remembered: if trusted { LogId::default() } else { remembered },
             witnessed,
-            missed: if trusted { BTreeSet::new() } else { missed },
+            missed: if trusted { BTreeMap::new() } else { missed },
             origin: if trusted { Origin::Original } else { self.origin },
             trusted,
             emptied: disk.copied || disk.last.index == 0,

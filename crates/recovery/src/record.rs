@@ -18,7 +18,7 @@ mod note;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
 use forewarn_consensus::{Origin, Past, Witnessed};
@@ -37,6 +37,9 @@ const SYNC_MS: u64 = 5_000;
 const SETTLING_MS: u64 = 60_000;
 /// Well over the time between the first and the last machine to stop in one power cut.
 const LONG_SILENCE_MS: u64 = 5_000;
+/// A silent member that had applied more than this node had so long ago was running. One that stopped with its
+/// last word had not, even if this node lags.
+const RECENT_MS: u64 = LONG_SILENCE_MS / 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct Place {
@@ -73,6 +76,8 @@ struct State {
     began_ms: Option<u64>,
     sync_ms: u64,
     missed: BTreeSet<NodeId>,
+    /// What this node had applied at each recent write, with its time.
+    recent: VecDeque<(u64, LogId)>,
 }
 
 impl NodeRecord {
@@ -175,6 +180,9 @@ impl State {
         if syncs {
             (self.sync_ms, self.missed) = (now_ms + SYNC_MS, missed.clone());
         }
+        self.recent.retain(|(at_ms, _)| now_ms <= at_ms + RECENT_MS);
+        self.recent.push_back((now_ms, applied));
+        let missed = missed.into_iter().map(|id| (id, self.recent[0].1)).collect();
         let is_settling = self.origin == Some(Origin::Copy) && now_ms < began_ms + SETTLING_MS;
         (
             Past { remembered: applied, witnessed: self.witnessed.clone(), missed },

@@ -192,7 +192,7 @@ impl Cluster {
     fn await_missed(&self, ids: &[u64]) {
         eventually("node 0 has noted who is away", || {
             let note = fs::read_to_string(self.note(0)).ok()?;
-            (numbers(note.lines().nth(3)?) == ids).then_some(())
+            numbers(note.lines().nth(3)?).iter().step_by(3).eq(ids).then_some(())
         });
     }
 
@@ -236,6 +236,22 @@ fn a_wait_for_members_that_were_away_loses_nothing_and_ends_with_their_return() 
     succeeds(&mut cluster.nodes.command(&["resume", "--lost", "2"]));
     cluster.check();
     cut_power_and_lose_a_disk(&mut cluster);
+    cluster.check();
+}
+
+/// The power fails before the others have heard from them, or have written that down.
+#[test]
+fn members_that_have_only_just_returned_do_not_count_as_away() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill(3..5);
+    cluster.await_missed(&[3, 4]);
+    cluster.run(3..5);
+    (3..5).for_each(|id| cluster.nodes.wait_until_serving(id));
+    (0..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.kill(0..5);
+    (1..3).for_each(|id| cluster.empty(id));
+    cluster.run(0..5);
+    assert!(cluster.starts_without(0, "were already away"));
     cluster.check();
 }
 

@@ -47,7 +47,9 @@ fn any_message() -> impl Strategy<Value = Message> {
                 committed: id,
                 trusted: a,
                 remembered: LogId { index: number, ..id },
-                missed: (0..number as u8 % 4).collect(),
+                missed: (0..number as u8 % 4)
+                    .map(|it| (it, LogId { term: 1, index: it.into() }))
+                    .collect(),
                 witnessed: successor
                     .map(|node| {
                         (node, Witnessed { noted: id, applied: LogId { index: number, ..id } })

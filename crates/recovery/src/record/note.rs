@@ -4,7 +4,7 @@
 //! TERM INDEX                          an entry that the node has applied
 //! BIRTH SETTLING                      when this file was made, in Unix nanoseconds; 1 if it is a recent copy
 //! (NODE TERM INDEX TERM INDEX)...     what each other node has synced in its record, and applied
-//! NODE...                             the members that have long been silent
+//! (NODE TERM INDEX)...                each member that has long been silent, and a recent entry
 //! VERSION
 //! ```
 //!
@@ -21,7 +21,7 @@ use forewarn_types::{LogId, NodeId};
 
 use crate::Result;
 
-/// A copy that names 256 nodes takes under 24 KiB. The rest is a hole.
+/// A copy that names 256 nodes takes under 30 KiB. The rest is a hole.
 pub const SECOND_COPY: u64 = 32 << 10;
 const VERSION: u64 = 2;
 
@@ -72,13 +72,14 @@ impl Note {
         let witnessed = |it: &[u64; 5]| {
             (it[0] as NodeId, Witnessed { noted: id(it[1], it[2]), applied: id(it[3], it[4]) })
         };
+        let missed = |&[node, term, index]: &[u64; 3]| (node as NodeId, id(term, index));
         let past = Past {
             remembered: line(0)
                 .first_chunk()
                 .map(|&[term, index]| id(term, index))
                 .unwrap_or_default(),
             witnessed: line(2).as_chunks().0.iter().map(witnessed).collect(),
-            missed: line(3).iter().map(|it| *it as NodeId).collect(),
+            missed: line(3).as_chunks().0.iter().map(missed).collect(),
         };
         let birth =
             line(1).first_chunk().map(|&[ns, settling]| Birth { ns, is_settling: settling == 1 });
@@ -90,12 +91,13 @@ impl Note {
         let witnessed = witnessed.iter().map(|(node, Witnessed { noted, applied })| {
             format!("{node} {} {} {} {}", noted.term, noted.index, applied.term, applied.index)
         });
+        let missed = missed.iter().map(|(node, it)| format!("{node} {} {}", it.term, it.index));
         let birth = |it: Birth| format!("{:020} {}", it.ns, u8::from(it.is_settling));
         let lines = [
             format!("{term:020} {index:020}"),
             self.birth.map(birth).unwrap_or_default(),
             Vec::from_iter(witnessed).join(" "),
-            Vec::from_iter(missed.iter().map(NodeId::to_string)).join(" "),
+            Vec::from_iter(missed).join(" "),
             VERSION.to_string(),
         ];
         lines.iter().map(|numbers| Self::line(numbers, cluster)).collect()

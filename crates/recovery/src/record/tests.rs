@@ -133,10 +133,22 @@ fn only_members_that_a_majority_has_long_outlived_are_missed() {
     let missed = |last_heard: [u64; 4]| {
         let heard_ms = (1..).zip(last_heard.map(|it| it * LONG_SILENCE_MS)).collect();
         let mut state = State { began_ms: Some(0), heard_ms, ..State::default() };
-        Vec::from_iter(state.advance(4 * LONG_SILENCE_MS, 0, ID, &members()).0.missed)
+        Vec::from_iter(state.advance(4 * LONG_SILENCE_MS, 0, ID, &members()).0.missed.into_keys())
     };
     assert_eq!(missed([4, 4, 2, 0]), [3, 4]);
     assert_eq!(missed([4, 4, 3, 0]), [4]);
     // The rest lost power together, and two went on alone.
     assert!(missed([4, 1, 1, 1]).is_empty());
+}
+
+#[test]
+fn a_silent_member_is_noted_with_an_entry_from_within_its_silence() {
+    let memory = with_file(0, b"");
+    let record = read(&memory);
+    for now_ms in (100..=8_000).step_by(100) {
+        let applied = LogId { term: 1, index: now_ms };
+        (1..4).for_each(|id| _ = record.witness(now_ms, id, Witnessed { noted: ID, applied }));
+        record.write(now_ms, applied, &members()).unwrap();
+    }
+    assert_eq!(read(&memory).past.missed, [(4, LogId { term: 1, index: 5_500 })].into());
 }
