@@ -36,7 +36,7 @@ pub struct Memory(Arc<Mutex<State>>);
 /// What is wrong with the whole device, for now. The default is nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Faults {
-    /// How much more the files may grow. Removing one frees nothing, as if others took the room.
+    /// How much more the files may grow. Cutting one frees its room, but removing one does not.
     pub room_bytes: Option<usize>,
     pub is_read_only: bool,
     pub fails_reads: bool,

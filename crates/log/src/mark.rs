@@ -60,6 +60,11 @@ impl LogReader {
     /// Makes the mark survive a power cut. It is written again first, since a sync that failed has left its
     /// page clean, and another would pass without storing it.
     pub fn sync_commit_mark(&self) -> Result<()> {
+        if forewarn_types::planted("failed-sync-is-believed") {
+            let path = self.shared.dir.join(MARK_FILE);
+            self.shared.disk.volume().open(&path, Access::Write)?.sync()?;
+            return Ok(self.shared.disk.sync_dir(&self.shared.dir)?);
+        }
         let unread = || std::io::Error::other("the commit mark cannot be read");
         self.write_commit_mark(self.commit_mark().ok_or_else(unread)?)?.sync()?;
         if !self.shared.has_named_mark.load(Relaxed) {

@@ -5,6 +5,7 @@
 
 mod tail;
 
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -263,9 +264,11 @@ impl LogWriter {
         }
         file.set_len(table_end)?;
         file.sync()?;
-        for draft in
-            volume.list(dir)?.iter().filter(|it| it.as_encoded_bytes().ends_with(b".log.tmp"))
-        {
+        let is_draft = |name: &&OsString| {
+            name.as_encoded_bytes().ends_with(b".log.tmp")
+                && !planted("stale-draft-hides-a-lost-write")
+        };
+        for draft in volume.list(dir)?.iter().filter(is_draft) {
             // One that cannot be removed is not one that a seal made.
             let _ = volume.remove_file(&dir.join(draft));
         }

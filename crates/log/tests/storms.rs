@@ -33,6 +33,8 @@ struct Storm {
     entries: Vec<Entry>,
     term: u64,
     committed: u64,
+    /// How far the commit mark was when it was last synced.
+    marked: u64,
     /// It failed, so it may have happened in part.
     unfinished: Option<LogWrite>,
     /// The log before each truncation since the last append. No acknowledgement rests on those yet.
@@ -56,6 +58,7 @@ impl Storm {
             committed,
             unfinished,
             uncut: vec![],
+            marked: 0,
             entry_term: 1,
         };
         for _ in 0..12 {
@@ -113,6 +116,12 @@ impl Storm {
     }
 
     fn write(&mut self, writer: &mut LogWriter, reader: &LogReader) {
+        if let Some(mark) = reader.commit_mark()
+            && self.rng.random()
+            && reader.sync_commit_mark().is_ok()
+        {
+            self.marked = mark.index;
+        }
         let write = self.unfinished.take().unwrap_or_else(|| self.draw_write());
         match &write {
             LogWrite::Append(entries) => {
@@ -139,10 +148,7 @@ impl Storm {
         }
         if self.rng.random_ratio(1, 4) {
             self.committed = self.rng.random_range(self.committed..=self.entries.len() as u64);
-            let marked = reader.set_commit_mark(self.committed);
-            if marked.is_ok() && self.rng.random() {
-                let _ = reader.sync_commit_mark();
-            }
+            let _ = reader.set_commit_mark(self.committed);
         }
     }
 
@@ -199,6 +205,8 @@ impl Storm {
         let is_whole = self.entries.len() >= kept;
         assert!(is_whole || admits_loss && self.harm == Harm::Rot, "it lost acknowledged entries");
         assert!(!admits_loss || self.harm > Harm::Crashes, "a mere crash cost the disk its vote");
+        let marked = reader.commit_mark().unwrap_or_default().index;
+        assert!(marked >= self.marked || self.harm == Harm::Rot, "the commit mark went back");
         assert!(writer.term() >= self.term || self.harm == Harm::Rot, "the term went back");
         disk.volume().remove_file(&mark).and_then(|()| disk.sync_dir(DIR)).unwrap();
         self.committed = self.committed.min(self.entries.len() as u64);
@@ -260,4 +268,32 @@ fn torn_writes_and_failed_syncs_lose_nothing_that_was_acknowledged() {
 #[test]
 fn flipped_bits_are_never_served_and_never_hide_a_loss() {
     check_seeds(Harm::Rot);
+}
+
+/// `bug` is named as its file in `journal/bugs`. The seed that catches it must pass without it.
+fn assert_found(bug: &'static str, harm: Harm, complaint: &str) {
+    let complains = |seed: &u64| {
+        let panic = std::panic::catch_unwind(|| Storm::run(*seed, harm)).err();
+        panic.is_some_and(|it| it.downcast_ref::<&str>().is_some_and(|it| *it == complaint))
+    };
+    forewarn_types::PLANTED_HERE.set(bug);
+    let seed = (0..20_000).find(complains).expect("no seed caught the bug");
+    forewarn_types::PLANTED_HERE.set("");
+    Storm::run(seed, harm);
+    println!("caught by seed {seed}: {complaint}");
+}
+
+#[test]
+fn a_failed_sync_that_the_next_run_takes_over_is_found() {
+    assert_found("failed-sync-is-taken-over", Harm::Tears, "it lost acknowledged entries");
+}
+
+#[test]
+fn a_failed_sync_that_is_tried_again_and_believed_is_found() {
+    assert_found("failed-sync-is-believed", Harm::Tears, "the commit mark went back");
+}
+
+#[test]
+fn a_stale_draft_that_hides_a_lost_write_is_found() {
+    assert_found("stale-draft-hides-a-lost-write", Harm::Rot, "it lost acknowledged entries");
 }

@@ -100,9 +100,7 @@ impl World {
             _ => self.crash(id, Crash::PowerLoss),
         }
         let (held, owed) = (self.sound_ids(id), self.nodes[usize::from(id)].owed);
-        let is_dead = |entry: &Entry| self.history.entries().all(|it| it.id != entry.id);
-        let has_dead_end = |it: &&Snapshot| Files::of(it).image().log.last().is_some_and(is_dead);
-        let dead = backups.iter().filter(|_| harm == Harm::OldSegments).find(has_dead_end);
+        let dead = backups.iter().rfind(|it| harm == Harm::OldSegments && self.has_dead_end(it));
         let old = dead.or(backups.choose(&mut self.rng)).expect("there is the first");
         let (memory, place) =
             (self.nodes[usize::from(id)].disk.memory.clone(), self.draw_place(id, harm));
@@ -160,6 +158,16 @@ impl World {
         };
         let record = among.iter().nth_back(back)?;
         Some((record.file.clone(), rng.random_range(record.bytes.clone())))
+    }
+
+    /// Whether another entry has committed in the place of this log's last.
+    pub fn has_dead_end(&self, data: &Snapshot) -> bool {
+        Files::of(data).image().log.last().is_some_and(|last| {
+            self.history
+                .entries()
+                .nth(last.id.index as usize - 1)
+                .is_some_and(|it| it.id != last.id)
+        })
     }
 
     /// False for a segment that was named for a block that never committed. Nothing repairs a name.

@@ -274,8 +274,12 @@ impl Handle for Open {
     }
 
     fn set_len(&self, length: u64) -> io::Result<()> {
-        self.0.0.lock().begin_change()?;
-        self.1.file().map(|mut file| file.set_len(length as usize))
+        let (mut state, mut file) = (self.0.0.lock(), self.1.file()?);
+        state.begin_change()?;
+        let freed = file.len().saturating_sub(length as usize);
+        state.faults.room_bytes.iter_mut().for_each(|room| *room += freed);
+        file.set_len(length as usize);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -27,6 +27,11 @@ impl Recovery {
                     outcome.err().filter(|_| !planted("forced-start-gives-up-after-any-failure"));
                 Action::Refute { newest: self.running_end() }
             }
+            (Action::MendUnbroken, Err(_))
+                if planted("forced-start-gives-up-after-any-failure") =>
+            {
+                self.give_up_if(self.order.clone())
+            }
             (_, Err(failure)) => self.repair_later(failure),
             (Action::ServeLog, _) | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
             (Action::Reread | Action::Mend { .. }, _) if is_met => Action::DropRemains,

@@ -24,7 +24,7 @@ use crate::network::Weather;
 use crate::payments::Load;
 use crate::world::{Crash, Setup};
 
-const ROUNDS_MAX: u32 = 4;
+const ROUNDS_MAX: u32 = 5;
 /// Longer than a start waits for a fault to pass.
 const FAULT_MS_MAX: u64 = 2 * forewarn_recovery::PATIENCE_MS;
 
@@ -64,22 +64,33 @@ impl Volumes {
         world.weather = weather;
         for _ in 0..world.rng.random_range(1..=ROUNDS_MAX) {
             self.round()?;
+            if self.is_beyond && self.storm.world.rng.random_ratio(1, 3) {
+                return self.force();
+            }
+            self.struggle()?;
         }
         if self.storm.world.rng.random_ratio(3, 4) && self.comes_back()? {
             return self.storm.world.scrub(SETTLE_MS_MAX).map(|()| self.storm.report());
         }
+        self.force()
+    }
+
+    /// The operator does not wait for the devices.
+    fn force(mut self) -> Result<Report, Violation> {
         self.check_copies()?;
-        // The operator does not wait for the devices.
         self.storm.report.was_forced = true;
         self.storm.force(FAULT_MS_MAX, |world, id| {
             let for_ms = world.rng.random_range(0..FAULT_MS_MAX);
-            let faults = Some(draw_faults(&mut world.rng)).filter(|_| world.rng.random_ratio(1, 3));
-            world.fail_device(id, faults.unwrap_or_default(), for_ms);
+            // Above all on those that have a log to mend.
+            if world.rng.random_ratio(1, 4) || !world.backup(id).is_whole() {
+                let faults = draw_faults(&mut world.rng);
+                world.fail_device(id, faults, for_ms);
+            }
             world.heal_sectors_after(id, for_ms);
         })
     }
 
-    /// Makes the logs differ, strikes some nodes, and lets the cluster deal with that among lesser faults.
+    /// Makes the logs differ, and strikes some nodes.
     fn round(&mut self) -> Checked {
         let (mut struck, holders) = self.divide()?;
         self.check_copies()?;
@@ -105,6 +116,15 @@ impl Volumes {
                 struck[1..].iter().for_each(|&id| self.harm(id, Harm::LoseLog));
                 self.harm(struck[0], harm);
             }
+            // A deposed leader gets its old files back, and has newer ones beside them.
+            2 if !self.is_beyond
+                && let Some(id) = world.ids().find(|&id| {
+                    self.storm.backups[usize::from(id)].iter().any(|it| world.has_dead_end(it))
+                }) =>
+            {
+                self.harm(id, Harm::OldSegments);
+                self.strike(struck[0]);
+            }
             // The same befalls each.
             1 => {
                 let seed = world.rng.random();
@@ -121,6 +141,11 @@ impl Volumes {
         {
             self.spared = self.spared.min(held);
         }
+        Ok(())
+    }
+
+    /// Lets the cluster deal with that, among lesser faults.
+    fn struggle(&mut self) -> Checked {
         for _ in 0..self.storm.world.rng.random_range(0..12) {
             use Act::*;
             let acts =
@@ -149,7 +174,9 @@ impl Volumes {
         ids.shuffle(&mut world.rng);
         ids.sort_by_key(|&id| Some(id) != world.leader());
         let (any, ms) = (world.rng.random_range(1..=ids.len()), world.rng.random_range(0..1_500));
-        let count = if world.rng.random() { any } else { ids.len() / 2 + 1 };
+        let majority = ids.len() / 2 + 1;
+        let count = [if self.is_beyond { majority } else { 1 }, any, majority]
+            [world.rng.random_range(0..3)];
         self.storm.split(&ids[..count], false);
         self.storm.world.run_for(ms)?;
         self.storm.act(Act::Backup).map(|()| (ids, count))
@@ -210,11 +237,11 @@ impl Volumes {
 }
 
 fn draw_faults(rng: &mut impl RngExt) -> Faults {
-    let kind = rng.random_range(0..5);
+    let kind = rng.random_range(0..6);
     Faults {
-        room_bytes: (kind < 2).then(|| kind * rng.random_range(0..4_000)),
-        is_read_only: kind == 2,
-        fails_reads: kind == 3,
-        fails_syncs: kind == 4,
+        room_bytes: [0, 100, rng.random_range(0..3_000)].get(kind).copied(),
+        is_read_only: kind == 3,
+        fails_reads: kind == 4,
+        fails_syncs: kind == 5,
     }
 }

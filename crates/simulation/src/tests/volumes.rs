@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 
 use super::storms::{assert_often, check_seeds};
-use crate::checkers::Promise;
+use crate::checkers::Promise::{self, HonestDisk, LastCopy, Live, NeverLost};
 use crate::payments::WiringBug;
 use crate::storm::run_on_bad_volumes;
 
@@ -15,38 +15,60 @@ fn bad_volumes_break_no_promise() {
     assert_often(&reports, 3, "came back by themselves", |it| !it.was_forced);
 }
 
+/// The first seed of each kind of storm. They alternate.
+const TOLERATED: u64 = 0;
+const BEYOND: u64 = 1;
+
 /// `bug` is named as its file in `journal/bugs`. The seed that catches it must pass without it.
-fn assert_found(bug: &'static str, by: Promise) {
+fn assert_found(bug: &'static str, first: u64, by: &[Promise]) {
     let broken = |seed| {
         let run = || run_on_bad_volumes(seed, |it| it.wiring_bug = Some(WiringBug::Recovery(bug)));
-        let violation = catch_unwind(run).ok()?.err().filter(|it| it.promise == by)?;
+        let violation = catch_unwind(run).ok()?.err().filter(|it| by.contains(&it.promise))?;
         run_on_bad_volumes(seed, |_| {}).is_ok().then_some((seed, violation))
     };
-    let (seed, violation) = (0..10_000).find_map(broken).expect("no seed caught the bug");
+    let (seed, violation) =
+        (first..20_000).step_by(2).find_map(broken).expect("no seed caught the bug");
     println!("caught by seed {seed}: {violation}");
 }
 
 #[test]
 fn damage_that_hides_a_lost_write_is_found() {
-    assert_found("damage-hides-a-lost-write", Promise::HonestDisk);
+    assert_found("damage-hides-a-lost-write", BEYOND, &[HonestDisk]);
 }
 
 #[test]
 fn a_forced_start_that_drops_a_term_is_found() {
-    assert_found("forced-start-drops-a-term", Promise::NeverLost);
+    assert_found("forced-start-drops-a-term", BEYOND, &[NeverLost]);
 }
 
 #[test]
 fn a_copy_that_hides_an_old_disk_is_found() {
-    assert_found("copying-hides-an-old-disk", Promise::HonestDisk);
+    assert_found("copying-hides-an-old-disk", BEYOND, &[HonestDisk]);
 }
 
 #[test]
 fn blanking_the_only_copies_for_a_passing_fault_is_found() {
-    assert_found("passing-fault-blanks-the-only-copies", Promise::LastCopy);
+    assert_found("passing-fault-blanks-the-only-copies", BEYOND, &[LastCopy]);
 }
 
 #[test]
 fn work_by_path_on_a_late_volume_is_found() {
-    assert_found("late-volume-is-overwritten", Promise::HonestDisk);
+    assert_found("late-volume-is-overwritten", TOLERATED, &[HonestDisk]);
+}
+
+/// A store that has applied those entries turns their loss into a start that never ends.
+#[test]
+fn a_forced_start_that_gives_up_after_any_failure_is_found() {
+    assert_found("forced-start-gives-up-after-any-failure", BEYOND, &[NeverLost, Live]);
+}
+
+/// The node never comes back, or its peers take the dead entries.
+#[test]
+fn the_splicing_of_a_stale_segment_is_found() {
+    assert_found("stale-segment-is-spliced", TOLERATED, &[Live, NeverLost]);
+}
+
+#[test]
+fn records_that_never_committed_and_are_kept_are_found() {
+    assert_found("repair-keeps-foreign-records", TOLERATED, &[NeverLost]);
 }
