@@ -10,6 +10,9 @@ A donor can also move on between the search and the copy.
 
 **Fix.** The mark is made inside the copy, before anything is added to an unused log.
 
-**Test.** `bad_volumes_break_no_promise`, and `a_copy_that_hides_an_old_disk_is_found` for the checker.
+**A second hole**, in no release, came with a later mixture of faults. The disk was full, so the start could not write the mark, and counted the disk as emptied only in memory. The core took that to mean that the mark was there.
+It stored a term once there was room, and after a restart the disk was neither unused nor marked. The core now always writes the mark before an unused disk's first term.
+
+**Test.** `bad_volumes_break_no_promise`, `an_unused_disk_that_was_full_at_its_start_is_marked_before_it_takes_a_term`, and `a_copy_that_hides_an_old_disk_is_found` for the checker.
 
 **Cost.** None.

@@ -303,7 +303,9 @@ impl Core {
     /// For a node that is about to take the term of a cluster that has run. Its disk would then no
     /// longer show that it was unused, and so may be an old one.
     pub(crate) fn mark_if_unused(&mut self) {
-        if self.log.is_unused(self.term) && !std::mem::replace(&mut self.copied, true) {
+        // Even if it counts as emptied already: a start on a full disk knows that only in memory.
+        if self.log.is_unused(self.term) {
+            self.copied = true;
             self.write(LogWrite::Copied);
         }
     }

@@ -2,10 +2,14 @@
 
 use std::panic::catch_unwind;
 
+use forewarn_disk::simulated::Faults;
+
 use super::storms::{assert_often, check_seeds};
+use crate::checkers::Checked;
 use crate::checkers::Promise::{self, HonestDisk, LastCopy, Live, NeverLost};
 use crate::payments::WiringBug;
 use crate::storm::run_on_bad_volumes;
+use crate::world::{Setup, World};
 
 #[test]
 fn bad_volumes_break_no_promise() {
@@ -71,4 +75,20 @@ fn the_splicing_of_a_stale_segment_is_found() {
 #[test]
 fn records_that_never_committed_and_are_kept_are_found() {
     assert_found("repair-keeps-foreign-records", TOLERATED, &[NeverLost]);
+}
+
+/// The start cannot write its mark, and goes on without a copy. The first write that works is then the core's.
+#[test]
+fn an_unused_disk_that_was_full_at_its_start_is_marked_before_it_takes_a_term() -> Checked {
+    let mut world = World::new(Setup { members: 5, segment_bytes: 500, ..Setup::nine(0) });
+    let unused = world.backup(4);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    world.run_for(1_000)?;
+    world.restore(4, unused);
+    world.fail_device(4, Faults { room_bytes: Some(0), ..Faults::default() }, 1_000);
+    world.start(4);
+    world.run_until(5_000, |it| it.backup(4).term > 0)?.expect("it takes a term");
+    assert!(world.backup(4).copied);
+    Ok(())
 }
