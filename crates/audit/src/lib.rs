@@ -19,5 +19,6 @@ pub use forewarn_check::Difference;
 pub use offline::{Report, check_store, replay, scan_state, verify};
 pub use progress::Progress;
 pub use rotation::{
-    Alarm, Auditor, Cluster, Message, inherit_retirements, read_wrong_block, write_wrong_block,
+    Alarm, Arrival, Auditor, Cluster, Message, inherit_retirements, read_wrong_block,
+    write_wrong_block,
 };

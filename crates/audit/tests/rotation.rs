@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use bytes::Bytes;
-use forewarn_audit::{Alarm, Auditor, Cluster, Message, inherit_retirements};
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use forewarn_audit::{Alarm, Arrival, Auditor, Cluster, Message, inherit_retirements};
 use forewarn_block::{Alone, Block, Body, Changes, Lattice, Shares, Tip, seal_correction};
 use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_config::NodeConfig;
@@ -29,6 +30,7 @@ type Auditors = [RwLock<Option<Auditor>>; NODES as usize];
 struct Links {
     from: NodeId,
     auditors: Weak<Auditors>,
+    rulings: Sender<Payload>,
 }
 
 impl Cluster for Links {
@@ -38,6 +40,14 @@ impl Cluster for Links {
 
     fn leader(&self) -> Option<NodeId> {
         Some(0)
+    }
+
+    fn pass(&self, _: u64, through: u64) {
+        let _ = self.rulings.send(Payload::Pass { through });
+    }
+
+    fn withdraw(&self, _: u64, kept: u64, _: bool) {
+        let _ = self.rulings.send(Payload::Withdraw { kept });
     }
 
     fn send(&self, to: NodeId, message: Bytes) {
@@ -52,6 +62,7 @@ struct Replicas {
     auditors: Arc<Auditors>,
     chains: Vec<TestChain>,
     wallet: Wallet,
+    rulings: (Sender<Payload>, Receiver<Payload>),
     share: f64,
 }
 
@@ -62,14 +73,24 @@ impl Replicas {
 
     fn auditing(share: f64) -> Self {
         let chains = (0..NODES).map(|_| TestChain::default()).collect();
-        let replicas = Self { auditors: Arc::default(), chains, wallet: Wallet::new(0), share };
+        let replicas = Self {
+            auditors: Arc::default(),
+            chains,
+            wallet: Wallet::new(0),
+            rulings: unbounded(),
+            share,
+        };
         (0..NODES).for_each(|id| replicas.start(id));
         replicas
     }
 
     fn start(&self, id: NodeId) {
         let chain = &self.chains[usize::from(id)];
-        let links = Arc::new(Links { from: id, auditors: Arc::downgrade(&self.auditors) });
+        let links = Arc::new(Links {
+            from: id,
+            auditors: Arc::downgrade(&self.auditors),
+            rulings: self.rulings.0.clone(),
+        });
         let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
         let (ledger, programs) = (chain.ledger.clone(), Programs::new(chain.ledger.spec()));
         let auditor = Auditor::start(id, self.share, &data_dir, disk, ledger, programs, links);
@@ -90,7 +111,27 @@ impl Replicas {
             .for_each(|it| std::fs::remove_file(it.data_dir().join("checked")).unwrap());
     }
 
-    /// Block `n`'s transaction is the share of node `1 + n % 4`.
+    /// What the leader makes of a block that it finds committed when it takes office.
+    fn rule_on(&self, entry: &Entry) -> Payload {
+        self.inherit(entry, false);
+        self.rulings.1.recv_timeout(Duration::from_secs(30)).unwrap()
+    }
+
+    fn inherit(&self, entry: &Entry, is_doubtful: bool) {
+        let Payload::Block { number, bytes } = &entry.payload else { panic!() };
+        let block = self.chains[0].ledger.decode(*number, bytes).unwrap();
+        for auditor in &*self.auditors {
+            auditor.read().iter().for_each(|it| it.take(&block, Arrival::Held, |_| Vec::new()));
+        }
+        self.auditors[0].read().as_ref().unwrap().take_office(1, vec![block], is_doubtful);
+    }
+
+    fn seal(&mut self, mistake: Mistake) -> Entry {
+        seal(&mut self.chains[0], 0, [self.wallet.register(1, self.wallet.nonce + 1)], mistake)
+    }
+
+    /// Applies a block with no pass, as if the leader had not drawn it. Block `n`'s transaction is the share
+    /// of node `1 + n % 4`.
     fn commit(&mut self, mistake: Mistake) {
         let call = self.wallet.register(1, self.wallet.nonce + 1);
         self.commit_calls([call], mistake);
@@ -120,7 +161,7 @@ impl Replicas {
         for (chain, auditor) in self.chains.iter_mut().zip(&*self.auditors) {
             if let Some(auditor) = &*auditor.read() {
                 let block = chain.ledger.decode(*number, bytes).unwrap();
-                auditor.take(&block, true, |_| Vec::new());
+                auditor.take(&block, Arrival::Passed, |_| Vec::new());
                 auditor.before_apply(&block);
             }
             chain.commit_entries(std::slice::from_ref(&entry));
@@ -255,22 +296,48 @@ fn a_wrong_state_root_in_a_block_without_a_lattice_halts_every_node() {
 
 #[test]
 fn the_share_of_a_follower_that_is_down_is_checked_by_another() {
-    for (words, mistake) in [MISTAKES[0], MISTAKES[6]] {
+    let (pass, withdraw) = (Payload::Pass { through: 2 }, Payload::Withdraw { kept: 1 });
+    for (mistake, ruling) in
+        [(MISTAKES[0].1, &withdraw), (MISTAKES[6].1, &withdraw), (SOUND, &pass)]
+    {
         let mut replicas = Replicas::new();
         replicas.commit(SOUND);
         replicas.stop(3);
-        replicas.commit(mistake);
-        [0, 1, 2, 4].into_iter().for_each(|id| replicas.await_halt(id, 2, words));
+        let entry = replicas.seal(mistake);
+        assert_eq!(replicas.rule_on(&entry), *ruling);
     }
 }
 
 #[test]
-fn shares_that_every_follower_missed_are_checked_after_a_restart() {
+fn each_mistake_in_a_block_that_has_yet_to_pass_has_it_withdrawn_and_halts_nobody() {
+    for (_, mistake) in MISTAKES {
+        let mut replicas = Replicas::new();
+        (0..4).for_each(|_| replicas.commit(SOUND));
+        let entry = replicas.seal(mistake);
+        assert_eq!(replicas.rule_on(&entry), Payload::Withdraw { kept: 4 });
+        assert!((0..NODES).all(|id| replicas.alarm(id).is_none()));
+    }
+}
+
+#[test]
+fn a_wrong_block_that_may_have_been_shown_is_withdrawn_only_on_an_operators_word() {
+    let mut replicas = Replicas::new();
+    let entry = replicas.seal(MISTAKES[0].1);
+    replicas.inherit(&entry, true);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, "may have shown it"));
+    assert!(replicas.rulings.1.is_empty());
+    replicas.auditors[0].read().as_ref().unwrap().clear_halt();
+    let ruling = replicas.rulings.1.recv_timeout(Duration::from_secs(30));
+    assert_eq!(ruling, Ok(Payload::Withdraw { kept: 0 }));
+}
+
+#[test]
+fn whole_blocks_that_every_follower_missed_are_checked_after_a_restart() {
     let (words, mistake) = MISTAKES[6];
     let mut replicas = Replicas::new();
     replicas.commit(SOUND);
     (0..NODES).for_each(|id| replicas.stop(id));
-    (2..=70).for_each(|block| replicas.commit(if block == 67 { mistake } else { SOUND }));
+    (2..=70).for_each(|block| replicas.commit_whole(if block == 67 { mistake } else { SOUND }));
     (0..NODES).for_each(|id| replicas.start(id));
     (0..NODES).for_each(|id| replicas.await_halt(id, 67, words));
 }
@@ -294,7 +361,7 @@ fn nodes_that_have_lost_their_record_do_not_replace_an_earlier_beginning() {
     let (words, mistake) = MISTAKES[0];
     let mut replicas = Replicas::new();
     (0..NODES).for_each(|id| replicas.stop(id));
-    [mistake, SOUND].into_iter().for_each(|mistake| replicas.commit(mistake));
+    [mistake, SOUND].into_iter().for_each(|mistake| replicas.commit_whole(mistake));
     for id in [0, 1] {
         std::fs::remove_file(replicas.chains[id].data_dir().join("checked")).unwrap();
     }
@@ -331,36 +398,17 @@ fn an_upgrade_checks_the_blocks_from_the_first_that_the_old_audit_had_left() {
     }
 }
 
-/// Node 2 has the first block's share, and node 3 the second's.
-#[test]
-fn a_call_may_be_answered_once_its_check_has_passed_which_needs_no_commit() {
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let (mut replicas, mut leader) = (Replicas::new(), TestChain::default());
-    let entries = [SOUND, MISTAKES[6].1].map(|mistake| {
-        let entry =
-            seal(&mut leader, 0, [replicas.wallet.register(1, replicas.wallet.nonce + 1)], mistake);
-        leader.commit_entries(std::slice::from_ref(&entry));
-        entry
-    });
-    let [sound, wrong] = [1, 2].map(|number| {
-        let block = leader.ledger.committed_block(number).unwrap();
-        for auditor in &*replicas.auditors {
-            auditor.read().as_ref().unwrap().take(&block, false, |_| Vec::new());
-        }
-        replicas.auditors[1 + number as usize].read().as_ref().unwrap().wait_for_check(&block, 0)
-    });
-    assert!(sound.is_none_or(|check| runtime.block_on(check)));
-    entries.into_iter().for_each(|entry| replicas.commit_entry(entry));
-    assert!(!runtime.block_on(wrong.unwrap()));
-}
-
 #[test]
 fn a_wrong_block_that_never_commits_raises_no_alarm() {
     let mut replicas = Replicas::new();
     let mut lost = TestChain::default();
     let entry = seal(&mut lost, 0, [Wallet::new(0).register(1, 1)], MISTAKES[0].1);
     lost.commit_entries(&[entry]);
-    replicas.auditors[2].read().as_ref().unwrap().take(&lost.ledger.head(), false, |_| Vec::new());
+    replicas.auditors[2].read().as_ref().unwrap().take(
+        &lost.ledger.head(),
+        Arrival::Appended,
+        |_| Vec::new(),
+    );
     (0..9).for_each(|_| replicas.commit(SOUND));
     await_that("all are checked", || (0..NODES).all(|id| replicas.checked(id) == Some(9)));
     assert!((0..NODES).all(|id| replicas.alarm(id).is_none()));
@@ -431,7 +479,7 @@ fn await_that(what: &str, holds: impl Fn() -> bool) {
 /// A forced start has given the number of node 3's block to another, which no follower has had time for.
 #[test]
 fn a_lost_nodes_audit_of_its_own_history_counts_for_no_block_of_ours() {
-    let ((words, mistake), others) = (MISTAKES[0], [0, 1, 2, 4]);
+    let (mistake, others) = (MISTAKES[0].1, [0, 1, 2, 4]);
     let mut replicas = Replicas::new();
     let [first, second] = [1, 2].map(|value| replicas.wallet.register(1, value));
     let seal =
@@ -444,15 +492,10 @@ fn a_lost_nodes_audit_of_its_own_history_counts_for_no_block_of_ours() {
     kept.id.term += 1;
     let Payload::Block { bytes, .. } = &lost.payload else { panic!() };
     let block = replicas.chains[3].ledger.decode(2, bytes).unwrap();
-    replicas.auditors[3].read().as_ref().unwrap().take(&block, true, |_| Vec::new());
-    for (id, chain) in replicas.chains.iter_mut().enumerate() {
-        chain.commit_entries(std::slice::from_ref(if id == 3 { &lost } else { &kept }));
-    }
+    replicas.auditors[3].read().as_ref().unwrap().take(&block, Arrival::Passed, |_| Vec::new());
+    replicas.chains[3].commit_entries(&[lost]);
     others.into_iter().for_each(|id| replicas.start(id));
-    // It reports at each tick, until it learns of the fork.
-    thread::sleep(Duration::from_millis(2500));
-    replicas.stop(3);
-    others.into_iter().for_each(|id| replicas.await_halt(id, 2, words));
+    assert_eq!(replicas.rule_on(&kept), Payload::Withdraw { kept: 1 });
 }
 
 #[test]
@@ -696,7 +739,7 @@ fn only_the_programs_that_touch_a_wrong_key_are_retired() {
 
 proptest! {
     #[test]
-    fn any_bytes_are_refused_or_are_a_message(kind in 0..8u8, rest in prop::collection::vec(0..3u8, 0..60)) {
+    fn any_bytes_are_refused_or_are_a_message(kind in 0..10u8, rest in prop::collection::vec(0..3u8, 0..60)) {
         let bytes = Bytes::from([vec![kind], rest].concat());
         if let Ok(message) = Message::from_bytes(&bytes) {
             prop_assert_eq!(Message::from_bytes(&message.to_bytes()), Ok(message));
@@ -705,7 +748,7 @@ proptest! {
 }
 
 /// Block 1 is wrong, but right by the store of its `maker`, which is by now a follower.
-fn with_a_block_of_a_former_leader(maker: NodeId, has_shares: bool) -> Replicas {
+fn with_a_block_of_a_former_leader(maker: NodeId, has_shares: bool) -> (Replicas, Entry) {
     let mut replicas = Replicas::new();
     let chain = &mut replicas.chains[usize::from(maker)];
     // The call only reads this, so the block has no old value that would give it away.
@@ -728,23 +771,24 @@ fn with_a_block_of_a_former_leader(maker: NodeId, has_shares: bool) -> Replicas 
     };
     replicas.stop(maker);
     replicas.start(maker);
-    replicas.commit_entry(entry);
-    replicas
+    (replicas, entry)
 }
 
 #[test]
 fn a_former_leaders_share_of_its_own_block_goes_to_another() {
-    for (maker, has_shares) in [(2, true), (1, false)] {
-        let replicas = with_a_block_of_a_former_leader(maker, has_shares);
-        (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
-    }
+    let (replicas, entry) = with_a_block_of_a_former_leader(2, true);
+    assert_eq!(replicas.rule_on(&entry), Payload::Withdraw { kept: 0 });
+    let (mut replicas, entry) = with_a_block_of_a_former_leader(1, false);
+    replicas.commit_entry(entry);
+    (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
 }
 
 #[test]
 fn a_former_leader_is_no_second_opinion_on_its_own_block() {
     // The first checker asks the next follower first.
     for (maker, has_shares) in [(3, true), (2, false)] {
-        let replicas = with_a_block_of_a_former_leader(maker, has_shares);
+        let (mut replicas, entry) = with_a_block_of_a_former_leader(maker, has_shares);
+        replicas.commit_entry(entry);
         (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
     }
 }

@@ -6,6 +6,7 @@
 mod block;
 mod changes;
 mod contents;
+mod escrow;
 mod frame;
 mod gateways;
 mod genesis;
@@ -25,6 +26,7 @@ mod writes;
 
 pub use block::{Block, Preceding};
 pub use changes::Changes;
+pub use escrow::Escrow;
 pub use genesis::{Genesis, GenesisHeader};
 pub use hands::{Alone, Hands};
 pub use included::{Included, LogRef, Logs, Unsealed};

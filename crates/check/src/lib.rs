@@ -15,7 +15,7 @@
 //! The same step carries the argument across blocks. So a check may begin before its block, or those
 //! before it, are committed or applied: a [`Window`] lays their write sets over the applied state. A
 //! block is proved only once every share of it, and of all before it, has passed. The [`Schedule`]
-//! keeps that position.
+//! keeps that position, and the [`Tally`] puts it in the log.
 
 #![forbid(unsafe_code)]
 
@@ -24,6 +24,7 @@ mod difference;
 mod roots;
 mod schedule;
 mod subject;
+mod tally;
 mod votes;
 mod window;
 
@@ -32,5 +33,6 @@ pub use difference::{Difference, Finding, check_old};
 pub use roots::{check_header, check_state_root};
 pub use schedule::{Schedule, Timing};
 pub use subject::{Groundwork, Reads, Subject};
+pub use tally::{Ruling, Tally};
 pub use votes::{Checked, Mark, Part, Report, Task, Verdict, Vote};
 pub use window::{Lineage, Window};

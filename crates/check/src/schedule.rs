@@ -47,13 +47,16 @@ pub struct Schedule {
     peers: BTreeMap<NodeId, Peer>,
     /// Stands for a node that has yet to report.
     unheard: Peer,
+    /// So many of a share's stand-ins get twice as long as the last, in case it is the share that is slow.
+    doublings: u32,
 }
 
 /// A share that has not passed.
 struct Left {
     maker: Option<NodeId>,
     holder: Option<NodeId>,
-    is_ordered: bool,
+    /// How many stand-ins it has had.
+    orders: u32,
     /// When its holder's time is up.
     due: Duration,
     differed: Vec<NodeId>,
@@ -74,7 +77,28 @@ impl Schedule {
     pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
         let (blocks, passed, left, early, peers, slow_until) = Default::default();
         let unheard = Peer { present_until: now + timing.silence, first: 0, last: 0, slow_until };
-        Self { timing, checked, blocks, passed, left, early, peers, unheard }
+        Self { timing, checked, blocks, passed, left, early, peers, unheard, doublings: 0 }
+    }
+
+    /// For blocks that clients wait for: a node that has yet to report is absent.
+    pub(crate) fn for_held(checked: Checked, timing: Timing) -> Self {
+        let mut schedule = Self::new(checked, timing, Duration::ZERO);
+        (schedule.unheard.present_until, schedule.doublings) = (Duration::ZERO, 3);
+        schedule
+    }
+
+    /// For later blocks and orders.
+    pub(crate) fn set_timing(&mut self, timing: Timing) {
+        self.timing = timing;
+    }
+
+    /// Takes every share from its holder.
+    pub(crate) fn ask_afresh(&mut self) {
+        self.left.values_mut().for_each(|left| left.holder = None);
+    }
+
+    pub(crate) fn lose(&mut self, id: NodeId) {
+        self.peers.insert(id, Peer { present_until: Duration::ZERO, ..self.peer(id) });
     }
 
     pub fn checked(&self) -> Checked {
@@ -112,8 +136,7 @@ impl Schedule {
         for named in holders.into_iter().filter(|_| is_drawn) {
             let (holder, (differed, declined)) = (named.filter(|_| named != maker), <_>::default());
             let task = Task { block, part: named.map_or(Part::Whole, Part::Share) };
-            self.left
-                .insert(task, Left { maker, holder, is_ordered: false, due, differed, declined });
+            self.left.insert(task, Left { maker, holder, orders: 0, due, differed, declined });
         }
         while let Some(vote) = self.early.first_entry()
             && vote.key().0.block.number <= block.number
@@ -121,6 +144,13 @@ impl Schedule {
             let ((task, from), verdict) = vote.remove_entry();
             self.count(from, Vote { task, verdict }, now);
         }
+        self.advance();
+    }
+
+    /// Takes the next block, whose shares are known to have passed.
+    pub fn add_passed(&mut self, block: Mark) {
+        assert_eq!(block.number, self.end(), "blocks are added in order");
+        self.blocks.push_back((block, false));
         self.advance();
     }
 
@@ -193,9 +223,16 @@ impl Schedule {
     }
 
     /// Those of `followers` to whom new blocks should give the roots and the leader's own transactions.
+    /// If none keeps up, they are those that are present.
     pub fn fit(&self, followers: &[NodeId], now: Duration) -> Vec<NodeId> {
-        let is_fit = |id: &NodeId| self.is_present(*id, now) && self.peer(*id).slow_until <= now;
-        followers.iter().copied().filter(is_fit).collect()
+        let faults = |id: &NodeId| (!self.is_present(*id, now), !self.is_fit(*id, now));
+        let least = followers.iter().map(faults).min();
+        followers.iter().copied().filter(|id| Some(faults(id)) == least).collect()
+    }
+
+    fn is_fit(&self, id: NodeId, now: Duration) -> bool {
+        let Peer { present_until, last, slow_until, .. } = self.peer(id);
+        (slow_until..present_until).contains(&now) && last >= self.checked.through.number
     }
 
     /// Finds stand-ins among `followers`. The caller tells each, and the message may be lost.
@@ -204,7 +241,7 @@ impl Schedule {
         let mut loads = [0; 1 << NodeId::BITS];
         for (task, left) in left.iter_mut().take(WATCHED_MAX) {
             self.review(task, left, followers, now);
-            left.holder.inspect(|it| loads[usize::from(*it)] += usize::from(left.is_ordered));
+            left.holder.inspect(|it| loads[usize::from(*it)] += usize::from(left.orders > 0));
         }
         for (task, left) in left.iter_mut().take(WATCHED_MAX) {
             if left.holder.is_some() || self.is_wrong(left, now) {
@@ -219,8 +256,9 @@ impl Schedule {
                 able.min_by_key(|id| (self.peer(*id).slow_until.max(now), loads[*id as usize]));
             if let Some(stand_in) = best.filter(|id| loads[usize::from(*id)] < ORDERS_MAX) {
                 loads[usize::from(stand_in)] += 1;
-                (left.holder, left.is_ordered) = (Some(stand_in), true);
-                left.due = now + self.timing.stand_in_patience;
+                left.due =
+                    now + self.timing.stand_in_patience * (1 << left.orders.min(self.doublings));
+                (left.holder, left.orders) = (Some(stand_in), left.orders.saturating_add(1));
                 orders.push((stand_in, *task));
             }
         }
@@ -235,11 +273,14 @@ impl Schedule {
             left.declined.clear();
         }
         let Some(holder) = left.holder else { return };
-        let was_away = !left.is_ordered && task.block.number < self.peer(holder).first;
-        if was_away || !followers.contains(&holder) || !self.is_present(holder, now) {
+        let Peer { first, slow_until, .. } = self.peer(holder);
+        let is_better = |id: &NodeId| left.maker != Some(*id) && self.is_fit(*id, now);
+        let is_unlikely = left.orders == 0
+            && (task.block.number < first || now < slow_until && followers.iter().any(is_better));
+        if is_unlikely || !followers.contains(&holder) || !self.is_present(holder, now) {
             left.holder = None;
         } else if is_overdue {
-            let slow_until = now + self.timing.stand_in_patience;
+            let slow_until = now + self.timing.stand_in_patience.max(self.timing.silence);
             self.peers.insert(holder, Peer { slow_until, ..self.peer(holder) });
             left.holder = None;
         }

@@ -18,12 +18,14 @@ const APPLIED_BYTES_MAX: usize = 48 << 20;
 /// Each block is the child of the one before. The last applied one is always among them.
 pub struct Window {
     blocks: VecDeque<Arc<Claims>>,
+    /// The last block that has passed, and the last that only a withdrawal can replace.
     committed: u64,
+    held: u64,
 }
 
 impl Window {
     pub fn new(applied: Arc<Block>) -> Self {
-        Self { committed: applied.number(), blocks: [Claims::new(applied)].into() }
+        Self { committed: applied.number(), held: 0, blocks: [Claims::new(applied)].into() }
     }
 
     fn first(&self) -> u64 {
@@ -44,7 +46,7 @@ impl Window {
     /// here already, or its parent is not, or a rival has committed.
     pub fn append(&mut self, block: &Arc<Block>) -> bool {
         let number = block.number();
-        if number <= self.committed || self.place(number, block.hash).is_some() {
+        if number <= self.committed.max(self.held) || self.place(number, block.hash).is_some() {
             return false;
         }
         let Some(parent) = self.place(number - 1, block.header.parent_hash) else { return false };
@@ -53,10 +55,25 @@ impl Window {
         true
     }
 
-    /// Takes every committed block, in order, before it is applied. False if it has had that one, or
+    /// Takes the next block that is committed and has yet to pass. False as for [`Self::append`].
+    pub fn hold(&mut self, block: &Arc<Block>) -> bool {
+        self.withdraw();
+        let is_new = self.append(block);
+        self.held = block.number();
+        is_new
+    }
+
+    /// Lets rivals replace the blocks that have not passed.
+    pub fn withdraw(&mut self) {
+        self.held = 0;
+    }
+
+    /// Takes every block that has passed, in order, before it is applied. False if it has had that one, or
     /// if it is not the next of this chain, which the ledger will refuse.
     pub fn commit(&mut self, block: &Arc<Block>) -> bool {
+        let held = std::mem::take(&mut self.held);
         let (number, is_new) = (block.number(), self.append(block));
+        self.held = if is_new { 0 } else { held };
         if number > self.committed && self.place(number, block.hash).is_some() {
             self.committed = number;
         }

@@ -5,9 +5,6 @@ mod harness;
 use std::fs;
 
 use alloy_primitives::{Address, U256, hex};
-use forewarn_disk::Disk;
-use forewarn_store::Store;
-use forewarn_types::{Account, Key, Value, Write};
 use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use serde_json::json;
 
@@ -17,16 +14,10 @@ const CORRUPT: u8 = 2;
 /// Five nodes, led by `leader`. The corrupt one has `invented` accounts, and its checksums are right.
 fn cluster(leader: u8, invented: &[Address]) -> Devnet {
     let mut devnet = Devnet::start(5, &[]);
-    devnet.end_node(CORRUPT, Signal::TERM);
-    let dir = devnet.node_dir(CORRUPT).join("data/store");
-    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    let new = Value::Account(Account { balance: U256::from(1000), ..Account::default() });
-    for &address in invented {
-        let write = Write { key: Key::Account(address), old: Value::Absent, new: new.clone() };
-        store.apply(store.position(), &[write]).unwrap();
+    devnet.invent(CORRUPT, invented);
+    if leader == CORRUPT {
+        devnet.pass_unchecked(CORRUPT);
     }
-    store.flush().unwrap();
-    drop(store);
     devnet.start_node(CORRUPT);
     devnet.wait_until_serving(CORRUPT);
     succeeds(&mut devnet.command(&["move-leader", "--to", &leader.to_string()]));
@@ -80,7 +71,7 @@ fn assert_true_history(devnet: &Devnet, id: u8, receipt: &serde_json::Value) {
 }
 
 #[test]
-fn a_corrupt_leader_halts_the_cluster_until_an_operator_clears_it() {
+fn a_corrupt_leader_that_waits_for_no_check_halts_the_cluster_until_an_operator_clears_it() {
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE]), Wallet::new(0));
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
     // Through another node it would come with a witness, and the leader would not read its own store.
@@ -165,10 +156,9 @@ fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
 fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
     let invented: Vec<_> = (0x80..=0xff).map(Address::repeat_byte).collect();
     let (mut devnet, mut wallet) = (cluster(0, &invented), Wallet::new(0));
-    // Pays until a payment falls in the turn of the second of the four followers.
-    let in_its_turn =
-        |payee: &Address| number(&devnet.client(0).send(&wallet.pay(*payee, 1))) % 4 == 1;
-    let payee = invented.into_iter().find(in_its_turn).unwrap();
+    // The followers that keep up take turns at these.
+    invented.iter().for_each(|payee| drop(devnet.client(0).send(&wallet.pay(*payee, 1))));
+    let payee = invented[0];
     assert!(eventually("it finds itself damaged", || alarm(&devnet, CORRUPT)).contains("damaged"));
     assert!(devnet.client(CORRUPT).try_call("eth_blockNumber", json!([])).is_err());
     assert_eq!(devnet.client(1).send(&wallet.pay(payee, 1))["status"], "0x1");

@@ -7,7 +7,7 @@ mod harness;
 
 use std::fs;
 
-use alloy_primitives::{Address, U256, hex};
+use alloy_primitives::{Address, U256};
 use forewarn_config::NodeFolder;
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
 use serde_json::{Value, json};
@@ -32,6 +32,16 @@ impl Bank {
         devnet.env.push(BUG);
         devnet.open(&[]);
         Self { devnet, wallet: Wallet::new(0) }
+    }
+
+    /// Node 0 leads, and waits for no check.
+    fn unchecked() -> Self {
+        let mut bank = Self::start(&[]);
+        bank.devnet.stop();
+        bank.devnet.pass_unchecked(0);
+        bank.devnet.open(&[]);
+        bank.lead_with(0);
+        bank
     }
 
     /// Returns its block.
@@ -163,9 +173,7 @@ fn a_program_stays_retired_although_every_nodes_record_of_it_is_damaged() {
 
 #[test]
 fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
-    let mut bank = Bank::start(&[]);
-    // Only the leader gives a receipt for a wrong result.
-    bank.lead_with(0);
+    let mut bank = Bank::unchecked();
     let backup = bank.devnet.scratch().join("backup");
     bank.teach();
     succeeds(bank.devnet.command(&["backup"]).arg("--to").arg(&backup));
@@ -196,8 +204,7 @@ fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
 
 #[test]
 fn a_program_that_reads_a_wrong_value_is_retired() {
-    let mut bank = Bank::start(&[]);
-    bank.lead_with(0);
+    let mut bank = Bank::unchecked();
     bank.teach();
     let wrong = bank.pay(MISREAD);
     let found = format!("has found is {wrong}");
@@ -207,17 +214,24 @@ fn a_program_that_reads_a_wrong_value_is_retired() {
 }
 
 #[test]
-fn a_follower_gives_no_receipt_for_a_result_that_it_computes_otherwise() {
+fn a_wrong_result_is_withdrawn_and_its_program_retired_and_the_call_gets_the_right_one() {
     for wei in [UNSAMPLED, MISREAD] {
         let mut bank = Bank::start(&[]);
         bank.lead_with(1);
         bank.teach();
-        let (client, raw) = (bank.devnet.client(0), bank.wallet.pay(PAYEE, wei));
+        let client = bank.devnet.client(0);
         assert!(client.metric(r#"forewarn_audit_transactions_total{values="hint"}"#) > 0.0);
-        let sent =
-            client.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)]));
-        assert_eq!(sent.unwrap_err()["code"], 4);
-        bank.await_alarms(&["halted", "is retired", &PAYEE.to_string()]);
+        assert_eq!(bank.credit(wei).1, wei);
+        bank.await_alarms(&[
+            "No client saw it",
+            "is retired",
+            &PAYEE.to_string(),
+            "no wrong block",
+        ]);
+        println!("{} withdrawals", client.metric("forewarn_withdrawals_total"));
+        bank.assert_revm_serves();
+        bank.devnet.stop();
+        succeeds(&mut bank.devnet.node_command(0, &["replay"]));
     }
 }
 

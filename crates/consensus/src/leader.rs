@@ -64,11 +64,30 @@ impl Core {
         open.then(|| self.append_own(payload))
     }
 
+    /// Passes the blocks up to `through`, if this node still leads in `term`. It does so during a handover
+    /// too, which leaves its successor less to check.
+    pub fn pass(&mut self, now_ms: u64, term: u64, through: u64) {
+        self.append_in(now_ms, term, Payload::Pass { through });
+    }
+
+    /// Likewise withdraws the blocks after `kept`. If they were this node's own, the term ends, and takes no
+    /// more blocks: its proposer would build on those.
+    pub fn withdraw(&mut self, now_ms: u64, term: u64, kept: u64, were_own: bool) {
+        if self.append_in(now_ms, term, Payload::Withdraw { kept }).is_some() && were_own {
+            // With no successor in sight, it resigns at the deadline.
+            self.begin_transfer(self.best_successor(None).unwrap_or(self.id));
+        }
+    }
+
+    fn append_in(&mut self, now_ms: u64, term: u64, payload: Payload) -> Option<u64> {
+        self.now_ms = now_ms;
+        (term == self.term && self.in_office().is_ok()).then(|| self.append_own(payload))
+    }
+
     /// Appends a blank entry if this node still leads in `term`, and returns its index. If that
     /// commits before the term ends here, no other leader had committed anything by this call.
     pub fn confirm(&mut self, now_ms: u64, term: u64) -> Option<u64> {
-        self.now_ms = now_ms;
-        (term == self.term && self.in_office().is_ok()).then(|| self.append_own(Payload::Blank))
+        self.append_in(now_ms, term, Payload::Blank)
     }
 
     /// Hands over to `to`, or to the best follower. Once accepted, it always ends the term.
@@ -87,12 +106,16 @@ impl Core {
             _ => {}
         }
         let successor = self.best_successor(to).ok_or(ChangeError::NoSuccessor)?;
+        self.begin_transfer(successor);
+        Ok(successor)
+    }
+
+    fn begin_transfer(&mut self, successor: NodeId) {
         if let Seat::Leading(leadership) = &mut self.seat {
-            let deadline_ms = now_ms + self.config.election_ms;
-            leadership.transfer = Some(Transfer { successor, deadline_ms });
+            let deadline_ms = self.now_ms + self.config.election_ms;
+            leadership.transfer.get_or_insert(Transfer { successor, deadline_ms });
         }
         self.advance_transfer();
-        Ok(successor)
     }
 
     /// Answers an [`Output::Read`]; with no entries if they could not be read.

@@ -43,7 +43,8 @@ impl LogShape {
             Payload::Bar(id) => self.bars.push((entry.id.index, *id)),
             Payload::Replicas(replicas) => self.replicas.push((entry.id.index, replicas.clone())),
             Payload::Withdraw { kept } => self.withdrawals.push((entry.id.index, *kept)),
-            Payload::Blank | Payload::Block { .. } | Payload::Command(_) => {}
+            Payload::Blank | Payload::Block { .. } | Payload::Pass { .. } | Payload::Command(_) => {
+            }
         }
         self.last_index = entry.id.index;
     }
@@ -89,6 +90,11 @@ impl LogShape {
         let cut = self.withdrawals.iter().rposition(|(_, kept)| *kept < number);
         let (before, after) = self.withdrawals.split_at(cut.map_or(0, |nth| nth + 1));
         before.last().map_or(0, |(at, _)| *at)..after.first().map_or(u64::MAX, |(at, _)| *at)
+    }
+
+    /// Whether `entry` is a block that this log later takes out of the chain.
+    pub fn has_withdrawn(&self, entry: &Entry) -> bool {
+        entry.block_number().is_some_and(|number| entry.id.index < self.span_of_block(number).start)
     }
 
     /// The lists of members since the cluster was made, each with the index of its entry.
@@ -148,6 +154,12 @@ impl LogShape {
     pub fn last_forced(&self) -> Option<LogId> {
         let mut pairs = self.term_starts.windows(2);
         pairs.rfind(|it| Force::came_between(it[0].term, it[1].term)).map(|it| it[1])
+    }
+
+    /// Entries that once followed those before this index may have been given up, by a forced start or a
+    /// restore.
+    pub fn last_break(&self) -> u64 {
+        self.last_forced().unwrap_or_default().index.max(self.founding().index)
     }
 
     /// Index 0 names the empty prefix that all logs share.

@@ -40,7 +40,8 @@ impl Ledger {
                 let _ = Arc::make_mut(&mut state).apply(index, &order);
                 Arc::make_mut(&mut state).date(self.head_number() + 1);
             }
-            Payload::Members(_) | Payload::Replicas(_) => {
+            // A withdrawal may step over such a list, which still holds.
+            Payload::Members(_) | Payload::Replicas(_) | Payload::Withdraw { .. } => {
                 Arc::make_mut(&mut state).set_nodes(nodes_at(&self.0.log, index));
             }
             _ => return advance(),

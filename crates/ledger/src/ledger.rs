@@ -196,7 +196,7 @@ impl Ledger {
     pub fn apply(&self, entry: &Entry, decoded: Option<Arc<Block>>) -> Result<Option<Arc<Block>>> {
         let shared = &*self.0;
         let (applied, index) = (self.position(), entry.id.index);
-        if index != applied.index + 1 {
+        if !entry.comes_after(applied) {
             return Err(Error::EntryOutOfOrder { index, applied: applied.index });
         }
         let Payload::Block { number, bytes } = &entry.payload else {

@@ -99,7 +99,7 @@ pub(crate) fn check_last_seam(store: &Store, log: &LogReader) -> Result<()> {
 /// Fails with [`Error::Seam`] unless the last segment's first block follows its parent, or that is `applied`.
 pub fn check_seam_past(applied: u64, log: &LogReader) -> Result<()> {
     for index in log.segments().pop().unwrap_or(1)..=log.end().index {
-        let payload = log.entries(index, 1)?.pop().map(|entry| entry.payload);
+        let payload = log.chain_entries(index, 1)?.pop().map(|entry| entry.payload);
         if let Some(Payload::Block { number, bytes }) = payload {
             let follows = number - 1 <= applied
                 || Block::follows(&bytes, &log.block(number - 1)?) != Ok(false);

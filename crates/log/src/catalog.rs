@@ -159,10 +159,17 @@ impl Shared {
         Ok(run)
     }
 
+    pub fn without_withdrawn(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let shape = &self.catalog.read().shape;
+        let withdrawn = entries.iter_mut().filter(|entry| shape.has_withdrawn(entry));
+        withdrawn.for_each(|entry| entry.payload = forewarn_types::Payload::Blank);
+        entries
+    }
+
     /// False if the judge finds another chain's block among these consecutive entries.
     pub fn is_of_chain(&self, entries: &[Entry]) -> Result<bool> {
         let judge = self.judge.read().clone();
-        Ok(judge.map_or(Ok(true), |judge| judge(entries))?)
+        Ok(judge.map_or(Ok(true), |judge| judge(&self.without_withdrawn(entries.to_vec())))?)
     }
 }
 

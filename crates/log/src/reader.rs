@@ -142,6 +142,11 @@ impl LogReader {
         self.read(reached, record, bytes_max, true)
     }
 
+    /// The same, but with a blank for each block that was withdrawn. They must not be copied to a log.
+    pub fn chain_entries(&self, first: u64, bytes_max: usize) -> Result<Vec<Entry>> {
+        Ok(self.shared.without_withdrawn(self.entries(first, bytes_max)?))
+    }
+
     /// The length of the records after `after` and up to `last`. `None` if the log ends before that.
     pub(crate) fn record_bytes(&self, mut after: u64, last: u64) -> Result<Option<u64>> {
         let mut bytes = 0;

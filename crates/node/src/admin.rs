@@ -37,7 +37,7 @@ fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
     let Some(forced) = log.shape().last_forced() else { return Ok(None) };
     for index in (1..forced.index).rev() {
         if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
-            log.entries(index, 1)?[..]
+            log.chain_entries(index, 1)?[..]
         {
             return Ok(Some((forced.term, number)));
         }

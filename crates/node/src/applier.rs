@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use forewarn_audit::Arrival;
 use forewarn_block::{Block, Tip};
 use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
 use forewarn_replication::Role;
@@ -72,7 +73,7 @@ impl<Rest> Audience for Wiring<'_, Rest> {
 
     fn decode(&mut self, id: LogId, number: u64, bytes: &Bytes) -> Result<Arc<Block>> {
         let block = self.replica.ledger.decode(number, bytes).with_context(|| cannot_apply(id))?;
-        self.replica.check(&block, false);
+        self.replica.check(&block, Arrival::Appended);
         Ok(block)
     }
 
@@ -82,8 +83,12 @@ impl<Rest> Audience for Wiring<'_, Rest> {
 
     fn tell_gateway(&mut self, block: &Arc<Block>) {
         // First, since the gateway then forgets what its hints read.
-        self.replica.check(block, true);
+        self.replica.check(block, Arrival::Passed);
         self.replica.router.gateway().committed(block, self.learnt);
+    }
+
+    fn tell_withdrawal(&mut self) {
+        self.replica.auditor.forget_held();
     }
 }
 
@@ -96,16 +101,29 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         self.replica.router.leader()?.sealed(number)
     }
 
+    fn hold(&mut self, block: Arc<Block>) {
+        self.replica.check(&block, Arrival::Held);
+    }
+
+    fn take_office(&mut self, term: u64, held: Vec<Arc<Block>>) {
+        let Replica { ledger, log, auditor, .. } = self.replica;
+        auditor.take_office(term, held, ledger.position().index < log.shape().last_break());
+    }
+
     fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<()> {
         let replica @ Replica { ledger, auditor, caught_up, .. } = self.replica;
         if let Some(block) = block.filter(|_| caught_up.load(Ordering::Relaxed)) {
             auditor.before_apply(block);
         }
+        let next = ledger.position().index + 1;
         patiently(replica, || ledger.apply(entry, block.cloned()))
             .with_context(|| cannot_apply(entry.id))?;
         replica.router.gateway().applied(entry.id.term);
         if matches!(entry.payload, Payload::Command(_)) {
             auditor.after_order();
+        }
+        if matches!(entry.payload, Payload::Withdraw { .. }) && caught_up.load(Ordering::Relaxed) {
+            auditor.after_withdrawal(ledger.entry_id(next).term)?;
         }
         if block.is_some_and(|block| block.correction().is_some()) {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.
@@ -134,8 +152,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn lead(&mut self, term: u64) -> Result<()> {
-        let Replica { ledger, replication, auditor, .. } = self.replica;
-        auditor.caught_up();
+        let Replica { ledger, replication, .. } = self.replica;
         loop {
             let tip = patiently(self.replica, || ledger.tip()).context("cannot start leading")?;
             let Err(error) = lead(self.rest.0, self.replica, term, tip) else { break };
@@ -155,6 +172,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn follow(&mut self, term: u64, leader: Option<NodeId>) {
         self.replica.router.step_down();
+        self.replica.auditor.follow();
         let gateway = self.replica.router.gateway();
         if leader.is_some() {
             gateway.leader_found()

@@ -6,32 +6,25 @@
 
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
 use forewarn_admin::{BackupNotes, Declined};
-use forewarn_audit::{Alarm, Auditor, Cluster};
+use forewarn_audit::{Alarm, Arrival, Auditor, Cluster};
 use forewarn_block::Block;
 use forewarn_cluster::{Command, Orderer};
 use forewarn_config::{Faults, NodeConfig};
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
-use forewarn_pipeline::{Answer, SubmitError};
 use forewarn_replication::Replication;
 use forewarn_types::NodeId;
 use forewarn_types::tagged::Raw;
 use forewarn_types::wire::Wire;
-use futures::TryFutureExt;
 
 use crate::Node;
 use crate::orders::Orders;
 use crate::replica::Replica;
 use crate::router::Router;
-
-/// A call whose transaction commits just as its time ends has been chosen to succeed, and no equal call
-/// can. So it waits this much longer for its check.
-const CHECK_GRACE: Duration = Duration::from_secs(1);
 
 struct Links {
     peers: Peers,
@@ -50,30 +43,20 @@ impl Cluster for Links {
     fn send(&self, to: NodeId, message: Bytes) {
         self.peers.send(to, Channel::Audit, message);
     }
+
+    fn pass(&self, term: u64, through: u64) {
+        self.replication.pass(term, through);
+    }
+
+    fn withdraw(&self, term: u64, kept: u64, were_own: bool) {
+        self.replication.withdraw(term, kept, were_own);
+    }
 }
 
 impl Replica {
     /// See [`Auditor::take`].
-    pub fn check(&self, block: &Arc<Block>, is_committed: bool) {
-        self.auditor.take(block, is_committed, |own| self.router.gateway().groundwork(block, own));
-    }
-
-    /// Holds a success back until this node has computed the same result, if that is its share.
-    pub fn once_checked<A: Future<Output = Answer>>(
-        &self,
-        answer: A,
-        deadline: Instant,
-    ) -> impl Future<Output = Answer> + use<A> {
-        let auditor = self.auditor.clone();
-        answer.and_then(async move |(block, index)| {
-            if let Some(check) = auditor.wait_for_check(&block, index) {
-                let deadline = deadline.max(Instant::now() + CHECK_GRACE);
-                if Box::pin(tokio::time::timeout_at(deadline.into(), check)).await != Ok(true) {
-                    return Err(SubmitError::Unknown);
-                }
-            }
-            Ok((block, index))
-        })
+    pub fn check(&self, block: &Arc<Block>, arrival: Arrival) {
+        self.auditor.take(block, arrival, |own| self.router.gateway().groundwork(block, own));
     }
 
     /// On the leader. The alarm about retired programs then ends on every node, once all blocks are

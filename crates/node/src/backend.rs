@@ -72,7 +72,11 @@ impl Backend for Node {
             cluster_version,
             term: consensus.term,
             leader: consensus.leader,
-            lag: consensus.heard_committed.saturating_sub(position.index),
+            // In blocks, each of which is followed by its pass.
+            lag: (consensus
+                .heard_committed
+                .saturating_sub(position.index + replica.replication.held()))
+            .div_ceil(2),
             is_starved: replica.vitals.is_relieved(),
             is_unlinked: consensus
                 .leader
@@ -108,7 +112,7 @@ impl Backend for Node {
                         .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
                 };
                 let answer = replica.router.gateway().submit(raw, batch, arrival, timeout);
-                replica.once_checked(answer.inspect(tally), arrived + timeout).boxed()
+                answer.inspect(tally).boxed()
             }
             None => ready(Err(SubmitError::Unavailable)).boxed(),
         }

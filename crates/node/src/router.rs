@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forewarn_audit::Auditor;
+use forewarn_block::Block;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_pipeline::drive::{Cluster, GatewayDriver, LeaderDriver, Link};
 use forewarn_pipeline::protocol::Message;
@@ -129,9 +130,11 @@ impl Cluster for Term {
         self.auditor.checkers()
     }
 
-    fn propose(&self, number: u64, block: Bytes) {
+    fn propose(&self, block: &Arc<Block>, bytes: Bytes) {
         // If it is refused, the applier is about to hear that the term is over.
-        self.replication.propose(self.term, number, block);
+        if self.replication.propose(self.term, block.number(), bytes) {
+            self.auditor.proposed(self.term, block);
+        }
     }
 
     fn confirm(&self, done: Box<dyn FnOnce() + Send>) {

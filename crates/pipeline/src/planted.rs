@@ -43,3 +43,12 @@ pub(crate) fn has(bug: Bug) -> bool {
 thread_local! {
     pub static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
+
+/// With `flipped-bit`, spoils the gas of one transaction in 64.
+#[cfg(feature = "planted-bugs")]
+pub(crate) fn flip_bit(mut all: Vec<forewarn_block::Unsealed>) -> Vec<forewarn_block::Unsealed> {
+    if forewarn_types::planted("flipped-bit") {
+        all.iter_mut().filter(|it| it.hash[0] < 4).for_each(|it| it.outcome.gas_used ^= 1);
+    }
+    all
+}

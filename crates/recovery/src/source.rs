@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use forewarn_block::Escrow;
 use forewarn_consensus::Piece;
 use forewarn_log::{LogReader, Remains};
-use forewarn_types::{Entry, LogId, Members};
+use forewarn_types::{Entry, LogId, Members, Payload};
 use parking_lot::RwLock;
 
 use crate::Result;
@@ -33,7 +34,7 @@ impl Source {
         // applied even that: an emptied node needs it to join the election that would commit anything.
         let last = match applied.map(|it| it.max(1)) {
             // One that waits for its cluster has applied only as far as its store's last flush.
-            Some(applied) if first > applied => marked(&self.log).map_or(applied, |it| it.index),
+            Some(applied) if first > applied => last_released(&self.log, applied)?,
             Some(applied) => applied,
             None => u64::MAX,
         };
@@ -68,4 +69,19 @@ impl Source {
 /// The commit mark, if the log holds that entry.
 pub(crate) fn marked(log: &LogReader) -> Option<LogId> {
     log.commit_mark().filter(|&mark| log.shape().contains(mark))
+}
+
+/// The last entry that a node at `applied` could apply, by the commit mark.
+fn last_released(log: &LogReader, applied: u64) -> Result<u64> {
+    let (mut last, mut passed) = (marked(log).map_or(applied, |mark| mark.index), None);
+    for index in (applied + 1..=last).rev() {
+        let Some(entry) = log.entries(index, 1)?.pop() else { continue };
+        passed = passed.max(Escrow::passed_by(&entry));
+        match entry.payload {
+            Payload::Block { number, .. } if Some(number) > passed => last = index - 1,
+            Payload::Block { .. } | Payload::Withdraw { .. } => break,
+            _ => {}
+        }
+    }
+    Ok(last)
 }

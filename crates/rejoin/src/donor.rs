@@ -11,7 +11,7 @@ use forewarn_recovery::{
     CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
 };
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position};
+use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 
@@ -193,10 +193,7 @@ impl Donor {
 
     /// The entry of a recent block, if it had applied that when it last described itself.
     pub fn block(&mut self, wanted: u64) -> Result<Option<Entry>> {
-        let number = |entry: &Entry| match entry.payload {
-            Payload::Block { number, .. } => Some(number),
-            _ => None,
-        };
+        let number = Entry::block_number;
         let Position { index, block } = self.description.position;
         let Some(later) = block.checked_sub(wanted) else { return Ok(None) };
         // Any number of the later entries may be no blocks.
@@ -206,13 +203,13 @@ impl Donor {
             (first, step) = (first.saturating_sub(step).max(1), 2 * step);
             entries = self.entries(first, true)?;
         }
-        while let Some(next) = entries.last().map(|entry| entry.id.index + 1) {
-            if let Some(entry) = entries.into_iter().find(|it| number(it) >= Some(wanted)) {
-                return Ok(Some(entry));
-            }
-            entries = self.entries(next, true)?;
+        // Of several with that number, all but the last were withdrawn.
+        let mut found = None;
+        while let Some(last) = entries.last().map(|entry| entry.id.index) {
+            found = entries.into_iter().rfind(|it| number(it) == Some(wanted)).or(found);
+            entries = if last < index { self.entries(last + 1, true)? } else { Vec::new() };
         }
-        Ok(None)
+        Ok(found)
     }
 
     pub fn pieces(&mut self) -> Result<Vec<Piece>> {

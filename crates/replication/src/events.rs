@@ -72,8 +72,8 @@ impl Iterator for Events {
     fn next(&mut self) -> Option<Event> {
         let Driver { state, log, wake, .. } = &*self.0;
         let mut state = state.lock();
-        let applied = state.mailbox.note_applied();
-        state.core.applied(applied);
+        let taken = state.mailbox.note_applied();
+        state.core.applied(taken);
         if state.mailbox.has_news() {
             wake.herald.notify_one();
         }

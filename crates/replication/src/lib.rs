@@ -110,6 +110,19 @@ impl Replication {
         })
     }
 
+    /// See [`Core::pass`].
+    pub fn pass(&self, term: u64, through: u64) {
+        let pass = |state: &mut driver::State, now_ms| state.core.pass(now_ms, term, through);
+        self.driver.step(&mut self.driver.state.lock(), pass);
+    }
+
+    /// See [`Core::withdraw`].
+    pub fn withdraw(&self, term: u64, kept: u64, were_own: bool) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            state.core.withdraw(now_ms, term, kept, were_own)
+        });
+    }
+
     /// Appends a command if this node still leads in `term`. `done` is given its index once it is
     /// applied, or is dropped, as in [`Self::confirm`].
     pub fn propose_command(
@@ -136,7 +149,7 @@ impl Replication {
         });
     }
 
-    /// Runs `done` inside [`Events::next`], once all that any node had committed by this call is
+    /// Runs `done` inside [`Events::next`], once all that any node could show at this call is
     /// applied here, if this node leads in `term`. Otherwise it is dropped, as in
     /// [`Self::confirm`]. It adds nothing to the log, so an idle chain can be polled.
     pub fn when_current(&self, term: u64, done: Box<dyn FnOnce() + Send>) {
@@ -150,6 +163,11 @@ impl Replication {
     /// The core's view, which the applier may not have reached yet.
     pub fn status(&self) -> Status {
         self.driver.state.lock().core.status()
+    }
+
+    /// See [`apply::Mailbox::held`].
+    pub fn held(&self) -> u64 {
+        self.driver.state.lock().mailbox.held()
     }
 
     /// See [`Core::register`].

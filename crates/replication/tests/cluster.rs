@@ -84,7 +84,7 @@ impl Applied {
             Event::Following { .. } => self.leading = None,
             Event::CaughtUp => self.caught_up = Some(self.index),
             Event::Halted(alarm) => panic!("{alarm}"),
-            Event::Removed => {}
+            Event::Removed | Event::Held(_) | Event::Elected { .. } => {}
         }
     }
 }

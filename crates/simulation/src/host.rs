@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_block::Block;
+use forewarn_check::{Mark, Window};
 use forewarn_replication::apply::{Audience, Due, Host};
 use forewarn_types::{Entry, LogId, NodeId};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
+use crate::checks::Fault;
 use crate::disk::{STORE, write_store};
 use crate::node::{Input, Node, Process};
-use crate::payments::Term;
+use crate::payments::{Term, WiringBug};
 use crate::world::World;
 
 /// What waits for a leader to be confirmed.
@@ -90,7 +92,9 @@ impl World {
         let applied = process.mailbox.note_applied();
         process.core.applied(applied);
         if self.rng.random_bool(self.setup.flush_share)
-            && let Some(last) = disk.written.log[..applied.min(process.announced) as usize].last()
+            && let Some(last) = disk.written.log
+                [..process.mailbox.delivered().min(process.announced) as usize]
+                .last()
         {
             let _ = write_store(run.as_ref().expect("it runs").disk(), STORE, last.id);
         }
@@ -128,7 +132,9 @@ impl Audience for Wiring<'_> {
     type Error = Infallible;
 
     fn decode(&mut self, id: LogId, _: u64, bytes: &Bytes) -> Result<Arc<Block>, Infallible> {
-        Ok(self.world.books.decode(id, bytes))
+        let block = self.world.books.decode(id, bytes);
+        self.world.meet_block(self.id, &block, Window::append);
+        Ok(block)
     }
 
     /// As if blocks were large, so that the herald runs out of room now and then.
@@ -139,11 +145,16 @@ impl Audience for Wiring<'_> {
     fn tell_gateway(&mut self, block: &Arc<Block>) {
         let now_ms = self.world.now_ms;
         self.checked = self.checked.clone().and(self.world.books.check_told(block));
-        let Process { station, replica, .. } = self.process();
-        let found = station.check_share(block, replica);
-        self.checked = self.checked.clone().and(found);
+        self.world.meet_block(self.id, block, Window::commit);
+        if self.world.setup.fault.is_none() || self.id != Fault::MACHINE {
+            self.checked = self.checked.clone().and(self.running().checks.check_no_alarm(block));
+        }
         let (station, memory) = self.world.station(self.id);
         station.committed(block, memory, now_ms);
+    }
+
+    fn tell_withdrawal(&mut self) {
+        self.process().checks.window.withdraw();
     }
 }
 
@@ -154,6 +165,27 @@ impl Host for Wiring<'_> {
 
     fn sealed(&self, number: u64) -> Option<Arc<Block>> {
         self.running().leading.as_ref()?.sealed(number)
+    }
+
+    fn hold(&mut self, block: Arc<Block>) {
+        self.world.meet_block(self.id, &block, Window::hold);
+        if self.world.setup.wiring_bug == Some(WiringBug::TellHeld) {
+            self.tell_gateway(&block);
+        }
+    }
+
+    fn take_office(&mut self, term: u64, held: Vec<Arc<Block>>) {
+        if let Some((WiringBug::PassInherited, last)) = self.world.setup.wiring_bug.zip(held.last())
+        {
+            let now_ms = self.world.now_ms;
+            self.process().core.pass(now_ms, term, last.number());
+        }
+        let (now, head, process) = (self.world.now(), self.head(), self.process());
+        let are_doubtful = process.mailbox.delivered() < process.reader.shape().last_break();
+        let held = held.iter().filter_map(|it| Some((Mark::of(it), it.shares.as_ref()?)));
+        process.checks.caught_up();
+        process.checks.tally.take_office((term, head), held, are_doubtful, now);
+        self.checked = self.checked.clone().and(self.world.rule(self.id));
     }
 
     fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<(), Infallible> {
@@ -177,16 +209,21 @@ impl Host for Wiring<'_> {
     fn lead(&mut self, term: u64) -> Result<(), Infallible> {
         let (members, now_ms) = (self.world.ids().collect(), self.world.now_ms);
         let conditions = (self.world.setup.load, self.world.setup.wiring_bug);
+        let flips_bits = self.world.setup.fault == Some(Fault::FlippedBit);
         let (id, process) = (self.id, self.process());
         process.station.leader_found();
         let node = (&*process.station, &process.replica);
-        process.leading = Some(Box::new(Term::new(term, (id, members), now_ms, node, conditions)));
+        process.leading = Some(Box::new(
+            Term::new(term, (id, members), now_ms, node, conditions).flipping_bits(flips_bits),
+        ));
         self.world.schedule(now_ms, self.id, Input::Turn { term });
         Ok(())
     }
 
     fn follow(&mut self, _: u64, leader: Option<NodeId>) {
         self.process().leading = None;
+        self.process().checks.follow();
+        self.world.report(self.id, Vec::new());
         if leader.is_none() {
             self.process().station.leader_lost();
         } else {
@@ -198,6 +235,8 @@ impl Host for Wiring<'_> {
         let (station, memory) = self.world.station(self.id);
         station.caught_up(memory);
         self.process().is_serving = true;
+        self.process().checks.caught_up();
+        self.world.report(self.id, Vec::new());
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 //! | Start-up and recovery | Calls to peers, and the store's files: one that names a position |
 //! | The applier and the herald | Their threads |
 //! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
+//! | The check of a share's transactions, the tally and the escrow | Their threads. Roots are not checked, and no maker examines itself |
 //! | The EVM, sealing, the block codec, the cache, and the sums that check witnesses | The state store: a map in memory |
 //!
 //! `storm` draws a cluster and its faults from a seed. Tests that need a particular story drive a
@@ -22,6 +23,7 @@
 #![cfg(test)]
 
 mod checkers;
+mod checks;
 mod damage;
 mod disk;
 mod host;

@@ -16,6 +16,7 @@ use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
+use crate::checks::{Checks, Letter};
 use crate::damage::VolumeEvent;
 use crate::disk::Disk;
 use crate::host::Waiter;
@@ -74,6 +75,7 @@ pub struct Process {
     pub is_serving: bool,
     pub replica: Replica,
     pub station: Box<Station>,
+    pub checks: Box<Checks>,
     pub leading: Option<Box<Term>>,
 }
 
@@ -101,6 +103,7 @@ pub enum Input {
     },
     Apply,
     Herald,
+    Checks(Letter),
     Turn {
         term: u64,
     },
@@ -171,6 +174,7 @@ impl World {
             Input::LinkReset(peer) => {
                 core.link_reset(now_ms, peer);
                 process.station.link_broke(peer);
+                process.checks.tally.lose(peer);
                 process.leading.iter_mut().for_each(|term| term.link_broke(peer));
             }
             Input::Flush { .. } if now_ms < disk.stalled_until_ms => {
@@ -210,6 +214,7 @@ impl World {
                 self.schedule(at_ms, id, input);
             }
             Input::Apply => self.run_applier(id)?,
+            Input::Checks(letter) => self.take_letter(id, letter)?,
             Input::Herald => self.run_herald(id)?,
             Input::Turn { term } => self.take_turn(id, term)?,
             Input::Clients => self.serve_clients(id)?,

@@ -1,12 +1,16 @@
 //! A simulated node serves its clients, and makes blocks while it leads.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use forewarn_check::Mark;
 use forewarn_pipeline::protocol::Message;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
+use crate::checks::Fault;
 use crate::host::Waiter;
 use crate::node::{Input, Node};
 use crate::payments::{Memory, Station, WiringBug};
@@ -19,11 +23,19 @@ impl World {
         let Some(leading) = process.leading.as_mut().filter(|it| it.term == term) else {
             return Ok(());
         };
-        let turn = leading.turn(self.now_ms, &process.replica, &mut self.rng);
+        let (now, tally) = (Duration::from_millis(self.now_ms), &mut process.checks.tally);
+        let followers = Vec::from_iter(process.core.status().members.ids().filter(|it| *it != id));
+        leading.deal_to(tally.fit(&followers, now));
+        let turn = Fault::afflict(self.setup.fault, id, || {
+            leading.turn(self.now_ms, &process.replica, &mut self.rng)
+        });
         self.books.run_ahead += turn.run_ahead;
         let wants_blank = turn.blocks.is_empty() || turn.confirms;
-        for (number, bytes) in turn.blocks {
-            process.core.propose(self.now_ms, term, number, bytes);
+        for (block, bytes) in turn.blocks {
+            if process.core.propose(self.now_ms, term, block.number(), bytes) {
+                let shares = block.shares.as_ref().expect("a leader sealed it");
+                tally.add(term, Mark::of(&block), shares, true, now);
+            }
         }
         if wants_blank
             && let Some(index) = process.core.confirm(self.now_ms, term)
@@ -85,12 +97,25 @@ impl World {
 
     /// Encoded, so that the codec is under test too.
     fn post(&mut self, from: NodeId, to: NodeId, message: &Message) {
-        let arrivals =
-            self.network.arrivals((from, to, true), self.now_ms, &self.weather, &mut self.rng);
-        let arrivals = if from == to { [Some(self.now_ms), None] } else { arrivals };
-        for at_ms in arrivals.into_iter().flatten() {
+        for at_ms in self.arrivals(from, to, true) {
             self.schedule(at_ms, to, Input::Payments { from, bytes: message.to_bytes() });
         }
+    }
+
+    /// What a node sends to itself comes at once.
+    pub fn arrivals(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        is_ordered: bool,
+    ) -> impl Iterator<Item = u64> + use<> {
+        let arrivals = self.network.arrivals(
+            (from, to, is_ordered),
+            self.now_ms,
+            &self.weather,
+            &mut self.rng,
+        );
+        (if from == to { [Some(self.now_ms), None] } else { arrivals }).into_iter().flatten()
     }
 
     pub fn deliver(&mut self, id: NodeId, from: NodeId, bytes: &Bytes) -> Checked {

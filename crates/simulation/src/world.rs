@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::checkers::{Checked, History, Promise, Violation, require};
+use crate::checks::{Fault, Letter};
 use crate::disk::{DATA, Disk, Files, Image, STORE, write_store};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
@@ -44,6 +45,7 @@ pub struct Setup {
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
+    pub fault: Option<Fault>,
     /// Prints faults and events as they happen.
     pub trace: bool,
 }
@@ -67,6 +69,7 @@ impl Setup {
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,
+            fault: None,
             trace: false,
         }
     }
@@ -128,6 +131,8 @@ impl World {
             let data = Files::holding(&Image { log, ..Image::default() }, u64::MAX).snapshot();
             Node { disk: Disk::new(setup.seed << 8 | u64::from(id), &data), ..Node::default() }
         };
+        let mut books = Books::default();
+        books.has_fault = setup.fault.is_some();
         Self {
             weather: Weather::CALM,
             now_ms: 0,
@@ -135,7 +140,7 @@ impl World {
             nodes: (0..setup.members + setup.spares).map(node).collect(),
             network: Network::default(),
             history: History::new(first, members),
-            books: Books::default(),
+            books,
             recovered: BTreeSet::new(),
             mended: 0,
             changes_reported: 0,
@@ -218,7 +223,7 @@ impl World {
         self.history.forget_after(kept);
         // Its hash would show a note to be of a lost block.
         self.nodes.iter_mut().for_each(|node| node.memory = Default::default());
-        self.books = Books::after_override();
+        self.books = self.books.after_override();
         self.history
             .entries()
             .try_for_each(|entry| self.books.commit(entry, self.now_ms))
@@ -284,10 +289,12 @@ impl World {
             is_heralding: false,
             is_serving: false,
             replica: Replica::default(),
-            station: Box::new(Station::new(id, nonce, self.now_ms)),
+            station: Box::new(Station::new(id, nonce, self.now_ms, self.setup.fault)),
+            checks: Box::default(),
             leading: None,
         });
         self.schedule(self.now_ms, id, Input::Clients);
+        self.schedule(self.now_ms, id, Input::Checks(Letter::Tick));
         self.schedule(self.now_ms, id, Input::Timer);
     }
 
@@ -462,7 +469,11 @@ impl World {
                         && announced.map(|entry| entry.id) > newest
                 })
         };
-        let all_settled = |world: &Self| world.history.members.ids().all(|id| settled(world, id));
+        let all_settled = |world: &Self| {
+            // A withdrawal may have just ended a term.
+            let is_led = world.setup.fault.is_none() || world.leader().is_some();
+            is_led && world.history.members.ids().all(|id| settled(world, id))
+        };
         let took_ms = self.run_until(limit_ms, all_settled)?;
         require(took_ms.is_some(), Promise::Live, || {
             let describe =

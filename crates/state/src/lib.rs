@@ -223,7 +223,15 @@ impl<B: Backing> State<B> {
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
         for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
             cache.prefetch(names, false);
-            writes.iter().zip(names).for_each(|(write, name)| cache.write(*name, &write.new));
+            for (write, name) in writes.iter().zip(names) {
+                #[cfg(feature = "planted-bugs")]
+                if write.key == Key::Account([0x77; 20].into())
+                    && forewarn_types::planted("lost-cache-write")
+                {
+                    continue;
+                }
+                cache.write(*name, &write.new);
+            }
         }
         writes.iter().for_each(|write| self.0.shelf.remove(&write.key));
         self.report_bytes();

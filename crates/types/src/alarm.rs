@@ -87,8 +87,10 @@ codes! {
         StrangerAhead;
     UnfitToLead:
         ClockDisputed,
+        MadeWrongBlock,
         MostLinksJammed;
     Warning:
+        BlockWithdrawn,
         ProgramRetired,
         AuditBehind,
         BlockTimeAhead,

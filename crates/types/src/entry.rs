@@ -52,8 +52,10 @@ pub enum Payload {
     Bar(NodeId),
     /// An encoded block, opaque to the log and to consensus.
     Block { number: u64, bytes: Bytes },
-    /// Takes the blocks after `kept` out of the chain, so the next has the number `kept + 1`. Their
-    /// entries stay in the log. No node may have applied one of them.
+    /// Every share of the blocks up to `through` has passed its check. None is applied before this commits.
+    Pass { through: u64 },
+    /// Passes the blocks up to `kept`, and takes the later ones out of the chain, so the next has the number
+    /// `kept + 1`. Commands among them are void too. All their entries stay in the log.
     Withdraw { kept: u64 },
     /// A change to what the cluster agrees on, opaque to the log and to consensus.
     Command(Bytes),
@@ -102,6 +104,22 @@ pub struct Register {
 }
 
 impl Entry {
+    pub fn block_number(&self) -> Option<u64> {
+        match self.payload {
+            Payload::Block { number, .. } => Some(number),
+            _ => None,
+        }
+    }
+
+    /// Whether it is the next to apply. A withdrawal is applied in one step with all that it voids, so that
+    /// no state is ever saved at a withdrawn block.
+    pub fn comes_after(&self, applied: Position) -> bool {
+        match self.payload {
+            Payload::Withdraw { kept } => self.id.index > applied.index && kept == applied.block,
+            _ => self.id.index == applied.index + 1,
+        }
+    }
+
     /// What it counts for against a bound in bytes: never less than its encoding, unless it lists
     /// members.
     pub fn weight_bytes(&self) -> usize {
@@ -241,6 +259,10 @@ impl Wire for Entry {
                 out.push(6);
                 put_varint(out, *kept);
             }
+            Payload::Pass { through } => {
+                out.push(7);
+                put_varint(out, *through);
+            }
         }
     }
 
@@ -254,6 +276,7 @@ impl Wire for Entry {
             4 => Payload::Command(reader.shared_bytes()?),
             5 => Payload::Replicas(tagged::read(reader)?),
             6 => Payload::Withdraw { kept: reader.varint()? },
+            7 => Payload::Pass { through: reader.varint()? },
             _ => return Err(DecodeError::TOO_NEW),
         };
         Ok(Self { id, payload })

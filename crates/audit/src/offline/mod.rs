@@ -112,7 +112,7 @@ fn check_in(
     let mut unchecked = Vec::new();
     while chain.position().index < log.end().index {
         if unchecked.is_empty() {
-            unchecked = log.entries(chain.position().index + 1, READ_BYTES)?;
+            unchecked = log.chain_entries(chain.position().index + 1, READ_BYTES)?;
         }
         let batch = chain.extend(&mut unchecked)?;
         if let Some(rerun) = &mut rerun {

@@ -32,8 +32,10 @@ pub(super) enum Event {
     Clear {
         head: u64,
     },
-    /// By the scans of a majority.
+    /// By the scans of a majority, or by two checkers.
     Confirmed(Difference),
+    /// Two checkers have contradicted this node's state.
+    Refuted(Difference),
     Tick,
 }
 
@@ -95,6 +97,7 @@ impl Dispute {
             Event::Confirmed(difference) | Event::Examined { difference: Some(difference), .. } => {
                 self.record.halt.confirm(difference);
             }
+            Event::Refuted(difference) => _ = self.record.damage.get_or_insert(difference),
             Event::Examined { asker, block, difference: None } => {
                 outputs.push(Output::Send { to: asker, message: Message::Sound { block } });
             }
@@ -142,6 +145,8 @@ impl Dispute {
             }
             Message::Report(_)
             | Message::Orders(_)
+            | Message::Votes(_)
+            | Message::StandIn(_)
             | Message::Inquiry { .. }
             | Message::Account { .. } => None,
         }

@@ -8,6 +8,8 @@
 //! 5 inquiry varint block
 //! 6 account varint block, flag agreed
 //! 7 orders  varint the schedule's name, checked, list of tasks
+//! 8 votes   a report, on blocks that have yet to pass
+//! 9 stand in  list of tasks, likewise
 //! ```
 
 use alloy_primitives::B256;
@@ -28,6 +30,8 @@ pub enum Message {
     Halt(Halt),
     Report(Report),
     Orders(Orders),
+    Votes(Report),
+    StandIn(Vec<Task>),
     /// To the leader, about a block with a wrong old value.
     Inquiry {
         block: u64,
@@ -82,6 +86,14 @@ impl Wire for Message {
                 out.push(4);
                 report.encode(out);
             }
+            Self::Votes(report) => {
+                out.push(8);
+                report.encode(out);
+            }
+            Self::StandIn(tasks) => {
+                out.push(9);
+                tasks.encode(out);
+            }
             Self::Inquiry { block } => {
                 out.push(5);
                 put_varint(out, *block);
@@ -118,6 +130,8 @@ impl Wire for Message {
                 checked: reader.read()?,
                 tasks: reader.list(Report::VOTES_MAX)?,
             }),
+            8 => Self::Votes(reader.read()?),
+            9 => Self::StandIn(reader.list(Report::VOTES_MAX)?),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -6,7 +6,10 @@
 //!                 share of it)               keeps the alarm)
 //! ```
 //!
-//! A difference that a second follower also finds is the leader's, and halts the cluster. One that
+//! A block is applied only once its shares have passed. One that two checkers find wrong before that is
+//! withdrawn (`withdrawals`), and needs no dispute.
+//!
+//! In an applied block, a difference that a second follower also finds halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
 //! restart. Every node also compares each block's old values with those in its cache (`lookout`).
 //!
@@ -28,6 +31,7 @@ mod retirements;
 mod shares;
 mod sweeper;
 mod whole;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -38,10 +42,10 @@ use std::{io, thread};
 
 pub use alarm::Alarm;
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender, bounded};
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 pub use findings::{read_wrong_block, write_wrong_block};
 use forewarn_block::Block;
-use forewarn_check::{Groundwork, Mark};
+use forewarn_check::Groundwork;
 use forewarn_cluster::Command;
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
@@ -50,6 +54,7 @@ use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 pub use message::Message;
 pub use retirements::inherit_retirements;
+pub use shares::Arrival;
 use tokio::sync::watch;
 
 use self::alarm::{AlarmFile, Halt};
@@ -59,13 +64,15 @@ use self::inquiry::{Account, Inquiry};
 use self::lookout::Lookout;
 use self::makers::Makers;
 use self::recall::Recall;
-use self::shares::{Courier, Desk, Lane, Worker};
+use self::shares::{Courier, Desk, Lane, Note, Teller, Worker};
 use self::sweeper::Sweeper;
+use self::withdrawals::Withdrawals;
 use crate::{Difference, Error, Result};
 
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
 const EVENTS_MAX: usize = 256;
+const VOTES_MAX: usize = 4096;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// is announced again.
 const TICK: Duration = Duration::from_secs(1);
@@ -81,6 +88,12 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// The message may be lost.
     fn send(&self, to: NodeId, message: Bytes);
+
+    /// Appends that entry to the log, if this node still leads in `term`.
+    fn pass(&self, term: u64, through: u64);
+
+    /// Likewise. If the blocks `were_own`, the term ends.
+    fn withdraw(&self, term: u64, kept: u64, were_own: bool);
 
     /// In the same order on every node.
     fn followers(&self) -> Vec<NodeId> {
@@ -100,6 +113,10 @@ pub struct Auditor {
     desk: Arc<Desk>,
     /// For the courier.
     letters: Sender<(NodeId, Message)>,
+    /// For the teller.
+    votes: Sender<(NodeId, Message)>,
+    notes: Sender<Note>,
+    withdrawals: Withdrawals,
     lookout: Arc<Lookout>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
@@ -124,7 +141,8 @@ impl Auditor {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let alarm = file.subscribe();
         let makers = Arc::new(Makers::open(id, data_dir));
-        let desk = Arc::new(Desk::new(id, share, ledger.clone()));
+        let ((notes, noted), (votes, voted)) = (unbounded(), bounded(VOTES_MAX));
+        let desk = Arc::new(Desk::new(id, share, ledger.clone(), notes.clone()));
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
@@ -140,6 +158,8 @@ impl Auditor {
         let (examiner, errands) =
             Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
         let lookout = Lookout::new(errands.clone(), contradictions);
+        let teller = Teller::new(desk.clone(), cluster.clone(), events.clone());
+        let withdrawals = Withdrawals::new(ledger.clone(), recall.clone(), events.clone());
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
@@ -171,6 +191,9 @@ impl Auditor {
                     threads.push(named(name).spawn(move || Worker::run(desk, makers, lane))?);
                 }
             }
+            let teller_stopped = stopped.clone();
+            let tell = move || teller.run(&noted, &voted, &teller_stopped);
+            threads.push(named("check-teller").spawn(tell)?);
             let errands_stopped = stopped.clone();
             let run_errands = move || examiner.run_errands(&errands_stopped);
             threads.push(named("audit-errand").spawn(run_errands)?);
@@ -190,6 +213,9 @@ impl Auditor {
             cluster,
             desk,
             letters,
+            votes,
+            notes,
+            withdrawals,
             lookout,
             events,
             alarm,
@@ -200,37 +226,50 @@ impl Auditor {
     }
 
     /// Takes a block as soon as it is in the log, and begins to check this node's share. Every block must
-    /// also come once it is committed, in order, and before it is applied. `groundwork` gives what the
+    /// also come once it has passed, in order, and before it is applied. `groundwork` gives what the
     /// gateway has of the transactions at some indexes. Never waits for the disk.
     pub fn take(
         &self,
         block: &Arc<Block>,
-        is_committed: bool,
+        arrival: Arrival,
         groundwork: impl FnOnce(&[usize]) -> Vec<Option<Groundwork>>,
     ) {
-        self.desk.take(block, is_committed, groundwork);
+        self.desk.take(block, arrival, groundwork);
     }
 
     /// This node checks its share of the blocks that come from now on. Others have seen to the rest.
     pub fn caught_up(&self) {
         self.desk.caught_up();
+        let _ = self.notes.send(Note::CaughtUp);
     }
 
-    /// `None` if the call for this transaction of a committed block may be answered now. Otherwise a
-    /// wait for its check, which gives false if the result may be wrong.
-    pub fn wait_for_check(
-        &self,
-        block: &Block,
-        index: usize,
-    ) -> Option<impl Future<Output = bool> + use<>> {
-        let (passed, mut alarm) = (self.desk.unpassed.wait(Mark::of(block), index)?, self.alarms());
-        Some(async move {
-            tokio::select! {
-                biased;
-                has_passed = passed => has_passed,
-                _ = alarm.wait_for(Option::is_some) => false,
-            }
-        })
+    /// This node leads, and has the blocks that are `held` after the ledger's head passed or withdrawn. They
+    /// `are_doubtful` if entries that passed them may have been given up.
+    pub fn take_office(&self, term: u64, held: Vec<Arc<Block>>, are_doubtful: bool) {
+        self.desk.caught_up();
+        let head = self.ledger.head_number();
+        let _ = self.notes.send(Note::Elected { term, head, held, are_doubtful });
+    }
+
+    /// This node has appended its next block.
+    pub fn proposed(&self, term: u64, block: &Arc<Block>) {
+        self.withdrawals.note_made(term, block);
+        let _ = self.notes.send(Note::Proposed { term, block: block.clone() });
+    }
+
+    pub fn follow(&self) {
+        let _ = self.notes.send(Note::Following);
+    }
+
+    /// The blocks that have yet to pass never will.
+    pub fn forget_held(&self) {
+        self.desk.withdraw();
+    }
+
+    /// Call on the applier's thread, once it has applied a withdrawal of blocks of `term`. If they were
+    /// this node's, it examines itself meanwhile. After an error the process must end.
+    pub fn after_withdrawal(&self, term: u64) -> Result<()> {
+        self.withdrawals.take(term)
     }
 
     /// The block up to which the cluster has no share left to check, if this node has heard. It is applied.
@@ -241,13 +280,14 @@ impl Auditor {
     /// On a leader, the followers to whom a new block should give its roots, and the leader's own
     /// transactions.
     pub fn checkers(&self) -> Vec<NodeId> {
-        let fit = self.desk.news.read().fit.clone();
+        let fit = self.desk.fit.read().clone();
         if fit.is_empty() { self.cluster.followers() } else { fit }
     }
 
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
+        self.withdrawals.note_applied(block);
         // The leader even in a halt, which a follower may raise before the leader has applied the block.
         let is_leader = self.cluster.leader() == Some(self.id);
         if self.desk.is_on() && (is_leader || self.alarm.borrow().is_none()) {
@@ -261,6 +301,9 @@ impl Auditor {
             Ok(message @ (Message::Report(_) | Message::Orders(_))) => {
                 drop(self.letters.try_send((from, message)))
             }
+            Ok(message @ (Message::Votes(_) | Message::StandIn(_))) => {
+                drop(self.votes.try_send((from, message)))
+            }
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),
         }
@@ -269,6 +312,7 @@ impl Auditor {
     /// Reports a new link to `peer`. Never blocks.
     pub fn linked(&self, peer: NodeId) {
         let _ = self.events.try_send(Event::Linked(peer));
+        let _ = self.notes.send(Note::LinkReset(peer));
     }
 
     /// While there is one, the node must take no transactions. While it is [`Alarm::Damaged`], it
@@ -321,6 +365,7 @@ impl Auditor {
     /// All that the audit adds to the node's alarms.
     pub fn conditions(&self) -> impl Iterator<Item = forewarn_types::alarm::Alarm> + use<> {
         alarm::conditions(self.alarm(), self.program_alarm())
+            .chain(self.withdrawals.alarms())
             .chain(self.desk.news.read().warning.clone())
     }
 

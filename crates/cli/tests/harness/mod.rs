@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 mod ports;
+mod wrong;
 
 use std::collections::HashMap;
 use std::ffi::OsStr;

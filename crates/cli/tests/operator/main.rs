@@ -22,8 +22,6 @@ use std::process::Command;
 use alloy_primitives::{Address, U256};
 use forewarn_config::NodeFolder;
 use forewarn_disk::Disk;
-use forewarn_store::Store;
-use forewarn_types::{Account, Key, Write};
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use serde_json::{Value, json};
 
@@ -78,16 +76,8 @@ fn restored_head(old: &Devnet, flags: &[&str]) -> u64 {
 
 /// Gives a node's store balances that the chain never gave, with sound checksums.
 fn invent(devnet: &mut Devnet, id: u8, accounts: &[Address]) {
-    devnet.end_node(id, Signal::TERM);
-    let dir = devnet.node_dir(id).join("data/store");
-    let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
-    let account = Account { balance: U256::from(1000), ..Account::default() };
-    for &address in accounts {
-        let (old, new) = (forewarn_types::Value::Absent, forewarn_types::Value::Account(account));
-        store.apply(store.position(), &[Write { key: Key::Account(address), old, new }]).unwrap();
-    }
-    store.flush().unwrap();
-    drop(store);
+    devnet.invent(id, accounts);
+    devnet.pass_unchecked(id);
     devnet.start_node(id);
     devnet.wait_until_serving(id);
 }

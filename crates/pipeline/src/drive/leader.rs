@@ -51,7 +51,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// The followers that can check more than their own transactions.
     fn checkers(&self) -> Vec<NodeId>;
     /// Appends a block to the replicated log, unless this term is over.
-    fn propose(&self, number: u64, block: Bytes);
+    fn propose(&self, block: &Arc<Block>, bytes: Bytes);
     /// Calls `done` once an entry appended after this call has committed in this term.
     fn confirm(&self, done: Box<dyn FnOnce() + Send>);
     /// Calls `done` once this node has applied all that any node had committed by this call,

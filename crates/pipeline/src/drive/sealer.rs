@@ -82,8 +82,8 @@ impl Chain {
         let (block, bytes) = tip.seal(body);
         #[cfg(feature = "planted-bugs")]
         forewarn_ledger::planted::note_sealed(&block);
-        self.sealed.insert(block);
-        self.cluster.propose(number, bytes);
+        self.sealed.insert(block.clone());
+        self.cluster.propose(&block, bytes);
         drop(tip);
         self.moved.notify_all();
     }

@@ -34,6 +34,8 @@ impl Cut {
     /// All of sealing that needs no parent. See [`Shares::deal`] for `maker` and `followers`.
     pub fn into_body(self, maker: NodeId, followers: &[NodeId], hands: &impl Hands) -> Body {
         let Self { env, timestamp_ms, transactions, gateways, origins, changes } = self;
+        #[cfg(feature = "planted-bugs")]
+        let transactions = crate::planted::flip_bit(transactions);
         let shares = Shares::deal(env.number, maker, origins, followers);
         Body::shared(env, timestamp_ms, transactions, gateways, shares, changes, hands)
     }

@@ -2,6 +2,7 @@
 //! not bring back what an operator has ended since.
 
 use anyhow::{Context, Result};
+use forewarn_block::Escrow;
 use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_log::LogReader;
 use forewarn_types::wire::Wire;
@@ -19,6 +20,8 @@ pub fn carried_over(
 ) -> Result<Vec<Entry>> {
     // A list that opened the term would pass for a founding.
     let (mut kept, mut next) = (vec![Payload::Blank], index + 1);
+    // Each block that has yet to pass, with how many entries were kept before it.
+    let mut held = Vec::<(u64, usize)>::new();
     while next <= source.end().index {
         let entries = match source.entries(next, READ_BYTES).or_else(|_| source.entries(next, 1)) {
             Err(error) if error.needs_repair() => {
@@ -28,8 +31,16 @@ pub fn carried_over(
             entries => entries?,
         };
         next += entries.len() as u64;
-        for Entry { id, payload } in entries {
+        for entry in entries {
+            let passed = Escrow::passed_by(&entry);
+            held.retain(|(number, _)| Some(*number) > passed);
+            let Entry { id, payload } = entry;
             match payload {
+                Payload::Block { number, .. } => held.push((number, kept.len())),
+                Payload::Withdraw { .. } => {
+                    let first = held.drain(..).next().map_or(kept.len(), |(_, at)| at);
+                    kept.extract_if(first.., |it| matches!(it, Payload::Command(_))).for_each(drop);
+                }
                 Payload::Command(bytes) => {
                     let order = Order::from_bytes(&bytes)
                         .with_context(|| format!("cannot read the backup's entry {}", id.index))?;

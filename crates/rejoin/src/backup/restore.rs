@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use forewarn_block::Escrow;
 use forewarn_cluster::{Access, Command};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
@@ -62,9 +63,13 @@ fn copy_log(
     Log::create_empty(to)?;
     let (mut writer, log) = Log::open(to, disk)?;
     writer.set_segment_bytes(Upkeep::default().segment.as_u64());
-    let is_later =
-        |it: &Entry| matches!(it.payload, Payload::Block { number, .. } if number > head);
-    let has_head = || log.end().index > 0 && log.end().block == head;
+    let shape = source.shape();
+    let is_later = |it: &Entry| it.block_number() > Some(head) && !shape.has_withdrawn(it);
+    let has_head = || {
+        log.end().index > 0
+            && log.end().block == head
+            && log.end().index >= shape.span_of_block(head).start
+    };
     let mut report = Report::new("copying the log", "blocks", head);
     let mut read_bytes = READ_BYTES;
     loop {
@@ -104,9 +109,15 @@ fn copy_log(
 pub(super) fn apply_log(data: &Path, log: &LogReader, last: u64) -> Result<Access> {
     let ledger = Ledger::open_to_apply(data, log.clone())?;
     let mut report = Report::new("applying", "blocks", log.end().block);
-    while ledger.position().index < last {
-        let entries = log.entries(ledger.position().index + 1, READ_BYTES)?;
-        for entry in entries.iter().take_while(|entry| entry.id.index <= last) {
+    let (mut escrow, mut read) = (Escrow::default(), ledger.position().index);
+    while read < last {
+        let mut released = Vec::new();
+        for entry in log.entries(read + 1, READ_BYTES)?.into_iter().take((last - read) as usize) {
+            read = entry.id.index;
+            escrow.push(entry, &mut released);
+        }
+        // A backup has only blocks that have passed, though it may end before the entry that says so.
+        for entry in released.iter().chain(escrow.held().filter(|_| read == last)) {
             ledger.apply(entry, None)?;
         }
         report.show(ledger.head_number());

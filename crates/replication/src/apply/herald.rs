@@ -1,4 +1,4 @@
-//! Decodes a block while it is being committed, and tells the gateway as soon as it is.
+//! Decodes a block while it is being committed, and tells the gateway as soon as it has passed.
 //!
 //! The applier does both too, for whatever the herald has not reached. Whichever comes first does it,
 //! so each block is decoded once, and the gateway is told of each once, in order.
@@ -25,8 +25,11 @@ pub trait Audience {
 
     fn memory_bytes(block: &Self::Block) -> usize;
 
-    /// `block` is the next that is committed.
+    /// `block` is the next that is committed, and has passed.
     fn tell_gateway(&mut self, block: &Self::Block);
+
+    /// The blocks after that one are withdrawn.
+    fn tell_withdrawal(&mut self);
 }
 
 pub struct Herald<B> {
@@ -53,7 +56,7 @@ impl<B: Clone> Herald<B> {
             News::Decided(entry) if entry.id.index <= *self.told.lock() => {}
             News::Decided(entry) => {
                 if let Ok(block) = self.block(&entry, audience) {
-                    self.tell(entry.id.index, block.as_ref(), audience);
+                    self.tell(&entry, block.as_ref(), audience);
                 }
             }
         }
@@ -71,12 +74,15 @@ impl<B: Clone> Herald<B> {
 
     pub(super) fn tell(
         &self,
-        index: u64,
+        entry: &Entry,
         block: Option<&B>,
         audience: &mut impl Audience<Block = B>,
     ) {
-        let mut told = self.told.lock();
-        if index == *told + 1 {
+        let (mut told, index) = (self.told.lock(), entry.id.index);
+        if index > *told && matches!(entry.payload, Payload::Withdraw { .. }) {
+            *told = index;
+            audience.tell_withdrawal();
+        } else if index == *told + 1 {
             *told = index;
             block.inspect(|block| audience.tell_gateway(block));
         }

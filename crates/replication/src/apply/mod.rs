@@ -22,6 +22,12 @@ pub trait Host: Audience {
     /// Block `number`, if this node's leader has sealed it.
     fn sealed(&self, number: u64) -> Option<Self::Block>;
 
+    /// `block` is the next that is committed, and waits for its check.
+    fn hold(&mut self, block: Self::Block);
+
+    /// This node leads, and is to have the blocks that are `held` after the ledger's head checked.
+    fn take_office(&mut self, term: u64, held: Vec<Self::Block>);
+
     fn apply(&mut self, entry: &Entry, block: Option<&Self::Block>) -> Result<(), Self::Error>;
 
     /// The ledger has block `number`, which this node's leader sealed.
@@ -76,6 +82,15 @@ impl Applier {
             Event::Committed(entries) => {
                 entries.iter().try_for_each(|entry| self.apply(entry, herald, host))?;
             }
+            // Those are its own.
+            Event::Held(_) if matches!(self.role, Role::Leading) => {}
+            Event::Held(entries) => {
+                decode_all(&entries, herald, host)?.into_iter().for_each(|block| host.hold(block));
+            }
+            Event::Elected { term, held } => {
+                let held = decode_all(&held, herald, host)?;
+                host.take_office(term, held);
+            }
             Event::Leading { term } => {
                 self.role = Role::Opening { term, after: host.propose_opening(term).unwrap_or(0) };
             }
@@ -99,20 +114,26 @@ impl Applier {
     }
 
     fn apply<H: Host>(
-        &self,
+        &mut self,
         entry: &Entry,
         herald: &Herald<H::Block>,
         host: &mut H,
     ) -> Result<(), H::Error> {
         let own = match (&self.role, &entry.payload) {
             (Role::Leading, Payload::Block { number, .. }) => Some(*number),
+            // Its term is about to end, and all that its leader holds may rest on those blocks.
+            (Role::Leading, Payload::Withdraw { .. }) => {
+                self.role = Role::Unled;
+                host.follow(entry.id.term, None);
+                None
+            }
             _ => None,
         };
         let block = match own.and_then(|number| host.sealed(number)) {
             None => herald.block(entry, host)?,
             sealed => sealed,
         };
-        herald.tell(entry.id.index, block.as_ref(), host);
+        herald.tell(entry, block.as_ref(), host);
         host.apply(entry, block.as_ref())?;
         herald.forget_through(entry.id.index);
         if let Some(number) = own {
@@ -124,4 +145,12 @@ impl Applier {
         }
         Ok(())
     }
+}
+
+fn decode_all<H: Host>(
+    entries: &[Entry],
+    herald: &Herald<H::Block>,
+    host: &mut H,
+) -> Result<Vec<H::Block>, H::Error> {
+    entries.iter().filter_map(|entry| herald.block(entry, host).transpose()).collect()
 }

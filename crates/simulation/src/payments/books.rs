@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
-use forewarn_block::{Block, Trail};
+use forewarn_block::{Block, Escrow, Trail};
 use forewarn_evm::{Checks, Machine};
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::Committed;
@@ -19,6 +19,10 @@ use crate::checkers::{Checked, Promise, require};
 pub struct Books {
     machine: Machine,
     replay: Replica,
+    escrow: Escrow,
+    /// Whether some machine computes wrong results. No other checks its refusals.
+    pub has_fault: bool,
+    pub withdrawals: u64,
     applied: BTreeSet<B256>,
     accounts: Standings,
     /// For each transaction, its submissions that have not been refused. `None` after an override.
@@ -52,6 +56,9 @@ impl Default for Books {
         };
         Self {
             machine: Machine::new(&SPEC),
+            escrow: Escrow::default(),
+            has_fault: false,
+            withdrawals: 0,
             applied: BTreeSet::new(),
             accounts: WORKLOAD.senders.iter().map(|sender| opening(sender.address)).collect(),
             unrefused: Some(BTreeMap::new()),
@@ -68,8 +75,9 @@ impl Default for Books {
 
 impl Books {
     /// For a log that an operator has cut short, whose submissions are no longer known.
-    pub fn after_override() -> Self {
-        Self { unrefused: None, ..Self::default() }
+    pub fn after_override(&self) -> Self {
+        let Self { has_fault, withdrawals, .. } = *self;
+        Self { unrefused: None, has_fault, withdrawals, ..Self::default() }
     }
 
     pub fn submit(&mut self, checked: &forewarn_pipeline::gateway::Checked) -> Submission {
@@ -153,6 +161,21 @@ impl Books {
 
     /// Takes the next committed entry.
     pub fn commit(&mut self, entry: &Entry, now_ms: u64) -> Checked {
+        let mut released = Vec::new();
+        self.escrow.push(entry.clone(), &mut released);
+        released.iter().try_for_each(|entry| self.replay(entry, now_ms))
+    }
+
+    fn replay(&mut self, entry: &Entry, now_ms: u64) -> Checked {
+        if let Payload::Withdraw { kept } = entry.payload {
+            self.withdrawals += 1;
+            require(self.has_fault, Promise::Replayable, || {
+                format!("a block after {kept} was wrong")
+            })?;
+            require(kept == self.replay.head().number(), Promise::NeverLost, || {
+                format!("block {} had passed, and is withdrawn", kept + 1)
+            })?;
+        }
         let Some(block) = self.block(entry) else { return Ok(()) };
         let differs = |what: &str| format!("{what} of block {} differs on replay", block.number());
         let linked = block.header.parent_hash == self.replay.head().hash;
@@ -220,7 +243,9 @@ impl Books {
         self.overloads += u64::from(*refusal == Refusal::Overloaded);
         let transaction = &submission.transaction;
         self.check_untaken(submission)?;
-        if self.unrefused.is_some() {
+        if self.has_fault {
+            return Ok(());
+        } else if self.unrefused.is_some() {
             let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
                 && self.applied.contains(&transaction.hash);
             require(!is_own_nonce, Promise::TrueRefusals, || {

@@ -4,7 +4,6 @@
 mod books;
 mod gaps;
 mod replica;
-mod share;
 mod station;
 mod term;
 mod workload;
@@ -62,6 +61,10 @@ pub enum WiringBug {
     StaleFill,
     /// A witness is believed without comparing its sum.
     TrustWitness,
+    /// A new leader passes the blocks that it inherits, as if the last had checked them.
+    PassInherited,
+    /// A gateway answers from a block that is committed, and has yet to pass.
+    TellHeld,
     /// One in the pipeline itself.
     Pipeline(forewarn_pipeline::planted::Bug),
     /// One in the log or in recovery, by its name there.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::Block;
-use forewarn_check::Reads;
+use forewarn_check::{Groundwork, Reads};
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::Tier;
@@ -24,10 +24,10 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::books::Submission;
-use super::share::Checker;
 use super::workload::{NONCES, WORKLOAD};
 use super::{Books, Load, Replica, pipeline_time};
 use crate::checkers::{Checked, Promise, require};
+use crate::checks::Fault;
 
 /// Small enough that most values are cold.
 const CACHE_BYTES: usize = 4 << 10;
@@ -39,7 +39,6 @@ pub struct Station {
     gateway: Gateway<Caller>,
     /// A transaction's tag is its ticket, and the head before its first read.
     warmer: Warmer<(u64, u64), Simulated>,
-    checker: Checker,
     pub(super) state: State<Simulated>,
     pub(super) lessons: Lessons,
     effects: Effects<Caller>,
@@ -106,15 +105,18 @@ impl Surroundings for Chain<'_> {
 }
 
 impl Station {
-    pub fn new(id: NodeId, boot: u64, now_ms: u64) -> Self {
-        let entries = WORKLOAD.state.0.clone();
-        let state = State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot);
+    pub fn new(id: NodeId, boot: u64, now_ms: u64, fault: Option<Fault>) -> Self {
+        let (mut entries, rot) = (WORKLOAD.state.0.clone(), WORKLOAD.rot());
+        if (id, fault) == (Fault::MACHINE, Some(Fault::WrongStore)) {
+            entries.insert(rot.key, rot.new);
+        }
+        let state =
+            Fault::afflict(fault, id, || State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot));
         let lessons = Lessons::new(Programs::new(&SPEC));
         let warmer = Warmer::new(Tier::Ordinary, &SPEC, &lessons, state.clone());
         Self {
             gateway: Gateway::new(id, boot, 0, pipeline_time(now_ms)),
             warmer,
-            checker: Checker::new(id),
             state,
             lessons,
             effects: Effects::default(),
@@ -240,11 +242,8 @@ impl Station {
         memory.settled = self.gateway.settled(pipeline_time(now_ms));
     }
 
-    /// Comes just before [`Self::committed`].
-    pub fn check_share(&mut self, block: &Arc<Block>, replica: &Replica) -> Checked {
-        let groundwork = |own: &[usize]| self.gateway.groundwork(block, own, &self.lessons.costs);
-        let found = self.checker.check(block, replica, groundwork);
-        require(found.is_ok(), Promise::Replayable, || format!("a follower found {found:?}"))
+    pub fn groundwork(&mut self, block: &Block, own: &[usize]) -> Vec<Option<Groundwork>> {
+        self.gateway.groundwork(block, own, &self.lessons.costs)
     }
 
     pub fn committed(&mut self, block: &Arc<Block>, memory: &mut Memory, now_ms: u64) {

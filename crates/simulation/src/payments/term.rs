@@ -33,7 +33,7 @@ pub struct Term {
 /// What a turn asks of the node.
 #[derive(Default)]
 pub struct Turn {
-    pub blocks: Vec<(u64, Bytes)>,
+    pub blocks: Vec<(Arc<Block>, Bytes)>,
     pub messages: Vec<(NodeId, Downward)>,
     /// It wants [`Term::confirmed`].
     pub confirms: bool,
@@ -46,6 +46,8 @@ struct Desk {
     load: Load,
     id: NodeId,
     members: Vec<NodeId>,
+    checkers: Vec<NodeId>,
+    flips_bits: bool,
     state: State<Simulated>,
     tip: Tip,
     sealed: BTreeMap<u64, Arc<Block>>,
@@ -82,6 +84,8 @@ impl Term {
             load,
             id,
             members,
+            checkers: Vec::new(),
+            flips_bits: false,
             state: state.clone(),
             tip: replica.tip(),
             sealed: BTreeMap::new(),
@@ -157,6 +161,15 @@ impl Term {
 
     pub fn is_empty(&self) -> bool {
         self.leader.is_empty()
+    }
+
+    pub fn deal_to(&mut self, checkers: Vec<NodeId>) {
+        self.desk.checkers = checkers;
+    }
+
+    pub fn flipping_bits(mut self, flips_bits: bool) -> Self {
+        self.desk.flips_bits = flips_bits;
+        self
     }
 
     pub fn load_mut(&mut self) -> &mut Load {
@@ -243,12 +256,14 @@ impl Host for Machinery<'_> {
         self.desk.rehearsals.push_back(job);
     }
 
-    fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
-        let Desk { id, members, tip, .. } = self.desk;
-        let followers = Vec::from_iter(members.iter().copied().filter(|it| it != id));
-        let (block, bytes) = tip.seal(cut.into_body(*id, &followers, &Alone));
+    fn seal(&mut self, mut cut: Cut, _: Vec<Box<Job>>) {
+        let Desk { id, checkers, tip, flips_bits, .. } = self.desk;
+        if *flips_bits && self.rng.random_ratio(1, 20) {
+            cut.transactions.iter_mut().take(1).for_each(|it| it.outcome.gas_used ^= 1);
+        }
+        let (block, bytes) = tip.seal(cut.into_body(*id, checkers, &Alone));
         self.desk.sealed.insert(block.number(), block.clone());
-        self.desk.turn.blocks.push((block.number(), bytes));
+        self.desk.turn.blocks.push((block, bytes));
     }
 
     fn confirm(&mut self) {

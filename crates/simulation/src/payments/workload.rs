@@ -8,7 +8,7 @@ use forewarn_block::{Genesis, GenesisHeader, Lattice};
 use forewarn_evm::MemoryState;
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
 use forewarn_pipeline::gateway::Checked;
-use forewarn_types::{Account, Key, Transaction, Value};
+use forewarn_types::{Account, Key, Transaction, Value, Write};
 
 const WALLETS: u64 = 16;
 pub const NONCES: u64 = 128;
@@ -53,6 +53,12 @@ pub struct Sender {
 }
 
 impl Workload {
+    /// What a wrong store has in place of a counter's first value.
+    pub fn rot(&self) -> Write {
+        let key = Key::Slot(CONTRACT, Default::default());
+        Write { key, old: self.state.0[&key].clone(), new: Value::slot(U256::from(1000)) }
+    }
+
     fn new() -> Self {
         let wallets: Vec<_> = (0..WALLETS).map(Wallet::new).collect();
         let funded = Account { balance: U256::from(5 * COIN_WEI / 2), ..Account::default() };

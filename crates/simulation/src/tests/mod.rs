@@ -2,3 +2,4 @@ mod recovery;
 mod stories;
 mod storms;
 mod volumes;
+mod withdrawals;

@@ -1,5 +1,5 @@
-//! The thread that takes this node's verdicts to the leader, and its differences to the dispute. On a
-//! leader it also keeps the [`Schedule`].
+//! The thread that takes this node's verdicts on whole blocks to the leader, and its differences in applied
+//! blocks to the dispute. On a leader it also keeps the [`Schedule`] of applied blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use forewarn_check::{Checked, Finding, Mark, Report, Schedule, Task, Timing, Verdict, Vote};
+use forewarn_check::{Checked, Finding, Mark, Part, Report, Schedule, Task, Timing, Verdict, Vote};
 use forewarn_disk::Disk;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, NodeId, alarm};
@@ -160,21 +160,19 @@ impl Courier {
 
     fn collect(&mut self) {
         for (task, outcome) in self.desk.take_finished() {
-            let verdict = match outcome {
-                Outcome::Passed => Verdict::Passed,
-                Outcome::Skipped => Verdict::Skipped,
-                Outcome::Declined => Verdict::Declined,
-                Outcome::Differed(finding) => {
-                    self.findings.entry(task.block).or_insert((finding, false));
-                    Verdict::Differed
-                }
-            };
-            self.unsent.push(Vote { task, verdict });
-            if verdict != Verdict::Declined && self.cast.len() < VOTES_KEPT_MAX {
-                self.cast.insert(task, verdict);
+            let verdict = outcome.verdict();
+            if let Outcome::Differed(finding) = outcome {
+                self.findings.entry(task.block).or_insert((finding, false));
             }
             if self.findings.len() > FINDINGS_MAX {
                 self.findings.pop_last();
+            }
+            if task.part != Part::Whole {
+                continue;
+            }
+            self.unsent.push(Vote { task, verdict });
+            if verdict != Verdict::Declined && self.cast.len() < VOTES_KEPT_MAX {
+                self.cast.insert(task, verdict);
             }
         }
     }
@@ -229,7 +227,10 @@ impl Courier {
         for _ in 0..ADDED_MAX {
             let Some(number) = schedule.wanted() else { break };
             let Ok(Some(block)) = self.desk.ledger.block(number) else { break };
-            schedule.add(Mark::of(&block), block.shares.as_ref(), self.desk.is_drawn(&block), now);
+            match (self.desk.is_drawn(&block), &block.shares) {
+                (true, Some(_)) => schedule.add_passed(Mark::of(&block)),
+                (is_drawn, _) => schedule.add(Mark::of(&block), None, is_drawn, now),
+            }
         }
         reports.iter().for_each(|(from, report)| schedule.hear(*from, report, now));
         let (name, checked, orders) = (*name, schedule.checked(), schedule.orders(&followers, now));
@@ -271,7 +272,6 @@ impl Courier {
     fn publish(&mut self, has_alarm: bool) {
         let (checked, head) = (self.position.known(), self.desk.ledger.head_number());
         let through = checked.map_or(0, |it| it.through.number);
-        self.desk.unpassed.pass_through(through);
         while let Some(vote) = self.cast.first_entry().filter(|it| it.key().block.number <= through)
         {
             vote.remove();
@@ -290,14 +290,7 @@ impl Courier {
                 head
             )
         });
-        let fit = |(_, schedule): &(_, Schedule)| {
-            schedule.fit(&self.cluster.followers(), self.started.elapsed())
-        };
-        let news = News {
-            checked,
-            fit: self.leading.as_ref().map(fit).unwrap_or_default(),
-            warning: warning.clone(),
-        };
+        let news = News { checked, warning: warning.clone() };
         let earlier = std::mem::replace(&mut *self.desk.news.write(), news);
         match (earlier.warning, warning) {
             (None, Some(warning)) => tracing::warn!("{warning}"),

@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crossbeam_channel::Sender;
 use forewarn_block::Block;
-use forewarn_check::{Checked, Groundwork, Lineage, Mark, Part, Subject, Task, Window};
+use forewarn_check::{
+    Checked, Groundwork, Lineage, Mark, Part, Subject, Task, Verdict, Vote, Window,
+};
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Alarm;
 use parking_lot::{Mutex, RwLock};
 
 use super::lane::{Lane, Queue};
-use super::unpassed::Unpassed;
+use super::teller::Note;
 use super::worker::Outcome;
 use crate::rotation::before::Early;
 
@@ -22,7 +25,16 @@ const PIECE_TRANSACTIONS_MAX: usize = 32;
 const ORDINARY_GAS_MAX: u64 = 1_000_000;
 /// Of the blocks that own shares, and those of others, keep in memory while they wait. Beyond it a share
 /// is declined, and goes to a stand-in. The ledger holds the newest blocks anyway.
-const QUEUED_BYTES_MAX: [usize; 2] = [128 << 20, 32 << 20];
+const QUEUED_BYTES_MAX: [usize; 2] = [128 << 20, 64 << 20];
+
+/// How far a block has come.
+#[derive(Clone, Copy)]
+pub enum Arrival {
+    Appended,
+    /// Committed, and yet to pass.
+    Held,
+    Passed,
+}
 
 pub struct Desk {
     pub(super) id: NodeId,
@@ -33,7 +45,8 @@ pub struct Desk {
     intake: Mutex<Intake>,
     pub(super) queues: [Queue<Piece>; Lane::ALL.len()],
     books: Arc<Books>,
-    pub unpassed: Unpassed,
+    /// On a leader, the followers that keep up with their shares.
+    pub fit: RwLock<Vec<NodeId>>,
     /// What the courier has learnt.
     pub news: RwLock<News>,
 }
@@ -41,8 +54,6 @@ pub struct Desk {
 #[derive(Default)]
 pub struct News {
     pub checked: Option<Checked>,
-    /// On a leader, the followers that keep up with their shares.
-    pub fit: Vec<NodeId>,
     pub warning: Option<Alarm>,
 }
 
@@ -52,8 +63,8 @@ struct Intake {
     first: Option<u64>,
 }
 
-#[derive(Default)]
 struct Books {
+    notes: Sender<Note>,
     queued_bytes: [AtomicUsize; 2],
     running: Mutex<BTreeSet<Task>>,
     /// For the courier, which takes them many times a second.
@@ -81,6 +92,29 @@ pub(super) enum Work {
     Whole,
 }
 
+impl Books {
+    fn finish(&self, task: Task, outcome: Outcome) {
+        if task.part != Part::Whole {
+            self.running.lock().remove(&task);
+            let _ = self.notes.send(Note::Voted(Vote { task, verdict: outcome.verdict() }));
+        }
+        if task.part == Part::Whole || outcome.verdict() == Verdict::Differed {
+            self.finished.lock().push((task, outcome));
+        }
+    }
+}
+
+impl Outcome {
+    pub fn verdict(&self) -> Verdict {
+        match self {
+            Self::Passed => Verdict::Passed,
+            Self::Skipped => Verdict::Skipped,
+            Self::Declined => Verdict::Declined,
+            Self::Differed(_) => Verdict::Differed,
+        }
+    }
+}
+
 impl Job {
     pub fn end_piece(&self, outcome: Outcome) {
         self.outcome.lock().join(outcome);
@@ -96,15 +130,21 @@ impl Drop for Job {
         }
         let bytes = self.lineage.block().memory_bytes();
         self.books.queued_bytes[usize::from(self.is_late)].fetch_sub(bytes, Relaxed);
-        self.books.finished.lock().push((self.task, outcome));
+        self.books.finish(self.task, outcome);
     }
 }
 
 impl Desk {
-    pub fn new(id: NodeId, share: f64, ledger: Ledger) -> Self {
+    pub(in crate::rotation) fn new(
+        id: NodeId,
+        share: f64,
+        ledger: Ledger,
+        notes: Sender<Note>,
+    ) -> Self {
         let intake = Mutex::new(Intake { window: Window::new(ledger.head()), first: None });
-        let (queues, books, unpassed, news) = Default::default();
-        Self { id, share, ledger, intake, queues, books, unpassed, news }
+        let (queues, fit, news, queued_bytes, running, finished) = Default::default();
+        let books = Arc::new(Books { notes, queued_bytes, running, finished });
+        Self { id, share, ledger, intake, queues, books, fit, news }
     }
 
     pub fn is_on(&self) -> bool {
@@ -133,12 +173,16 @@ impl Desk {
     pub fn take(
         &self,
         block: &Arc<Block>,
-        is_committed: bool,
+        arrival: Arrival,
         groundwork: impl FnOnce(&[usize]) -> Vec<Option<Groundwork>>,
     ) {
         let Intake { window, first } = &mut *self.intake.lock();
         window.applied(self.ledger.head_number());
-        let is_new = if is_committed { window.commit(block) } else { window.append(block) };
+        let is_new = match arrival {
+            Arrival::Appended => window.append(block),
+            Arrival::Held => window.hold(block),
+            Arrival::Passed => window.commit(block),
+        };
         let is_due = is_new && first.is_some() && self.is_drawn(block);
         let Some(shares) = block.shares.as_ref().filter(|it| is_due && it.maker != self.id) else {
             return;
@@ -148,16 +192,17 @@ impl Desk {
         let groundwork = match indexes.is_empty() {
             true if shares.roots != self.id => return,
             true => Vec::new(),
-            false => {
-                self.unpassed.add(task.block, indexes.clone());
-                groundwork(&indexes)
-            }
+            false => groundwork(&indexes),
         };
         let lineage = window.lineage(block.number(), block.hash).expect("it was just added");
         self.begin(task, lineage, Some(groundwork));
     }
 
-    /// Begins a task that the leader has ordered, unless it is under way. It may read the log.
+    pub fn withdraw(&self) {
+        self.intake.lock().window.withdraw();
+    }
+
+    /// Begins a task that the leader has ordered, unless it is under way. For a whole block it may read the log.
     pub(super) fn stand_in(&self, task: Task) {
         if self.books.running.lock().contains(&task) {
             return;
@@ -168,9 +213,9 @@ impl Desk {
             let block = self.ledger.block(number).map_err(|it| Outcome::failed(number, it.into()));
             block.ok()?.filter(|block| block.hash == hash).map(Lineage::alone)
         };
-        match recent.or_else(logged).filter(|_| number > 0) {
+        match recent.or_else(|| (task.part == Part::Whole).then(logged)?).filter(|_| number > 0) {
             Some(lineage) => self.begin(task, lineage, None),
-            None => self.books.finished.lock().push((task, Outcome::Declined)),
+            None => self.books.finish(task, Outcome::Declined),
         }
     }
 
@@ -224,7 +269,6 @@ impl Desk {
 
     fn queue(&self, job: &Arc<Job>, lane: Lane, work: Work) {
         job.pieces_left.fetch_add(1, Relaxed);
-        let lane = if job.is_late { Lane::Late } else { lane };
         self.queues[lane as usize].push(Piece { job: job.clone(), work });
     }
 

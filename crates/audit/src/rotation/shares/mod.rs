@@ -1,24 +1,28 @@
 //! Runs [`forewarn_check`] on a real node.
 //!
 //! ```text
-//! herald -- a block, as it is appended --> desk -- pieces --> workers --> the calls that wait
-//!                                           ^                   |
-//!                    a share to stand in for|                   | verdicts
-//!                                           +----- courier <----+---> dispute
+//! herald -- a block, as it is appended --> desk -- pieces --> workers -- a difference --> courier
+//!                                           ^                   |                           |
+//!                    a share to stand in for|                   | verdicts                  v
+//!                                           +------ teller <----+                        dispute
 //!                                                     |
-//!                                         the leader's courier, with the schedule
+//!                                  the leader's teller, with the tally --> the log
 //! ```
 //!
-//! The applier never waits for a check. Only the answers to a follower's own calls do.
+//! The teller sees to blocks that have yet to pass, for which everything waits. The courier sees to those
+//! that are applied: it has any that had no shares checked whole, and disputes one that passed against
+//! this node's verdict.
 
 mod courier;
 mod desk;
 mod lane;
 mod position;
-mod unpassed;
+mod teller;
 mod worker;
 
 pub(super) use self::courier::Courier;
+pub use self::desk::Arrival;
 pub(super) use self::desk::Desk;
 pub(super) use self::lane::Lane;
+pub(super) use self::teller::{Note, Teller};
 pub(super) use self::worker::Worker;

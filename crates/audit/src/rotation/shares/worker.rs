@@ -110,7 +110,7 @@ impl Worker {
 
     fn check_transactions(
         &mut self,
-        Job { task, lineage, .. }: &Job,
+        Job { lineage, .. }: &Job,
         wanted: Vec<(usize, Option<Groundwork>)>,
         early: Option<Early>,
     ) -> Result<Outcome, Error> {
@@ -127,16 +127,14 @@ impl Worker {
         for round in 0.. {
             before.read_misses(&mut self.reader)?;
             before.may_guess = round < GUESSING_ROUNDS;
-            let mut passed = Vec::with_capacity(subjects.len());
             for subject in std::mem::take(&mut subjects) {
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
                     (_, false) => subjects.push(subject),
-                    (Ok(()), true) => passed.push(subject.index()),
+                    (Ok(()), true) => {}
                     (Err(finding), true) => return Ok(Outcome::Differed(finding.into())),
                 }
             }
-            self.desk.unpassed.pass(task.block, &passed);
             if subjects.is_empty() {
                 break;
             }

@@ -1,0 +1,159 @@
+//! The thread that takes each verdict on a share to the leader at once, and there runs the [`Tally`]. Every
+//! answer waits for it, so it never waits for a disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, select_biased};
+use forewarn_block::Block;
+use forewarn_check::{Difference, Mark, Report, Ruling, Tally, Task, Vote};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Niceness, NodeId};
+use metrics::counter;
+
+use super::desk::Desk;
+use crate::rotation::dispute::Event;
+use crate::rotation::{Cluster, Message};
+
+/// Between looks at the shares' time limits, while any is left.
+const TICK: Duration = Duration::from_millis(4);
+
+/// From this node itself. None is lost. There is one for each job, block and change of role, which are
+/// bounded where they are made.
+pub(in crate::rotation) enum Note {
+    Voted(Vote),
+    Elected { term: u64, head: u64, held: Vec<Arc<Block>>, are_doubtful: bool },
+    Proposed { term: u64, block: Arc<Block> },
+    Following,
+    CaughtUp,
+    LinkReset(NodeId),
+}
+
+pub(in crate::rotation) struct Teller {
+    desk: Arc<Desk>,
+    cluster: Arc<dyn Cluster>,
+    events: Sender<Event>,
+    tally: Tally,
+    votes: Vec<Vote>,
+    started: Instant,
+    report_at: Duration,
+}
+
+impl Teller {
+    pub fn new(desk: Arc<Desk>, cluster: Arc<dyn Cluster>, events: Sender<Event>) -> Self {
+        let (tally, votes, report_at) = Default::default();
+        Self { desk, cluster, events, tally, votes, started: Instant::now(), report_at }
+    }
+
+    /// `letters` has [`Message::Votes`] and [`Message::StandIn`].
+    pub fn run(
+        mut self,
+        notes: &Receiver<Note>,
+        letters: &Receiver<(NodeId, Message)>,
+        stopped: &Receiver<()>,
+    ) {
+        // It takes the lock of consensus.
+        Niceness::Urgent.set();
+        loop {
+            let rest = self.report_at.saturating_sub(self.started.elapsed());
+            let (note, letter) = select_biased! {
+                recv(stopped) -> _ => return,
+                recv(notes) -> note => (note.ok(), None),
+                recv(letters) -> letter => (None, letter.ok()),
+                default(if self.tally.is_waiting() { TICK } else { rest }) => (None, None),
+            };
+            let (now, members) = (self.started.elapsed(), self.cluster.members());
+            for note in note.into_iter().chain(notes.try_iter().take(notes.len())) {
+                self.take(note, now);
+            }
+            for (from, message) in letter.into_iter().chain(letters.try_iter().take(letters.len()))
+            {
+                match message {
+                    _ if !members.contains(&from) => {}
+                    Message::Votes(report) => self.tally.hear(from, report, now),
+                    Message::StandIn(tasks) => self.stand_in(tasks),
+                    _ => {}
+                }
+            }
+            self.report(now);
+            self.rule(members, now);
+        }
+    }
+
+    fn take(&mut self, note: Note, now: Duration) {
+        match note {
+            Note::Voted(vote) => self.votes.push(vote),
+            Note::Elected { term, head, held, are_doubtful } => {
+                let held = held.iter().filter_map(|it| Some((Mark::of(it), it.shares.as_ref()?)));
+                self.tally.take_office((term, head), held, are_doubtful, now);
+            }
+            Note::Proposed { term, block } => {
+                let shares = block.shares.as_ref().expect("a leader's blocks have shares");
+                return self.tally.add(
+                    term,
+                    Mark::of(&block),
+                    shares,
+                    self.desk.is_drawn(&block),
+                    now,
+                );
+            }
+            Note::Following => self.tally.leave_office(),
+            Note::CaughtUp => {}
+            Note::LinkReset(peer) => self.tally.lose(peer),
+        }
+        self.report_at = now;
+    }
+
+    fn stand_in(&self, tasks: Vec<Task>) {
+        counter!("forewarn_audit_late_blocks_total").increment(tasks.len() as u64);
+        tasks.into_iter().for_each(|task| self.desk.stand_in(task));
+    }
+
+    /// A vote that reaches no leader is asked for again.
+    fn report(&mut self, now: Duration) {
+        if now < self.report_at {
+            return;
+        }
+        self.report_at = now + Tally::REPORT_INTERVAL;
+        self.votes.truncate(Report::VOTES_MAX);
+        let votes = std::mem::take(&mut self.votes);
+        let Some((first, last)) = self.desk.span() else { return };
+        let report = Report { first, last, checked: None, votes };
+        match self.cluster.leader() {
+            Some(leader) if leader == self.desk.id => self.tally.hear(leader, report, now),
+            Some(leader) => self.cluster.send(leader, Message::Votes(report).to_bytes()),
+            None => {}
+        }
+    }
+
+    fn rule(&mut self, mut members: Vec<NodeId>, now: Duration) {
+        let cleared = Some(self.desk.ledger.doubted_by_audit()).filter(|it| *it < u64::MAX);
+        let mut orders = BTreeMap::<NodeId, Vec<Task>>::new();
+        for ruling in self.tally.rule(&members, cleared.unwrap_or(0), now) {
+            match ruling {
+                Ruling::Pass { term, through } => self.cluster.pass(term, through),
+                Ruling::Withdraw { term, kept, wrong, were_own } => {
+                    tracing::error!("two checkers have found block {wrong} wrong");
+                    self.cluster.withdraw(term, kept, were_own);
+                }
+                Ruling::Halt { wrong } => {
+                    let what = "two checkers found it wrong. It is not applied, but a member that \
+                                the forced start gave up may have shown it. Clearing the halt \
+                                withdraws it, and all after it";
+                    let difference = Difference { block: wrong, what: what.into() };
+                    if cleared.is_some() {
+                        let _ = self.events.try_send(Event::Confirmed(difference));
+                    }
+                }
+                Ruling::StandIn { node, task } => orders.entry(node).or_default().push(task),
+            }
+        }
+        self.stand_in(orders.remove(&self.desk.id).unwrap_or_default());
+        for (node, tasks) in orders {
+            self.cluster.send(node, Message::StandIn(tasks).to_bytes());
+        }
+        members.retain(|id| *id != self.desk.id);
+        *self.desk.fit.write() = self.tally.fit(&members, now);
+    }
+}

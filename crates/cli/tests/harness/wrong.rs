@@ -1,0 +1,36 @@
+//! Makes nodes compute wrong results.
+
+use alloy_primitives::{Address, U256};
+use forewarn_config::NodeFolder;
+use forewarn_disk::Disk;
+use forewarn_store::Store;
+use forewarn_types::{Account, Key, Write};
+
+use super::{Devnet, Signal};
+
+impl Devnet {
+    /// Stops a node, and gives these accounts 1,000 wei in its store, with right checksums.
+    pub fn invent(&mut self, id: u8, accounts: &[Address]) {
+        self.end_node(id, Signal::TERM);
+        let dir = self.node_dir(id).join("data/store");
+        let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
+        let account = Account { balance: U256::from(1000), ..Account::default() };
+        for &address in accounts {
+            let (old, new) =
+                (forewarn_types::Value::Absent, forewarn_types::Value::Account(account));
+            store
+                .apply(store.position(), &[Write { key: Key::Account(address), old, new }])
+                .unwrap();
+        }
+        store.flush().unwrap();
+    }
+
+    /// From its next start, the node as leader waits for no check. Followers still make theirs, so a wrong
+    /// block is shown, and then halts the cluster.
+    pub fn pass_unchecked(&self, id: u8) {
+        let folder = NodeFolder::new(self.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        config.audit_share = 1e-12;
+        folder.save_config(&config).unwrap();
+    }
+}
