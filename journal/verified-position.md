@@ -1,0 +1,108 @@
+# A block is shown once its pass has committed
+
+## The problem
+
+The audit came after the receipt. A leader whose store held a wrong balance paid 1 wei into it, the client got a receipt, and
+the cluster then halted. The operator could lose receipts or accept the error. With the check split into shares, a follower's own
+calls waited for their share, but the leader's calls, duplicates, reads, events, stores and backups did not.
+
+Two things were wanted. Nothing shows a block until all its shares have passed. And a wrong block is withdrawn while the cluster
+goes on, **but never one that any node, under any leader, may have shown.** The second is the hard one: a new leader inherits
+blocks, and must know whether its predecessor showed them.
+
+"Two checkers call it wrong, so nobody can have passed it" is not enough. Two followers that copied one damaged donor, or that run
+one bad build, call a right block wrong together. Withdrawing it would lose receipts in silence.
+
+## The designs
+
+| Design | A block is shown once |
+|---|---|
+| Votes before the commit | It commits, which needs a majority's disks and a vote for every share |
+| An announced position | It has committed, and the leader announces that it has the votes |
+| **A logged position** | The leader has the votes, appends `Pass { through }`, and that entry commits |
+
+`experiments/verification/model.py` tries every history of three nodes, three terms and one block. The leader changes at every
+point, a deposed leader acts on, and one node may lose any tail of its log, or all of it. Raft is abstract there. Only the logged
+position was also run on the real code.
+
+| Design | An inherited wrong block is | States | Withdraws what was shown | Halts though all checkers are sound |
+|---|---|---|---|---|
+| Votes | Withdrawn | 50,748 | **In 9 steps** | Never |
+| Votes | A halt | 36,838 | Never | **In 3 steps** |
+| Announced | Withdrawn | 46,206 | **In 11 steps** | Never |
+| Announced | A halt | 31,924 | Never | **In 5 steps** |
+| Logged | Withdrawn | 53,766 | Never | Never |
+| Logged, but shown when the pass is appended (planted) | Withdrawn | 63,180 | **In 12 steps** | Never |
+
+In the first two designs the fact "it has passed" is only in the leader's memory when the block is shown. So each must choose
+between safety and going on, whenever the maker of a wrong block dies within milliseconds of making it. A machine with failing
+memory is likely to do just that. In the simulation a successor had to withdraw the block for 69 consecutive points of failure.
+
+The price is a second round of replication. The same script draws delays from guessed distributions, with a share taking 1.8 ms:
+
+| p50 / p99 in ms, from proposal to receipt | Unchecked | Votes, or announced | Logged |
+|---|---|---|---|
+| A hop of 0.15 ms, a sync of 1 | 1.5 / 2.2 | 4.1 / 8.6 | 5.4 / 10.0 |
+| 0.5 and 1 | 2.5 / 3.0 | 5.2 / 9.8 | 7.2 / 11.8 |
+| 2 and 2 | 7.9 / 9.4 | 10.7 / 15.5 | 16.6 / 21.6 |
+
+Two more were only reasoned about. A position that a majority holds in memory saves the sync but not the round trip, needs a field
+in every vote, and must halt after each cold start. Counting the named checker's pass at once, and logging only a stand-in's, saves
+both, but a successor then needs that very checker's word, from the same boot.
+
+## The rule
+
+`block::Escrow` is a function of the committed log. A block with shares is *held*, with all that follows it. `Pass { through }`
+releases the blocks up to that one. `Withdraw { kept }` does the same, and drops all else that is held. A node applies, and tells
+its gateway of, only what is released. Consensus is unchanged, but for two more kinds of entry that a leader may append.
+
+## Why it is safe
+
+It assumes what consensus already promises: all nodes agree on the committed log, and every later leader has it, also with a
+minority of old or empty disks.
+
+1. **Whatever is shown is released.** Receipts and duplicates come from the gateway, and reads, events, stores and copies from the
+   ledger. `Mailbox` feeds both through an escrow. A backup's log ends at its donor's applied entry. For a donor that is still
+   starting, it ends at the last entry that its commit mark releases (`recovery/src/source.rs`).
+2. **Nothing released is withdrawn.** An escrow drops only what it holds, and all escrows see the same entries in the same order.
+   One that starts at an applied entry holds what one from the log's start would hold after that entry, since an applied entry is
+   never inside a withdrawn span: the ledger steps over the span and the withdrawal at once (`Entry::comes_after`). This needs no
+   checker to be right, no timing, and nothing from the old leader.
+3. **`kept` is never below a block that has passed**, so the log's numbering agrees with the escrow. A leader takes office after its
+   term's first entry has committed and its own escrow has had it. So every earlier pass in its log has taken effect, and `kept`
+   starts at its head. Its own passes only rise. An uncommitted pass or withdrawal that is not in its log can no longer commit. If a
+   leader broke this, each ledger would refuse the entry and stop.
+4. **A pass names the block that was checked.** Votes name a hash, and count only from a member that did not make the block. The
+   tally has exactly the held blocks of the leader's log and those that it appends, and the entry is appended only in that term.
+   Within a term only the leader's own withdrawal changes what a number means, and the tally is emptied with it. If the blocks were
+   its own, the term takes no more.
+5. **A check rests only on what has passed, or must pass first.** It reads the checker's applied state, and the writes of the block's
+   ancestors. A pass covers a prefix, so it comes after theirs.
+6. **A refusal does not rest on a withdrawn block.** It waits for the block before it to be applied. A leader that applies a
+   withdrawal of its blocks ends at once, with all that it holds.
+7. **Reads stay current.** A read index, and a node that catches up, wait until the escrow has had all that was committed, and not
+   until it is released. Whatever any node had shown by then had its pass committed by then.
+
+**The exception is a log that loses committed entries**: a forced start, or a restore. A pass may be lost while its block stays. So
+held blocks from before such a break are *doubtful*. They are checked again, and nothing is withdrawn until they have passed. If one
+is found wrong, the cluster halts with it unapplied, and `clear-halt` withdraws it on the operator's word.
+
+## What it does not cover
+
+- A maker and a checker that compute the same wrong result. One pass ends a share, unless two have already differed.
+- Refusals. They are in no block, so a leader with a wrong balance can refuse a sound payment.
+- A read from a node whose own store is wrong, until a check or a block meets that key.
+- Blocks that `audit_share` leaves out, and those that 0.4.0 had shown. A difference in one still halts the cluster.
+- Two followers with the same damage can have a right block withdrawn, and its sound maker then holds itself damaged. No receipt
+  is lost.
+
+## Smaller choices
+
+| Choice | Why |
+|---|---|
+| A withdrawal takes all that has not passed, not only from the wrong block on | It waits for no earlier share, and leaves the escrow empty |
+| Commands in a withdrawn span are void | The store is then never saved inside a span. Their senders hear "may yet commit", and ask again. Changes of members hold, as consensus has acted on them |
+| The maker examines itself | Only its state can tell a wrong compiled path from a stale cache or a wrong store. If it has died, a wrong path costs one more withdrawal, under the next leader |
+| A checker keeps no votes | A new leader asks again for the few blocks that it inherits |
+| A stand-in races the checker after four times the median share, at least 20 ms | A fixed time would start a storm of stand-ins on a busy machine. A broken link starts one at once |
+| Held blocks have their own schedule | Otherwise an upgrade would serve nobody until 0.4.0's unaudited blocks were done |
