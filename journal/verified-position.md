@@ -38,7 +38,8 @@ In the first two designs the fact "it has passed" is only in the leader's memory
 between safety and going on, whenever the maker of a wrong block dies within milliseconds of making it. A machine with failing
 memory is likely to do just that. In the simulation a successor had to withdraw the block for 69 consecutive points of failure.
 
-The price is a second round of replication. The same script draws delays from guessed distributions, with a share taking 1.8 ms:
+The price is a second round of replication, so a cluster that spans sites pays one more round trip between them than under
+the other designs. The same script draws delays from guessed distributions, with a share taking 1.8 ms:
 
 | p50 / p99 in ms, from proposal to receipt | Unchecked | Votes, or announced | Logged |
 |---|---|---|---|
@@ -86,6 +87,18 @@ minority of old or empty disks.
 **The exception is a log that loses committed entries**: a forced start, or a restore. A pass may be lost while its block stays. So
 held blocks from before such a break are *doubtful*. They are checked again, and nothing is withdrawn until they have passed. If one
 is found wrong, the cluster halts with it unapplied, and `clear-halt` withdraws it on the operator's word.
+
+## The review
+
+A model that had not written the code read this argument, the escrow, the tally and the mailbox. It found points 2 to 5 sound, and
+raised four holes. No seed had shown any of them.
+
+| It found | What was done | Test |
+|---|---|---|
+| The escrow failed open: a block that did not parse passed itself, and all that was held | Only a well-formed block without shares needs no pass, and it passes no other. A leader asserts that its blocks have shares | `block/tests/escrow.rs`: all 390,625 logs of eight entries |
+| Point 7 is false after a forced start, where a held block may have had its receipt | A node serves nothing until it has applied past the break. A restore was not affected, as it applies the backup's whole log. The doubt is read from the log, so it outlasts elections | `after_a_forced_start_a_wrong_block_halts…` |
+| The ledger might miss a change of members inside a withdrawn span | It does not: a withdrawal reads the lists again. A void order has no record, so its sender hears "may yet commit" | None |
+| A block that nobody can decode is neither passed nor wrong | It counts as a difference, and is withdrawn. One that ends its checkers' processes does stop payments: the leader raises `checks-stalled` | `a_block_that_does_not_decode_is_withdrawn` |
 
 ## What it does not cover
 

@@ -123,7 +123,7 @@ impl Replicas {
         for auditor in &*self.auditors {
             auditor.read().iter().for_each(|it| it.take(&block, Arrival::Held, |_| Vec::new()));
         }
-        self.auditors[0].read().as_ref().unwrap().take_office(1, vec![block], is_doubtful);
+        self.auditors[0].read().as_ref().unwrap().take_office(1, vec![Some(block)], is_doubtful);
     }
 
     fn seal(&mut self, mistake: Mistake) -> Entry {

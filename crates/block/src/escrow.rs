@@ -26,31 +26,36 @@ pub struct Escrow {
 }
 
 impl Escrow {
-    /// The last block that an entry passes. One without shares passes itself: it is from a release that
-    /// checked afterwards, or is a correction, which a majority has computed.
+    /// The last block that a pass or a withdrawal passes.
     pub fn passed_by(entry: &Entry) -> Option<u64> {
-        match &entry.payload {
-            Payload::Pass { through } | Payload::Withdraw { kept: through } => Some(*through),
-            Payload::Block { number, bytes } => {
-                (!Frame::parse(bytes).is_ok_and(|frame| frame.has_shares)).then_some(*number)
-            }
+        match entry.payload {
+            Payload::Pass { through } | Payload::Withdraw { kept: through } => Some(through),
             _ => None,
         }
+    }
+
+    /// Every block does, even a malformed one, unless it plainly has no shares. It is then from a release that
+    /// checked afterwards, or is a correction, which a majority has computed.
+    pub fn needs_pass(entry: &Entry) -> bool {
+        let Payload::Block { bytes, .. } = &entry.payload else { return false };
+        Frame::parse(bytes).map_or(true, |frame| frame.has_shares)
     }
 
     /// Takes the next committed entry. Indexes in `released` are consecutive, but for a gap before a
     /// withdrawal.
     pub fn push(&mut self, entry: Entry, released: &mut impl Extend<Entry>) {
         let passed = Self::passed_by(&entry);
-        let is_free = |it: &mut Entry| it.block_number() <= passed;
         if passed.is_some() {
+            let is_free = |it: &mut Entry| it.block_number() <= passed || !Self::needs_pass(it);
             released.extend(std::iter::from_fn(|| self.held.pop_front_if(is_free)));
         }
         if let Payload::Withdraw { .. } = entry.payload {
             self.held.clear();
         }
-        self.held.push_back(entry);
-        released.extend(self.held.pop_front_if(is_free));
+        match self.held.is_empty() && !Self::needs_pass(&entry) {
+            true => released.extend([entry]),
+            false => self.held.push_back(entry),
+        }
     }
 
     /// Oldest first.

@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use forewarn_block::Shares;
-use forewarn_types::NodeId;
+use forewarn_block::{Block, Shares};
+use forewarn_types::{NodeId, planted};
 
 use crate::{Checked, Mark, Part, Report, Schedule, Task, Timing, Verdict};
 
@@ -67,6 +67,7 @@ struct Office {
     last: u64,
     inherited: u64,
     doubtful: u64,
+    malformed: Option<u64>,
     /// When the newest blocks were proposed, newest first.
     proposed: VecDeque<Duration>,
 }
@@ -86,6 +87,10 @@ impl Tally {
     pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
     const SILENCE: Duration = Self::REPORT_INTERVAL.saturating_mul(5);
 
+    pub fn shares_of(block: &Block) -> Option<(Mark, &Shares)> {
+        Some((Mark::of(block), block.shares.as_ref()?))
+    }
+
     fn timing(&self) -> Timing {
         let patience = self.usual * PATIENCE_MEDIANS;
         Timing {
@@ -96,16 +101,22 @@ impl Tally {
     }
 
     /// The term's first entry has committed. `held` are all of the log's blocks after `head`, which is applied.
+    /// `None` is one that cannot be checked, since it is malformed. It counts as wrong.
     pub fn take_office<'a>(
         &mut self,
         (term, head): (u64, u64),
-        held: impl IntoIterator<Item = (Mark, &'a Shares)>,
+        held: impl IntoIterator<Item = Option<(Mark, &'a Shares)>>,
         are_doubtful: bool,
         now: Duration,
     ) {
         let (mut schedule, mut last) = (Schedule::for_held(after(head), self.timing()), head);
         self.reports.iter().for_each(|(from, (report, at))| schedule.hear(*from, report, *at));
-        for (block, shares) in held {
+        let mut malformed = None;
+        for block in held {
+            let Some((block, shares)) = block else {
+                (last, malformed) = (last + 1, Some(last + 1));
+                break;
+            };
             schedule.add(block, Some(shares), true, now);
             last = block.number;
         }
@@ -119,6 +130,7 @@ impl Tally {
             last,
             inherited: last,
             doubtful,
+            malformed,
             proposed,
         });
     }
@@ -153,7 +165,8 @@ impl Tally {
         }
         if let Some(office) = &mut self.office {
             for vote in &mut report.votes {
-                if vote.verdict == Verdict::Skipped {
+                let is_unheard = vote.verdict == Verdict::Differed && planted("no-withdrawal");
+                if vote.verdict == Verdict::Skipped || is_unheard {
                     vote.verdict = Verdict::Declined;
                 }
                 let age = office.last.checked_sub(vote.task.block.number);
@@ -177,7 +190,12 @@ impl Tally {
 
     /// Whether [`Self::rule`] may have more to say without another input.
     pub fn is_waiting(&self) -> bool {
-        self.office.as_ref().is_some_and(|office| office.passed < office.last)
+        self.awaited().is_some()
+    }
+
+    /// The first block that this leader has yet to pass.
+    pub fn awaited(&self) -> Option<u64> {
+        self.office.as_ref().filter(|it| it.passed < it.last).map(|it| it.passed + 1)
     }
 
     /// See [`Schedule::fit`].
@@ -195,7 +213,7 @@ impl Tally {
         if std::mem::replace(&mut office.passed, kept) < kept {
             rulings.push(Ruling::Pass { term, through: kept });
         }
-        match office.schedule.wrong(now).map(|block| block.number) {
+        match office.schedule.wrong(now).map(|block| block.number).or(office.malformed) {
             Some(wrong) if office.doubtful <= kept || wrong == kept + 1 && wrong <= cleared => {
                 let were_own = wrong > office.inherited;
                 rulings.push(Ruling::Withdraw { term, kept, wrong, were_own });

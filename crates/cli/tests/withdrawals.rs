@@ -105,9 +105,9 @@ fn a_leader_with_a_wrong_store_leaves_and_every_copy_of_the_chain_is_right() {
 
 /// Five nodes, led by one that has a planted bug.
 #[cfg(feature = "planted-bugs")]
-fn led_by_one_with(bug: &'static str) -> Devnet {
+fn led_by_one_with(bug: &'static str, invented: &[Address]) -> Devnet {
     let mut devnet = Devnet::start(5, &[]);
-    devnet.end_node(FAULTY, Signal::TERM);
+    devnet.invent(FAULTY, invented);
     devnet.env.push(("FOREWARN_PLANTED_BUG", bug));
     devnet.start_node(FAULTY);
     devnet.env.pop();
@@ -118,7 +118,7 @@ fn led_by_one_with(bug: &'static str) -> Devnet {
 #[test]
 #[cfg(feature = "planted-bugs")]
 fn a_leader_whose_cache_is_stale_ends_and_is_sound_once_it_is_started_again() {
-    let (mut devnet, mut wallet) = (led_by_one_with("lost-cache-write"), Wallet::new(0));
+    let (mut devnet, mut wallet) = (led_by_one_with("lost-cache-write", &[]), Wallet::new(0));
     // The leader goes by its own recent writes until a new term.
     devnet.client(FAULTY).send(&wallet.pay(PAYEE, 1));
     [0, FAULTY].into_iter().for_each(|id| lead_with(&devnet, id));
@@ -140,7 +140,7 @@ fn a_leader_whose_cache_is_stale_ends_and_is_sound_once_it_is_started_again() {
 #[test]
 #[cfg(feature = "planted-bugs")]
 fn calls_that_are_in_withdrawn_blocks_are_each_applied_once_and_answered() {
-    let mut devnet = led_by_one_with("flipped-bit");
+    let mut devnet = led_by_one_with("flipped-bit", &[]);
     std::thread::scope(|scope| {
         for id in 0..5 {
             let (client, mut wallet) = (devnet.client(id), Wallet::new(id.into()));
@@ -158,4 +158,41 @@ fn calls_that_are_in_withdrawn_blocks_are_each_applied_once_and_answered() {
     assert_ne!(devnet.leader(), FAULTY);
     assert_eq!(devnet.client(0).balance(PAYEE, &json!("pending")), U256::from(500));
     assert_replays(&mut devnet);
+}
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn a_block_that_does_not_decode_is_withdrawn() {
+    let mut devnet = led_by_one_with("garbled-block", &[]);
+    devnet.client(0).send_unrefused(&Wallet::new(0).pay(PAYEE, 1));
+    await_alarm(&devnet, FAULTY, "made-wrong-block");
+    assert_history(&devnet, &devnet.ids(), 0..=1);
+    assert_replays(&mut devnet);
+}
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn after_a_forced_start_a_wrong_block_halts_the_cluster_until_an_operator_gives_it_up() {
+    let (mut devnet, payment) =
+        (led_by_one_with("no-withdrawal", &[PAYEE]), Wallet::new(0).pay(PAYEE, 1));
+    let raw = json!([alloy_primitives::hex::encode_prefixed(&payment), 3000]);
+    devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw).unwrap_err();
+    await_alarm(&devnet, FAULTY, "checks-stalled");
+    SOUND.into_iter().chain([FAULTY]).for_each(|id| devnet.end_node(id, Signal::KILL));
+    [3, 4].into_iter().for_each(|id| fs::remove_dir_all(devnet.node_dir(id).join("data")).unwrap());
+    SOUND.into_iter().for_each(|id| devnet.start_node(id));
+    eventually("the start is forced", || {
+        let mut resume = devnet.command(&["resume", "--lost", "2,3,4", "--lost-are-stopped"]);
+        resume.output().unwrap();
+        let status = devnet.client(0).try_call("forewarn_status", json!([])).ok()?;
+        status["leader"].as_u64()
+    });
+    for id in SOUND {
+        await_alarm(&devnet, id, "halted");
+        devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+    }
+    succeeds(&mut devnet.command(&["clear-halt", "--emptied", "2"]));
+    SOUND.into_iter().for_each(|id| devnet.wait_until_serving(id));
+    devnet.client(0).send(&payment);
+    assert_history(&devnet, &SOUND, 0..=1);
 }

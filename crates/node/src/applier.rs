@@ -101,13 +101,21 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         self.replica.router.leader()?.sealed(number)
     }
 
-    fn hold(&mut self, block: Arc<Block>) {
-        self.replica.check(&block, Arrival::Held);
+    fn hold(&mut self, number: u64, block: Option<Arc<Block>>) {
+        match block {
+            Some(block) => self.replica.check(&block, Arrival::Held),
+            None => self.replica.auditor.note_malformed(number),
+        }
     }
 
-    fn take_office(&mut self, term: u64, held: Vec<Arc<Block>>) {
-        let Replica { ledger, log, auditor, .. } = self.replica;
-        auditor.take_office(term, held, ledger.position().index < log.shape().last_break());
+    fn take_office(&mut self, term: u64, held: Vec<Option<Arc<Block>>>) {
+        let Replica { ledger, log, auditor, replication, .. } = self.replica;
+        let (applied, last_break) = (ledger.position(), log.shape().last_break());
+        if last_break > 1 {
+            // This store may be all that is left of that pass.
+            replication.pass(term, applied.block);
+        }
+        auditor.take_office(term, held, applied.index < last_break);
     }
 
     fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<()> {
@@ -189,6 +197,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
+        self.replica.serves_from.store(log.shape().last_break(), Ordering::Relaxed);
         self.replica.auditor.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");

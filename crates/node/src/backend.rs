@@ -30,6 +30,7 @@ impl Node {
             .map(AsRef::as_ref)
             .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
             .filter(|replica| replica.auditor.is_informed() && !replica.auditor.is_damaged())
+            .filter(|it| it.serves_from.load(Ordering::Relaxed) <= it.ledger.position().index)
     }
 }
 
@@ -50,7 +51,11 @@ impl Backend for Node {
             return Status { id, cluster_version, alarms, alarm, ..Status::default() };
         };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
+        // It serves nobody until `clear-halt`, which must find it.
+        let holds_wrong_block = replica.auditor.wrong_block().is_some()
+            && position.index < replica.serves_from.load(Ordering::Relaxed);
         let role = match consensus.role {
+            forewarn_replication::Role::Leader if holds_wrong_block => Role::Leader,
             _ if self.serving().is_none() => Role::Recovering,
             forewarn_replication::Role::Leader if replica.router.leader().is_some() => Role::Leader,
             _ => Role::Follower,

@@ -33,3 +33,11 @@ pub(crate) fn lose_unsynced_writes(
     }
     Ok(writer)
 }
+
+/// With `garbled-block`, flips a bit in the version of any block that has a transaction.
+pub fn garble(block: &forewarn_block::Block, bytes: bytes::Bytes) -> bytes::Bytes {
+    match planted("garbled-block") && !block.transactions.is_empty() {
+        true => [&bytes[..2], &[bytes[2] ^ 1], &bytes[3..]].concat().into(),
+        false => bytes,
+    }
+}

@@ -1,7 +1,7 @@
 //! The parts of a node that need its data: the ledger, replication and the gateway.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
@@ -32,6 +32,8 @@ pub(crate) struct Replica {
     pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
+    /// Nor until it has this entry. Blocks that are held before it may have been shown, and lost their pass.
+    pub serves_from: AtomicU64,
     /// The fault that the applier is waiting out.
     pub stuck_on: Mutex<Option<Alarm>>,
     /// A block, and the lattice that a majority's scans gave after it, against its state root.
@@ -137,6 +139,7 @@ impl Replica {
                 vitals,
                 donor,
                 caught_up: false.into(),
+                serves_from: 0.into(),
                 stuck_on: Mutex::default(),
                 correction: Mutex::default(),
             },

@@ -131,9 +131,12 @@ impl Cluster for Term {
     }
 
     fn propose(&self, block: &Arc<Block>, bytes: Bytes) {
+        assert!(block.shares.is_some(), "a block without shares would be applied unchecked");
+        #[cfg(feature = "planted-bugs")]
+        let bytes = crate::planted::garble(block, bytes);
         // If it is refused, the applier is about to hear that the term is over.
-        if self.replication.propose(self.term, block.number(), bytes) {
-            self.auditor.proposed(self.term, block);
+        if self.replication.propose(self.term, block.number(), bytes.clone()) {
+            self.auditor.proposed(self.term, block, bytes);
         }
     }
 

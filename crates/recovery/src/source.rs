@@ -78,7 +78,9 @@ fn last_released(log: &LogReader, applied: u64) -> Result<u64> {
         let Some(entry) = log.entries(index, 1)?.pop() else { continue };
         passed = passed.max(Escrow::passed_by(&entry));
         match entry.payload {
-            Payload::Block { number, .. } if Some(number) > passed => last = index - 1,
+            Payload::Block { number, .. } if Some(number) > passed => {
+                last = if Escrow::needs_pass(&entry) { index - 1 } else { last };
+            }
             Payload::Block { .. } | Payload::Withdraw { .. } => break,
             _ => {}
         }

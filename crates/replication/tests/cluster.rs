@@ -212,7 +212,7 @@ impl Cluster {
             for number in applied.lock().blocks.len() + 1..=goal {
                 let mut block = format!("block {number} of term {term}").into_bytes();
                 block.resize(block_bytes, number as u8);
-                replication.propose(term, number as u64, block.into());
+                replication.propose(term, number as u64, framed(&block));
             }
             let blocks = eventually("the blocks to commit", || {
                 let applied = applied.lock();
@@ -234,6 +234,14 @@ impl Cluster {
             assert!(node.applied.lock().blocks.starts_with(&self.committed));
         }
     }
+}
+
+/// In the frame of a block without shares, which needs no pass.
+fn framed(contents: &[u8]) -> Bytes {
+    let mut frame = b"FB\x01\0".to_vec();
+    forewarn_types::wire::put_bytes(&mut frame, contents);
+    frame.extend([0; 72]);
+    frame.into()
 }
 
 #[test]
@@ -369,7 +377,7 @@ fn a_herald_is_not_given_entries_that_a_slow_disk_has_yet_to_replace() {
     let (last, end) = (reader.shape().last(), reader.end());
     let never_committed = |step| Entry {
         id: LogId { index: last.index + step, ..last },
-        payload: Payload::Block { number: end.block + step, bytes: "never committed".into() },
+        payload: Payload::Block { number: end.block + step, bytes: framed(b"never committed") },
     };
     writer.append(&Vec::from_iter((1..=3).map(never_committed))).unwrap();
     drop((writer, reader));
@@ -412,7 +420,7 @@ fn a_leader_without_a_majority_confirms_nothing_and_its_block_is_replaced() {
     });
     let followers: Vec<_> = (0..5).filter(|&id| id != leader).collect();
     followers.iter().for_each(|&id| cluster.crash(id));
-    cluster.node(leader).replication.propose(term, 4, "never committed".into());
+    cluster.node(leader).replication.propose(term, 4, framed(b"never committed"));
     assert_eq!(confirm(&cluster, (leader, term)), Err(mpsc::RecvTimeoutError::Disconnected));
     assert_eq!(cluster.node(leader).applied.lock().blocks.len(), 3);
     assert!(!cluster.node(leader).replication.propose(term, 5, "refused".into()));
@@ -449,7 +457,7 @@ fn a_leader_whose_log_takes_no_writes_steps_down_and_carries_on_later() {
     let (leader, term) = cluster.leader();
     let (dir, away) = (cluster.log_dir(leader), cluster.dir.path().join("away"));
     std::fs::rename(&dir, &away).unwrap();
-    cluster.node(leader).replication.propose(term, 3, "needs a new segment".into());
+    cluster.node(leader).replication.propose(term, 3, framed(b"needs a new segment"));
     eventually("another leader", || (cluster.leader().0 != leader).then_some(()));
     cluster.commit(5, 1000);
     std::fs::rename(&away, &dir).unwrap();

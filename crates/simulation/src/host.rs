@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_check::{Mark, Window};
+use forewarn_check::{Tally, Window};
 use forewarn_replication::apply::{Audience, Due, Host};
 use forewarn_types::{Entry, LogId, NodeId};
 use rand::RngExt;
@@ -167,14 +167,16 @@ impl Host for Wiring<'_> {
         self.running().leading.as_ref()?.sealed(number)
     }
 
-    fn hold(&mut self, block: Arc<Block>) {
+    fn hold(&mut self, _: u64, block: Option<Arc<Block>>) {
+        let block = block.expect("all decode");
         self.world.meet_block(self.id, &block, Window::hold);
         if self.world.setup.wiring_bug == Some(WiringBug::TellHeld) {
             self.tell_gateway(&block);
         }
     }
 
-    fn take_office(&mut self, term: u64, held: Vec<Arc<Block>>) {
+    fn take_office(&mut self, term: u64, held: Vec<Option<Arc<Block>>>) {
+        let held = Vec::from_iter(held.into_iter().flatten());
         if let Some((WiringBug::PassInherited, last)) = self.world.setup.wiring_bug.zip(held.last())
         {
             let now_ms = self.world.now_ms;
@@ -182,7 +184,7 @@ impl Host for Wiring<'_> {
         }
         let (now, head, process) = (self.world.now(), self.head(), self.process());
         let are_doubtful = process.mailbox.delivered() < process.reader.shape().last_break();
-        let held = held.iter().filter_map(|it| Some((Mark::of(it), it.shares.as_ref()?)));
+        let held = held.iter().map(|it| Tally::shares_of(it));
         process.checks.caught_up();
         process.checks.tally.take_office((term, head), held, are_doubtful, now);
         self.checked = self.checked.clone().and(self.world.rule(self.id));

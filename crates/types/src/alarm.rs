@@ -86,11 +86,12 @@ codes! {
         OtherHistory,
         StrangerAhead;
     UnfitToLead:
-        ClockDisputed,
         MadeWrongBlock,
+        ClockDisputed,
         MostLinksJammed;
     Warning:
         BlockWithdrawn,
+        ChecksStalled,
         ProgramRetired,
         AuditBehind,
         BlockTimeAhead,

@@ -245,16 +245,22 @@ impl Auditor {
 
     /// This node leads, and has the blocks that are `held` after the ledger's head passed or withdrawn. They
     /// `are_doubtful` if entries that passed them may have been given up.
-    pub fn take_office(&self, term: u64, held: Vec<Arc<Block>>, are_doubtful: bool) {
+    pub fn take_office(&self, term: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool) {
         self.desk.caught_up();
         let head = self.ledger.head_number();
         let _ = self.notes.send(Note::Elected { term, head, held, are_doubtful });
     }
 
     /// This node has appended its next block.
-    pub fn proposed(&self, term: u64, block: &Arc<Block>) {
-        self.withdrawals.note_made(term, block);
+    pub fn proposed(&self, term: u64, block: &Arc<Block>, bytes: Bytes) {
+        self.withdrawals.note_made(term, block.hash, bytes);
         let _ = self.notes.send(Note::Proposed { term, block: block.clone() });
+    }
+
+    /// A held block does not decode.
+    pub fn note_malformed(&self, number: u64) {
+        tracing::error!("block {number} does not decode");
+        self.desk.note_malformed(number);
     }
 
     pub fn follow(&self) {
@@ -269,6 +275,7 @@ impl Auditor {
     /// Call on the applier's thread, once it has applied a withdrawal of blocks of `term`. If they were
     /// this node's, it examines itself meanwhile. After an error the process must end.
     pub fn after_withdrawal(&self, term: u64) -> Result<()> {
+        self.desk.withdraw();
         self.withdrawals.take(term)
     }
 
@@ -364,8 +371,13 @@ impl Auditor {
 
     /// All that the audit adds to the node's alarms.
     pub fn conditions(&self) -> impl Iterator<Item = forewarn_types::alarm::Alarm> + use<> {
+        let stalled = Some(self.desk.stalled_at.load(Ordering::Relaxed)).filter(|it| *it > 0);
+        let stalled = stalled.map(|block| {
+            forewarn_types::alarm!(ChecksStalled, "payments wait for the check of block {}", block)
+        });
         alarm::conditions(self.alarm(), self.program_alarm())
             .chain(self.withdrawals.alarms())
+            .chain(stalled)
             .chain(self.desk.news.read().warning.clone())
     }
 

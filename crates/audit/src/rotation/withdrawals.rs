@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
+use bytes::Bytes;
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::{Lineage, Subject, Window, check_header};
@@ -37,8 +38,8 @@ pub(super) struct Withdrawals {
     ledger: Ledger,
     recall: Arc<Recall>,
     events: Sender<Event>,
-    /// The blocks that this process has proposed, with their terms, until the ledger has their numbers.
-    made: Mutex<VecDeque<(u64, Arc<Block>)>>,
+    /// The blocks that this process has proposed, with their terms and hashes, until the ledger has their numbers.
+    made: Mutex<VecDeque<(u64, B256, Bytes)>>,
     /// When the last came, and its first block. And the same for the last of this node's own.
     last: Mutex<[Option<(Instant, u64)>; 2]>,
     count: Counter,
@@ -50,14 +51,14 @@ impl Withdrawals {
         Self { ledger, recall, events, made, last, count }
     }
 
-    pub fn note_made(&self, term: u64, block: &Arc<Block>) {
-        self.made.lock().push_back((term, block.clone()));
+    pub fn note_made(&self, term: u64, hash: B256, bytes: Bytes) {
+        self.made.lock().push_back((term, hash, bytes));
     }
 
     /// `block` is about to be applied. If it is a rival's, none of this node's will be.
     pub fn note_applied(&self, block: &Block) {
         let mut made = self.made.lock();
-        if made.pop_front().is_some_and(|(_, own)| own.hash != block.hash) {
+        if made.pop_front().is_some_and(|(_, hash, _)| hash != block.hash) {
             made.clear();
         }
     }
@@ -70,10 +71,10 @@ impl Withdrawals {
             "the blocks from {number} on are withdrawn, and their transactions run again"
         );
         self.count.increment(1);
-        let own = Vec::from_iter(made.into_iter().filter(|it| it.0 == term).map(|it| it.1));
-        let is_own = own.first().is_some_and(|first| first.number() == number);
+        let own = Vec::from_iter(made.into_iter().filter(|it| it.0 == term).map(|it| it.2));
+        let is_own = !own.is_empty();
         self.last.lock()[..=usize::from(is_own)].fill(Some((Instant::now(), number)));
-        if is_own { self.examine(&own) } else { Ok(()) }
+        if is_own { self.examine(number, &own) } else { Ok(()) }
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = Alarm> + use<> {
@@ -96,7 +97,12 @@ impl Withdrawals {
         any.into_iter().chain(own)
     }
 
-    fn examine(&self, made: &[Arc<Block>]) -> Result<()> {
+    fn examine(&self, first: u64, made: &[Bytes]) -> Result<()> {
+        let made = (first..).zip(made).map(|(number, bytes)| self.ledger.decode(number, bytes));
+        let Ok(made) = &made.collect::<Result<Vec<_>, _>>() else {
+            tracing::error!("this node sealed a block that does not decode");
+            return Ok(());
+        };
         let (ledger, first) = (&self.ledger, &made[0]);
         let alone = Lineage::alone(first.clone());
         let before = || Before::new(ledger, &alone, Priority::Needed, None);

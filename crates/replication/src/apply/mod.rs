@@ -22,11 +22,11 @@ pub trait Host: Audience {
     /// Block `number`, if this node's leader has sealed it.
     fn sealed(&self, number: u64) -> Option<Self::Block>;
 
-    /// `block` is the next that is committed, and waits for its check.
-    fn hold(&mut self, block: Self::Block);
+    /// Block `number` is the next that is committed, and waits for its check. `None` if it does not decode.
+    fn hold(&mut self, number: u64, block: Option<Self::Block>);
 
-    /// This node leads, and is to have the blocks that are `held` after the ledger's head checked.
-    fn take_office(&mut self, term: u64, held: Vec<Self::Block>);
+    /// This node leads, and is to have the blocks that are `held` after the ledger's head checked. Likewise.
+    fn take_office(&mut self, term: u64, held: Vec<Option<Self::Block>>);
 
     fn apply(&mut self, entry: &Entry, block: Option<&Self::Block>) -> Result<(), Self::Error>;
 
@@ -85,10 +85,13 @@ impl Applier {
             // Those are its own.
             Event::Held(_) if matches!(self.role, Role::Leading) => {}
             Event::Held(entries) => {
-                decode_all(&entries, herald, host)?.into_iter().for_each(|block| host.hold(block));
+                for entry in entries {
+                    let block = herald.block(&entry, host).ok().flatten();
+                    host.hold(entry.block_number().expect("only blocks are reported"), block);
+                }
             }
             Event::Elected { term, held } => {
-                let held = decode_all(&held, herald, host)?;
+                let held = held.iter().map(|entry| herald.block(entry, host).ok()?).collect();
                 host.take_office(term, held);
             }
             Event::Leading { term } => {
@@ -145,12 +148,4 @@ impl Applier {
         }
         Ok(())
     }
-}
-
-fn decode_all<H: Host>(
-    entries: &[Entry],
-    herald: &Herald<H::Block>,
-    host: &mut H,
-) -> Result<Vec<H::Block>, H::Error> {
-    entries.iter().filter_map(|entry| herald.block(entry, host).transpose()).collect()
 }

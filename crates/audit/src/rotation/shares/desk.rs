@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::{
-    Checked, Groundwork, Lineage, Mark, Part, Subject, Task, Verdict, Vote, Window,
+    Checked, Difference, Groundwork, Lineage, Mark, Part, Subject, Task, Verdict, Vote, Window,
 };
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
@@ -47,6 +47,10 @@ pub struct Desk {
     books: Arc<Books>,
     /// On a leader, the followers that keep up with their shares.
     pub fit: RwLock<Vec<NodeId>>,
+    /// On a leader, a block that has long waited for its check, or 0.
+    pub stalled_at: AtomicU64,
+    /// The first held block that does not decode.
+    malformed: Mutex<Option<u64>>,
     /// What the courier has learnt.
     pub news: RwLock<News>,
 }
@@ -142,9 +146,10 @@ impl Desk {
         notes: Sender<Note>,
     ) -> Self {
         let intake = Mutex::new(Intake { window: Window::new(ledger.head()), first: None });
-        let (queues, fit, news, queued_bytes, running, finished) = Default::default();
+        let (queues, fit, stalled_at, malformed, news, queued_bytes, running, finished) =
+            Default::default();
         let books = Arc::new(Books { notes, queued_bytes, running, finished });
-        Self { id, share, ledger, intake, queues, books, fit, news }
+        Self { id, share, ledger, intake, queues, books, fit, stalled_at, malformed, news }
     }
 
     pub fn is_on(&self) -> bool {
@@ -198,7 +203,12 @@ impl Desk {
         self.begin(task, lineage, Some(groundwork));
     }
 
+    pub fn note_malformed(&self, number: u64) {
+        self.malformed.lock().get_or_insert(number);
+    }
+
     pub fn withdraw(&self) {
+        *self.malformed.lock() = None;
         self.intake.lock().window.withdraw();
     }
 
@@ -208,6 +218,10 @@ impl Desk {
             return;
         }
         let Mark { number, hash } = task.block;
+        if *self.malformed.lock() == Some(number) {
+            let difference = Difference { block: number, what: "it does not decode".into() };
+            return self.books.finish(task, Outcome::Differed(Box::new(difference.into())));
+        }
         let recent = self.intake.lock().window.lineage(number, hash);
         let logged = || {
             let block = self.ledger.block(number).map_err(|it| Outcome::failed(number, it.into()));

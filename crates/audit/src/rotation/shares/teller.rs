@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select_biased};
@@ -18,12 +19,14 @@ use crate::rotation::{Cluster, Message};
 
 /// Between looks at the shares' time limits, while any is left.
 const TICK: Duration = Duration::from_millis(4);
+/// A block that holds up all others for this long raises an alarm.
+const STALL: Duration = Duration::from_secs(5);
 
 /// From this node itself. None is lost. There is one for each job, block and change of role, which are
 /// bounded where they are made.
 pub(in crate::rotation) enum Note {
     Voted(Vote),
-    Elected { term: u64, head: u64, held: Vec<Arc<Block>>, are_doubtful: bool },
+    Elected { term: u64, head: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool },
     Proposed { term: u64, block: Arc<Block> },
     Following,
     CaughtUp,
@@ -38,12 +41,14 @@ pub(in crate::rotation) struct Teller {
     votes: Vec<Vote>,
     started: Instant,
     report_at: Duration,
+    /// The first block that has yet to pass, and since when it has been that.
+    awaited: Option<(u64, Duration)>,
 }
 
 impl Teller {
     pub fn new(desk: Arc<Desk>, cluster: Arc<dyn Cluster>, events: Sender<Event>) -> Self {
-        let (tally, votes, report_at) = Default::default();
-        Self { desk, cluster, events, tally, votes, started: Instant::now(), report_at }
+        let (tally, votes, report_at, awaited) = Default::default();
+        Self { desk, cluster, events, tally, votes, started: Instant::now(), report_at, awaited }
     }
 
     /// `letters` has [`Message::Votes`] and [`Message::StandIn`].
@@ -85,7 +90,7 @@ impl Teller {
         match note {
             Note::Voted(vote) => self.votes.push(vote),
             Note::Elected { term, head, held, are_doubtful } => {
-                let held = held.iter().filter_map(|it| Some((Mark::of(it), it.shares.as_ref()?)));
+                let held = held.iter().map(|it| it.as_deref().and_then(Tally::shares_of));
                 self.tally.take_office((term, head), held, are_doubtful, now);
             }
             Note::Proposed { term, block } => {
@@ -153,6 +158,10 @@ impl Teller {
         for (node, tasks) in orders {
             self.cluster.send(node, Message::StandIn(tasks).to_bytes());
         }
+        let awaited = self.tally.awaited();
+        self.awaited = self.awaited.filter(|it| Some(it.0) == awaited).or(awaited.zip(Some(now)));
+        let stalled = self.awaited.filter(|(_, since)| *since + STALL < now);
+        self.desk.stalled_at.store(stalled.map_or(0, |(block, _)| block), Relaxed);
         members.retain(|id| *id != self.desk.id);
         *self.desk.fit.write() = self.tally.fit(&members, now);
     }
