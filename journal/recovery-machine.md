@@ -24,9 +24,9 @@ One action is under way at a time. A list of actions would have needed rules for
 |---|---|---|
 | Start-up's rules that seeds run | A second version, without forced give-ups of unread sectors, blanking, refuting or joints | The node's own |
 | Downcasts in a start's decisions | In three places | None. A `Failure` has a `Cause` |
-| A rejoin whose donor restarts during the log's copy: bytes fetched over bytes kept | It copied the state again | 1.01 |
+| A rejoin whose donor restarts during the log's copy: bytes fetched over bytes kept | 1.31 | 1.01 |
 
-The process tests of start-up, repair, members, releases and the operator's commands passed on the first run with the machine, with their assertions unchanged.
+The process tests of start-up, repair, members, releases and the operator's commands pass with their assertions unchanged. On the machine's first run 272 of 276 did, and the other four passed once other work was merged.
 The seeds found bugs in the rules that it had taken over unchanged: see `bugs/`.
 
 **Keeping a copy** took two rules. A whole checkpoint is part of the survey, so any later attempt or run installs it once some donor has *committed* that far. Reaching its index is not enough, since the log's own end may be dead.

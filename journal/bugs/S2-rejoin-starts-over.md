@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Each attempt began by deleting the candidate store, and took a new checkpoint from the next donor in turn. No two nodes share the parts of their stores, so nothing could be reused.
 
-**Fix.** A whole candidate is kept, and finished with any donor's log. The donor of half of one is awaited for a time. [The machine's entry](../recovery-machine.md) has the rules. The tester's case now fetches 1.01 bytes for each that it keeps.
+**Fix.** A whole candidate is kept, and finished with any donor's log. The donor of half of one is awaited for a time. [The machine's entry](../recovery-machine.md) has the rules. The tester's case now fetches 1.01 bytes for each that it keeps, and before 1.31.
 
 **Tests.** `a_copied_checkpoint_outlasts_its_donor_and_a_restart`, in `crates/cli/tests/rejoin/donors.rs`, and three in `crates/recovery/src/machine/tests.rs`.

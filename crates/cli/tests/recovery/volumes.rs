@@ -131,3 +131,19 @@ fn volumes_that_come_unannounced_are_not_overwritten_with_a_shorter_log() {
     (1..5).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
     cluster.check();
 }
+
+#[test]
+fn a_start_without_an_unannounced_log_volume_leaves_no_mark_on_that_log() {
+    let mut cluster = Cluster::start(5);
+    cluster.stop_in_turn();
+    cluster.toggle_mount(1..5, "data/log");
+    cluster.run(1..5);
+    for id in 1..5 {
+        let record = Log::record_file(&cluster.data(id).join("log"));
+        eventually("it has recorded that it has no log", || record.exists().then_some(()));
+    }
+    cluster.kill(1..5);
+    cluster.toggle_mount(1..5, "data/log");
+    cluster.run(0..5);
+    cluster.check();
+}
