@@ -25,8 +25,11 @@ One action is under way at a time. A list of actions would have needed rules for
 | Start-up's rules that seeds run | A second version, without forced give-ups of unread sectors, blanking, refuting or joints | The node's own |
 | Downcasts in a start's decisions | In three places | None. A `Failure` has a `Cause` |
 | A rejoin whose donor restarts during the log's copy: bytes fetched over bytes kept | 1.31 | 1.01 |
+| The same, during the state's copy | Not measured | 1.00 |
 
 The process tests of start-up, repair, members, releases and the operator's commands pass with their assertions unchanged. On the machine's first run 272 of 276 did, and the other four passed once other work was merged.
+Of the testers' 55 fault cases that touch a start, 54 pass. `cold-start-insists-on-bad-donor` cannot run, since it damages a file of postings, which a store no longer has.
+It passes with a file of entries damaged instead, and `a_donor_that_fails_is_passed_over` has the same case.
 The seeds found bugs in the rules that it had taken over unchanged: see `bugs/`.
 
 **Keeping a copy** took two rules. A whole checkpoint is part of the survey, so any later attempt or run installs it once some donor has *committed* that far. Reaching its index is not enough, since the log's own end may be dead.
