@@ -12,5 +12,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(transaction.envelope.encoded_2718(), input);
         let _ = forewarn_evm::precheck(&SPEC, &transaction);
         let _ = transaction.recover_sender();
+        let _ = transaction.deadline_ms();
     }
 });

@@ -1,4 +1,4 @@
-// A closed cluster behind the shipped HAProxy: each library with only the role `pay`, quotas, removal, TLS and the page.
+// A closed cluster behind the shipped HAProxy: each library with only the role `pay`, deadlines, quotas, removal, TLS and the page.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import * as ethers from "ethers";
@@ -15,8 +16,9 @@ import { Web3 } from "web3";
 
 import { launch } from "./support/browser.mjs";
 import { startCluster } from "./support/cluster.mjs";
+import { example } from "./support/manual.mjs";
 import { rpc, until } from "./support/rpc.mjs";
-import { binary, chain, connect, deployToken, newAccount } from "./support/setting.mjs";
+import { binary, chain, connect, deployToken, newAccount, whilePaused } from "./support/setting.mjs";
 
 const run = async (command, args, env) =>
   (await promisify(execFile)(command, args.map(String), { env: { ...process.env, ...env } })).stdout.trim();
@@ -110,6 +112,47 @@ test("viem and ethers do the same on a WebSocket", async () => {
     await provider.destroy();
   }
   assert.equal(await received(payee), 2);
+});
+
+test("the manual's payer with deadlines is told the truth, through a rolling restart and a frozen node", async (t) => {
+  const { payWithin } = await example("deadlines.md", "deadline.mjs");
+  const payers = [];
+  while (payers.length < 6) payers.push(connect(byPath, privateKeyToAccount(await fundedSecret())));
+  const [to, told] = [newAccount().address, { applied: 0, expired: 0 }];
+  let isOver = false;
+  const keepPaying = async (payer) => {
+    for (let turn = 0; !isOver || turn < 4; turn++) told[(await payWithin(payer, { to, value: 1n }, [0, 20, 1000, 20_000][turn % 4])).status]++;
+  };
+  const trouble = async () => {
+    await cluster.restart();
+    await whilePaused(cluster.nodes[1], () => sleep(3000));
+  };
+  await Promise.all([trouble().finally(() => (isOver = true)), ...payers.map(keepPaying)]);
+  t.diagnostic(JSON.stringify(told));
+  assert.ok(told.applied > 0 && told.expired > 0);
+  assert.equal(await received(to), told.applied);
+});
+
+test("ethers, web3.js and cast sign a deadline, and show a refusal for lateness", async () => {
+  const [secret, to, provider] = [await fundedSecret(), newAccount().address, new ethers.JsonRpcProvider(byPath, 1337, { cacheTimeout: -1 })];
+  const { eth } = new Web3(byPath);
+  const [{ address: from }] = eth.accounts.wallet.add(secret);
+  const byCast = async (list) => {
+    const args = ["send", "--private-key", secret, "--access-list", JSON.stringify(list), "--value", "1", to];
+    const env = { ...process.env, ETH_RPC_URL: byPath, FOUNDRY_OFFLINE: "true" };
+    const { stdout, stderr } = await promisify(execFile)("node_modules/.bin/cast", args, { env });
+    assert.ok(stdout, stderr);
+  };
+  const within = (ms) => [{ address: ethers.toBeHex(0x4657, 20), storageKeys: [ethers.toBeHex(Date.now() + ms, 32)] }];
+  for (const pay of [
+    (accessList) => new ethers.Wallet(secret, provider).sendTransaction({ to, value: 1n, accessList }),
+    (accessList) => eth.sendTransaction({ from, to, value: 1n, accessList, gas: 25_300 }),
+    byCast,
+  ]) {
+    await assert.rejects(async () => pay(within(-1)), (error) => !assert.match(error.reason ?? error.message, /transaction expired/));
+    await pay(within(60_000));
+  }
+  assert.equal(await received(to), 3);
 });
 
 test("a payer cannot read the ledger, and a stranger can do nothing", async () => {

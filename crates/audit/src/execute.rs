@@ -2,7 +2,7 @@
 //! everything that it claims.
 
 use forewarn_block::{Block, Included};
-use forewarn_check::unfold_trail;
+use forewarn_check::{check_deadline, unfold_trail};
 use forewarn_evm::differences::{check_outcome, check_writes};
 use forewarn_evm::{Checks, Executed, Failure, Machine, StateView};
 use forewarn_ledger::Overlay;
@@ -52,6 +52,7 @@ fn check_transaction(
     if sender != included.sender {
         return Err(format!("the block names the sender {}, but {sender} signed", included.sender));
     }
+    check_deadline(block, &transaction).map_err(|refusal| invalid(refusal.into()))?;
     transaction.recover_authorities_singly();
     let Executed { outcome, writes } =
         machine.execute(state, &block.env(), &transaction, sender, Checks::All).map_err(invalid)?;

@@ -265,3 +265,10 @@ fn replay_names_a_wrong_value_that_a_later_transaction_of_its_block_overwrote() 
     let error = replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap_err().to_string();
     assert!(error.contains("transaction 0") && error.contains(words), "{error}");
 }
+
+#[test]
+fn a_block_from_before_deadlines_may_be_past_one() {
+    let mut chain = TestChain::default();
+    assert!(chain.commit([Wallet::new(0).set_deadline(1).register(1, 1)]).shares.is_none());
+    assert_eq!(replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap().transactions, 1);
+}

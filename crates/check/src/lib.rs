@@ -32,7 +32,7 @@ pub use claims::{Claims, unfold_trail};
 pub use difference::{Difference, Finding, check_old};
 pub use roots::{check_header, check_state_root};
 pub use schedule::{Schedule, Timing};
-pub use subject::{Groundwork, Reads, Subject};
+pub use subject::{Groundwork, Reads, Subject, check_deadline};
 pub use tally::{Ruling, Tally};
 pub use votes::{Checked, Mark, Part, Report, Task, Verdict, Vote};
 pub use window::{Lineage, Window};

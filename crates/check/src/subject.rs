@@ -69,7 +69,7 @@ pub struct Subject {
 }
 
 impl Subject {
-    /// Checks the senders of the transactions at these indexes of the lineage's block.
+    /// Checks the senders and deadlines of the transactions at these indexes of the lineage's block.
     pub fn identify(
         chain_id: u64,
         lineage: &Lineage,
@@ -99,6 +99,7 @@ impl Subject {
                     Arc::new(transaction)
                 }
             };
+            check_deadline(block, &transaction).map_err(|why| invalid(block, index, why))?;
             let reads = reads.filter(|reads| reads.since >= lineage.floor());
             subjects.push(Self { index, transaction, reads, rehearsal });
         }
@@ -175,6 +176,11 @@ impl Subject {
         }
         Ok(check_writes("the block", &trail.writes_of(block, index), &writes).map_err(differs)?)
     }
+}
+
+/// A block without shares is from a release that had no deadlines.
+pub fn check_deadline(block: &Block, transaction: &Transaction) -> Result<(), Refusal> {
+    if block.shares.is_some() { transaction.check_deadline(block.timestamp_ms) } else { Ok(()) }
 }
 
 fn invalid(block: &Block, index: usize, why: impl std::fmt::Display) -> Difference {

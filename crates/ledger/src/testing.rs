@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
+use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Address, B256, Signature, TxKind, U256, address, hex, keccak256};
 use bytes::Bytes;
 use forewarn_block::{Block, Body, Genesis, GenesisHeader, Lattice, Tip, Unsealed};
@@ -47,6 +48,7 @@ pub struct Wallet {
     pub address: Address,
     pub nonce: u64,
     pub gas_limit: u64,
+    pub access_list: AccessList,
 }
 
 impl Wallet {
@@ -58,7 +60,16 @@ impl Wallet {
             address: Address::from_raw_public_key(&public[1..]),
             nonce: 0,
             gas_limit: 5_000_000,
+            access_list: AccessList::default(),
         }
+    }
+
+    /// For all that it signs from now on.
+    pub fn set_deadline(&mut self, unix_ms: u64) -> &mut Self {
+        let (address, storage_keys) =
+            (forewarn_types::DEADLINE_ADDRESS, vec![U256::from(unix_ms).into()]);
+        self.access_list = vec![AccessListItem { address, storage_keys }].into();
+        self
     }
 
     pub fn pay(&mut self, to: Address, wei: u64) -> Bytes {
@@ -80,15 +91,19 @@ impl Wallet {
             max_priority_fee_per_gas: 1,
             to,
             value,
-            access_list: Default::default(),
+            access_list: self.access_list.clone(),
             input: input.to_vec().into(),
         };
         self.nonce += 1;
-        let message = Message::from_digest(transaction.signature_hash().0);
+        let signature = self.sign_hash(transaction.signature_hash());
+        TxEnvelope::from(transaction.into_signed(signature)).encoded_2718().into()
+    }
+
+    pub fn sign_hash(&self, hash: B256) -> Signature {
+        let message = Message::from_digest(hash.0);
         let (id, compact) =
             RecoverableSignature::sign_ecdsa_recoverable(message, &self.key).serialize_compact();
-        let signature = Signature::from_bytes_and_parity(&compact, id.to_u8() == 1);
-        TxEnvelope::from(transaction.into_signed(signature)).encoded_2718().into()
+        Signature::from_bytes_and_parity(&compact, id.to_u8() == 1)
     }
 }
 

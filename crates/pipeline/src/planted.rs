@@ -22,6 +22,8 @@ pub enum Bug {
     ForgetEarlierRuns,
     /// A job waits for as long as the thread, the read or the turn that it needs does not come.
     WaitForEver,
+    /// The executor runs a transaction after its deadline.
+    IgnoreDeadlines,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its
@@ -31,6 +33,7 @@ pub(crate) fn has(bug: Bug) -> bool {
     #[cfg(feature = "planted-bugs")]
     if PLANTED.get() == Some(bug)
         || bug == Bug::RefuseAtOnce && forewarn_types::planted("uncommitted-refusal")
+        || bug == Bug::IgnoreDeadlines && forewarn_types::planted("ignore-deadlines")
         || bug == Bug::CreditAnyCopy && forewarn_types::planted("credit-any-copy")
     {
         return true;

@@ -5,6 +5,7 @@ mod certificate;
 mod chain;
 mod clock;
 mod cpu_time;
+mod deadline;
 mod entry;
 mod hint;
 mod huge_pages;
@@ -26,6 +27,7 @@ pub use certificate::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, rough_thread_cpu_time, thread_cpu_time};
+pub use deadline::DEADLINE_ADDRESS;
 pub use entry::{Entry, LogId, Member, Members, NodeId, NodeRole, Payload, Position, Register};
 pub use forewarn_signatures::Proof;
 pub use hint::{HintFault, Warming};

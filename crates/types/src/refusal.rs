@@ -25,6 +25,11 @@ pub enum Refusal {
     TooLong,
     #[error("an earlier transaction of this sender was refused in the same batch; send that first")]
     Stranded,
+    #[error(
+        "transaction expired: the chain is past its deadline of {deadline_ms} in Unix milliseconds, so it has not \
+         been applied and never will be"
+    )]
+    Expired { deadline_ms: u64 },
 }
 
 impl Wire for Refusal {
@@ -44,6 +49,10 @@ impl Wire for Refusal {
             Self::Overloaded => out.push(3),
             Self::TooLong => out.push(4),
             Self::Stranded => out.push(5),
+            Self::Expired { deadline_ms } => {
+                out.push(6);
+                put_varint(out, *deadline_ms);
+            }
         }
     }
 
@@ -62,6 +71,7 @@ impl Wire for Refusal {
             3 => Self::Overloaded,
             4 => Self::TooLong,
             5 => Self::Stranded,
+            6 => Self::Expired { deadline_ms: reader.varint()? },
             _ => return Err(DecodeError("unknown kind of refusal")),
         })
     }

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::clients::Clients;
-use super::corner::{CLIENTS, Header, LOCKERS, header_call};
+use super::corner::{HURRIED, Header, LOCKERS, header_call};
 use super::ports::RETRY;
 use super::record::{Block, Event, Item, Read};
 
@@ -90,7 +90,7 @@ async fn fetch(clients: &Clients, nodes: &[usize], numbers: &[u64]) {
 }
 
 async fn whole_state(clients: &Clients, node: usize, block: u64) -> Read {
-    let wallets = (0..2 * CLIENTS).flat_map(|at| [Item::Balance(at), Item::Nonce(at)]);
+    let wallets = (0..HURRIED.end).flat_map(|at| [Item::Balance(at), Item::Nonce(at)]);
     let items = wallets.chain((0..LOCKERS).map(Item::Locker)).collect::<Vec<_>>();
     let read = async |items: &[Item]| loop {
         match clients.corner.read(&clients.ports, node, json!(U64::from(block)), items).await {

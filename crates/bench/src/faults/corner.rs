@@ -1,9 +1,14 @@
 //! The recorder's corner of a chain: wallets and a contract that only it uses, so that it can work
 //! out every value in them whatever else the chain carries.
 
+use std::ops::Range;
+
 use alloy_consensus::transaction::RlpEcdsaEncodableTx;
 use alloy_consensus::{SignableTransaction, TxEip1559};
-use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U64, U128, U256, hex, keccak256};
+use alloy_eips::eip2930::AccessListItem;
+use alloy_primitives::{
+    Address, B256, Bytes, Signature, TxKind, U64, U128, U256, address, hex, keccak256,
+};
 use anyhow::{Context, Result, ensure};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, SecretKey};
@@ -16,6 +21,9 @@ use crate::client::Receipt;
 
 /// Client `i` has the rich wallet `i`, and the wallet `CLIENTS + i`, which starts with nothing.
 pub(super) const CLIENTS: usize = 256;
+/// The wallets of further clients, whose payments have deadlines.
+pub(super) const HURRIED: Range<usize> = 2 * CLIENTS..2 * CLIENTS + 16;
+const DEADLINE: Address = address!("0000000000000000000000000000000000004657");
 pub(super) const LOCKERS: u64 = 2_048;
 pub(super) const SEND_SYNC: &str = "eth_sendRawTransactionSync";
 
@@ -84,7 +92,7 @@ impl Corner {
         let (_, head) = ports.insist::<Header>(nodes.clone(), &[header_call("latest")]).await;
         let (nonce, gas_price) = (facts[1].saturating_to(), head[0].base_fee_per_gas.to::<u128>());
         let wealth = gas_price * 10u128.pow(10) + 10u128.pow(15);
-        let total = wealth * (CLIENTS as u128 + 1);
+        let total = wealth * (CLIENTS + HURRIED.len() + 1) as u128;
         ensure!(facts[2] > U256::from(total), "the funder {from} needs over {total} wei");
 
         // The funder's nonce makes the wallets new, even if the seed has been used on this chain.
@@ -92,9 +100,11 @@ impl Corner {
             let secret = keccak256(format!("forewarn faults {seed} {from} {nonce} {index}"));
             SecretKey::from_secret_bytes(secret.0).expect("a hash is within the order")
         };
-        let (keys, bank): (Vec<_>, _) = ((0..2 * CLIENTS).map(key).collect(), key(2 * CLIENTS));
+        let (keys, bank): (Vec<_>, _) = ((0..HURRIED.end).map(key).collect(), key(HURRIED.end));
         let wallets = keys.iter().enumerate();
-        let wallets = wallets.map(|(at, key)| (address_of(key), wealth * u128::from(at < CLIENTS)));
+        let wallets = wallets.map(|(at, key)| {
+            (address_of(key), wealth * u128::from(at < CLIENTS || HURRIED.contains(&at)))
+        });
         let opening = Opening {
             version: record::VERSION,
             seed,
@@ -107,13 +117,13 @@ impl Corner {
         let mut corner = Self { opening, chain_id: facts[0].saturating_to(), keys };
 
         let pay = |key, nonce, to: Address, value| {
-            corner.sign_with(key, nonce, to.into(), value, 21_000, Vec::new())
+            corner.sign_with(key, (nonce, None), to.into(), value, 21_000, Vec::new())
         };
         let mut setup = vec![
             pay(&funder, nonce, address_of(&bank), total),
-            corner.sign_with(&bank, 0, TxKind::Create, 0, 200_000, DEPLOYMENT.to_vec()),
+            corner.sign_with(&bank, (0, None), TxKind::Create, 0, 200_000, DEPLOYMENT.to_vec()),
         ];
-        let rich = corner.opening.wallets[..CLIENTS].iter().zip(1..);
+        let rich = corner.opening.wallets.iter().filter(|(_, wealth)| *wealth > 0).zip(1..);
         setup.extend(rich.map(|(&(to, value), nonce)| pay(&bank, nonce, to, value)));
         let calls: Vec<_> = setup.iter().map(|raw| (SEND_SYNC, json!([raw]))).collect();
         for calls in [&calls[..1]].into_iter().chain(calls[1..].chunks(32)) {
@@ -126,32 +136,49 @@ impl Corner {
         Ok(corner)
     }
 
-    pub fn sign(&self, wallet: usize, nonce: u64, value: u128, action: Action) -> Bytes {
+    pub fn sign(
+        &self,
+        wallet: usize,
+        nonce: u64,
+        value: u128,
+        action: Action,
+        deadline_ms: Option<u64>,
+    ) -> Bytes {
         let (to, input) = match action {
             Action::Pay { to } => (self.opening.wallets[to].0, Vec::new()),
             Action::Sweep { from, to } => (self.opening.lockers, sweep_input(from, to)),
         };
-        self.sign_with(&self.keys[wallet], nonce, to.into(), value, action.gas_limit(), input)
+        self.sign_with(
+            &self.keys[wallet],
+            (nonce, deadline_ms),
+            to.into(),
+            value,
+            action.gas_limit(deadline_ms),
+            input,
+        )
     }
 
     fn sign_with(
         &self,
         key: &SecretKey,
-        nonce: u64,
+        (nonce, deadline_ms): (u64, Option<u64>),
         to: TxKind,
         value: u128,
         gas_limit: u64,
         input: Vec<u8>,
     ) -> Bytes {
+        let deadline =
+            |ms| AccessListItem { address: DEADLINE, storage_keys: vec![U256::from(ms).into()] };
         let transaction = TxEip1559 {
             chain_id: self.chain_id,
             nonce,
             gas_limit,
             max_fee_per_gas: self.opening.gas_price,
+            max_priority_fee_per_gas: 0,
             to,
             value: U256::from(value),
             input: input.into(),
-            ..Default::default()
+            access_list: Vec::from_iter(deadline_ms.map(deadline)).into(),
         };
         let digest = Message::from_digest(transaction.signature_hash().0);
         let (id, bytes) =

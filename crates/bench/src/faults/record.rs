@@ -24,6 +24,7 @@ pub(super) enum Event {
     Signed(Signed),
     Sent(Sent),
     LookedUp(LookedUp),
+    Status(Status),
     Read(Read),
     Feed(Feed),
     Logs(Logs),
@@ -87,6 +88,31 @@ pub(super) struct Signed {
     pub nonce: u64,
     pub value: u128,
     pub action: Action,
+    pub deadline_ms: Option<u64>,
+}
+
+/// An answered `forewarn_transactionStatus`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Status {
+    pub id: TransactionId,
+    pub span: Span,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "lowercase")]
+pub(super) enum Fate {
+    Applied,
+    Superseded,
+    Expired,
+    Pending,
+    Unknown,
+}
+
+impl Fate {
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Pending | Self::Unknown)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -103,11 +129,12 @@ pub(super) enum Action {
 }
 
 impl Action {
-    pub fn gas_limit(self) -> u64 {
-        match self {
+    pub fn gas_limit(self, deadline_ms: Option<u64>) -> u64 {
+        let own = match self {
             Self::Pay { .. } => 21_000,
             Self::Sweep { .. } => 100_000,
-        }
+        };
+        own + deadline_ms.map_or(0, |_| 4_300)
     }
 }
 

@@ -205,6 +205,9 @@ impl Leader {
                 {
                     self.advance(seat.window, expected);
                 }
+                if let Refusal::Expired { deadline_ms } = refusal {
+                    self.pending.owe_block_after(deadline_ms);
+                }
                 self.judge(&job.label, refusal);
                 self.conclude(&mut job);
             }
@@ -277,6 +280,10 @@ impl Leader {
         let (nonce, expected) = (transaction.nonce(), account.account().nonce);
         if nonce < expected {
             return Attempt::Refused(Refusal::NonceTooLow { sender, nonce, expected });
+        } else if let Err(refusal) = transaction.check_deadline(self.pending.time_ms())
+            && !planted::has(Bug::IgnoreDeadlines)
+        {
+            return Attempt::Refused(refusal);
         } else if nonce > expected
             && (nonce - expected >= NONCES_MAX || job.label.overdue_for == Some(expected))
         {

@@ -81,6 +81,10 @@ impl Leader {
             let turn = self.intake.queue.turn_after(0, parcel.label.cost);
             self.intake.queue.push(parcel, turn, false);
         }
+        // Its refusal needs no earlier nonce.
+        let is_late = |job: &mut Box<Job>| job.transaction.check_deadline(self.unix_ms).is_err();
+        let late = window.held(NONCES_MAX).filter_map(|held| held.take_if(is_late));
+        late.for_each(|job| self.ready.push(job));
         let mut holds_any = window.has_parked();
         for held in window.held(NONCES_MAX) {
             if is_overdue {

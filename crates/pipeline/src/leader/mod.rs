@@ -325,9 +325,10 @@ impl Leader {
 
     /// Cuts the open block. With none coming, a blank entry confirms the verdicts instead.
     fn end_block(&mut self, host: &mut impl Host) {
-        if self.pending.open_len() > 0 {
+        if self.pending.open_len() > 0 || self.pending.owes_block() && !host.is_halted() {
             self.cut(host);
         } else if !self.verdicts.is_empty()
+            && !self.pending.owes_block()
             && self.unapplied.is_empty()
             && self.confirming.is_none()
         {

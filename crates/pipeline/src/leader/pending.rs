@@ -59,6 +59,10 @@ pub(super) struct Pending {
     fresh_from: u64,
     applied: u64,
     peak_entries: usize,
+    /// The time of the last block that was cut.
+    cut_ms: u64,
+    /// A verdict says that the chain is past a later time.
+    owes_block: bool,
     // The open block.
     number: u64,
     timestamp_ms: u64,
@@ -82,6 +86,8 @@ impl Pending {
             fresh_from: head,
             applied: head,
             peak_entries: 0,
+            cut_ms: head_timestamp_ms,
+            owes_block: false,
             number: head + 1,
             timestamp_ms: head_timestamp_ms,
             transactions: Vec::new(),
@@ -135,6 +141,21 @@ impl Pending {
         BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
     }
 
+    /// The open block's, as [`Self::env`] last left it.
+    pub fn time_ms(&self) -> u64 {
+        self.timestamp_ms
+    }
+
+    /// For a time that the open block is past. A blank entry would not prove that: the next leader's clock may
+    /// be behind, and only a block holds it to this one's.
+    pub fn owe_block_after(&mut self, time_ms: u64) {
+        self.owes_block |= self.cut_ms <= time_ms;
+    }
+
+    pub fn owes_block(&self) -> bool {
+        self.owes_block
+    }
+
     pub fn push(&mut self, included: Unsealed, label: &Label, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
@@ -185,6 +206,7 @@ impl Pending {
         };
         self.remembered.back_mut().expect("the last block stays").entries = take(&mut self.entries);
         self.remembered.push_back(Remembered::default());
+        (self.cut_ms, self.owes_block) = (self.timestamp_ms, false);
         (self.number, self.gas_used) = (self.number + 1, 0);
         (cut, take(&mut self.bytes))
     }

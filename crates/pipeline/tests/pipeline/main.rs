@@ -6,6 +6,7 @@ mod cluster;
 mod code;
 mod costly;
 mod counters;
+mod deadlines;
 mod driver;
 mod execution;
 mod flood;

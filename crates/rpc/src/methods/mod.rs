@@ -4,6 +4,7 @@ mod blocks;
 mod claims;
 mod cursors;
 mod execute;
+mod fate;
 mod feed;
 mod fees;
 mod fill;
@@ -95,6 +96,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
     match method {
         "forewarn_status" => constant(Json::of(request.api.backend.status())),
         "forewarn_report" => node::report(request, params).await,
+        "forewarn_transactionStatus" => Box::pin(fate::status(request, params)).await,
         "web3_clientVersion" => constant(Json::of(CLIENT_VERSION)),
         "web3_sha3" => Ok(Json::of(keccak256(params.at_most(1)?.required::<Bytes>(0)?))),
         "net_version" => constant(Json::of(spec()?.chain_id.to_string())),

@@ -132,9 +132,11 @@ async fn submit(
         Err(error) => metrics.count(error),
     }
     answer.map_err(|error| match error {
-        // No copy can be applied once another transaction has its nonce. Any other refusal says
-        // nothing of the first try, which the client takes to be this call too.
-        SubmitError::Refused(Refusal::NonceTooLow { .. }) => explain(error, &raw, method),
+        // No copy can be applied once another transaction has its nonce, or after its deadline. Any other
+        // refusal says nothing of the first try, which the client takes to be this call too.
+        SubmitError::Refused(Refusal::NonceTooLow { .. } | Refusal::Expired { .. }) => {
+            explain(error, &raw, method)
+        }
         SubmitError::Refused(_) | SubmitError::Unavailable if request.attempt.is_second => {
             explain(SubmitError::Unknown, &raw, method)
         }
@@ -195,7 +197,9 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
         }
         SubmitError::Unavailable => Error::new(NOT_READY, for_now(&UNAVAILABLE)).with_data(hash()),
         SubmitError::Refused(refusal) => match refusal {
-            Refusal::Invalid(_) | Refusal::NonceTooLow { .. } => Error::failed(refusal),
+            Refusal::Invalid(_) | Refusal::NonceTooLow { .. } | Refusal::Expired { .. } => {
+                Error::failed(refusal)
+            }
             _ if method == Method::Plain => Error::failed(for_now(&refusal)),
             Refusal::Overloaded | Refusal::TooLong | Refusal::Stranded => {
                 Error::new(NOT_READY, for_now(&refusal)).with_data(hash())
@@ -214,6 +218,7 @@ pub(crate) struct SubmitMetrics {
     invalid: Counter,
     nonce_too_low: Counter,
     nonce_too_high: Counter,
+    expired: Counter,
     overloaded: Counter,
     unavailable: Counter,
 }
@@ -228,6 +233,7 @@ impl SubmitMetrics {
             invalid: refusals("invalid"),
             nonce_too_low: refusals("nonce_too_low"),
             nonce_too_high: refusals("nonce_too_high"),
+            expired: refusals("expired"),
             overloaded: refusals("overloaded"),
             unavailable: refusals("unavailable"),
         }
@@ -238,6 +244,7 @@ impl SubmitMetrics {
             SubmitError::Unknown | SubmitError::Undated => &self.unknown,
             SubmitError::Duplicate => &self.duplicate,
             SubmitError::Unavailable => &self.unavailable,
+            SubmitError::Refused(Refusal::Expired { .. }) => &self.expired,
             SubmitError::Refused(Refusal::Invalid(_)) => &self.invalid,
             SubmitError::Refused(Refusal::NonceTooLow { .. }) => &self.nonce_too_low,
             SubmitError::Refused(Refusal::NonceTooHigh { .. } | Refusal::Stranded) => {

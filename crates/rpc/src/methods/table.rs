@@ -47,6 +47,7 @@ pub(crate) static METHODS: &[Method] = &[
     method("eth_blockNumber", PAY_OR_READ, Class::Confirmation),
     method("eth_chainId", PAY_OR_READ, Class::Confirmation),
     method("eth_getBlockByNumber", PAY_OR_READ, Class::Confirmation),
+    method("forewarn_transactionStatus", PAY_OR_READ, Class::Current),
     method("eth_getTransactionCount", PAY_OR_READ, Class::Current),
     method("eth_estimateGas", PAY_OR_READ, Class::Current),
     method("eth_call", PAY_OR_READ, Class::Read),

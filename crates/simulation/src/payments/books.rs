@@ -265,6 +265,8 @@ impl Books {
                     && message.contains(&format!("have {} ", account.balance))
             }
             Refusal::Overloaded | Refusal::TooLong | Refusal::Stranded => true,
+            // No simulated payer signs a deadline.
+            Refusal::Expired { .. } => false,
         };
         require(since.iter().any(justifies), Promise::TrueRefusals, || {
             format!("no committed state since the submission justifies \"{refusal}\"")

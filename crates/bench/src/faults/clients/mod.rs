@@ -1,6 +1,7 @@
 //! Awkward clients. They judge nothing: they send, and put what happens in the record.
 
 mod aimed;
+mod hurried;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -18,7 +19,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) use self::aimed::Aim;
-use super::corner::{CLIENTS, Corner, LOCKERS, SEND_SYNC};
+use super::corner::{CLIENTS, Corner, HURRIED, LOCKERS, SEND_SYNC};
 use super::ports::{Ports, RETRY};
 use super::record::{Action, Answer, Event, Item, LookedUp, Sent, Signed, TransactionId};
 use super::{feeds, queries};
@@ -67,8 +68,7 @@ impl Clients {
         let mut seeds = SmallRng::seed_from_u64(self.corner.opening.seed);
         let mut tasks = tokio::task::JoinSet::new();
         for wallet in 0..CLIENTS {
-            let (all, random) = (self.clone(), SmallRng::from_rng(&mut seeds));
-            let payer = Payer { all, random, wallet, nonce: 0, signed: 0, kept: Vec::new() };
+            let payer = self.payer(wallet, &mut seeds);
             tasks.spawn(payer.run(Duration::from_secs(CLIENTS as u64) / rate, aim));
         }
         for _ in 0..READERS {
@@ -80,7 +80,15 @@ impl Clients {
         for _ in 0..QUERIERS {
             tasks.spawn(queries::keep_asking(self.clone(), SmallRng::from_rng(&mut seeds)));
         }
+        for wallet in HURRIED.filter(|_| aim.is_none()) {
+            tasks.spawn(self.payer(wallet, &mut seeds).hurry());
+        }
         tasks.join_all().await;
+    }
+
+    fn payer(self: &Arc<Self>, wallet: usize, seeds: &mut SmallRng) -> Payer {
+        let (all, random) = (self.clone(), SmallRng::from_rng(seeds));
+        Payer { all, random, wallet, nonce: 0, signed: 0, kept: Vec::new(), deadline_ms: None }
     }
 
     async fn keep_reading(self: Arc<Self>, mut random: SmallRng) {
@@ -177,6 +185,8 @@ struct Payer {
     nonce: u64,
     signed: u32,
     kept: Vec<Transaction>,
+    /// For what it signs next.
+    deadline_ms: Option<u64>,
 }
 
 impl Payer {
@@ -286,7 +296,7 @@ impl Payer {
         let poor = CLIENTS + self.wallet;
         let [balance, nonce] = self.pending([Item::Balance(poor), Item::Nonce(poor)]).await?;
         let (pay, pay_back) = (Action::Pay { to: poor }, Action::Pay { to: self.wallet });
-        let fee = self.all.corner.opening.gas_price * u128::from(pay_back.gas_limit());
+        let fee = self.all.corner.opening.gas_price * u128::from(pay_back.gas_limit(None));
         let amount = self.amount();
         let spend = self.sign(poor, nonce as u64, balance.saturating_add(amount), pay_back);
         // The poor wallet's nonces say nothing of the rich one's.
@@ -328,7 +338,7 @@ impl Payer {
     }
 
     fn sign(&mut self, wallet: usize, nonce: u64, value: u128, action: Action) -> Transaction {
-        let raw = self.all.corner.sign(wallet, nonce, value, action);
+        let raw = self.all.corner.sign(wallet, nonce, value, action, self.deadline_ms);
         let hash = keccak256(&raw);
         let mut signed = self.all.signed.lock().expect("no panics");
         let next = signed.len() as TransactionId;
@@ -342,6 +352,7 @@ impl Payer {
             nonce,
             value,
             action,
+            deadline_ms: self.deadline_ms,
         }));
         Transaction { id, hash, nonce, raw }
     }

@@ -81,6 +81,8 @@ fn refusal(
     } else if message.starts_with("insufficient funds") {
         let have = number_after("have ").filter(|&have| have < history.cost(signed));
         (Item::Balance(signed.wallet), have)
+    } else if message.starts_with(super::finals::EXPIRED) {
+        return;
     } else {
         // The clients send nothing that could be invalid for any other reason.
         return verdict.check(Promise::AdvisoryHints, false, || format!("{signed:?}: {sent:?}"));

@@ -231,7 +231,7 @@ impl<'a> History<'a> {
                 (self.blocks[&block].hash, signed.hash, logged.clone());
             self.logs.push(Log { block, block_hash, index: place.1, hash, locker, logged });
         }
-        let plausible = (21_000..=action.gas_limit()).contains(&receipt.gas);
+        let plausible = (21_000..=action.gas_limit(signed.deadline_ms)).contains(&receipt.gas);
         let right = receipt.succeeded && receipt.logged == logged && plausible;
         verdict.check(Promise::AdvisoryHints, right, || {
             format!("{signed:?} must succeed and log {logged:?} in this order, but got {receipt:?}")
@@ -241,7 +241,8 @@ impl<'a> History<'a> {
 
     /// What the sender must have for the transaction to be valid.
     pub fn cost(&self, signed: &Signed) -> u128 {
-        let fee_max = u128::from(signed.action.gas_limit()).saturating_mul(self.opening.gas_price);
+        let fee_max = u128::from(signed.action.gas_limit(signed.deadline_ms))
+            .saturating_mul(self.opening.gas_price);
         signed.value.saturating_add(fee_max)
     }
 

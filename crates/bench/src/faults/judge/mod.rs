@@ -6,6 +6,7 @@
 
 mod answers;
 mod feeds;
+mod finals;
 mod history;
 mod queries;
 mod successes;
@@ -39,6 +40,7 @@ pub(super) enum Promise {
     CaughtUpFirst,
     SuccessMeansCommitted,
     TrueTime,
+    FinalAnswers,
     MoneyConserved,
     RefusalsRestOnCommits,
     RefusedIsNotApplied,
@@ -90,6 +92,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
     let mut verdict = Verdict { seed: opening.seed, promises, ..Verdict::default() };
     let history = History::new(opening, events, &mut verdict)?;
     time::blocks(&history, &mut verdict);
+    finals::all(&history, events, &mut verdict);
 
     // A start is written before its process exists, so before any answer from that process.
     let mut starts = HashMap::<usize, Vec<u64>>::default();
@@ -123,7 +126,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
                 let what = || complaint.clone().unwrap_or_default();
                 verdict.check(Promise::Replayable, complaint.is_none(), what);
             }
-            Event::Opening(_) | Event::Block(_) | Event::CaughtUp { .. } => {}
+            Event::Opening(_) | Event::Status(_) | Event::Block(_) | Event::CaughtUp { .. } => {}
         }
     }
     for transaction in history.transactions.values() {

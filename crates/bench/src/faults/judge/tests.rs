@@ -5,8 +5,8 @@ use alloy_primitives::{Address, B256};
 use super::Promise::{self, *};
 use super::judge;
 use crate::faults::record::{
-    Action, Answer, Batch, Block, Called, Event, Feed, Item, Log, Logs, LookedUp, Opening, Read,
-    Receipt, Sent, Shown, Signed, Span, Traced, VERSION, Wanted,
+    Action, Answer, Batch, Block, Called, Event, Fate, Feed, Item, Log, Logs, LookedUp, Opening,
+    Read, Receipt, Sent, Shown, Signed, Span, Status, Traced, VERSION, Wanted,
 };
 
 const WEALTH: u128 = 1_000_000;
@@ -22,7 +22,15 @@ fn hash(of: u64) -> B256 {
 }
 
 fn signed(id: u64, wallet: usize, nonce: u64, value: u128, action: Action) -> Event {
-    Event::Signed(Signed { id, hash: hash(100 + id), wallet, nonce, value, action })
+    Event::Signed(Signed {
+        id,
+        hash: hash(100 + id),
+        wallet,
+        nonce,
+        value,
+        action,
+        deadline_ms: None,
+    })
 }
 
 fn span(node: usize, start: u64) -> Span {
@@ -140,6 +148,7 @@ fn honest() -> Vec<Event> {
         logs(1, 3, &[], &[log()]),
         called(3, 4, 5, [7, 7]),
         batch(&[2, 2], 1, 0),
+        Event::Status(Status { id: 1, span: span(1, 100), fate: Fate::Applied }),
     ]
 }
 
@@ -459,5 +468,37 @@ fn a_batch_does_not_straddle_a_commit() {
     assert_eq!(broken_with([batch(&[3, 3], 2, 7)]), []);
     for wrong in [batch(&[2, 3], 1, 0), batch(&[2, 2], 1, 7), batch(&[4, 4], 2, 7)] {
         assert_eq!(broken_with([wrong]), [BatchReadsOneBlock]);
+    }
+}
+
+#[test]
+fn a_final_answer_must_be_that_of_the_final_chain() {
+    // Block n has the time n. Transaction 0 is in block 2, and 2 is its rival.
+    let is_kept = |id, deadline: u64, told: Option<Event>| {
+        let mut events = honest();
+        for event in &mut events {
+            if let Event::Signed(signed) = event
+                && signed.id == id
+            {
+                signed.deadline_ms = Some(BEGAN_MS + deadline);
+            }
+        }
+        events.extend(told);
+        !judge(&events).unwrap().broken().contains(&FinalAnswers)
+    };
+    assert!(is_kept(0, 2, None) && !is_kept(0, 1, None));
+    for (id, deadline, right) in [
+        (0, 2, Fate::Applied),
+        (2, 2, Fate::Superseded),
+        (2, 1, Fate::Expired),
+        (3, 2, Fate::Expired),
+        (3, 99, Fate::Pending),
+    ] {
+        for fate in [Fate::Applied, Fate::Superseded, Fate::Expired, Fate::Pending] {
+            let told = Event::Status(Status { id, span: span(1, 100), fate });
+            assert_eq!(is_kept(id, deadline, Some(told)), fate == right, "{id}: {fate:?}");
+        }
+        let refusal = sent(id, 1, 100, error(-32_000, "transaction expired"));
+        assert_eq!(is_kept(id, deadline, Some(refusal)), right == Fate::Expired);
     }
 }

@@ -1,0 +1,41 @@
+//! A transaction's deadline: the last block time at which it may be applied.
+//!
+//! It is the first storage key of an access-list entry for [`DEADLINE_ADDRESS`], in Unix milliseconds. So it is
+//! signed, and any wallet library can add it. The rule holds in every block that has shares. Releases up to
+//! 0.4.0 made none, and cannot run after one, so their blocks replay unchanged.
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, U256, address};
+
+use crate::{Refusal, Transaction};
+
+pub const DEADLINE_ADDRESS: Address = address!("0000000000000000000000000000000000004657");
+
+impl Transaction {
+    /// Fails if it is malformed.
+    #[inline]
+    pub fn deadline_ms(&self) -> Result<Option<u64>, Refusal> {
+        let list = self.envelope.access_list().map_or(&[][..], |list| list);
+        let mut entries = list.iter().filter(|entry| entry.address == DEADLINE_ADDRESS);
+        let Some(entry) = entries.next() else { return Ok(None) };
+        let cause =
+            match entry.storage_keys.first().map(|key| U256::from_be_bytes(key.0).try_into()) {
+                _ if entries.next().is_some() => "comes twice",
+                Some(Ok(deadline_ms)) => return Ok(Some(deadline_ms)),
+                Some(Err(_)) => "must begin with Unix milliseconds, padded with zeros on the left",
+                None => "has no storage key",
+            };
+        Err(Refusal::Invalid(format!(
+            "malformed deadline: the access list's entry for {DEADLINE_ADDRESS} {cause}"
+        )))
+    }
+
+    /// Fails unless it may be in a block of that time.
+    #[inline]
+    pub fn check_deadline(&self, block_ms: u64) -> Result<(), Refusal> {
+        match self.deadline_ms()? {
+            Some(deadline_ms) if block_ms > deadline_ms => Err(Refusal::Expired { deadline_ms }),
+            _ => Ok(()),
+        }
+    }
+}
