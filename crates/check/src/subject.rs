@@ -110,27 +110,6 @@ impl Subject {
         Ok(subjects)
     }
 
-    pub fn index(&self) -> usize {
-        self.index
-    }
-
-    /// The keys that a transaction is said to write, and that its check will ask the state for. Once the
-    /// block is applied, the state no longer has those values.
-    pub fn unread_writes<'a>(
-        lineage: &'a Lineage,
-        index: usize,
-        groundwork: Option<&'a Groundwork>,
-    ) -> impl Iterator<Item = &'a Key> {
-        let reads = groundwork.and_then(|it| it.reads.as_ref());
-        let reads = reads.filter(|reads| reads.since >= lineage.floor());
-        let written = lineage.claims().trail().into_iter().flat_map(move |trail| {
-            trail.written_by(index).map(|place| &trail.net(lineage.block(), place).key)
-        });
-        written.filter(move |key| {
-            reads.is_none_or(|reads| reads.get(key).is_none()) && !lineage.has_written(key)
-        })
-    }
-
     /// What it will probably read and has no value for: all that its rehearsal read, or without a hint,
     /// the keys that its block says it writes. They can be read together, before its first run.
     pub fn likely_reads(&self, lineage: &Lineage) -> Vec<Key> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use forewarn_block::Block;
-use forewarn_types::{Key, Value};
+use forewarn_types::Value;
 
 use crate::claims::{Claims, Hashed};
 
@@ -118,11 +118,6 @@ impl Lineage {
     /// brought up to date.
     pub fn floor(&self) -> u64 {
         self.0[0].block().number().saturating_sub(1)
-    }
-
-    /// Whether an ancestor here wrote the key, so that no check reads it.
-    pub fn has_written(&self, key: &Key) -> bool {
-        self.written_after(0, Hashed::new(key)).is_some()
     }
 
     /// What the newest of the ancestors after block `number` to write the key left.

@@ -8,7 +8,6 @@ use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use crossbeam_channel::{Receiver, bounded};
 use foldhash::{HashMap, HashSet};
 use forewarn_check::Lineage;
 use forewarn_disk::Priority;
@@ -25,28 +24,6 @@ const CODE_KEPT_BYTES_MAX: usize = 4 << 20;
 const MISSES_MAX: usize = 8192;
 const KNOWN_MAX: usize = 32_768;
 
-/// Reads that began before their block was applied.
-pub(super) struct Early(Receiver<(Key, Value)>);
-
-impl Early {
-    /// No block that writes these keys may be applied during the call, but for the lineage's ancestors.
-    pub fn start(ledger: &Ledger, keys: &[&Key], priority: Priority) -> Self {
-        let (answers, values) = bounded(keys.len());
-        for &&key in keys {
-            let value = ledger.state().resident(&key, Use::Speculative).or_else(|| {
-                let answers = answers.clone();
-                // The store answers as of this call, however long the read takes. One that fails is
-                // made again when the key is needed.
-                ledger.store().get(&key, priority, move |value| {
-                    value.into_iter().for_each(|value| drop(answers.try_send((key, value))));
-                })
-            });
-            value.into_iter().for_each(|value| drop(answers.try_send((key, value))));
-        }
-        Self(values)
-    }
-}
-
 pub(super) struct Before<'a> {
     ledger: &'a Ledger,
     lineage: &'a Lineage,
@@ -62,16 +39,9 @@ pub(super) struct Before<'a> {
 }
 
 impl<'a> Before<'a> {
-    /// Waits for `early`.
-    pub fn new(
-        ledger: &'a Ledger,
-        lineage: &'a Lineage,
-        priority: Priority,
-        early: Option<Early>,
-    ) -> Self {
-        let known = early.into_iter().flat_map(|early| early.0).collect();
-        let (code_room, (may_guess, has_guessed, misses, error)) =
-            (CODE_KEPT_BYTES_MAX, <_>::default());
+    pub fn new(ledger: &'a Ledger, lineage: &'a Lineage, priority: Priority) -> Self {
+        let (known, may_guess, has_guessed, misses, error) = Default::default();
+        let code_room = CODE_KEPT_BYTES_MAX;
         Self { ledger, lineage, priority, known, code_room, may_guess, has_guessed, misses, error }
     }
 
@@ -191,4 +161,19 @@ impl StateView for Before<'_> {
         let read = || Ok(self.ledger.committed_block(number)?.hash);
         self.ledger.block_hash(number).map_or_else(read, Ok).map_err(|error| self.fail(error))
     }
+}
+
+#[test]
+fn only_so_much_of_the_code_that_a_check_reads_is_kept() {
+    use alloy_primitives::Address;
+    use forewarn_ledger::testing::{TestChain, contract};
+
+    const CODE_BYTES: usize = 32 << 10;
+    let codes = (0..=255)
+        .flat_map(|it| contract(Address::repeat_byte(it), &[it; CODE_BYTES]).into_iter().skip(1));
+    let mut chain = TestChain::new(codes.clone(), TestChain::OPTIONS);
+    let lineage = Lineage::alone(chain.commit([]));
+    let mut before = Before::new(&chain.ledger, &lineage, Priority::Needed);
+    codes.for_each(|(key, code)| assert_eq!(before.get(&key), Ok(code)));
+    assert_eq!(before.known.len(), CODE_KEPT_BYTES_MAX / CODE_BYTES);
 }

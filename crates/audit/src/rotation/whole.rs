@@ -69,7 +69,7 @@ pub(super) fn execute_again(
     block: &Arc<Block>,
 ) -> Result<()> {
     let lineage = Lineage::alone(block.clone());
-    let view = Before::new(ledger, &lineage, Priority::Audit, None);
+    let view = Before::new(ledger, &lineage, Priority::Audit);
     let mut before = Believing { claimed: ledger.old_values(block).collect(), view };
     let verdict = check_execution(ledger.spec(), machine, &mut before, block);
     before.view.was_exact()?;

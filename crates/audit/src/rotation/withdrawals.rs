@@ -105,7 +105,7 @@ impl Withdrawals {
         };
         let (ledger, first) = (&self.ledger, &made[0]);
         let alone = Lineage::alone(first.clone());
-        let before = || Before::new(ledger, &alone, Priority::Needed, None);
+        let before = || Before::new(ledger, &alone, Priority::Needed);
         let mut state = Noting { before: before(), read: BTreeMap::new() };
         let (mut window, mut overlay) = (Window::new(ledger.head()), Overlay::new(before()));
         let (mut machine, mut roots) = (Machine::new(ledger.spec()), StateRoots::default());

@@ -61,10 +61,24 @@ pub struct Courier {
     leading: Option<(u64, Schedule)>,
     /// Until then, the first block of each node that knows of no position.
     beginnings: BTreeMap<NodeId, u64>,
-    /// This node's head at each of the last seconds, newest first.
-    heads: VecDeque<u64>,
+    heads: Heads,
     started: Instant,
     steps: u64,
+}
+
+/// This node's head at each of the last seconds, newest first.
+#[derive(Default)]
+struct Heads(VecDeque<u64>);
+
+impl Heads {
+    fn tick(&mut self, head: u64) {
+        self.0.push_front(head);
+        self.0.truncate(BEHIND_SECONDS + 1);
+    }
+
+    fn is_behind(&self, checked: u64) -> bool {
+        self.0.get(BEHIND_SECONDS).is_some_and(|then| checked < *then)
+    }
 }
 
 impl Courier {
@@ -278,10 +292,9 @@ impl Courier {
         }
         gauge!("forewarn_audit_checked_block").set(through as f64);
         if self.steps.is_multiple_of(SECOND_STEPS) {
-            self.heads.push_front(head);
-            self.heads.truncate(BEHIND_SECONDS + 1);
+            self.heads.tick(head);
         }
-        let is_behind = self.heads.get(BEHIND_SECONDS).is_some_and(|then| through < *then);
+        let is_behind = self.heads.is_behind(through);
         let warning = (is_behind && !has_alarm && self.desk.is_on()).then(|| {
             alarm!(
                 AuditBehind,
@@ -298,4 +311,14 @@ impl Courier {
             _ => {}
         }
     }
+}
+
+#[test]
+fn a_block_that_is_left_for_a_minute_raises_the_alarm_until_it_is_checked() {
+    let mut heads = Heads::default();
+    for second in 0..=60 {
+        assert!(!heads.is_behind(6));
+        heads.tick(7 + second);
+    }
+    assert!(heads.is_behind(6) && !heads.is_behind(7));
 }

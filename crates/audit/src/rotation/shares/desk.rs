@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::{
-    Checked, Difference, Groundwork, Lineage, Mark, Part, Subject, Task, Verdict, Vote, Window,
+    Checked, Difference, Groundwork, Lineage, Mark, Part, Task, Verdict, Vote, Window,
 };
 use forewarn_ledger::Ledger;
 use forewarn_types::NodeId;
@@ -17,7 +17,6 @@ use parking_lot::{Mutex, RwLock};
 use super::lane::{Lane, Queue};
 use super::teller::Note;
 use super::worker::Outcome;
-use crate::rotation::before::Early;
 
 /// About a millisecond of work. A larger share is checked by several threads.
 const PIECE_TRANSACTIONS_MAX: usize = 32;
@@ -41,7 +40,6 @@ pub struct Desk {
     /// The part of all blocks that is checked.
     share: f64,
     pub(super) ledger: Ledger,
-    /// Held while a block's early reads begin, so that it is not applied meanwhile.
     intake: Mutex<Intake>,
     pub(super) queues: [Queue<Piece>; Lane::ALL.len()],
     books: Arc<Books>,
@@ -91,7 +89,7 @@ pub(super) struct Piece {
 }
 
 pub(super) enum Work {
-    Transactions(Vec<(usize, Option<Groundwork>)>, Option<Early>),
+    Transactions(Vec<(usize, Option<Groundwork>)>),
     Roots,
     Whole,
 }
@@ -233,7 +231,7 @@ impl Desk {
         }
     }
 
-    /// `groundwork` is there if the block is not yet applied, and stays so during the call.
+    /// A stand-in has no `groundwork`.
     fn begin(&self, task: Task, lineage: Lineage, groundwork: Option<Vec<Option<Groundwork>>>) {
         let (is_late, books) = (groundwork.is_none(), self.books.clone());
         let bytes = lineage.block().memory_bytes();
@@ -256,29 +254,14 @@ impl Desk {
         });
         for left in (1..=ordinary.len().div_ceil(PIECE_TRANSACTIONS_MAX)).rev() {
             let piece = ordinary.split_off(ordinary.len() - ordinary.len() / left);
-            self.queue_transactions(&job, Lane::Ordinary, piece);
+            self.queue(&job, Lane::Ordinary, Work::Transactions(piece));
         }
-        costly.into_iter().for_each(|it| self.queue_transactions(&job, Lane::Costly, vec![it]));
+        costly
+            .into_iter()
+            .for_each(|it| self.queue(&job, Lane::Costly, Work::Transactions(vec![it])));
         if shares.roots == share {
             self.queue(&job, Lane::Roots, Work::Roots);
         }
-    }
-
-    fn queue_transactions(
-        &self,
-        job: &Arc<Job>,
-        lane: Lane,
-        wanted: Vec<(usize, Option<Groundwork>)>,
-    ) {
-        let unread = wanted.iter().filter(|_| !job.is_late).flat_map(|(index, groundwork)| {
-            Subject::unread_writes(&job.lineage, *index, groundwork.as_ref())
-        });
-        let mut unread = Vec::from_iter(unread);
-        unread.sort_unstable();
-        unread.dedup();
-        let early =
-            (!unread.is_empty()).then(|| Early::start(&self.ledger, &unread, lane.priority()));
-        self.queue(job, lane, Work::Transactions(wanted, early));
     }
 
     fn queue(&self, job: &Arc<Job>, lane: Lane, work: Work) {
@@ -297,4 +280,26 @@ impl Desk {
     pub fn close(&self) {
         self.queues.iter().for_each(Queue::close);
     }
+}
+
+#[test]
+fn a_share_is_declined_while_those_that_wait_hold_too_much_memory() {
+    use forewarn_block::Shares;
+    use forewarn_ledger::testing::TestChain;
+
+    let (mut leader, follower) = (TestChain::default(), TestChain::default());
+    let (notes, noted) = crossbeam_channel::unbounded();
+    let desk = Desk::new(1, 1.0, follower.ledger.clone(), notes);
+    desk.caught_up();
+    desk.books.queued_bytes[0].store(QUEUED_BYTES_MAX[0], Relaxed);
+    let mut is_declined = || {
+        let mut block = Block::clone(&leader.commit([]));
+        block.shares = Some(Shares { maker: 0, roots: 1, checkers: Vec::new() });
+        noted.try_iter().for_each(drop);
+        desk.take(&block.into(), Arrival::Appended, |_| Vec::new());
+        matches!(noted.try_recv(), Ok(Note::Voted(Vote { verdict: Verdict::Declined, .. })))
+    };
+    assert!(!is_declined() && is_declined());
+    drop(desk.queues[Lane::Roots as usize].pop());
+    assert!(!is_declined());
 }

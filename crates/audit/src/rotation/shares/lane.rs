@@ -14,7 +14,7 @@ pub enum Lane {
     Costly,
     /// One thread, which carries the lattice from block to block.
     Roots,
-    /// As a stand-in. These mostly wait for the disk.
+    /// Whole blocks that are applied already. These mostly wait for the disk.
     Late,
 }
 
@@ -27,7 +27,7 @@ impl Lane {
 
     /// An answer waits for its check, and can do without its hint. So checks go before hinters.
     pub(super) fn niceness(self) -> Niceness {
-        [Niceness::Api, Niceness::Costly, Niceness::Ordinary, Niceness::Upkeep][self as usize]
+        [Niceness::Api, Niceness::Costly, Niceness::Api, Niceness::Upkeep][self as usize]
     }
 
     pub(super) fn priority(self) -> Priority {
@@ -57,6 +57,10 @@ impl<T> Queue<T> {
         let sleeper = inner.asleep.pop();
         drop(inner);
         sleeper.inspect(Thread::unpark);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().items.is_empty()
     }
 
     /// Waits for an item. `None` once it is closed.

@@ -10,7 +10,7 @@ use metrics::{Counter, counter};
 use super::desk::{Desk, Job, Piece, Work};
 use super::lane::Lane;
 use crate::Error;
-use crate::rotation::before::{Before, Early};
+use crate::rotation::before::Before;
 use crate::rotation::makers::Makers;
 use crate::rotation::whole::{StateRoots, check_old_values, count, examine};
 
@@ -87,8 +87,8 @@ impl Worker {
     fn check(&mut self, job: &Job, work: Work) -> Result<Outcome, Error> {
         let (ledger, block) = (&self.desk.ledger, job.lineage.block());
         match work {
-            Work::Transactions(wanted, early) => {
-                return self.check_transactions(job, wanted, early);
+            Work::Transactions(wanted) => {
+                return self.check_transactions(job, wanted);
             }
             Work::Roots => {
                 check_header(block)?;
@@ -112,14 +112,22 @@ impl Worker {
         &mut self,
         Job { lineage, .. }: &Job,
         wanted: Vec<(usize, Option<Groundwork>)>,
-        early: Option<Early>,
     ) -> Result<Outcome, Error> {
         let ledger = &self.desk.ledger;
+        // A block that is applied has passed, so a stand-in was quicker. Going on would take searches of
+        // history, and make this node late for the next block too.
+        let is_moot = || {
+            ledger.head_number() >= lineage.block().number()
+                && !self.desk.queues[self.lane as usize].is_empty()
+        };
+        if is_moot() {
+            return Ok(Outcome::Declined);
+        }
         let hinted = wanted.iter().filter_map(|it| it.1.as_ref()?.reads.as_ref()).count();
         self.checked[0].increment((wanted.len() - hinted) as u64);
         self.checked[1].increment(hinted as u64);
         let mut subjects = Subject::identify(ledger.spec().chain_id, lineage, wanted)?;
-        let mut before = Before::new(ledger, lineage, self.lane.priority(), early);
+        let mut before = Before::new(ledger, lineage, self.lane.priority());
         // Every read from here on is of this block's state, or a later one's.
         let applied = ledger.head_number();
         before.want(subjects.iter().flat_map(|subject| subject.likely_reads(lineage)))?;
@@ -128,6 +136,9 @@ impl Worker {
             before.read_misses(&mut self.reader)?;
             before.may_guess = round < GUESSING_ROUNDS;
             for subject in std::mem::take(&mut subjects) {
+                if is_moot() {
+                    return Ok(Outcome::Declined);
+                }
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
                     (_, false) => subjects.push(subject),
