@@ -110,6 +110,38 @@ impl Subject {
         Ok(subjects)
     }
 
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    pub fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    /// Whether nothing says what it reads.
+    pub fn is_cold(&self) -> bool {
+        self.reads.is_none() && self.rehearsal.borrow().is_none()
+    }
+
+    /// The state at its turn, as [`Self::check`] sees it.
+    pub fn view<'a, S: StateView>(
+        &'a self,
+        lineage: &'a Lineage,
+        state: (u64, &'a mut S),
+    ) -> Result<impl StateView + use<'a, S>, Difference> {
+        self.at_its_turn(lineage, state)
+    }
+
+    fn at_its_turn<'a, S>(
+        &'a self,
+        lineage: &'a Lineage,
+        (applied, state): (u64, &'a mut S),
+    ) -> Result<AtItsTurn<'a, S>, Difference> {
+        assert!(applied >= lineage.floor(), "blocks are missing between the state and the lineage");
+        let trail = lineage.claims().trail()?;
+        Ok(AtItsTurn { subject: self, lineage, trail, applied, state, wrong_old: None })
+    }
+
     /// What it will probably read and has no value for: all that its rehearsal read, or without a hint,
     /// the keys that its block says it writes. They can be read together, before its first run.
     pub fn likely_reads(&self, lineage: &Lineage) -> Vec<Key> {
@@ -134,10 +166,9 @@ impl Subject {
         (applied, state): (u64, &mut impl StateView),
     ) -> Result<(), Finding> {
         let (block, index, trail) = (lineage.block(), self.index, lineage.claims().trail()?);
-        assert!(applied >= lineage.floor(), "blocks are missing between the state and the lineage");
         let included = &block.transactions[index];
         self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
-        let mut view = AtItsTurn { subject: self, lineage, trail, applied, state, wrong_old: None };
+        let mut view = self.at_its_turn(lineage, (applied, state))?;
         let env = block.env();
         let executed = match self.rehearsal.take().and_then(|mut it| it.confirm(&mut view, &env)) {
             Some(executed) => Ok(executed),

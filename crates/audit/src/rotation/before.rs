@@ -34,20 +34,36 @@ pub(super) struct Before<'a> {
     /// all the cold keys that no cold value picks, and they are read together.
     pub may_guess: bool,
     has_guessed: bool,
+    /// Asked before each search of history. Once it has held, no value is exact.
+    pub gives_up: &'a dyn Fn() -> bool,
+    pub has_given_up: bool,
     misses: HashSet<Key>,
     error: Option<Error>,
 }
 
 impl<'a> Before<'a> {
     pub fn new(ledger: &'a Ledger, lineage: &'a Lineage, priority: Priority) -> Self {
-        let (known, may_guess, has_guessed, misses, error) = Default::default();
+        let (known, may_guess, has_guessed, has_given_up, misses, error) = Default::default();
         let code_room = CODE_KEPT_BYTES_MAX;
-        Self { ledger, lineage, priority, known, code_room, may_guess, has_guessed, misses, error }
+        Self {
+            ledger,
+            lineage,
+            priority,
+            known,
+            code_room,
+            may_guess,
+            has_guessed,
+            gives_up: &|| false,
+            has_given_up,
+            misses,
+            error,
+        }
     }
 
     /// Whether every value since the last call was a true one.
     pub fn was_exact(&mut self) -> Result<bool> {
-        self.error.take().map_or(Ok(!std::mem::take(&mut self.has_guessed)), Err)
+        let is_exact = !std::mem::take(&mut self.has_guessed) && !self.has_given_up;
+        self.error.take().map_or(Ok(is_exact), Err)
     }
 
     /// Adds these to the next round of reads.
@@ -109,9 +125,13 @@ impl<'a> Before<'a> {
     }
 
     /// The value, if the state may no longer have it.
-    fn overwritten(&self, key: &Key) -> Result<Option<Value>> {
+    fn overwritten(&mut self, key: &Key) -> Result<Option<Value>> {
         if !self.is_overwritten(key)? {
             return Ok(None);
+        }
+        self.has_given_up = self.has_given_up || (self.gives_up)();
+        if self.has_given_up {
+            return Ok(Some(Value::Absent));
         }
         let block = self.lineage.block().number();
         let mut ancestors = (0..block).rev().map_while(|number| self.lineage.get(number));

@@ -153,7 +153,7 @@ impl Auditor {
             alarm.clone(),
             events.clone(),
         );
-        let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs));
+        let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs.clone()));
         let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
             Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
@@ -187,8 +187,12 @@ impl Auditor {
             let mut threads = Vec::new();
             for lane in Lane::ALL {
                 let (name, count) = lane.threads();
-                for (desk, makers) in vec![(desk.clone(), makers.clone()); count] {
-                    threads.push(named(name).spawn(move || Worker::run(desk, makers, lane))?);
+                for (desk, makers, programs) in
+                    vec![(desk.clone(), makers.clone(), programs.clone()); count]
+                {
+                    threads.push(
+                        named(name).spawn(move || Worker::run(desk, makers, programs, lane))?,
+                    );
                 }
             }
             let teller_stopped = stopped.clone();

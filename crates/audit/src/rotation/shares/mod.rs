@@ -15,6 +15,7 @@
 
 mod courier;
 mod desk;
+mod forecast;
 mod lane;
 mod position;
 mod teller;

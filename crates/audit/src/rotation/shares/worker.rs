@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use forewarn_check::{Finding, Groundwork, Subject, check_header};
-use forewarn_evm::Machine;
+use forewarn_evm::{Machine, Programs, Runner};
 use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
 use super::desk::{Desk, Job, Piece, Work};
+use super::forecast::read_ahead;
 use super::lane::Lane;
 use crate::Error;
 use crate::rotation::before::Before;
@@ -59,7 +60,9 @@ pub struct Worker {
     desk: Arc<Desk>,
     makers: Arc<Makers>,
     lane: Lane,
-    machine: Option<Machine>,
+    programs: Programs,
+    /// Plain revm, which alone gives verdicts, and what finds keys.
+    machines: Option<(Machine, Runner)>,
     reader: Reader,
     roots: StateRoots,
     /// Transactions without their hint's values, and with them.
@@ -68,19 +71,20 @@ pub struct Worker {
 
 impl Worker {
     /// Returns when the desk is closed.
-    pub fn run(desk: Arc<Desk>, makers: Arc<Makers>, lane: Lane) {
+    pub fn run(desk: Arc<Desk>, makers: Arc<Makers>, programs: Programs, lane: Lane) {
         lane.niceness().set();
         let checked = ["read", "hint"]
             .map(|it| counter!("forewarn_audit_transactions_total", "values" => it));
         let (reader, roots) = (desk.ledger.state().reader(), StateRoots::default());
-        let mut worker = Self { desk, makers, lane, machine: None, reader, roots, checked };
+        let mut worker =
+            Self { desk, makers, lane, programs, machines: None, reader, roots, checked };
         while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
             let outcome = worker.check(&job, work);
             job.end_piece(
                 outcome.unwrap_or_else(|error| Outcome::failed(job.task.block.number, error)),
             );
             // A machine keeps the memory of its largest transaction.
-            worker.machine.take_if(|_| lane != Lane::Ordinary);
+            worker.machines.take_if(|_| lane != Lane::Ordinary);
         }
     }
 
@@ -128,20 +132,34 @@ impl Worker {
         self.checked[1].increment(hinted as u64);
         let mut subjects = Subject::identify(ledger.spec().chain_id, lineage, wanted)?;
         let mut before = Before::new(ledger, lineage, self.lane.priority());
+        before.gives_up = &is_moot;
         // Every read from here on is of this block's state, or a later one's.
         let applied = ledger.head_number();
         before.want(subjects.iter().flat_map(|subject| subject.likely_reads(lineage)))?;
-        let machine = self.machine.get_or_insert_with(|| Machine::new(ledger.spec()));
+        let (machine, runner) = self
+            .machines
+            .get_or_insert_with(|| (Machine::new(ledger.spec()), Runner::new(&self.programs)));
+        let uncovered =
+            read_ahead((runner, &mut self.reader), &subjects, lineage, (applied, &mut before))?;
         for round in 0.. {
             before.read_misses(&mut self.reader)?;
             before.may_guess = round < GUESSING_ROUNDS;
             for subject in std::mem::take(&mut subjects) {
-                if is_moot() {
+                if before.has_given_up || is_moot() {
                     return Ok(Outcome::Declined);
                 }
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
                     (_, false) => subjects.push(subject),
+                    // A node that makes no hints has no other way to learn paths.
+                    (Ok(()), true)
+                        if self.lane == Lane::Ordinary && uncovered.contains(&subject.index()) =>
+                    {
+                        let (block, mut view) =
+                            (lineage.block(), subject.view(lineage, (applied, &mut before))?);
+                        let sender = block.transactions[subject.index()].sender;
+                        runner.learn(&mut view, &block.env(), subject.transaction(), sender);
+                    }
                     (Ok(()), true) => {}
                     (Err(finding), true) => return Ok(Outcome::Differed(finding.into())),
                 }
