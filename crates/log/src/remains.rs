@@ -77,11 +77,14 @@ pub fn set_aside(
     for folder in [&kept, &dir.join(REMAINS_DIR), dir] {
         disk.sync_dir(folder)?;
     }
-    for &after in beyond.iter().rev() {
-        disk.volume().remove_file(&segment::path(dir, after))?;
+    // Oldest first, so that after a crash the next start finds a gap, and does the rest. Without those that
+    // followed it, an old copy would pass for the log's end, and damage for a torn write.
+    disk.replace(segment::path(dir, first), SEGMENT_MAGIC)?;
+    for &after in beyond {
+        volume.remove_file(&segment::path(dir, after))?;
         disk.sync_dir(dir)?;
     }
-    Ok(disk.replace(segment::path(dir, first), SEGMENT_MAGIC)?)
+    Ok(())
 }
 
 /// Whether the log in `dir`, which now ends with `last`, may have held entries that neither its

@@ -75,6 +75,7 @@ struct State {
     /// When this run first wrote.
     began_ms: Option<u64>,
     sync_ms: u64,
+    is_named: bool,
     missed: BTreeSet<NodeId>,
     /// What this node had applied at each recent write, with its time.
     recent: VecDeque<(u64, LogId)>,
@@ -131,7 +132,7 @@ impl NodeRecord {
     }
 
     /// Only for a node that has caught up. What it remembered until then, the cluster either holds or was
-    /// forced to give up. The first call does not sync, and must come before the node serves, so that no
+    /// forced to give up. The first call syncs only the name, and must come before the node serves, so that no
     /// copy of its folder lacks the file.
     pub fn write(&self, now_ms: u64, applied: LogId, members: &Members) -> Result<()> {
         let Place { id, path, runtime_path, cluster } = &self.place;
@@ -142,10 +143,19 @@ impl NodeRecord {
         let open = |path| self.disk.overwrite(path, Priority::Background);
         let kept =
             runtime_path.iter().try_for_each(|it| open(it)?.write_all_at(text(0).as_bytes(), 0));
+        // A write to part of a bad sector fails too, and every later start would count as emptied.
+        if self.is_unread && !self.state.lock().is_named {
+            self.disk.replace(path, text(0).as_bytes())?;
+        }
         // In place, so that it needs no room, and keeps the time at which it was made.
         let file = open(path)?;
         let text = text(self.disk.volume().stat(path)?.map_or(0, |it| it.born_ns));
         file.write_all_at(text.as_bytes(), 0)?;
+        // A folder that has run and lacks the file passes for a copy, so no power cut may take its name.
+        if !self.state.lock().is_named {
+            self.disk.sync_dir(path.with_file_name("."))?;
+            self.state.lock().is_named = true;
+        }
         if syncs {
             // A power cut may tear the copy that is being written, so the other must be durable.
             file.sync()?;

@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 
 use crate::disk::{DATA, Files, LOG, STORE, write_store};
 use crate::node::Input;
+use crate::record::RECORD;
 use crate::world::{Crash, World};
 
 /// What a disk does not get over by itself.
@@ -24,6 +25,8 @@ pub enum Harm {
     BadSector,
     /// A power cut, with the sectors of the last write in any order.
     Tear,
+    /// The node's own record gets a flipped bit or a bad sector, or is lost.
+    SpoilRemembered,
     LoseSegment,
     LoseLog,
     LoseStore,
@@ -43,13 +46,14 @@ pub enum VolumeEvent {
 }
 
 impl Harm {
-    pub const ALL: [Self; 11] = {
+    pub const ALL: [Self; 12] = {
         use Harm::*;
         [
             FlipInRecord,
             FlipAnywhere,
             BadSector,
             Tear,
+            SpoilRemembered,
             LoseSegment,
             LoseLog,
             LoseStore,
@@ -122,6 +126,18 @@ impl World {
             }
             (Harm::LoseSegment, Some((file, _))) => {
                 self.swap_disk(id, &self.files(id).without(&file))
+            }
+            (Harm::SpoilRemembered, _)
+                if let Ok(Some(file)) = memory.disk().volume().stat(RECORD.as_ref()) =>
+            {
+                // Each copy is near an end.
+                let near = self.rng.random_range(0..300);
+                let at = if self.rng.random() { near } else { file.bytes.saturating_sub(near) };
+                match self.rng.random_range(0..3) {
+                    0 => memory.flip_bit(RECORD.as_ref(), at),
+                    1 => memory.spoil_sector(RECORD.as_ref(), at),
+                    _ => drop(memory.disk().volume().remove_file(RECORD.as_ref())),
+                }
             }
             (Harm::LoseLog, _) => self.swap_disk(id, &self.files(id).without(LOG.as_ref())),
             (Harm::LoseStore, _) => self.swap_disk(id, &self.files(id).without(STORE.as_ref())),

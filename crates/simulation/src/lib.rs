@@ -31,6 +31,7 @@ mod model;
 mod network;
 mod node;
 mod payments;
+mod record;
 mod rivals;
 mod start;
 mod storm;

@@ -86,6 +86,7 @@ pub enum Input {
     /// Likewise.
     Poll,
     Upkeep,
+    Record,
     Volume(VolumeEvent),
     /// Encoded, so that the codec is under test too.
     Message {
@@ -137,6 +138,7 @@ impl World {
         match &input {
             Input::Wake => return self.wake(id),
             Input::Upkeep => self.keep_up(id),
+            Input::Record => self.keep_record(id),
             Input::Volume(event) => self.befall(id, event),
             Input::Timer => self.borrow_end(id),
             Input::Poll if !self.is_up(id) => self.poll(id),
@@ -167,7 +169,9 @@ impl World {
                     core.force(now_ms, force.clone());
                 }
             }
-            Input::Wake | Input::Poll | Input::Upkeep | Input::Volume(_) => return Ok(()),
+            Input::Wake | Input::Poll | Input::Upkeep | Input::Record | Input::Volume(_) => {
+                return Ok(());
+            }
             Input::Message { from, bytes } => {
                 core.receive(now_ms, from, Message::from_bytes(&bytes).expect("a core encoded it"));
             }

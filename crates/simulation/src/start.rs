@@ -9,19 +9,20 @@ use std::task::{Context, Poll, Waker};
 
 use forewarn_consensus::{Bug, Message, Past, Reply, Voter};
 use forewarn_disk::Disk;
-use forewarn_recovery::{Opened, Order, Phase, Result, Settings, Shared, Source};
+use forewarn_recovery::{NodeRecord, Opened, Order, Phase, Result, Settings, Shared, Source};
 use forewarn_types::NodeId;
 use rand::RngExt;
 
 use self::host::{Host, Wish};
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::{DATA, LOG, STORE};
-use crate::node::Input;
+use crate::node::{Input, Note};
 use crate::world::{Crash, World};
 
 /// One run of a node, with or without a core.
 pub struct Run {
     pub shared: Rc<Shared>,
+    pub record: Option<NodeRecord>,
     host: Host,
     /// Tells this run from the node's others.
     nonce: u64,
@@ -70,6 +71,7 @@ impl World {
     }
 
     fn begin_run(&mut self, id: NodeId, lacks_parts: bool, copy_ms: u64) {
+        let record = self.setup.keeps_records.then(|| self.read_record(id));
         let node = &mut self.nodes[usize::from(id)];
         let disk = [DATA, LOG].map(Path::new).iter().fold(node.disk.memory.disk(), |disk, dir| {
             let _ = disk.volume().create_dir(dir);
@@ -80,16 +82,24 @@ impl World {
         let joined = self.history.rosters().find(|it| it.contains(id));
         let members = joined.unwrap_or(&self.history.members).clone();
         let host = Host::new(id, members.clone(), disk, lacks_parts, self.now_ms + copy_ms);
-        let (remembered, segment_bytes) = (node.note.remembered, self.setup.segment_bytes);
+        let Note { remembered, witnessed } = node.note.clone();
+        let noted = Past { remembered, witnessed, ..Past::default() };
+        let past = record.as_ref().map_or(noted, |it| it.past.clone());
+        if record.as_ref().is_some_and(|it| it.is_unread) {
+            shared.count_as_emptied();
+        }
+        let (remembered, segment_bytes) = (past.remembered, self.setup.segment_bytes);
         let settings = Settings { id, members, remembered, segment_bytes };
         let setup = forewarn_recovery::Setup { settings, manifests: vec![STORE.into()] };
         let own = (host.clone(), shared.clone());
         let start = Box::pin(async move { forewarn_recovery::start(&own.0, &own.1, setup).await });
-        let (nonce, witnessed) = (self.rng.random(), node.note.witnessed.clone());
-        let mut voter = Voter::new(id, nonce, Past { remembered, witnessed, ..Past::default() });
+        let nonce = self.rng.random();
+        let mut voter = Voter::new(id, nonce, past);
         voter.origin = node.origin;
-        node.run = Some(Run { shared, host, nonce, voter, start: Some(start), has_mended: false });
-        for input in [Input::Wake, Input::Poll, Input::Upkeep] {
+        node.run =
+            Some(Run { shared, record, host, nonce, voter, start: Some(start), has_mended: false });
+        let record = self.setup.keeps_records.then_some(Input::Record);
+        for input in [Input::Wake, Input::Poll, Input::Upkeep].into_iter().chain(record) {
             self.schedule(self.now_ms, id, input);
         }
     }
@@ -127,24 +137,7 @@ impl World {
             Some(Ok(opened)) => {
                 self.mended += u64::from(run.has_mended);
                 host.0.source.replace(Some(shared.source(&opened.reader)));
-                let (log, owed) =
-                    (opened.reader.shape(), self.history.committed_through(id, node.owed));
-                let admits_loss = shared.is_emptied() || log.is_unused(opened.writer.term());
-                // That bug is let through, to show what it then costs.
-                let is_spared = self.setup.consensus.bug == Some(Bug::VoteWithCutLog);
-                require(
-                    log.last() >= owed || admits_loss || is_spared,
-                    Promise::HonestDisk,
-                    || {
-                        format!(
-                            "node {id} passes for sound at {:?}, but acknowledged {owed:?}",
-                            log.last()
-                        )
-                    },
-                )?;
-                if log.last() >= owed {
-                    node.owed = Default::default();
-                }
+                self.check_honesty(id, &opened, shared.is_emptied())?;
                 self.boot(id, opened);
             }
             Some(Err(failure)) => {
@@ -159,6 +152,22 @@ impl World {
             eprintln!("{:>6} node {id}: {}", self.now_ms, self.describe(id));
         }
         Ok(())
+    }
+
+    fn check_honesty(&mut self, id: NodeId, opened: &Opened<u64>, is_emptied: bool) -> Checked {
+        let (node, log) = (&mut self.nodes[usize::from(id)], opened.reader.shape());
+        let (last, owed) = (log.last(), self.history.committed_through(id, node.owed));
+        if last >= owed {
+            node.owed = Default::default();
+            return Ok(());
+        }
+        // That bug is let through, to show what it then costs.
+        let is_spared = self.setup.consensus.bug == Some(Bug::VoteWithCutLog);
+        require(
+            is_emptied || log.is_unused(opened.writer.term()) || is_spared,
+            Promise::HonestDisk,
+            || format!("node {id} passes for sound at {last:?}, but acknowledged {owed:?}"),
+        )
     }
 
     /// For a node with no core yet.

@@ -36,6 +36,8 @@ pub struct Setup {
     pub copies_stores: bool,
     /// Whether nodes keep their notes when their disks go back. Without them the rules have less to go by.
     pub remembers: bool,
+    /// Whether they keep the product's record instead.
+    pub keeps_records: bool,
     /// Whether those notes also say what the other nodes have noted.
     pub witnesses: bool,
     /// Whether a storm's old disks are snapshots, with which the notes go back.
@@ -63,6 +65,7 @@ impl Setup {
             copy_ms_max: 0,
             copies_stores: false,
             remembers: false,
+            keeps_records: false,
             witnesses: true,
             takes_snapshots: false,
             shows_copies: false,

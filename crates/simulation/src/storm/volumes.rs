@@ -42,7 +42,8 @@ struct Volumes {
 pub fn run_on_bad_volumes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
     let mut storm = Storm::draw(seed, |setup| {
         (setup.members, setup.spares) = (setup.members.min(5), 0);
-        (setup.load, setup.remembers) = (Load::LIGHT, seed % 4 < 2);
+        // Without records, the other signs must do.
+        (setup.load, setup.keeps_records) = (Load::LIGHT, seed % 8 < 6);
         setup.block_gap_ms_max = setup.block_gap_ms_max.clamp(40, 100);
         setup.segment_bytes /= 16;
         setup.flush_share *= (seed % 3).pow(2) as f64 / 4.0;
