@@ -3,6 +3,7 @@
 //! ```text
 //! CLUSTER/archive                       "FWARCHV", version 1, the archive's id, CRC-32
 //! CLUSTER/periods/NNNN/NNN/DIGEST.KIND  by the period's thousands and the rest
+//! CLUSTER/checkpoints/ID/STEP-DIGEST.KIND
 //! ```
 
 use std::fmt::{self, Display};
@@ -26,11 +27,14 @@ pub(crate) enum Kind {
     Blocks,
     Index,
     Seal,
+    State,
+    Checkpoint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Name {
-    pub period: u64,
+    /// Its period, or its checkpoint's step.
+    pub number: u64,
     pub kind: Kind,
     pub digest: Digest,
 }
@@ -56,8 +60,17 @@ impl Display for Name {
             Kind::Blocks => "blocks",
             Kind::Index => "index",
             Kind::Seal => "seal",
+            Kind::State => "state",
+            Kind::Checkpoint => "checkpoint",
         };
-        write!(out, "{}/{}.{kind}", folder(self.period), blake3::Hash::from(self.digest))
+        write!(out, "{}.{kind}", blake3::Hash::from(self.digest))
+    }
+}
+
+impl Name {
+    /// For a period's object, within its cluster's folder.
+    pub fn in_periods(&self) -> String {
+        format!("{}/{self}", folder(self.number))
     }
 }
 
@@ -71,6 +84,11 @@ impl Archive {
         archive.objects.put_if_absent(&archive.marker(), tagged::seal(MAGIC, &fresh).into())?;
         let id = archive.read_id()?.ok_or_else(|| archive.replaced())?;
         Ok(Self { id, ..archive })
+    }
+
+    /// The same archive through other connections, such as those with a shorter deadline.
+    pub fn through(&self, objects: Arc<dyn Objects>) -> Self {
+        Self { objects, ..self.clone() }
     }
 
     pub fn id(&self) -> ArchiveId {
@@ -90,11 +108,21 @@ impl Archive {
     }
 
     fn marker(&self) -> String {
-        self.path("archive")
+        format!("{}/archive", self.cluster)
     }
 
-    fn path(&self, name: impl Display) -> String {
-        format!("{}/{name}", self.cluster)
+    /// Steps are counted for each archive, so one that took another's place must not delete by them.
+    fn checkpoints(&self) -> String {
+        format!("{}/checkpoints/{:032x}", self.cluster, u128::from_be_bytes(self.id.0))
+    }
+
+    fn path(&self, name: &Name) -> String {
+        match name.kind {
+            Kind::State | Kind::Checkpoint => {
+                format!("{}/{}-{name}", self.checkpoints(), name.number)
+            }
+            _ => format!("{}/{}", self.cluster, name.in_periods()),
+        }
     }
 
     fn replaced(&self) -> Error {
@@ -141,9 +169,21 @@ impl Archive {
     pub(crate) fn seals(&self, period: u64) -> Result<Vec<Name>> {
         let named = |file: &String| {
             let digest = blake3::Hash::from_hex(file.strip_suffix(".seal")?).ok()?.into();
-            Some(Name { period, kind: Kind::Seal, digest })
+            Some(Name { number: period, kind: Kind::Seal, digest })
         };
-        Ok(self.objects.list(&self.path(folder(period)))?.iter().filter_map(named).collect())
+        let files = self.objects.list(&format!("{}/{}", self.cluster, folder(period)))?;
+        Ok(files.iter().filter_map(named).collect())
+    }
+
+    /// The only objects that are ever deleted. `is_over` is asked about each one's step.
+    pub(crate) fn delete_checkpoints(&self, is_over: impl Fn(u64) -> bool) -> Result<()> {
+        let folder = self.checkpoints();
+        for file in self.objects.list(&folder)? {
+            if file.split_once('-').is_some_and(|(step, _)| step.parse().is_ok_and(&is_over)) {
+                self.objects.delete(&format!("{folder}/{file}"))?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+mod checkpoint;
 mod history;
 mod objects;
 mod part;
@@ -29,11 +30,12 @@ mod visit;
 use std::io;
 
 pub use archive::Archive;
+pub use checkpoint::{Checkpoint, Logged, Stored};
 use forewarn_types::wire::DecodeError;
 pub use history::History;
 pub use objects::Objects;
 pub use period::{Bounds, Source};
-pub use retention::{Retention, Timing, View, Work};
+pub use retention::{Retention, Timing, View};
 pub use seal::Seal;
 pub use storage::{bucket, folder};
 pub use visit::Visit;
@@ -53,6 +55,11 @@ pub enum Error {
     NotHeld(String),
     #[error("this node's log does not give the seal that the cluster recorded for period {0}")]
     Differs(u64),
+    #[error("a checkpoint is not the state after block {0}")]
+    WrongState(u64),
+    /// No failure: the job was given up.
+    #[error("another node has done the job")]
+    Overtaken,
     #[error("an object of the archive cannot be read: {0}")]
     Format(#[from] DecodeError),
     #[error(transparent)]

@@ -5,12 +5,12 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use forewarn_types::{Entry, LogId, Payload};
+use forewarn_types::{Entry, Key, LogId, Payload, Position, Value};
 
 use crate::archive::{Kind, Name};
 use crate::part::{OBJECT_BYTES, Writer};
 use crate::seal::Object;
-use crate::{Result, Seal};
+use crate::{Logged, Result, Seal, Stored};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bounds {
@@ -34,6 +34,12 @@ pub trait Source {
     fn is_withdrawn(&self, index: u64, number: u64) -> bool;
 
     fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Gives `take` every entry of the state at some recent position, and stops if that fails.
+    fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored>;
+
+    /// Fails unless the node has applied the log that far.
+    fn logged(&self, position: Position) -> io::Result<Logged>;
 }
 
 /// Gives each object but the seal to `take`, one at a time. The seal has yet to be put [`Seal::after`] another.

@@ -5,12 +5,12 @@
 //! for the lane to move. Whoever last got a job done ranks first, so a node that is down costs one wait.
 //! Two nodes at one job only waste effort.
 //!
-//! A *place* is an entry of `upkeep.archive`. Each has one piece of work at a time, so a slow one holds
-//! up no other.
+//! A *place* is an entry of `upkeep.archive`. A node does one job at a time in each lane of each place, so
+//! a slow one holds up no other.
 
 use std::cmp::Reverse;
 
-use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Reach, Task};
+use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, LANES, Reach, Task};
 use forewarn_cluster::{ClusterState, Command};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{NodeId, alarm};
@@ -22,6 +22,9 @@ use crate::{Error, Result};
 const DOUBLINGS_MAX: u32 = 5;
 /// An archive that lacks more periods than this is not keeping up: an hour's, at 20,000 payments a second.
 const BEHIND_MAX: u64 = 36;
+/// A checkpoint is due before its time once the periods since the last are this many, and this many times
+/// its size.
+const PERIODS_PER_CHECKPOINT: u64 = 8;
 
 /// In milliseconds.
 #[derive(Clone, Copy, Debug)]
@@ -32,8 +35,12 @@ pub struct Timing {
     pub retry: u64,
     /// Between looks at which archive is in a place.
     pub look: u64,
-    /// Between the starts of two scrubs.
+    /// Between two passes of the scrub.
     pub scrub: u64,
+    /// Between two periods of a pass.
+    pub scrub_gap: u64,
+    /// The most between two checkpoints. They are not scrubbed, but replaced.
+    pub checkpoint: u64,
 }
 
 /// What the node knows now.
@@ -42,19 +49,14 @@ pub struct View<'a> {
     pub state: &'a ClusterState,
     /// How many of the first periods it has frozen, and the cluster has checked.
     pub ready_periods: u64,
+    pub checked_block: u64,
+    /// How much longer than other jobs a checkpoint may take.
+    pub checkpoint_ms: u64,
     pub leader: Option<NodeId>,
     /// Never goes back.
     pub now_ms: u64,
     /// Unix time. Only the scrub goes by it.
     pub wall_ms: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Work {
-    /// Do [`Archive::reach`](crate::Archive::reach), and tell [`Retention::looked`].
-    Look,
-    /// Do a [`Visit`](crate::Visit), and tell [`Retention::visited`].
-    Visit(Job),
 }
 
 pub struct Retention {
@@ -71,9 +73,7 @@ struct Place {
     look_at_ms: u64,
     /// Why the last look failed.
     unreachable: Option<String>,
-    lanes: [Watch; 2],
-    /// It takes the lanes in turn.
-    last_lane: usize,
+    lanes: [Watch; LANES],
 }
 
 /// A node's view of one lane.
@@ -98,26 +98,25 @@ impl Retention {
         Self { id, is_durable, timing, places: (0..places).map(|_| Place::default()).collect() }
     }
 
-    /// What to do next in a place that is idle.
-    pub fn work(&mut self, place: usize, view: &View) -> Option<Work> {
+    /// Whether to do [`Archive::reach`](crate::Archive::reach) now, and tell [`Self::looked`].
+    pub fn should_look(&self, place: usize, now_ms: u64) -> bool {
+        self.places[place].look_at_ms <= now_ms
+    }
+
+    /// For a lane in which this node is idle: a [`Visit`](crate::Visit) to do, and tell [`Self::visited`] of.
+    pub fn job(&mut self, place: usize, lane: usize, view: &View) -> Option<Job> {
         self.observe(view);
-        let Self { id, timing, .. } = *self;
         let is_first = self.first_with(self.places[place].id()) == Some(place);
-        let place = &mut self.places[place];
-        if place.look_at_ms <= view.now_ms {
-            return Some(Work::Look);
-        }
-        let (archive, holding) = place.holding(view).filter(|_| is_first)?;
-        let own = |lane: usize| {
-            let (job, watch) =
-                (next_job(archive, holding, lane, view, timing)?, &place.lanes[lane]);
-            let turn_ms = watch.due?.1 + rank(id, holding, &job, view.leader)? * timing.patience;
-            let is_time = turn_ms.max(watch.rest_until_ms) <= view.now_ms;
-            (is_time && watch.report.is_none()).then_some(job)
-        };
-        let job = own(1 - place.last_lane).or_else(|| own(place.last_lane))?;
-        place.last_lane = job.task.lane();
-        Some(Work::Visit(job))
+        let (archive, holding) = self.places[place].holding(view).filter(|_| is_first)?;
+        let job = next_job(archive, holding, lane, view, self.timing)?;
+        let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
+        let watch = &self.places[place].lanes[lane];
+        let is_time = watch.rest_until_ms.max(watch.due?.1 + wait_ms) <= view.now_ms;
+        (is_time && watch.report.is_none()).then_some(job)
+    }
+
+    fn patience(&self, lane: usize, view: &View) -> u64 {
+        self.timing.patience + if lane == Task::Make.lane() { view.checkpoint_ms } else { 0 }
     }
 
     pub fn looked(&mut self, place: usize, found: Result<ArchiveId>, now_ms: u64) {
@@ -138,6 +137,9 @@ impl Retention {
         now_ms: u64,
     ) {
         let place = &mut self.places[place];
+        if place.id() != Some(job.archive) || matches!(outcome, Err(Error::Overtaken)) {
+            return;
+        }
         let watch = &mut place.lanes[job.task.lane()];
         watch.report = outcome.as_ref().ok().map(|(finding, _)| (job, *finding));
         let written = matches!(outcome, Ok((Finding::Written(_), _))).then_some(job.period);
@@ -187,9 +189,7 @@ impl Retention {
                 all.push(alarm!(ArchiveUnshared, "archives {} and {} are the same", first, number));
                 continue;
             }
-            let is_overdue =
-                |since_ms, turns| since_ms + turns * self.timing.patience < view.now_ms;
-            if !holding.counts(nodes) && is_overdue(found_ms, 1) {
+            if !holding.counts(nodes) && found_ms + self.timing.patience < view.now_ms {
                 let reach = holding.nodes.len();
                 all.push(alarm!(
                     ArchiveUnshared,
@@ -198,7 +198,9 @@ impl Retention {
                     reach
                 ));
             }
-            let failure = place.lanes.iter().rev().find_map(|it| it.failure.as_ref());
+            let failure = [Task::Mend, Task::Add, Task::Make]
+                .iter()
+                .find_map(|it| place.lanes[it.lane()].failure.as_ref());
             let alarm = match holding.suspects.keys().next() {
                 Some(&at) => Some(alarm!(
                     ArchiveDamaged,
@@ -211,8 +213,11 @@ impl Retention {
             all.extend(alarm.map(|it| failure.iter().fold(it, |it, (_, why)| it.because(why))));
             // Every node that may be down has had its turn.
             let turns = nodes.voters.majority() as u64;
-            let is_stuck =
-                place.lanes.iter().flat_map(|it| it.stalled).any(|it| is_overdue(it.1, turns));
+            let is_stuck = place.lanes.iter().enumerate().any(|(lane, watch)| {
+                watch
+                    .stalled
+                    .is_some_and(|it| it.1 + turns * self.patience(lane, view) < view.now_ms)
+            });
             let behind = view.ready_periods.saturating_sub(holding.periods());
             if is_stuck || (behind > BEHIND_MAX && holding.counts(nodes)) {
                 all.push(alarm!(
@@ -234,16 +239,16 @@ impl Retention {
     fn observe(&mut self, view: &View) {
         for place in &mut self.places {
             let Some((archive, holding)) = place.holding(view) else { continue };
-            for task in [Task::Add, Task::Scrub] {
-                let (watch, step) = (&mut place.lanes[task.lane()], holding.lane(task).step);
-                let job = next_job(archive, holding, task.lane(), view, self.timing);
+            for (lane, watch) in place.lanes.iter_mut().enumerate() {
+                let step = holding.lanes[lane].step;
+                let job = next_job(archive, holding, lane, view, self.timing);
                 let date = |old: Option<(u64, u64)>, at| {
                     old.filter(|it| it.0 == at).unwrap_or((at, view.now_ms))
                 };
                 watch.due = job.map(|_| date(watch.due, step));
                 watch.stalled = job.map(|job| date(watch.stalled, progress(&job)));
                 watch.report.take_if(|(job, _)| job.step != step);
-                let is_mending = task != Task::Add && !holding.suspects.is_empty();
+                let is_mending = lane == Task::Mend.lane() && !holding.suspects.is_empty();
                 watch.failure.take_if(|it| Some(it.0) != job.as_ref().map(progress) && !is_mending);
             }
         }
@@ -252,7 +257,7 @@ impl Retention {
 
 /// It rises when the lane gets somewhere. Steps alone do not show that: nodes may store one period for ever.
 fn progress(job: &Job) -> u64 {
-    if job.task == Task::Add { job.period } else { job.step }
+    if job.task.lane() == Task::Scrub.lane() { job.step } else { job.period }
 }
 
 impl Place {
@@ -277,16 +282,33 @@ fn next_job(
         return None;
     } else if lane == Task::Add.lane() {
         return Some(job(Task::Add, holding.periods())).filter(|it| it.period < view.ready_periods);
+    } else if lane == Task::Make.lane() {
+        return checkpoint_task(holding, view, timing)
+            .map(|it| job(it, holding.checkpoints.periods));
     }
     // Either clock may be wrong, and one that was ahead must not put the scrub off.
-    let is_time = view.wall_ms.abs_diff(holding.scrub_began_ms) >= timing.scrub;
-    let is_scrubbing = holding.may_scrub() && (holding.scrub_next > 0 || is_time);
+    let wait_ms = if holding.scrub_next == 0 { timing.scrub } else { timing.scrub_gap };
+    let is_scrubbing = holding.may_scrub() && view.wall_ms.abs_diff(holding.scrubbed_ms) >= wait_ms;
     let scrub = is_scrubbing.then(|| job(Task::Scrub, holding.scrub_next));
     let mends = holding.suspects.keys().map(|&period| job(Task::Mend, period));
     // By lot, so that damage which cannot be mended holds up nothing else for good.
     let lot = digest(&holding.lane(Task::Mend).step.to_le_bytes())[0];
     let count = holding.suspects.len() + usize::from(is_scrubbing);
     mends.chain(scrub).nth(usize::from(lot).checked_rem(count)?)
+}
+
+fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Task> {
+    let (kept, tip) = (&holding.checkpoints, holding.tip?);
+    if let Some((offer, _)) = kept.offer {
+        // A wrong block's state adds up to its root as well.
+        return (offer.block <= view.checked_block).then_some(Task::Check);
+    }
+    let is_due = kept.newest.is_none_or(|newest| {
+        let size = newest.bytes.div_ceil(view.state.periods().bytes_at(tip.last_block));
+        holding.periods() - kept.periods >= size * PERIODS_PER_CHECKPOINT
+            || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
+    });
+    is_due.then_some(Task::Make)
 }
 
 /// How many nodes come before `id` for the job. The leader has payments to order, and a node cannot
@@ -296,14 +318,16 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
         let has_had_its_say = match job.task {
             Task::Add => holding.offers.contains_key(&node),
             Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
+            Task::Make | Task::Check => holding.checkpoints.offer.is_some_and(|it| it.1 == node),
         };
         let done_at = holding.lane(job.task).done_at.get(&node);
-        // So that the lanes begin with different nodes.
-        let place = if job.task == Task::Add { node } else { !node };
-        (has_had_its_say, Some(node) == leader, Reverse(done_at), place)
+        // So that lanes begin with different nodes, and one that always fails is not always first.
+        let lot = digest(&[node, job.task.lane() as u8, job.step as u8, job.archive.0[0]]);
+        (has_had_its_say, Some(node) == leader, Reverse(done_at), lot)
     };
     holding.nodes.get(&id)?;
-    let before = holding.nodes.keys().filter(|it| key(it) < key(&id)).count();
+    let own = key(&id);
+    let before = holding.nodes.keys().filter(|it| key(it) < own).count();
     // If all have had their say, none repeats it at once.
-    Some(before as u64 + u64::from(key(&id).0))
+    Some(before as u64 + u64::from(own.0))
 }

@@ -65,14 +65,14 @@ impl Object {
         Self { digest: digest(bytes), bytes: bytes.len() as u32 }
     }
 
-    pub fn name(&self, period: u64, kind: Kind) -> Name {
-        Name { period, kind, digest: self.digest }
+    pub fn name(&self, number: u64, kind: Kind) -> Name {
+        Name { number, kind, digest: self.digest }
     }
 }
 
 impl From<SealId> for Name {
     fn from(SealId { period, digest, .. }: SealId) -> Self {
-        Self { period, kind: Kind::Seal, digest }
+        Self { number: period, kind: Kind::Seal, digest }
     }
 }
 

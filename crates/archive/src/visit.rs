@@ -8,7 +8,7 @@ use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
 
 use crate::archive::{Name, from_any};
 use crate::seal::walk;
-use crate::{Archive, Error, Result, Seal, Source, period};
+use crate::{Archive, Error, Result, Seal, Source, checkpoint, period};
 
 /// The most periods that are made from the log to get one lost seal back. Their seals stay in memory.
 const REMADE_MAX: u64 = 4096;
@@ -22,8 +22,8 @@ pub struct Visit<'a> {
     /// All that the node reaches, with the job's among them.
     pub archives: &'a [Archive],
     pub source: &'a dyn Source,
-    /// Told how many bytes were read or written, and may wait.
-    pub pace: &'a dyn Fn(u64),
+    /// Told how many bytes were read or written, and may wait. It ends the job with [`Error::Overtaken`].
+    pub pace: &'a dyn Fn(u64) -> Result<()>,
 }
 
 struct Visitor<'a> {
@@ -40,16 +40,27 @@ impl Visit<'_> {
         let visitor = Visitor { visit: self, target, has_written: false.into() };
         // Before, so that nothing fills a bare mount point. After, so that the finding is of this archive.
         target.confirm()?;
-        let outcome = match self.job.task {
-            Task::Add => visitor.add()?,
-            Task::Scrub | Task::Mend => visitor.mend()?,
+        let left = |seal| match visitor.has_written.get() {
+            true => Finding::Written(seal),
+            false => Finding::Whole(seal),
+        };
+        let kept = &self.state.get(&target.id()).expect("it gave the job").checkpoints;
+        let outcome = match (self.job.task, kept.offer) {
+            (Task::Add, _) => visitor.add()?.map(left),
+            (Task::Scrub | Task::Mend, _) => visitor.mend()?.map(left),
+            // A failure is reported too. That ends the step, so the next job deletes what this one left.
+            (_, None) => checkpoint::make(self, target, kept).map(Finding::Made),
+            (_, Some((id, _))) => match checkpoint::check(self, target, id) {
+                Err(unsure @ Error::Io(_)) => return Err(unsure),
+                checked => checked.map(|()| Finding::Sound),
+            },
         };
         target.confirm()?;
-        Ok(match outcome {
-            Ok(seal) if visitor.has_written.get() => (Finding::Written(seal), None),
-            Ok(seal) => (Finding::Whole(seal), None),
-            Err(why) => (Finding::Damaged, Some(why)),
-        })
+        match outcome {
+            Ok(finding) => Ok((finding, None)),
+            Err(Error::Overtaken) => Err(Error::Overtaken),
+            Err(why) => Ok((Finding::Damaged, Some(why))),
+        }
     }
 }
 
@@ -63,12 +74,13 @@ impl Visitor<'_> {
             Some(Err(damage @ Error::Damaged(_))) => return Ok(Err(damage)),
             read => read.map(|it| Seal::decode(&it?)).transpose()?,
         };
-        if let Err(lacking) = source.bounds(job.period) {
-            self.holders().next().ok_or(lacking)?;
-            return self.copy(previous.as_ref()).map(Ok);
-        }
-        let made = period::make(source, job.period, |name, it| self.ensure(&name, || Ok(it)))?;
-        let seal = made.after(previous.as_ref());
+        let seal = match period::make(source, job.period, |name, it| self.ensure(&name, || Ok(it)))
+        {
+            Err(Error::Io(_)) if self.holders().next().is_some() => {
+                return self.copy(previous.as_ref()).map(Ok);
+            }
+            made => made?.after(previous.as_ref()),
+        };
         self.ensure(&seal.id().into(), || Ok(seal.encode()))?;
         Ok(Ok(seal.id()))
     }
@@ -89,7 +101,7 @@ impl Visitor<'_> {
         let tip = self.tip(self.target).expect("only what is held is looked after");
         let is_damaged = Cell::new(false);
         let note = |name: &Name| {
-            tracing::warn!("an archive's {name} is missing or damaged");
+            tracing::warn!("an archive's {} is missing or damaged", name.in_periods());
             metrics::counter!("forewarn_archive_damaged_objects_total").increment(1);
             is_damaged.set(true);
         };
@@ -130,10 +142,8 @@ impl Visitor<'_> {
     fn remake(&self, id: SealId) -> Result<Bytes> {
         let (mut unlinked, mut guesses) = (Vec::new(), 0);
         for period in (id.period.saturating_sub(REMADE_MAX)..=id.period).rev() {
-            unlinked.push(period::make(self.visit.source, period, |_, bytes| {
-                (self.visit.pace)(bytes.len() as u64);
-                Ok(())
-            })?);
+            let pace = |_, bytes: Bytes| (self.visit.pace)(bytes.len() as u64);
+            unlinked.push(period::make(self.visit.source, period, pace)?);
             let stored = period.checked_sub(1).map(|it| self.stored_seals(it).map(Some).collect());
             for previous in stored.unwrap_or(vec![None]) {
                 let link = |last: Option<Seal>, it: &Seal| Some(it.clone().after(last.as_ref()));
@@ -181,7 +191,12 @@ impl Visitor<'_> {
     }
 
     fn holds(&self, name: &Name) -> Result<bool> {
-        Ok(self.target.check(name)?.map(|bytes| (self.visit.pace)(bytes as u64)).is_some())
+        Ok(self
+            .target
+            .check(name)?
+            .map(|bytes| (self.visit.pace)(bytes as u64))
+            .transpose()?
+            .is_some())
     }
 
     fn ensure(&self, name: &Name, bytes: impl FnOnce() -> Result<Bytes>) -> Result<()> {
@@ -190,7 +205,7 @@ impl Visitor<'_> {
 
     fn write(&self, name: &Name, bytes: Bytes) -> Result<()> {
         self.has_written.set(true);
-        (self.visit.pace)(bytes.len() as u64);
+        (self.visit.pace)(bytes.len() as u64)?;
         self.target.write(name, bytes)
     }
 }

@@ -3,11 +3,14 @@
 //! An archive *holds* a period once one node has stored it, and another has made the same seal from its
 //! own log and has read every object back. Seals lead to all earlier ones, so only the newest is kept.
 //!
-//! An archive has two *lanes* of work: adding the next period, and looking after those that it holds.
+//! An archive has three *lanes* of work: adding periods, looking after those that it holds, and checkpoints.
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
+
+mod checkpoints;
 
 use std::collections::BTreeMap;
 
+pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
 
@@ -19,6 +22,7 @@ pub type Digest = [u8; 32];
 /// was emptied is another.
 pub type ArchiveId = Raw<[u8; 16]>;
 
+pub const LANES: usize = 3;
 /// Each of 32 voters may have four of its own, as when no shared volume is mounted.
 const ARCHIVES_MAX: usize = 160;
 /// With this many, the scrub waits for some to be mended.
@@ -52,9 +56,15 @@ pub enum Task {
     /// A suspect.
     #[n(2)]
     Mend,
+    /// A checkpoint.
+    #[n(3)]
+    Make,
+    /// The checkpoint that is on offer.
+    #[n(4)]
+    Check,
 }
 
-/// How a node left a period.
+/// How a job ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub enum Finding {
     /// It read every object, and wrote none.
@@ -66,6 +76,11 @@ pub enum Finding {
     /// Something is still missing or wrong. For [`Task::Add`], that is the seal before.
     #[n(2)]
     Damaged,
+    #[n(3)]
+    Made(#[n(0)] CheckpointId),
+    /// The checkpoint on offer is right.
+    #[n(4)]
+    Sound,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -74,6 +89,7 @@ pub struct Job {
     pub archive: ArchiveId,
     #[n(1)]
     pub task: Task,
+    /// For a checkpoint, [`Checkpoints::periods`].
     #[n(2)]
     pub period: u64,
     /// Its lane's, when it began.
@@ -108,11 +124,13 @@ pub struct Holding {
     /// The next period to scrub. It is 0 between passes.
     #[n(4)]
     pub scrub_next: u64,
-    /// When the last pass began, or the first period was added. Unix time, by the leader's clock.
+    /// When a period was last scrubbed, or the first was added. Unix time, by the leader's clock.
     #[n(5)]
-    pub scrub_began_ms: u64,
+    pub scrubbed_ms: u64,
     #[n(6)]
-    lanes: [Lane; 2],
+    pub lanes: [Lane; LANES],
+    #[n(7)]
+    pub checkpoints: Checkpoints,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -126,7 +144,11 @@ pub struct Archives {
 
 impl Task {
     pub fn lane(self) -> usize {
-        usize::from(self != Self::Add)
+        match self {
+            Self::Add => 0,
+            Self::Scrub | Self::Mend => 1,
+            Self::Make | Self::Check => 2,
+        }
     }
 }
 
@@ -163,17 +185,25 @@ impl Holding {
             Task::Add => job.period == self.periods(),
             Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
             Task::Mend => self.suspects.contains_key(&job.period),
+            Task::Make => self.tip.is_some() && self.checkpoints.offer.is_none(),
+            Task::Check => self.checkpoints.offer.is_some(),
         };
-        let is_of_another =
-            matches!(finding, Finding::Whole(it) | Finding::Written(it) if it.period != job.period);
-        is_due && !is_of_another && job.step == self.lane(job.task).step
+        let fits = match (job.task, finding) {
+            (Task::Add | Task::Scrub | Task::Mend, Finding::Whole(it) | Finding::Written(it)) => {
+                it.period == job.period
+            }
+            (Task::Make, Finding::Made(it)) => it.step == job.step,
+            (Task::Check, Finding::Sound) | (_, Finding::Damaged) => true,
+            _ => false,
+        };
+        is_due && fits && job.step == self.lane(job.task).step
     }
 
     fn note_next(&mut self, by: NodeId, finding: Finding, at_ms: u64) {
         match finding {
             Finding::Whole(seal) if self.offers.iter().any(|it| *it.0 != by && *it.1 == seal) => {
                 if self.tip.replace(seal).is_none() {
-                    self.scrub_began_ms = at_ms;
+                    self.scrubbed_ms = at_ms;
                 }
                 self.offers.clear();
             }
@@ -182,7 +212,7 @@ impl Holding {
                 self.offers.retain(|_, offer| *offer != seal);
                 self.offers.insert(by, seal);
             }
-            Finding::Damaged => self.tip.into_iter().for_each(|tip| self.suspect(tip.period)),
+            _ => self.tip.into_iter().for_each(|tip| self.suspect(tip.period)),
         }
     }
 
@@ -190,13 +220,13 @@ impl Holding {
         match finding {
             Finding::Whole(_) if self.suspects.get(&period) == Some(&Some(by)) => {}
             Finding::Whole(_) => _ = self.suspects.remove(&period),
-            Finding::Damaged => _ = self.suspects.insert(period, None),
             Finding::Written(_) => {
                 self.suspects.insert(period, Some(by));
                 // Losses come in runs, and the scrub may take months to come by.
                 self.suspect(period.saturating_sub(1));
                 self.suspect(period + 1);
             }
+            _ => _ = self.suspects.insert(period, None),
         }
     }
 
@@ -257,15 +287,19 @@ impl Archives {
             Finding::Damaged => lane.done_at.remove(&by),
             _ => lane.done_at.insert(by, lane.step),
         };
-        if job.task == Task::Add {
-            return holding.note_next(by, finding, stamp.at_ms);
+        match (job.task, holding.tip) {
+            (Task::Add, _) => holding.note_next(by, finding, stamp.at_ms),
+            (Task::Make | Task::Check, Some(tip)) => {
+                if let (Finding::Damaged, Some((_, maker))) = (finding, holding.checkpoints.offer) {
+                    lane.done_at.remove(&maker);
+                }
+                holding.checkpoints.note(by, finding, tip, stamp.at_ms);
+            }
+            _ => holding.note_held(by, job.period, finding),
         }
-        holding.note_held(by, job.period, finding);
         if job.task == Task::Scrub {
             holding.scrub_next = (job.period + 1) % holding.periods();
-            if job.period == 0 {
-                holding.scrub_began_ms = stamp.at_ms;
-            }
+            holding.scrubbed_ms = stamp.at_ms;
         }
     }
 

@@ -80,13 +80,6 @@ impl NodeConfig {
                 "upkeep.segment",
                 require(SEGMENT_SIZES.contains(&self.upkeep.segment), "must be from 4KiB to 1GiB"),
             ),
-            (
-                "upkeep.archive",
-                require(
-                    self.upkeep.archive.as_ref().is_none_or(|path| path.is_absolute()),
-                    "must be an absolute path",
-                ),
-            ),
             ("cluster.members", check_members(&cluster.members)),
             ("id", require(cluster.members.contains(self.id), "is not in cluster.members")),
             (

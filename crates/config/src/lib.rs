@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archive;
 mod check;
 mod folder;
 mod limits;
@@ -16,6 +17,7 @@ mod volumes;
 use std::io;
 use std::path::PathBuf;
 
+pub use archive::Location;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
 pub use check::{parse_cache, parse_share, parse_witness_share};

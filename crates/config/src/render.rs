@@ -97,11 +97,14 @@ impl Display for Upkeep {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let [copy_rate, scrub_rate, segment, archive_after] =
             [self.copy_rate, self.scrub_rate, self.segment, self.archive_after].map(exact);
-        let archive = optional(
-            "archive",
-            self.archive.as_ref().map(|it| value(it.to_string_lossy())),
-            "\"/mnt/archive/forewarn\"",
-        );
+        let archive = match &self.archive[..] {
+            [] => None,
+            [one] => Some(value(one.to_string())),
+            all => Some(value(Vec::from_iter(all.iter().map(ToString::to_string)))),
+        };
+        let archive = optional("archive", archive, "\"/mnt/archive/forewarn\"");
+        let archive_is_durable =
+            optional("archive_is_durable", self.archive_is_durable.then_some(true), "true");
         write!(
             out,
             r#"[upkeep]
@@ -112,7 +115,10 @@ scrub_rate = "{scrub_rate}"
 # The size of one file of the log.
 segment = "{segment}"
 # A folder on a second volume. Old files of the log move there, and are still served.
+# Or shared archives, which each get one copy of the cluster's history: "s3://bucket/prefix", or a list.
 {archive}
+# Says that one archive is as safe as two. A single folder is then shared too.
+{archive_is_durable}
 # How much of the newest log stays out of the archive.
 archive_after = "{archive_after}"
 "#

@@ -1,6 +1,5 @@
 //! What `forewarn.toml` can say. An unknown key is a mistake, so a typo never passes for a default.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -9,7 +8,7 @@ use forewarn_disk::DiskModel;
 use forewarn_types::{HintFault, Members, NodeId, Warming};
 use serde::{Deserialize, Serialize};
 
-use crate::Limits;
+use crate::{Limits, Location};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -97,8 +96,12 @@ pub struct Upkeep {
     pub scrub_rate: ByteSize,
     /// The size at which a segment of the log is sealed.
     pub segment: ByteSize,
-    /// Where sealed segments move once `archive_after` bytes of newer ones follow them.
-    pub archive: Option<PathBuf>,
+    /// See [`Self::own_archive`] and [`Self::shared_archives`].
+    #[serde(deserialize_with = "crate::archive::one_or_more")]
+    pub archive: Vec<Location>,
+    /// The operator's word that any one of them may be the only copy of history.
+    pub archive_is_durable: bool,
+    /// A sealed segment moves to the node's own archive once this much of the log follows it.
     pub archive_after: ByteSize,
 }
 
@@ -196,7 +199,8 @@ impl Default for Upkeep {
             // Small enough to walk in a fraction of a second at each start, and large enough that
             // a terabyte is only four thousand files.
             segment: ByteSize::mib(256),
-            archive: None,
+            archive: Vec::new(),
+            archive_is_durable: false,
             archive_after: ByteSize::gib(16),
         }
     }

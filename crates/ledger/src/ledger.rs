@@ -77,6 +77,7 @@ pub(crate) struct Shared {
     pub doubt: Doubt,
     pub recent: RwLock<Recent>,
     old: Mutex<OldBlocks>,
+    pub archive: std::sync::OnceLock<crate::archived::ArchiveReader>,
     decoding: [Mutex<()>; LARGE_DECODES_MAX],
     pub cluster: watch::Sender<Arc<ClusterState>>,
     heads: watch::Sender<u64>,
@@ -157,6 +158,7 @@ impl Ledger {
             doubt,
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),
+            archive: Default::default(),
             old: Mutex::new(OldBlocks::new(old_bytes)),
             cluster,
             heads: watch::Sender::new(position.block),
@@ -315,7 +317,7 @@ impl Ledger {
         if let Some(block) = self.recent_block(number).or_else(|| self.0.old.lock().get(number)) {
             return Ok(block);
         }
-        let block = self.read_old_block(number)?;
+        let block = self.read_old_block(number).or_else(|it| self.archived_block(number, it))?;
         self.0.old.lock().insert(&block);
         Ok(block)
     }

@@ -10,6 +10,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archived;
 mod cluster;
 mod doubt;
 mod error;
@@ -31,7 +32,7 @@ mod tie;
 
 pub use error::{Error, Result};
 pub use folder::{Folders, create, read_genesis};
-pub use forewarn_index::{Check as IndexCheck, Order};
+pub use forewarn_index::{Check as IndexCheck, Order, Period};
 pub use history::View;
 pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};

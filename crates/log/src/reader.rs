@@ -111,6 +111,11 @@ impl LogReader {
         Ok(self.find_block(number)?.1)
     }
 
+    /// See [`LogShape::span_of_block`].
+    pub fn span_of_block(&self, number: u64) -> std::ops::Range<u64> {
+        self.shared.catalog.read().shape.span_of_block(number)
+    }
+
     /// The index of the entry that holds block `number`.
     pub fn index_of_block(&self, number: u64) -> Result<u64> {
         Ok(self.find_block(number)?.0)
@@ -120,7 +125,7 @@ impl LogReader {
         if number == 0 {
             return Err(Error::NoBlock(number));
         }
-        let span = self.shared.catalog.read().shape.span_of_block(number);
+        let span = self.span_of_block(number);
         let entries = self.read(
             |after| after.index < span.start || after.index < span.end && after.block < number,
             |after, table| table.record_of_block(after.block, number),

@@ -68,6 +68,7 @@ impl Node {
         all.extend(replica.timekeeper.alarm());
         all.extend(replica.vitals.alarm());
         all.extend(replica.ledger.index().alarms());
+        all.extend(replica.archiver.alarms());
         all
     }
 }

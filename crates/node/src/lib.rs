@@ -6,6 +6,7 @@ pub mod access;
 mod admin;
 mod alarms;
 mod applier;
+mod archiving;
 mod audit;
 mod backend;
 mod borrow;

@@ -14,6 +14,7 @@ use forewarn_replication::{Events, Replication, Role, Shown, StartingNode};
 use forewarn_types::alarm::Alarm;
 use parking_lot::Mutex;
 
+use crate::archiving::Archiver;
 use crate::clock::Timekeeper;
 use crate::orders::Orders;
 use crate::router::Router;
@@ -27,6 +28,7 @@ pub(crate) struct Replica {
     pub orders: Arc<Orders>,
     pub router: Arc<Router>,
     pub auditor: Arc<Auditor>,
+    pub archiver: Arc<Archiver>,
     pub timekeeper: Arc<Timekeeper>,
     pub vitals: Arc<Vitals>,
     pub donor: Arc<Server>,
@@ -127,6 +129,7 @@ impl Replica {
         crate::versions::follow(node, &orders);
         crate::periods::follow(node, &orders, replication.clone());
         let auditor = audit::start(node, &ledger, &replication, &router, &orders)?;
+        let archiver = Archiver::start(node, (&ledger, &reader), &replication, &auditor, &orders)?;
         Ok((
             Self {
                 ledger,
@@ -135,6 +138,7 @@ impl Replica {
                 orders,
                 router,
                 auditor,
+                archiver,
                 timekeeper,
                 vitals,
                 donor,

@@ -211,7 +211,7 @@ impl Site {
 
     /// That folder, once the volume has shown within a deadline that it is there.
     fn archive(&self) -> Result<Option<PathBuf>> {
-        let Some(volume) = &self.upkeep.archive else { return Ok(None) };
+        let Some(volume) = self.upkeep.own_archive() else { return Ok(None) };
         let (dir, note) = (self.archive_path(volume), self.data.with_file_name("archive-mount"));
         self.disk.leave_out(&dir);
         let (disk, root) = (self.disk.clone(), volume.clone());

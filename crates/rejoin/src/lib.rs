@@ -46,6 +46,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+pub use crate::pace::Pace;
 use alloy_primitives::B256;
 pub use backup::{back_up, read_backup_log, restore};
 use forewarn_config::Upkeep;

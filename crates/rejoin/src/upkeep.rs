@@ -112,7 +112,7 @@ impl Site {
         self.repeat("log-archive", ARCHIVING, POLL, move |site| {
             site.archive_applied(&reader, &applier)
         })?;
-        if let Some(volume) = &self.upkeep.archive {
+        if let Some(volume) = self.upkeep.own_archive() {
             let (reader, mut files) = (log.clone(), Move::begin(self, &log, volume));
             let mut is_tidy = false;
             self.repeat("archive-move", MOVING, POLL, move |site| {

@@ -1,5 +1,6 @@
 //! The whole store at one position, to be read from end to end while it goes on changing.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
@@ -21,15 +22,21 @@ pub struct Snapshot {
     shared: Arc<Shared>,
     position: Position,
     runs: Vec<Run>,
+    pub annex: bytes::Bytes,
+    pub tie: Option<crate::Tie>,
 }
 
 impl Snapshot {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        // Held, so that neither forgets what it had at this version's position.
+        let (annexes, ties) = (shared.annexes.lock(), shared.ties.lock());
         let version = shared.version();
+        let (annex, tie) = (annexes.at(version.flushed.index), ties.at(version.flushed.index));
+        drop((annexes, ties));
         let mut runs = version.runs.clone();
         // A long scan must not keep the filters of parts that have since been merged.
         runs.iter_mut().flat_map(|run| &mut run.parts).for_each(|it| *it = it.bare());
-        Self { shared, position: version.flushed, runs }
+        Self { shared, position: version.flushed, runs, annex, tie }
     }
 
     pub fn position(&self) -> Position {
@@ -42,22 +49,51 @@ impl Snapshot {
         threads: usize,
         visit: impl Fn(&mut S, &Key, &Value) + Sync,
     ) -> Result<Vec<S>> {
-        let (shared, runs) = (&self.shared, &self.runs);
-        let bits = (runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2();
-        let chunk_bytes = shared.budget.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
+        let bits = self.task_bits();
         let scanned = workers::share(threads, 1 << bits, |tally, task| {
-            let prefixes = prefix_range(task as u64, bits);
-            let mut merge = Merge::new(&shared.disk, runs, prefixes, chunk_bytes)?;
-            while let Some((key, value)) = merge.current() {
-                if value != ABSENT {
-                    let value = decode_value(value).map_err(|cause| merge.damaged(cause))?;
-                    visit(tally, &key.key(), &value);
-                }
-                merge.advance()?;
-            }
-            Ok(())
+            let visit = |key: &Key, value: &Value| {
+                visit(tally, key, value);
+                Ok::<_, Infallible>(())
+            };
+            self.scan_task(task as u64, bits, visit).map(drop)
         });
-        scanned.map_err(|error| shared.noticed(error))
+        scanned.map_err(|error| self.shared.noticed(error))
+    }
+
+    /// Visits every live entry on this thread, until `visit` fails with the inner error.
+    pub fn try_for_each<E>(
+        &self,
+        mut visit: impl FnMut(&Key, &Value) -> Result<(), E>,
+    ) -> Result<Result<(), E>> {
+        let bits = self.task_bits();
+        let mut tasks = (0..1 << bits).map(|task| self.scan_task(task, bits, &mut visit));
+        let ending = tasks.find(|it| !matches!(it, Ok(Ok(())))).unwrap_or(Ok(Ok(())));
+        ending.map_err(|error| self.shared.noticed(error))
+    }
+
+    fn task_bits(&self) -> u32 {
+        (self.runs.iter().map(Run::bytes).sum::<u64>() / TASK_BYTES).max(1).ilog2()
+    }
+
+    fn scan_task<E>(
+        &self,
+        task: u64,
+        bits: u32,
+        mut visit: impl FnMut(&Key, &Value) -> Result<(), E>,
+    ) -> Result<Result<(), E>> {
+        let chunk_bytes = self.shared.budget.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
+        let prefixes = prefix_range(task, bits);
+        let mut merge = Merge::new(&self.shared.disk, &self.runs, prefixes, chunk_bytes)?;
+        while let Some((key, value)) = merge.current() {
+            if value != ABSENT {
+                let value = decode_value(value).map_err(|cause| merge.damaged(cause))?;
+                if let Err(error) = visit(&key.key(), &value) {
+                    return Ok(Err(error));
+                }
+            }
+            merge.advance()?;
+        }
+        Ok(Ok(()))
     }
 
     /// Checks every page that [`Self::scan`] does not read: indexes and filters.

@@ -5,11 +5,12 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use forewarn_block::Lattice;
 use forewarn_cluster::archives::SealId;
-use forewarn_types::{Entry, LogId, Payload};
+use forewarn_types::{Entry, Key, LogId, Payload, Position, Value};
 
 use crate::archive::digest;
-use crate::{Bounds, Seal, Source, period};
+use crate::{Bounds, Logged, Result, Seal, Source, Stored, period};
 
 #[derive(Clone, Default)]
 pub struct Chain {
@@ -55,6 +56,22 @@ impl Chain {
         chain
     }
 
+    /// After `block`. Each block adds its own bytes, as code.
+    pub fn state(&self, block: u64) -> impl Iterator<Item = (Key, Value)> {
+        let entry = |it: &Bytes| (Key::Code(digest(it).into()), Value::code(it.clone().into()));
+        self.blocks[..block as usize].iter().map(entry)
+    }
+
+    /// What [`Source::scan`] does on a node that has applied `block`.
+    pub fn scan_at(
+        &self,
+        block: u64,
+        take: &mut dyn FnMut(&Key, &Value) -> Result<()>,
+    ) -> Result<Stored> {
+        self.state(block).try_for_each(|(key, value)| take(&key, &value))?;
+        Ok(Stored { position: Position { index: block, block }, ..Stored::default() })
+    }
+
     fn push(&mut self, payload: Payload) -> u64 {
         let index = self.entries.len() as u64 + 1;
         self.entries.push(Entry { id: LogId { term: 1 + index / 100, index }, payload });
@@ -72,7 +89,9 @@ impl Chain {
             });
             let seal = made.expect("the chain is whole").after(previous.as_ref());
             all.push((seal.id().into(), seal.encode()));
-            let named = all.into_iter().map(|(name, bytes)| (format!("{cluster}/{name}"), bytes));
+            let named = all
+                .into_iter()
+                .map(|(name, bytes)| (format!("{cluster}/{}", name.in_periods()), bytes));
             (previous.insert(seal).id(), named.collect())
         };
         (0..self.periods.len() as u64).map(make).collect()
@@ -86,6 +105,16 @@ impl Source for Chain {
 
     fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {
         Ok(self.entries[first as usize - 1..].iter().take(9).cloned().collect())
+    }
+
+    fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        self.scan_at(self.blocks.len() as u64, take)
+    }
+
+    fn logged(&self, position: Position) -> io::Result<Logged> {
+        let mut lattice = Lattice::default();
+        self.state(position.block).for_each(|(key, value)| lattice.add(&key, &value));
+        Ok(Logged { state_root: lattice.digest().0, ..Logged::default() })
     }
 
     fn is_withdrawn(&self, index: u64, _: u64) -> bool {

@@ -76,7 +76,7 @@ fn holds_periods_of_many_objects(place: impl Fn(&str) -> Arc<dyn Objects>) {
         names.for_each(|name| world.stores[0].delete(name).unwrap());
         world.run_until(|it| it.safe_periods() == 0);
         world.run_until(World::is_settled);
-        assert!(world.has(0, 0));
+        assert!(world.has(0, 0) && crate::checkpoints::has_the_state(&world, 0));
         let blocks = &world.chain.blocks;
         for (number, block) in (1..).zip(blocks).step_by(blocks.len() / 40) {
             assert_eq!(world.nodes[0].block(number).unwrap(), block);

@@ -1,3 +1,4 @@
+mod checkpoints;
 mod formats;
 mod objects;
 mod retention;

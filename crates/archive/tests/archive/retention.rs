@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use forewarn_archive::testing::{Chain, Memory, Shelf};
+use forewarn_cluster::archives::Task;
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
 
@@ -22,12 +23,16 @@ fn two_followers_store_each_period_once_with_two_entries_in_the_log() {
     world.run_until(|it| it.entries == 9);
     world.ready_periods = PERIODS;
     world.run_until(World::is_settled);
-    assert_eq!((world.safe_periods(), world.entries), (PERIODS, 9 + 2 * PERIODS));
-    let visits = Vec::from_iter(world.nodes.iter().map(|it| it.visits));
-    assert_eq!(visits, [0, PERIODS, PERIODS, 0, 0, 0, 0, 0, 0]);
+    let steps = world.state.archives().iter().next().unwrap().1.lane(Task::Add).step;
+    assert_eq!((world.safe_periods(), steps), (PERIODS, 2 * PERIODS));
+    let visits = Vec::from_iter(world.nodes.iter().map(|it| it.visits).filter(|&it| it > 0));
+    assert_eq!((visits, world.nodes[0].visits), (vec![PERIODS; 2], 0));
     let shelf = stores[0].shelf();
     assert_eq!(shelf.written_bytes, shelf.objects.values().map(|it| it.len()).sum::<usize>());
-    assert_eq!(shelf.objects.len() as u64, 1 + 3 * PERIODS);
+    assert_eq!(
+        shelf.objects.keys().filter(|it| it.contains("periods")).count() as u64,
+        3 * PERIODS
+    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ use forewarn_archive::testing::{Chain, Memory};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use crate::checkpoints::has_the_state;
 use crate::world::{TICK_MS, TIMING, World};
 
 const PERIODS: u64 = 24;
@@ -37,7 +38,9 @@ fn storm(seed: u64) {
     heal(&mut world, &stores);
     (world.is_lossy, world.nodes[wrong].log.chain) = (false, world.chain.clone());
     let has_all = |it: &World| (0..places).all(|store| (0..PERIODS).all(|at| it.has(store, at)));
-    world.run_until(|it| it.is_settled() && has_all(it));
+    world.run_until(|it| {
+        it.is_settled() && has_all(it) && (0..places).all(|place| has_the_state(it, place))
+    });
     assert_eq!(world.safe_periods(), PERIODS);
     for (number, block) in (1..).zip(&world.chain.blocks) {
         assert_eq!(world.nodes[0].block(number).unwrap(), block);

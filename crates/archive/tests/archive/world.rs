@@ -10,20 +10,28 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{
-    Archive, Bounds, Error, History, Objects, Result, Retention, Source, Timing, View, Visit, Work,
+    Archive, Bounds, Error, History, Logged, Objects, Result, Retention, Source, Stored, Timing,
+    View, Visit,
 };
-use forewarn_cluster::archives::{ArchiveId, Finding, SealId, Task};
+use forewarn_cluster::archives::{ArchiveId, Finding, Job, LANES, SealId, Task};
 use forewarn_cluster::{ClusterState, Nodes, Order, Orderer};
 use forewarn_types::alarm::Code;
 use forewarn_types::tagged::Raw;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Member, Members, NodeId};
+use forewarn_types::{Entry, Key, Member, Members, NodeId, Position, Value};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 pub const CLUSTER: &str = "cluster";
 pub const TICK_MS: u64 = 100;
-pub const TIMING: Timing = Timing { patience: 3_000, retry: 300, look: 2_000, scrub: 60_000 };
+pub const TIMING: Timing = Timing {
+    patience: 3_000,
+    retry: 300,
+    look: 2_000,
+    scrub: 60_000,
+    scrub_gap: 400,
+    checkpoint: 90_000,
+};
 
 pub struct World {
     pub rng: StdRng,
@@ -31,6 +39,8 @@ pub struct World {
     pub chain: Rc<Chain>,
     pub truth: Vec<(SealId, BTreeMap<String, Bytes>)>,
     pub ready_periods: u64,
+    /// How many of the newest blocks are not checked.
+    pub unchecked: u64,
     pub state: Rc<ClusterState>,
     pub entries: u64,
     pub leader: Option<NodeId>,
@@ -41,6 +51,8 @@ pub struct World {
     pub is_lossy: bool,
     is_durable: bool,
     in_flight: Vec<(u64, Order)>,
+    /// The digests of the checkpoints that nodes with the true chain have made.
+    made_right: BTreeSet<[u8; 32]>,
     /// The store in which each archive was found.
     homes: BTreeMap<ArchiveId, usize>,
     /// Who has finished adding each period, and whether the store then really had all of it.
@@ -52,6 +64,7 @@ pub struct Node {
     pub log: Log,
     pub is_paused: bool,
     pub places: Vec<Place>,
+    /// How many periods it has stored or read back.
     pub visits: u64,
     machine: Retention,
     state: Rc<ClusterState>,
@@ -62,8 +75,10 @@ pub struct Node {
 pub struct Place {
     pub store: usize,
     archive: Option<Archive>,
-    /// With when it next moves on.
-    busy: Option<(u64, Work, Stage)>,
+    /// When the look that is under way ends.
+    look_ms: Option<u64>,
+    /// Each with when it next moves on.
+    busy: [Option<(u64, Job, Stage)>; LANES],
 }
 
 enum Stage {
@@ -75,6 +90,7 @@ pub struct Log {
     pub chain: Rc<Chain>,
     /// It has dropped those before.
     pub first_period: u64,
+    head: u64,
 }
 
 impl Source for Log {
@@ -85,6 +101,14 @@ impl Source for Log {
 
     fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {
         self.chain.entries(first)
+    }
+
+    fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        self.chain.scan_at(self.head, take)
+    }
+
+    fn logged(&self, position: Position) -> io::Result<Logged> {
+        self.chain.logged(position)
     }
 
     fn is_withdrawn(&self, index: u64, number: u64) -> bool {
@@ -127,7 +151,7 @@ impl World {
         let (truth, chain) = (chain.objects(CLUSTER), Rc::new(chain));
         let node = |id| Node {
             id,
-            log: Log { chain: chain.clone(), first_period: 0 },
+            log: Log { chain: chain.clone(), first_period: 0, head: 0 },
             is_paused: false,
             places: (0..stores.len()).map(|store| Place { store, ..Place::default() }).collect(),
             visits: 0,
@@ -144,6 +168,8 @@ impl World {
             truth,
             state: Rc::default(),
             entries: 0,
+            unchecked: 0,
+            made_right: BTreeSet::new(),
             leader: Some(1),
             latency_ms: vec![TICK_MS; stores.len()],
             stores,
@@ -165,7 +191,7 @@ impl World {
     pub fn restart(&mut self, node: usize) {
         let node = &mut self.nodes[node];
         node.machine = Retention::new(node.id, node.places.len(), self.is_durable, TIMING);
-        node.places.iter_mut().for_each(|it| (it.archive, it.busy) = (None, None));
+        node.places.iter_mut().for_each(|it| *it = Place { store: it.store, ..Place::default() });
         node.history = History::default();
     }
 
@@ -219,7 +245,20 @@ impl World {
 
     fn view<'a>(&self, state: &'a ClusterState) -> View<'a> {
         let Self { ready_periods, leader, now_ms, .. } = *self;
-        View { state, ready_periods, leader, now_ms, wall_ms: now_ms }
+        let checked_block = self.head().saturating_sub(self.unchecked);
+        View {
+            state,
+            ready_periods,
+            checked_block,
+            checkpoint_ms: 0,
+            leader,
+            now_ms,
+            wall_ms: now_ms,
+        }
+    }
+
+    pub fn head(&self) -> u64 {
+        self.truth[..self.ready_periods as usize].last().map_or(0, |it| it.0.last_block)
     }
 
     pub fn tick(&mut self) {
@@ -233,7 +272,11 @@ impl World {
             } else if !self.is_lossy || self.rng.random_bool(0.5) {
                 self.nodes[node].state = self.state.clone();
             }
-            (0..self.nodes[node].places.len()).for_each(|place| self.work(node, place));
+            self.nodes[node].log.head = self.head();
+            for place in 0..self.nodes[node].places.len() {
+                self.look(node, place);
+                (0..LANES).for_each(|lane| self.work(node, place, lane));
+            }
             self.send(node);
         }
     }
@@ -253,25 +296,42 @@ impl World {
         self.in_flight.push((self.now_ms + delay_ms, order));
     }
 
-    fn work(&mut self, at: usize, place: usize) {
-        let (state, store) = (self.nodes[at].state.clone(), self.nodes[at].places[place].store);
-        let next_ms = self.now_ms + self.rng.random_range(0..=self.latency_ms[store]);
+    fn next_ms(&mut self, at: usize, place: usize) -> u64 {
+        self.now_ms + self.rng.random_range(0..=self.latency_ms[self.nodes[at].places[place].store])
+    }
+
+    fn look(&mut self, at: usize, nth: usize) {
+        let (next_ms, Node { machine, places, .. }) = (self.next_ms(at, nth), &mut self.nodes[at]);
+        let place = &mut places[nth];
+        if machine.should_look(nth, self.now_ms)
+            && *place.look_ms.get_or_insert(next_ms) <= self.now_ms
+        {
+            let objects = self.stores[place.store].clone();
+            let found = Archive::reach(objects, CLUSTER, Raw(self.rng.random()));
+            (place.archive, place.look_ms) = (found.as_ref().ok().cloned(), None);
+            self.homes.extend(found.iter().map(|it| (it.id(), place.store)));
+            machine.looked(nth, found.map(|it| it.id()), self.now_ms);
+        }
+    }
+
+    fn work(&mut self, at: usize, place: usize, lane: usize) {
+        let (state, next_ms) = (self.nodes[at].state.clone(), self.next_ms(at, place));
         let (view, node) = (self.view(&state), &mut self.nodes[at]);
-        self.nodes[at].places[place].busy = match node.places[place].busy.take() {
-            None => node.machine.work(place, &view).map(|it| (next_ms, it, Stage::Given(state))),
-            Some(busy) if busy.0 > self.now_ms => Some(busy),
-            Some((_, Work::Look, _)) => {
-                let found =
-                    Archive::reach(self.stores[store].clone(), CLUSTER, Raw(self.rng.random()));
-                node.places[place].archive = found.as_ref().ok().cloned();
-                self.homes.extend(found.iter().map(|it| (it.id(), store)));
-                node.machine.looked(place, found.map(|it| it.id()), self.now_ms);
-                None
+        self.nodes[at].places[place].busy[lane] = match node.places[place].busy[lane].take() {
+            None => {
+                node.machine.job(place, lane, &view).map(|it| (next_ms, it, Stage::Given(state)))
             }
-            Some((_, work @ Work::Visit(job), Stage::Given(state))) => {
+            Some(busy) if busy.0 > self.now_ms => Some(busy),
+            Some((_, job, Stage::Given(state))) => {
                 let (state, archives, id) = (state.archives(), &node.archives(), node.id);
-                let outcome = Visit { job, state, archives, source: &node.log, pace: &drop }.run();
-                node.visits += 1;
+                let (source, pace) = (&node.log, &|_| Ok(()));
+                let outcome = Visit { job, state, archives, source, pace }.run();
+                node.visits += u64::from(job.task == Task::Add);
+                if let Ok((Finding::Made(made), _)) = outcome
+                    && Rc::ptr_eq(&source.chain, &self.chain)
+                {
+                    self.made_right.insert(made.digest);
+                }
                 if job.task == Task::Add && matches!(outcome, Ok((_, None))) {
                     assert!(job.period < self.ready_periods);
                     // A second try, since one answer may be lost.
@@ -279,9 +339,9 @@ impl World {
                     let visits = self.visits.entry((job.archive, job.period)).or_default();
                     *visits.entry(id).or_default() |= has;
                 }
-                Some((next_ms, work, Stage::Done(outcome)))
+                Some((next_ms, job, Stage::Done(outcome)))
             }
-            Some((_, Work::Visit(job), Stage::Done(outcome))) => {
+            Some((_, job, Stage::Done(outcome))) => {
                 node.machine.visited(place, job, outcome, self.now_ms);
                 None
             }
@@ -297,13 +357,15 @@ impl World {
         Rc::make_mut(&mut self.state).apply(self.entries, &order).unwrap();
         assert!(!self.state.would_change(&order).unwrap(), "a repeat counts: {order:?}");
         let saved = self.state.to_bytes();
-        assert!(saved.len() < 16 << 10, "the state has {} bytes", saved.len());
+        assert!(saved.len() < 32 << 10, "the state has {} bytes", saved.len());
         assert_eq!(ClusterState::from_bytes(&saved).unwrap().archives(), self.state.archives());
 
         let (mut copies, safe) = (BTreeSet::new(), self.safe_periods());
         for (id, holding) in self.state.archives().iter() {
             let Some(tip) = holding.tip else { continue };
             assert_eq!(tip, self.truth[tip.period as usize].0, "a wrong seal is recorded");
+            let newest = holding.checkpoints.newest;
+            assert!(newest.is_none_or(|it| self.made_right.contains(&it.digest)), "a wrong state");
             let visits = &self.visits[&(*id, tip.period)];
             assert!(visits.len() >= 2, "one node alone has vouched for {tip:?}");
             assert!(visits.values().any(|it| *it), "{tip:?} was never there");

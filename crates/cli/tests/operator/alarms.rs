@@ -29,7 +29,7 @@ fn a_full_disk_hides_no_other_alarm_and_only_the_operator_is_told_of_paths() {
     devnet.end_node(id, Signal::TERM);
     let folder = NodeFolder::new(devnet.node_dir(id));
     let mut config = folder.load_config().unwrap();
-    config.upkeep.archive = Some(devnet.scratch().join("the secret bank/archive"));
+    config.upkeep.archive = vec![devnet.scratch().join("the secret bank/archive").into()];
     folder.save_config(&config).unwrap();
     devnet.shift_clock(id, 60);
     devnet.start_node(id);

@@ -124,7 +124,7 @@ fn a_segment_is_durable_in_the_archive_with_its_folder_before_a_link_replaces_it
     let (folder, volume) = (NodeFolder::new(devnet.node_dir(1)), devnet.scratch().join("archive"));
     fs::create_dir(&volume).unwrap();
     let mut config = folder.load_config().unwrap();
-    config.upkeep.archive = Some(volume.clone());
+    config.upkeep.archive = vec![volume.clone().into()];
     (config.upkeep.segment, config.upkeep.archive_after) = (ByteSize::kib(4), ByteSize::kib(4));
     folder.save_config(&config).unwrap();
     let calls = calls_during(&devnet, || {

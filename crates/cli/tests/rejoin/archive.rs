@@ -6,7 +6,7 @@ pub fn start() -> Cluster {
     let cluster = Cluster::start(|upkeep, scratch| {
         let volume = scratch.join("archive");
         fs::create_dir_all(&volume).unwrap();
-        upkeep.archive = Some(volume);
+        upkeep.archive = vec![volume.into()];
         upkeep.archive_after = ByteSize::kib(8);
     });
     for id in 0..5 {
@@ -16,7 +16,9 @@ pub fn start() -> Cluster {
 }
 
 pub fn start_with_archive(cluster: &mut Cluster, id: u8, volume: Option<&Path>) {
-    configure(&cluster.devnet, id, |upkeep| upkeep.archive = volume.map(Path::to_owned));
+    configure(&cluster.devnet, id, |upkeep| {
+        upkeep.archive = Vec::from_iter(volume.map(|it| it.to_owned().into()))
+    });
     cluster.devnet.start_node(id);
 }
 
@@ -261,7 +263,7 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     let mount = |point: &Path| std::os::unix::fs::symlink(volume.path(), point);
     let mut cluster = Cluster::start(|upkeep, scratch| {
         _ = mount(&scratch.join("archive"));
-        upkeep.archive = Some(scratch.join("archive"));
+        upkeep.archive = vec![scratch.join("archive").into()];
         upkeep.archive_after = ByteSize::kib(8);
     });
     for id in 0..5 {
@@ -457,7 +459,7 @@ fn a_bad_sector_that_only_the_archiver_meets_is_mended() {
         cluster.pay(if is_copying { 100 } else { 0 });
         fs::create_dir(&volume).unwrap();
         configure(&cluster.devnet, id, |upkeep| {
-            (upkeep.archive, upkeep.archive_after) = (Some(volume), ByteSize::kib(8))
+            (upkeep.archive, upkeep.archive_after) = (vec![volume.into()], ByteSize::kib(8))
         });
         faults.spoil(&first, 100..101);
         cluster.devnet.start_node(id);

@@ -93,7 +93,10 @@ impl Unset {
     pub fn round(&mut self, log: &LogReader) -> Result<()> {
         while let Some(&first) = self.0.last() {
             if let Some(old) = folder_of(log, first).context(UNSEEN)? {
-                bail!("upkeep.archive is not set, and some are in {}, so keep it", old.display());
+                bail!(
+                    "upkeep.archive is not set to a folder of this node's own, and some are in {}, so keep it",
+                    old.display()
+                );
             }
             self.0.pop();
         }

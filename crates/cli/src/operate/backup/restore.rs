@@ -50,8 +50,8 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
     );
     let mut settings = source.settings.take();
     // The old cluster's files there have the names that the new one's would.
-    if let Some(archive) = settings.as_mut().and_then(|it| it.upkeep.archive.take()) {
-        say(format_args!("upkeep.archive was {}: give the new nodes another", archive.display()));
+    for archive in settings.iter_mut().flat_map(|it| it.upkeep.take_archives()) {
+        say(format_args!("upkeep.archive was {archive}: give the new nodes another"));
     }
     args.cluster.create(Origin::Backup(&Restoration {
         data: &data,

@@ -1,0 +1,54 @@
+//! The checkpoints of the state that an archive holds. One counts once a node other than its maker has
+//! read it back, and has found the state root of a checked block.
+
+use forewarn_types::{NodeId, tagged};
+
+use super::{Digest, Finding, SealId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct CheckpointId {
+    /// That of the job which made it.
+    #[n(0)]
+    pub step: u64,
+    #[n(1)]
+    pub block: u64,
+    /// Of all its objects.
+    #[n(2)]
+    pub bytes: u64,
+    #[cbor(n(3), with = "tagged::bytes")]
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Checkpoints {
+    #[n(0)]
+    pub newest: Option<CheckpointId>,
+    /// It gives way only to one that the archive's periods reach.
+    #[n(1)]
+    pub older: Option<CheckpointId>,
+    /// One that has yet to be read back, and its maker.
+    #[n(2)]
+    pub offer: Option<(CheckpointId, NodeId)>,
+    /// How many periods the archive held when the newest was recorded.
+    #[n(3)]
+    pub periods: u64,
+    /// When that was. Unix time, by the leader's clock.
+    #[n(4)]
+    pub at_ms: u64,
+}
+
+impl Checkpoints {
+    pub(super) fn note(&mut self, by: NodeId, finding: Finding, tip: SealId, at_ms: u64) {
+        match (finding, self.offer) {
+            (Finding::Made(id), None) => self.offer = Some((id, by)),
+            (Finding::Sound, Some((_, maker))) if maker == by => {}
+            (Finding::Sound, Some((id, _))) => {
+                let stays = |it: &CheckpointId| self.older.is_none() || it.block <= tip.last_block;
+                let older = self.newest.filter(stays).or(self.older);
+                *self =
+                    Self { newest: Some(id), older, offer: None, periods: tip.period + 1, at_ms };
+            }
+            _ => self.offer = None,
+        }
+    }
+}
