@@ -138,3 +138,20 @@ pub(crate) fn check(visit: &Visit, archive: &Archive, id: CheckpointId) -> Resul
         stored.position.block == id.block && logged == visit.source.logged(stored.position)?;
     is_ours.then_some(()).ok_or(Error::WrongState(id.block))
 }
+
+#[test]
+fn sound_objects_that_do_not_add_up_to_the_root_are_refused() {
+    let objects = std::sync::Arc::<crate::testing::Memory>::default();
+    let archive = Archive::reach(objects, "cluster", Raw([1; 16])).unwrap();
+    let read = |state_root| {
+        let logged = Logged { state_root, ..Logged::default() };
+        let bytes =
+            tagged::seal(MAGIC, &Checkpoint { stored: Stored::default(), logged, parts: vec![] });
+        let name = Object::of(&bytes).name(0, Kind::Checkpoint);
+        archive.write(&name, bytes.into()).unwrap();
+        let id = CheckpointId { step: 0, block: 0, bytes: 0, digest: name.digest };
+        Checkpoint::read(&archive, id, &|_| Ok(()), |_, _| ())
+    };
+    assert!(read(Lattice::default().digest().0).is_ok());
+    assert!(matches!(read([7; 32]), Err(Error::WrongState(0))));
+}

@@ -52,3 +52,21 @@ impl Checkpoints {
         }
     }
 }
+
+#[test]
+fn no_maker_confirms_its_own_and_one_that_the_periods_reach_is_kept() {
+    let (mut all, digest) = (Checkpoints::default(), [0; 32]);
+    for (block, last_block, older) in
+        [(5, 9, None), (15, 9, Some(5)), (25, 9, Some(5)), (35, 29, Some(25))]
+    {
+        let (id, tip) = (
+            CheckpointId { step: block, block, bytes: 1, digest },
+            SealId { period: 0, last_block, digest },
+        );
+        all.note(1, Finding::Made(id), tip, 0);
+        all.note(1, Finding::Sound, tip, 0);
+        assert_ne!(all.newest, Some(id));
+        all.note(2, Finding::Sound, tip, 0);
+        assert_eq!((all.newest, all.older.map(|it| it.block)), (Some(id), older));
+    }
+}
