@@ -160,9 +160,11 @@ fn a_restored_cluster_counts_on_nothing_that_the_old_one_archived() {
 
 #[test]
 fn a_volume_that_is_unmounted_between_two_looks_gets_no_history() {
-    let (mut world, _) = nine_nodes(1, true);
-    world.run_until(|it| it.safe_periods() == 2);
-    let bare = Vec::from_iter((0..9).map(|node| world.unmount(node, 0)));
-    world.run_for(TIMING.scrub);
-    assert!(bare.iter().all(|it| it.shelf().objects.len() == 1) && world.safe_periods() == 0);
+    let (mut world, stores) = nine_nodes(1, true);
+    world.ready_periods = 0;
+    world.run_until(World::is_settled);
+    stores[0].shelf().objects.clear();
+    world.ready_periods = PERIODS;
+    world.run_until(|_| !stores[0].shelf().objects.is_empty());
+    assert_eq!(Vec::from_iter(stores[0].shelf().objects.keys()), ["cluster/archive"]);
 }
