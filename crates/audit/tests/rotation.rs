@@ -792,3 +792,56 @@ fn a_former_leader_is_no_second_opinion_on_its_own_block() {
         (0..NODES).for_each(|id| replicas.await_halt(id, 1, ""));
     }
 }
+
+#[test]
+fn a_block_that_is_left_raises_the_alarm_until_it_is_checked() {
+    let mut replicas = Replicas::new();
+    replicas.commit_whole(SOUND);
+    await_that("the first is checked", || replicas.checked(0) == Some(1));
+    (1..NODES).for_each(|id| replicas.stop(id));
+    let left_at = Instant::now();
+    replicas.commit_whole(SOUND);
+    let is_behind = || {
+        let mut alarms = replicas.auditors[0].read().as_ref().unwrap().conditions();
+        alarms.any(|it| it.to_string().contains("behind: it has checked up to block 1 of 2"))
+    };
+    while !is_behind() {
+        assert!(left_at.elapsed() < Duration::from_secs(600), "no alarm");
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(left_at.elapsed() > Duration::from_secs(55));
+    (1..NODES).for_each(|id| replicas.start(id));
+    await_that("the alarm ends", || {
+        replicas.auditors[0].read().as_ref().unwrap().conditions().next().is_none()
+    });
+    assert_eq!(replicas.checked(0), Some(2));
+}
+
+#[test]
+fn a_new_leader_passes_no_wrong_block_deep_among_those_that_it_inherits() {
+    let (mut replicas, mut maker) = (Replicas::new(), TestChain::default());
+    let held = Vec::from_iter((1..=70).map(|number| {
+        let mistake = if number == 67 { MISTAKES[6].1 } else { SOUND };
+        let entry = seal(&mut maker, 0, [replicas.wallet.register(1, number)], mistake);
+        maker.commit_entries(&[entry]);
+        maker.ledger.head()
+    }));
+    // With the leader away, every vote is lost.
+    replicas.stop(0);
+    for id in (0..NODES).rev() {
+        if id == 0 {
+            replicas.start(0);
+        }
+        let auditor = replicas.auditors[usize::from(id)].read();
+        held.iter().for_each(|it| auditor.as_ref().unwrap().take(it, Arrival::Held, |_| vec![]));
+    }
+    let held = held.into_iter().map(Some).collect();
+    replicas.auditors[0].read().as_ref().unwrap().take_office(1, held, false);
+    loop {
+        match replicas.rulings.1.recv_timeout(Duration::from_secs(30)).unwrap() {
+            Payload::Pass { through: ..67 } => {}
+            Payload::Withdraw { kept: ..67 } => break,
+            ruling => panic!("{ruling:?}"),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+# An independent check of the tests that the redesigns replaced
+
+## The problem
+
+Six redesigns changed or deleted tests: the index, the split check, the start-up machine, the volume, passes, and clients' keys. A replaced
+test must be as strict as the old one. A tester, a model that wrote none of that code, checked each.
+
+It read both versions of each test that the authors listed. To find what they had not listed, it also compared the named tests of 0.4.0 (1,349)
+with those after the redesigns (1,562): which are gone, have moved, have fewer assertions, or are newly ignored. That would miss an unlisted
+assertion that was loosened in place. Of the unit tests that were deleted with their code, it read four, and judged the rest by their names.
+
+## Three were weaker, and are put back
+
+| What was lost | Put back as, in `crates/audit/tests/` |
+|---|---|
+| `a_turn_that_is_left_raises_the_alarm_until_it_is_taken` went with `rota.rs`. The alarm `audit-behind` stayed, and no test raised it | `rotation.rs`: `a_block_that_is_left_raises_the_alarm_until_it_is_checked`. It takes a minute, as the courier has no clock to set |
+| `a_false_posting_with_sound_checksums_is_found` moved into the index's crate, so it no longer ran `verify` or `replay`. `a_damaged_index_is_found` runs them, but a checksum alone passes it | `index.rs`: `a_false_or_missing_posting_with_sound_checksums_is_found` |
+| `turns_that_every_follower_missed…` hid a wrong block at 67 of 70. It now uses only 0.4.0's blocks, and that file's tests of today's blocks inherit just one | `rotation.rs`: `a_new_leader_passes_no_wrong_block_deep_among_those_that_it_inherits` |
+
+Each was seen to fail with a bug put in: an alarm after 5 s, a `verify` that ignores the index's verdict, and a leader that passes what it inherits.
+
+## The rest
+
+| Redesign | Test | Verdict |
+|---|---|---|
+| Index | `cut_unevenly`, with 9 KiB for 8 | As strict. The test needs one sound copy of each entry, and now asserts that there is one |
+| | `a_run_of_the_index_is_made_again` | As strict: the same sweep, on the file that took the postings' place |
+| | `a_store_without_postings_of_corrections…` | As strict. The one assertion that went was of its set-up |
+| | `…refused_until_it_is_widened` | The promise changed. It now demands exact values at all 36 blocks |
+| | `the_genesis_is_not_taken…` | The race went with `restore_history`. The value is asserted as before |
+| | The early release's store with no archive | Stricter: it was an expected failure |
+| | `a_value_is_never_seen_before_its_blocks_postings`, and the same assertion in `a_read_beside_the_applier_is_never_stale` (not listed) | **The same case, by a weaker method.** The order is now that of two calls in `Ledger::apply`. `reads_are_exact_while_blocks_are_applied` and `a_reader_misses_nothing_while_the_threads_work` race it on real threads, but nothing runs it under `shuttle`. Not put back |
+| | The store's other tests of postings | Their code is gone. `crates/index` counts the reads of an unknown hash, and bounds rewrites |
+| | Smaller memory budgets, and the manifest's digest | As strict. No bound was raised |
+| Split check | The other tests of `rota.rs`, `coverage.rs`, `cores.rs` and `examiner.rs` | Turns, rests and lent cores are gone. `check/tests/schedule.rs` has silent, slow and absent checkers, and blocks that are let by |
+| | `the_audit_keeps_up_on_a_follower_with_no_core_to_spare` | It was an expected failure. Checks can no longer fall behind receipts. No test bounds what they cost a busy follower |
+| | `a_replica_that_alone_disagrees…` | As strict: one wrong value, one block, the same alarms |
+| | `where_the_audit_began_is_saved_at_once` | Stricter: a second less, and it asserts the position |
+| | `nodes_that_have_lost_their_record…` | As strict. It asserts the halt, where the old one read a byte of the file |
+| | Three sweeps that delete `data/checked` | As strict. Otherwise the audit would find the block, and the sweep would not be tested |
+| | The two of a former leader | Stricter: both kinds of block |
+| Start-up | `mend`, `failures`, `early` and `record` | As strict. `mend` has a fake peer, so its two tests no longer cross a socket |
+| Volume | `read_faults.c` | Stricter: it intercepts two more calls |
+| Passes | Those that use `pass_unchecked` | As strict, for the halts that remain. `withdrawals.rs` has the same fault under default settings |
+| | `a_wrong_result_is_withdrawn…` | Stricter: it demands the right receipt and a replay, not an error |
+| | `a_corrupt_follower_withdraws…` | **Looser by itself:** the follower gets about 32 chances, not one. `a_replica_that_alone_disagrees…` still gives it only one, so it is left |
+| | Three that expect a withdrawal for a halt | As strict: each asserts the exact first ruling |
+| | `a_call_may_be_answered_once…` | Its wait is gone. `withdrawals.rs` asserts what each call gets |
+| | `a_payment_applied_twice_is_caught`, with checks off | As strict: it tests the simulation's judge |
+| | `replication/tests/cluster.rs` | The same assertions. Its blocks need no pass, so it does not test held ones |
+| Clients | `a_url_of_another_kind…` | The old refusal is gone. The new test also asserts that no key is shown |
+| | `--open` in three tests | The same assertions |
+
+## Runs on real processes
+
+The same tester tried to break the new promises, on a debug build and a saturated machine, so no time below means anything.
+The recorder's judge was changed in two places: a feed with a `fromBlock` may begin in the past, and a run with a planted bug may end with a withdrawal's alarms.
+
+| Nodes | Faults | Result |
+|---|---|---|
+| 9 | Kills, pauses, cuts, old and empty disks, late volumes and backups. Two nodes have `flipped-bit` | 4 withdrawals, no violation, and no other node blamed |
+| 9 | Blackouts, forced starts and old folders, with an archive | No violation |
+| 9 | Bad links, failing, hung and full disks, and changes of members. Three nodes have `flipped-bit` | 11 withdrawals, no violation, and no other node blamed |
+| 5 | Random contracts that create, destroy, and read the coinbase and block hashes, across withdrawals. Then a lost index, lost files of the log, a rejoin, and restores to the blocks around a withdrawal | 35,293 receipts, the same on every node. Every folder replays |
+| 5 | One node's index is spoilt 26 times, in nine ways, running and stopped | 13,640 right answers, and no false `null`, empty list or `nonce too low` |
+| 5 | Keys, roles and quotas by the manual, with bad input, old and empty disks, and restores | No removed or missing key got a result |
