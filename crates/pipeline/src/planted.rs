@@ -47,11 +47,14 @@ thread_local! {
     pub static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
 
-/// With `flipped-bit`, spoils the gas of one transaction in 64.
+/// With `flipped-bit`, spoils the gas of every 300th transaction that this process seals.
 #[cfg(feature = "planted-bugs")]
 pub(crate) fn flip_bit(mut all: Vec<forewarn_block::Unsealed>) -> Vec<forewarn_block::Unsealed> {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    static SEALED: AtomicU64 = AtomicU64::new(1);
     if forewarn_types::planted("flipped-bit") {
-        all.iter_mut().filter(|it| it.hash[0] < 4).for_each(|it| it.outcome.gas_used ^= 1);
+        let hit = all.iter_mut().filter(|_| SEALED.fetch_add(1, Relaxed).is_multiple_of(300));
+        hit.for_each(|it| it.outcome.gas_used ^= 1);
     }
     all
 }
