@@ -136,8 +136,13 @@ mod planted {
     /// That node's own reads are wrong until it leaves, which it may do before it makes a wrong block.
     #[test]
     fn no_block_has_a_leaders_stale_fill_or_wrong_store() {
-        let excused =
-            ["exact-reads", "calls-see-their-block", "batch-reads-one-block", "comes-back"];
+        let excused = [
+            "exact-reads",
+            "calls-see-their-block",
+            "batch-reads-one-block",
+            "pending-covers-receipts",
+            "comes-back",
+        ];
         std::thread::scope(|scope| {
             for bug in ["stale-fill", "wrong-store"] {
                 scope.spawn(move || println!("{bug}: {} withdrawals", withdrawals(bug, &excused)));

@@ -196,3 +196,18 @@ fn after_a_forced_start_a_wrong_block_halts_the_cluster_until_an_operator_gives_
     devnet.client(0).send(&payment);
     assert_history(&devnet, &SOUND, 0..=1);
 }
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn a_maker_that_was_down_when_its_block_was_withdrawn_examines_its_store_on_its_return() {
+    let mut devnet = led_by_one_with("no-withdrawal", &[PAYEE]);
+    let raw = json!([alloy_primitives::hex::encode_prefixed(Wallet::new(0).pay(PAYEE, 1)), 3000]);
+    devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw).unwrap_err();
+    await_alarm(&devnet, FAULTY, "checks-stalled");
+    devnet.end_node(FAULTY, Signal::KILL);
+    await_alarm(&devnet, 0, "block-withdrawn");
+    assert!(devnet.problems().contains("node 2 computed a wrong result"));
+    devnet.start_node(FAULTY);
+    await_alarm(&devnet, FAULTY, "replica-damaged");
+    assert_history(&devnet, &SOUND, [0]);
+}

@@ -130,8 +130,12 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         if matches!(entry.payload, Payload::Command(_)) {
             auditor.after_order();
         }
-        if matches!(entry.payload, Payload::Withdraw { .. }) && caught_up.load(Ordering::Relaxed) {
-            auditor.after_withdrawal(ledger.entry_id(next).term)?;
+        if let Payload::Withdraw { .. } = entry.payload {
+            // The payments need none of them, so a damaged log is not waited for.
+            let read = |index| replica.log.entries(index, 1).ok()?.pop();
+            let void: Option<Vec<_>> = (next..entry.id.index).map(read).collect();
+            auditor
+                .after_withdrawal(&void.unwrap_or_default(), caught_up.load(Ordering::Relaxed))?;
         }
         if block.is_some_and(|block| block.correction().is_some()) {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.

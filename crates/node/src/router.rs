@@ -135,8 +135,8 @@ impl Cluster for Term {
         #[cfg(feature = "planted-bugs")]
         let bytes = crate::planted::garble(block, bytes);
         // If it is refused, the applier is about to hear that the term is over.
-        if self.replication.propose(self.term, block.number(), bytes.clone()) {
-            self.auditor.proposed(self.term, block, bytes);
+        if self.replication.propose(self.term, block.number(), bytes) {
+            self.auditor.proposed(self.term, block);
         }
     }
 

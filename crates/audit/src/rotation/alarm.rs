@@ -17,7 +17,7 @@ pub enum Alarm {
     #[error("commits are halted until `forewarn clear-halt`, because two followers found that {0}")]
     Halted(Difference),
     #[error(
-        "this replica is damaged: it found that {0}, and a second follower did not; stop it, empty \
+        "this replica is damaged: two other nodes contradict it ({0}); stop it, empty \
          its data folder, and start it to rejoin"
     )]
     Damaged(Difference),

@@ -3,7 +3,7 @@
 //! ```text
 //! halted-N     two followers found block N wrong
 //! accepted-N   an operator has accepted the chain up to block N
-//! damaged-N    this replica found block N wrong, and a second follower did not
+//! damaged-N    two other nodes contradicted this replica about block N
 //! ```
 //!
 //! A file holds only words for the alarm: the magic "FWFINDNG", version 1, the text, and the BLAKE3

@@ -50,8 +50,8 @@ use forewarn_cluster::Command;
 use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
-use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, NodeId};
 pub use message::Message;
 pub use retirements::inherit_retirements;
 pub use shares::Arrival;
@@ -159,7 +159,7 @@ impl Auditor {
             Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
         let lookout = Lookout::new(errands.clone(), contradictions);
         let teller = Teller::new(desk.clone(), cluster.clone(), events.clone());
-        let withdrawals = Withdrawals::new(ledger.clone(), recall.clone(), events.clone());
+        let withdrawals = Withdrawals::new(id, ledger.clone(), recall.clone(), events.clone());
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
@@ -256,8 +256,8 @@ impl Auditor {
     }
 
     /// This node has appended its next block.
-    pub fn proposed(&self, term: u64, block: &Arc<Block>, bytes: Bytes) {
-        self.withdrawals.note_made(term, block.hash, bytes);
+    pub fn proposed(&self, term: u64, block: &Arc<Block>) {
+        self.withdrawals.made_in.store(term, Ordering::Relaxed);
         let _ = self.notes.send(Note::Proposed { term, block: block.clone() });
     }
 
@@ -276,11 +276,11 @@ impl Auditor {
         self.desk.withdraw();
     }
 
-    /// Call on the applier's thread, once it has applied a withdrawal of blocks of `term`. If they were
+    /// Call on the applier's thread, once it has applied the withdrawal of these entries. If they were
     /// this node's, it examines itself meanwhile. After an error the process must end.
-    pub fn after_withdrawal(&self, term: u64) -> Result<()> {
+    pub fn after_withdrawal(&self, void: &[Entry], is_news: bool) -> Result<()> {
         self.desk.withdraw();
-        self.withdrawals.take(term)
+        self.withdrawals.take(void, is_news)
     }
 
     /// The block up to which the cluster has no share left to check, if this node has heard. It is applied.
@@ -298,7 +298,6 @@ impl Auditor {
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        self.withdrawals.note_applied(block);
         // The leader even in a halt, which a follower may raise before the leader has applied the block.
         let is_leader = self.cluster.leader() == Some(self.id);
         if self.desk.is_on() && (is_leader || self.alarm.borrow().is_none()) {

@@ -7,20 +7,20 @@
 //! | None, but its cache contradicts its store | Its memory | Ends, to be started again |
 //! | None at all | Its store | Holds itself damaged |
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use bytes::Bytes;
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::{Lineage, Subject, Window, check_header};
 use forewarn_disk::Priority;
 use forewarn_evm::{Machine, Mismatch, StateView, Unavailable};
 use forewarn_ledger::{Ledger, Overlay};
-use forewarn_types::alarm::Alarm;
-use forewarn_types::{Key, Value, alarm};
+use forewarn_types::alarm::{Alarm, Code};
+use forewarn_types::{Entry, Key, NodeId, Payload, Value, alarm};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
@@ -35,74 +35,74 @@ use crate::{Difference, Error, Result};
 const ALARM_PERIOD: Duration = Duration::from_secs(15 * 60);
 
 pub(super) struct Withdrawals {
+    id: NodeId,
     ledger: Ledger,
     recall: Arc<Recall>,
     events: Sender<Event>,
-    /// The blocks that this process has proposed, with their terms and hashes, until the ledger has their numbers.
-    made: Mutex<VecDeque<(u64, B256, Bytes)>>,
-    /// When the last came, and its first block. And the same for the last of this node's own.
-    last: Mutex<[Option<(Instant, u64)>; 2]>,
+    /// The last term in which this process made a block.
+    pub made_in: AtomicU64,
+    /// When each was raised.
+    alarms: Mutex<BTreeMap<Code, (Instant, Alarm)>>,
     count: Counter,
 }
 
 impl Withdrawals {
-    pub fn new(ledger: Ledger, recall: Arc<Recall>, events: Sender<Event>) -> Self {
-        let ((made, last), count) = (<_>::default(), counter!("forewarn_withdrawals_total"));
-        Self { ledger, recall, events, made, last, count }
+    pub fn new(id: NodeId, ledger: Ledger, recall: Arc<Recall>, events: Sender<Event>) -> Self {
+        let ((made_in, alarms), count) = (<_>::default(), counter!("forewarn_withdrawals_total"));
+        Self { id, ledger, recall, events, made_in, alarms, count }
     }
 
-    pub fn note_made(&self, term: u64, hash: B256, bytes: Bytes) {
-        self.made.lock().push_back((term, hash, bytes));
-    }
-
-    /// `block` is about to be applied. If it is a rival's, none of this node's will be.
-    pub fn note_applied(&self, block: &Block) {
-        let mut made = self.made.lock();
-        if made.pop_front().is_some_and(|(_, hash, _)| hash != block.hash) {
-            made.clear();
+    /// The ledger has just applied the withdrawal of these entries, and applies nothing during the call. One
+    /// that a node meets while it catches up may be long past, so it `is_news` only afterwards.
+    pub fn take(&self, void: &[Entry], is_news: bool) -> Result<()> {
+        let decode = |entry: &Entry| match &entry.payload {
+            Payload::Block { number, bytes } => Some(self.ledger.decode(*number, bytes).ok()),
+            _ => None,
+        };
+        let mut blocks = void.iter().filter_map(decode).peekable();
+        // All are of one term, since a leader makes no block while any other's is held.
+        let is_this_runs = void.first().is_some_and(|it| it.id.term == self.made_in.load(Relaxed));
+        let named = blocks.peek().and_then(|it| Some(it.as_ref()?.shares.as_ref()?.maker));
+        let maker = is_this_runs.then_some(self.id).or(named);
+        if is_news {
+            self.announce(maker);
         }
-    }
-
-    /// The ledger has just applied a withdrawal, and applies nothing during the call. The blocks were of `term`.
-    pub fn take(&self, term: u64) -> Result<()> {
-        let (number, made) =
-            (self.ledger.head_number() + 1, std::mem::take(&mut *self.made.lock()));
-        tracing::error!(
-            "the blocks from {number} on are withdrawn, and their transactions run again"
-        );
-        self.count.increment(1);
-        let own = Vec::from_iter(made.into_iter().filter(|it| it.0 == term).map(|it| it.2));
-        let is_own = !own.is_empty();
-        self.last.lock()[..=usize::from(is_own)].fill(Some((Instant::now(), number)));
-        if is_own { self.examine(number, &own) } else { Ok(()) }
-    }
-
-    pub fn alarms(&self) -> impl Iterator<Item = Alarm> + use<> {
-        let [any, own] =
-            self.last.lock().map(|last| last.filter(|(at, _)| at.elapsed() < ALARM_PERIOD));
-        let any = any.map(|(_, block)| {
-            alarm!(
-                BlockWithdrawn,
-                "a wrong result was found, and the blocks from {} on were made again. No client saw it",
-                block
-            )
-        });
-        let own = own.map(|(_, block)| {
-            alarm!(
-                MadeWrongBlock,
-                "this node made the blocks from {} on that were withdrawn",
-                block
-            )
-        });
-        any.into_iter().chain(own)
-    }
-
-    fn examine(&self, first: u64, made: &[Bytes]) -> Result<()> {
-        let made = (first..).zip(made).map(|(number, bytes)| self.ledger.decode(number, bytes));
-        let Ok(made) = &made.collect::<Result<Vec<_>, _>>() else {
+        if maker != Some(self.id) {
+            return Ok(());
+        }
+        let Some(made) = blocks.collect::<Option<Vec<_>>>() else {
             tracing::error!("this node sealed a block that does not decode");
             return Ok(());
         };
+        self.examine(&made, is_this_runs)
+    }
+
+    fn announce(&self, maker: Option<NodeId>) {
+        let first = self.ledger.head_number() + 1;
+        tracing::error!(maker, "the blocks from {first} on are withdrawn, and are made again");
+        self.count.increment(1);
+        let any = match maker {
+            Some(maker) => alarm!(
+                BlockWithdrawn,
+                "node {} computed a wrong result, so the blocks from {} on were made again. No client saw it",
+                maker,
+                first
+            ),
+            None => alarm!(BlockWithdrawn, "block {} cannot be read, and was made again", first),
+        };
+        let own = alarm!(MadeWrongBlock, "this node's blocks from {} on were withdrawn", first);
+        let (now, mut alarms) = (Instant::now(), self.alarms.lock());
+        alarms.insert(Code::BlockWithdrawn, (now, any));
+        alarms.extend((maker == Some(self.id)).then_some((Code::MadeWrongBlock, (now, own))));
+    }
+
+    pub fn alarms(&self) -> Vec<Alarm> {
+        let mut alarms = self.alarms.lock();
+        alarms.retain(|_, (at, _)| at.elapsed() < ALARM_PERIOD);
+        alarms.values().map(|(_, alarm)| alarm.clone()).collect()
+    }
+
+    fn examine(&self, made: &[Arc<Block>], is_this_runs: bool) -> Result<()> {
         let (ledger, first) = (&self.ledger, &made[0]);
         let alone = Lineage::alone(first.clone());
         let before = || Before::new(ledger, &alone, Priority::Needed);
@@ -116,6 +116,8 @@ impl Withdrawals {
                 .and_then(|()| roots.check(ledger, &lineage));
             match state.before.was_exact().map_err(Error::from).and(found) {
                 Ok(()) => overlay.apply(block.writes.to_vec()),
+                // The fault may have been in the memory of an earlier run.
+                Err(Error::Difference(_)) if !is_this_runs => return Ok(()),
                 Err(Error::Difference(difference)) => {
                     tracing::error!("this node's state is sound, and by it too {difference}");
                     let suspects = suspects(&mut machine, overlay, block).into_iter();
@@ -138,8 +140,7 @@ impl Withdrawals {
                 format!("this node's memory contradicts its store at {key:?}: start it again");
             return Err(Difference::of(first, what).into());
         }
-        let what =
-            "two checkers found it or a later one wrong, and this node's state gives its results";
+        let what = "it was withdrawn, though it is right by this node's state";
         let _ = self.events.send(Event::Refuted(Difference::of(first, what)));
         Ok(())
     }

@@ -294,7 +294,9 @@ impl Courier {
         if self.steps.is_multiple_of(SECOND_STEPS) {
             self.heads.tick(head);
         }
-        let is_behind = self.heads.is_behind(through);
+        let is_behind = self.heads.is_behind(through)
+            // One with shares has passed, though no leader may have said so.
+            && !matches!(self.desk.ledger.block(through + 1), Ok(Some(it)) if it.shares.is_some());
         let warning = (is_behind && !has_alarm && self.desk.is_on()).then(|| {
             alarm!(
                 AuditBehind,
