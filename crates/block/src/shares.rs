@@ -31,7 +31,13 @@ impl Shares {
         };
         let stand_in = in_turn(number);
         origins.iter_mut().filter(|origin| **origin == maker).for_each(|it| *it = stand_in);
-        Self { maker, roots: in_turn(number / ROOTS_TURN_BLOCKS), checkers: origins }
+        // By lot, so that the roots stay where they are while other followers come and go.
+        let lot = |id: &NodeId| {
+            let mix = |it: u64| it.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+            mix(mix(mix(number / ROOTS_TURN_BLOCKS).wrapping_mul(2 * u64::from(*id) + 1)))
+        };
+        let roots = followers.iter().copied().min_by_key(lot).unwrap_or(maker);
+        Self { maker, roots, checkers: origins }
     }
 
     /// Each share once, by the checker that it names.

@@ -4,6 +4,10 @@
 //! falls silent, declines, finds a difference, takes too long, or was away when the block came. So
 //! nobody owes anything after an absence.
 //!
+//! A stand-in lacks the values, so it costs several times the check. While clients wait, patience is short,
+//! and standing in for every late share would make a busy cluster busier for good. So such a *race* is run only
+//! while most nodes keep up, by one that does, and out of a budget.
+//!
 //! **Safety** does not depend on who was asked, or on any timing. A share ends with a pass from any node
 //! but its block's maker, for that very block by its hash. So a schedule needs no disk: the next leader
 //! starts from the furthest position that anybody has heard of, and the checkers repeat their votes.
@@ -26,6 +30,14 @@ const EARLY_VOTES_MAX: usize = 1 << 18;
 const WATCHED_MAX: usize = 1024;
 /// Of one stand-in at once. It lacks the values, so each costs it several times what its own do.
 const ORDERS_MAX: usize = 16;
+/// This many shares earn one race: about one follower's part.
+const SHARES_PER_RACE: usize = 8;
+/// Enough for all that four followers leave when they freeze.
+const RACES_SAVED_MAX: usize = 64;
+/// A share that is this late gets a stand-in in any case, since a message may have been lost.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
+/// So many of a share's stand-ins get twice as long as the last, in case it is the share that is slow.
+const DOUBLINGS_MAX: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -47,8 +59,8 @@ pub struct Schedule {
     peers: BTreeMap<NodeId, Peer>,
     /// Stands for a node that has yet to report.
     unheard: Peer,
-    /// So many of a share's stand-ins get twice as long as the last, in case it is the share that is slow.
-    doublings: u32,
+    /// The budget for races, in shares. `None` if nobody waits, and every late share gets a stand-in.
+    credit: Option<usize>,
 }
 
 /// A share that has not passed.
@@ -77,13 +89,14 @@ impl Schedule {
     pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
         let (blocks, passed, left, early, peers, slow_until) = Default::default();
         let unheard = Peer { present_until: now + timing.silence, first: 0, last: 0, slow_until };
-        Self { timing, checked, blocks, passed, left, early, peers, unheard, doublings: 0 }
+        Self { timing, checked, blocks, passed, left, early, peers, unheard, credit: None }
     }
 
     /// For blocks that clients wait for: a node that has yet to report is absent.
     pub(crate) fn for_held(checked: Checked, timing: Timing) -> Self {
         let mut schedule = Self::new(checked, timing, Duration::ZERO);
-        (schedule.unheard.present_until, schedule.doublings) = (Duration::ZERO, 3);
+        schedule.unheard.present_until = Duration::ZERO;
+        schedule.credit = Some(RACES_SAVED_MAX * SHARES_PER_RACE);
         schedule
     }
 
@@ -135,6 +148,7 @@ impl Schedule {
         let holders = shares.map_or(vec![None], |it| it.all().into_iter().map(Some).collect());
         for named in holders.into_iter().filter(|_| is_drawn) {
             let (holder, (differed, declined)) = (named.filter(|_| named != maker), <_>::default());
+            self.credit = self.credit.map(|it| (it + 1).min(RACES_SAVED_MAX * SHARES_PER_RACE));
             let task = Task { block, part: named.map_or(Part::Whole, Part::Share) };
             self.left.insert(task, Left { maker, holder, orders: 0, due, differed, declined });
         }
@@ -243,12 +257,19 @@ impl Schedule {
             self.review(task, left, followers, now);
             left.holder.inspect(|it| loads[usize::from(*it)] += usize::from(left.orders > 0));
         }
+        let present = || followers.iter().filter(|id| self.is_present(**id, now));
+        let most_keep_up =
+            2 * present().filter(|id| self.is_fit(**id, now)).count() > present().count();
         for (task, left) in left.iter_mut().take(WATCHED_MAX) {
-            if left.holder.is_some() || self.is_wrong(left, now) {
+            let is_race = left.holder.is_some();
+            let may_race = most_keep_up && self.credit >= Some(SHARES_PER_RACE);
+            if is_race && !(may_race && self.is_late(left, now)) || self.is_wrong(left, now) {
                 continue;
             }
             let able = followers.iter().copied().filter(|id| {
-                let is_out = left.differed.contains(id) || left.declined.contains(id);
+                let is_out = left.differed.contains(id)
+                    || left.declined.contains(id)
+                    || is_race && (left.holder == Some(*id) || !self.is_fit(*id, now));
                 let has_block = self.peer(*id).last >= task.block.number;
                 left.maker != Some(*id) && !is_out && has_block && self.is_present(*id, now)
             });
@@ -256,8 +277,9 @@ impl Schedule {
                 able.min_by_key(|id| (self.peer(*id).slow_until.max(now), loads[*id as usize]));
             if let Some(stand_in) = best.filter(|id| loads[usize::from(*id)] < ORDERS_MAX) {
                 loads[usize::from(stand_in)] += 1;
-                left.due =
-                    now + self.timing.stand_in_patience * (1 << left.orders.min(self.doublings));
+                self.credit = self.credit.map(|it| it - usize::from(is_race) * SHARES_PER_RACE);
+                let doublings = self.credit.map_or(0, |_| left.orders.min(DOUBLINGS_MAX));
+                left.due = now + self.timing.stand_in_patience * (1 << doublings);
                 (left.holder, left.orders) = (Some(stand_in), left.orders.saturating_add(1));
                 orders.push((stand_in, *task));
             }
@@ -273,16 +295,19 @@ impl Schedule {
             left.declined.clear();
         }
         let Some(holder) = left.holder else { return };
-        let Peer { first, slow_until, .. } = self.peer(holder);
-        let is_better = |id: &NodeId| left.maker != Some(*id) && self.is_fit(*id, now);
-        let is_unlikely = left.orders == 0
-            && (task.block.number < first || now < slow_until && followers.iter().any(is_better));
-        if is_unlikely || !followers.contains(&holder) || !self.is_present(holder, now) {
+        let was_away = left.orders == 0 && task.block.number < self.peer(holder).first;
+        if was_away || !followers.contains(&holder) || !self.is_present(holder, now) {
             left.holder = None;
         } else if is_overdue {
             let slow_until = now + self.timing.stand_in_patience.max(self.timing.silence);
             self.peers.insert(holder, Peer { slow_until, ..self.peer(holder) });
-            left.holder = None;
+            left.holder.take_if(|_| self.credit.is_none() || now >= left.due + LATENESS_MAX);
         }
+    }
+
+    /// A holder that has lately been slow gets less time.
+    fn is_late(&self, left: &Left, now: Duration) -> bool {
+        let is_slow = left.holder.is_some_and(|holder| now < self.peer(holder).slow_until);
+        left.due <= now + self.timing.patience * u32::from(is_slow) / 2
     }
 }

@@ -14,10 +14,9 @@ use forewarn_types::{NodeId, planted};
 
 use crate::{Checked, Mark, Part, Report, Schedule, Task, Timing, Verdict};
 
-/// A checker has this many times as long as half of all shares take, within the bounds below. A stand-in
-/// only races it, so being too quick costs CPU and nothing else.
+/// A checker has this many times as long as half of all shares take, within the bounds below.
 const PATIENCE_MEDIANS: u32 = 4;
-const PATIENCE_MIN: Duration = Duration::from_millis(20);
+const PATIENCE_MIN: Duration = Duration::from_millis(40);
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// A stand-in must first read the values.
 const STAND_IN_PATIENCES: u32 = 2;
