@@ -558,10 +558,12 @@ fn a_wrong_old_balance_in_a_plain_transfer_of_a_sound_leader_halts_every_node_an
 #[test]
 fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
     let mut replicas = Replicas::new();
-    // A check takes a value that a recent block wrote from that block, so this one writes another.
-    replicas.commit_calls([Wallet::new(1).register(2, 1)], SOUND);
+    replicas.commit(SOUND);
+    // These replicas apply a block without waiting for its check, so the damage is where it does not write.
     let ledger = &replicas.chains[3].ledger;
-    let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::MAX) };
+    let account = ledger.at(0).unwrap().value(&Key::Account(REGISTER)).unwrap().account();
+    let [_, (_, stop)] = contract(REGISTER, &[0]);
+    let rot = Write { key: Key::Code(account.code_hash), old: Value::Absent, new: stop };
     ledger.state().apply(ledger.position(), &[rot]).unwrap();
     replicas.commit(SOUND);
 

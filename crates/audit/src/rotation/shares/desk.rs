@@ -266,7 +266,16 @@ impl Desk {
 
     fn queue(&self, job: &Arc<Job>, lane: Lane, work: Work) {
         job.pieces_left.fetch_add(1, Relaxed);
+        let is_stand_in = job.is_late && matches!(lane, Lane::Ordinary | Lane::Roots);
+        let lane = if is_stand_in { Lane::StandIn } else { lane };
         self.queues[lane as usize].push(Piece { job: job.clone(), work });
+    }
+
+    /// Whether a share's block has passed without it, and the node has better things to do. To go on would
+    /// take searches of history, and make it late for the next block too. An idle node does go on with its own
+    /// share, which may show that it is damaged.
+    pub(super) fn is_moot(&self, job: &Job) -> bool {
+        self.ledger.head_number() >= job.task.block.number + u64::from(!job.is_late)
     }
 
     pub(super) fn take_finished(&self) -> Vec<(Task, Outcome)> {

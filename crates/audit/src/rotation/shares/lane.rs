@@ -14,24 +14,43 @@ pub enum Lane {
     Costly,
     /// One thread, which carries the lattice from block to block.
     Roots,
+    /// Other followers' shares. They lack their values, and must not make this node late with its own.
+    StandIn,
     /// Whole blocks that are applied already. These mostly wait for the disk.
     Late,
 }
 
 impl Lane {
-    pub const ALL: [Self; 4] = [Self::Ordinary, Self::Costly, Self::Roots, Self::Late];
+    pub const ALL: [Self; 5] =
+        [Self::Ordinary, Self::Costly, Self::Roots, Self::StandIn, Self::Late];
 
+    /// A piece without hints mostly waits for the disk, so there are more threads than a lane keeps busy.
     pub fn threads(self) -> (&'static str, usize) {
-        [("check", 4), ("check-costly", 4), ("check-roots", 1), ("check-late", 6)][self as usize]
+        match self {
+            Self::Ordinary => ("check", 8),
+            Self::Costly => ("check-costly", 4),
+            Self::Roots => ("check-roots", 1),
+            Self::StandIn => ("check-stand-in", 6),
+            Self::Late => ("check-late", 4),
+        }
     }
 
     /// An answer waits for its check, and can do without its hint. So checks go before hinters.
     pub(super) fn niceness(self) -> Niceness {
-        [Niceness::Api, Niceness::Costly, Niceness::Api, Niceness::Upkeep][self as usize]
+        match self {
+            Self::Ordinary | Self::Roots => Niceness::Api,
+            Self::StandIn => Niceness::Ordinary,
+            Self::Costly => Niceness::Costly,
+            Self::Late => Niceness::Upkeep,
+        }
     }
 
     pub(super) fn priority(self) -> Priority {
-        [Priority::Needed, Priority::Guess, Priority::Guess, Priority::Audit][self as usize]
+        match self {
+            Self::Ordinary | Self::Roots | Self::StandIn => Priority::Needed,
+            Self::Costly => Priority::Guess,
+            Self::Late => Priority::Audit,
+        }
     }
 }
 
@@ -57,10 +76,6 @@ impl<T> Queue<T> {
         let sleeper = inner.asleep.pop();
         drop(inner);
         sleeper.inspect(Thread::unpark);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().items.is_empty()
     }
 
     /// Waits for an item. `None` once it is closed.

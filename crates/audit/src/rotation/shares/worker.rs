@@ -91,6 +91,9 @@ impl Worker {
     fn check(&mut self, job: &Job, work: Work) -> Result<Outcome, Error> {
         let (ledger, block) = (&self.desk.ledger, job.lineage.block());
         match work {
+            Work::Transactions(_) | Work::Roots if self.desk.is_moot(job) => {
+                return Ok(Outcome::Declined);
+            }
             Work::Transactions(wanted) => {
                 return self.check_transactions(job, wanted);
             }
@@ -114,19 +117,11 @@ impl Worker {
 
     fn check_transactions(
         &mut self,
-        Job { lineage, .. }: &Job,
+        job: &Job,
         wanted: Vec<(usize, Option<Groundwork>)>,
     ) -> Result<Outcome, Error> {
         let ledger = &self.desk.ledger;
-        // A block that is applied has passed, so a stand-in was quicker. Going on would take searches of
-        // history, and make this node late for the next block too.
-        let is_moot = || {
-            ledger.head_number() >= lineage.block().number()
-                && !self.desk.queues[self.lane as usize].is_empty()
-        };
-        if is_moot() {
-            return Ok(Outcome::Declined);
-        }
+        let (lineage, is_moot) = (&job.lineage, || self.desk.is_moot(job));
         let hinted = wanted.iter().filter_map(|it| it.1.as_ref()?.reads.as_ref()).count();
         self.checked[0].increment((wanted.len() - hinted) as u64);
         self.checked[1].increment(hinted as u64);
