@@ -3,6 +3,7 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
+mod absence;
 mod members;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use self::absence::Absence;
 use self::members::Change;
 pub(super) use self::members::SPARE_SEATS;
 use super::COMEBACK;
@@ -89,6 +91,7 @@ enum Health {
 pub(super) struct Injector {
     pub nodes: Vec<Node>,
     health: Vec<Health>,
+    absences: Vec<Absence>,
     leader: Option<usize>,
     /// How many members there were at the start.
     founders: usize,
@@ -122,6 +125,7 @@ impl Injector {
         let health = (0..nodes.len()).map(health).collect();
         let random = SmallRng::seed_from_u64(!seed);
         let mut injector = Self {
+            absences: vec![Absence::default(); nodes.len()],
             nodes,
             health,
             leader: None,
@@ -168,6 +172,10 @@ impl Injector {
         self.tolerated().saturating_sub(self.all_but(&self.serving()).len())
     }
 
+    fn serving_after_long_absence(&self) -> usize {
+        self.serving().into_iter().filter(|&at| self.absences[at].is_long(Instant::now())).count()
+    }
+
     async fn strike(&mut self, kind: Kind) -> Result<()> {
         if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {
             self.finish_change().await?;
@@ -183,6 +191,9 @@ impl Injector {
             _ => [1, 1, 1, 2, 2, 3, 4, 4][self.random.random_range(0..8)].min(self.tolerated()),
         };
         self.await_room(count).await?;
+        if kind == Kind::Blackout {
+            self.wait_for(|it| it.room() >= count + it.serving_after_long_absence()).await?;
+        }
         let victims = self.choose(kind, count);
         let held = Duration::from_millis(self.random.random_range(match kind {
             Kind::Stall => 20..600,
@@ -320,8 +331,12 @@ impl Injector {
     }
 
     async fn await_room(&mut self, count: usize) -> Result<()> {
+        self.wait_for(|it| it.room() >= count).await
+    }
+
+    async fn wait_for(&mut self, are_back: impl Fn(&Self) -> bool) -> Result<()> {
         let deadline = Instant::now() + COMEBACK;
-        while self.room() < count {
+        while !are_back(self) {
             if Instant::now() > deadline {
                 let absent = self.all_but(&self.serving());
                 bail!("nodes {absent:?} did not come back within {} s", COMEBACK.as_secs());
@@ -333,9 +348,10 @@ impl Injector {
 
     /// Undoes the faults whose time is up, and sees who serves and who leads.
     async fn tend(&mut self) -> Result<()> {
-        #[derive(Deserialize)]
+        #[derive(Clone, Copy, Deserialize)]
         struct Status {
             role: Role,
+            head: u64,
         }
         self.tend_change()?;
         for (id, (node, health)) in self.nodes.iter_mut().zip(&mut self.health).enumerate() {
@@ -358,14 +374,23 @@ impl Injector {
         }
         self.apply_cuts();
         let call = [("forewarn_status", json!([]))];
-        let role = async |at: usize| {
+        let status = async |at: usize| {
             if matches!(self.health[at], Health::Struck { .. } | Health::Vacant) {
                 return None;
             }
             let status = timeout(STATUS_TIMEOUT, self.ports.results::<Status>(at, &call)).await;
-            Some(status.ok()??.1[0].role)
+            Some(status.ok()??.1[0])
         };
-        let roles = join_all((0..self.nodes.len()).map(role)).await;
+        let statuses = join_all((0..self.nodes.len()).map(status)).await;
+        let best = statuses.iter().flatten().map(|it| it.head).max().unwrap_or(0);
+        for (at, absence) in self.absences.iter_mut().enumerate() {
+            match (&self.health[at], statuses[at]) {
+                (Health::Struck { .. }, _) => absence.note_fault(Instant::now()),
+                (_, Some(status)) => absence.note_head(status.head, best, Instant::now()),
+                _ => {}
+            }
+        }
+        let roles = Vec::from_iter(statuses.iter().map(|status| status.map(|it| it.role)));
         self.leader = roles.iter().position(|&role| role == Some(Role::Leader));
         for ((health, role), node) in self.health.iter_mut().zip(roles).zip(&self.nodes) {
             match role {
