@@ -148,6 +148,7 @@ has_seaweedfs() {
 
 need_clients() {
     need_haproxy
+    need_packages openssl
     need_python tests/clients/requirements.txt
     [[ -n ${CHROMIUM:-} ]] || command -v chromium >/dev/null || need_packages chromium
     need_npm_packages tests/clients --ignore-scripts

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
 use forewarn_config::FolderLock;
-use harness::{Devnet, Ports, Signal, Wallet, eventually, fails, succeeds};
-use rustix::process::test_kill_process;
+use harness::{Devnet, Ports, Process, Signal, Wallet, eventually, fails, succeeds};
 use serde_json::json;
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -26,10 +25,10 @@ fn a_payment_survives_reopening_and_the_stopped_nodes_check_out() {
     }
     assert!(fails(&mut devnet.command(&["devnet"])).contains("in use"));
 
-    let pids: Vec<_> = devnet.ids().into_iter().map(|id| devnet.pid(id)).collect();
+    let nodes: Vec<_> = devnet.ids().into_iter().map(|id| Process::new(devnet.pid(id))).collect();
     devnet.signal(4, Signal::STOP);
     devnet.stop();
-    assert!(pids.into_iter().all(|pid| test_kill_process(pid).is_err()));
+    assert!(nodes.iter().all(Process::is_gone));
     assert!(!devnet.dir().join("cluster.json").exists());
     for command in ["replay", "verify"] {
         succeeds(&mut devnet.node_command(1, &[command]));

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 mod ports;
+mod process;
 mod wrong;
 
 use std::collections::HashMap;
@@ -16,11 +17,12 @@ use alloy_primitives::{Address, U256, hex};
 use forewarn_bench::FakeClock;
 pub use forewarn_ledger::testing::Wallet;
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process, test_kill_process};
+use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub use self::ports::Ports;
+pub use self::process::Process;
 
 /// Generous, because tests must pass on two busy cores. Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -90,7 +92,7 @@ pub fn write_genesis(path: &Path) {
 pub struct Devnet {
     supervisor: Option<Child>,
     /// As `cluster.json` listed them.
-    pids: HashMap<u8, Pid>,
+    processes: HashMap<u8, Process>,
     /// The nodes that the test started itself.
     restarted: HashMap<u8, Child>,
     clocks: HashMap<u8, FakeClock>,
@@ -123,7 +125,7 @@ impl Devnet {
     pub fn unstarted() -> Self {
         Self {
             supervisor: None,
-            pids: HashMap::new(),
+            processes: HashMap::new(),
             restarted: HashMap::new(),
             clocks: HashMap::new(),
             ports: Ports::take(),
@@ -149,10 +151,10 @@ impl Devnet {
         let entry = |node: &Value| {
             (
                 node["id"].as_u64().unwrap() as u8,
-                Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(),
+                Process::new(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()),
             )
         };
-        self.pids = listing["nodes"].as_array().unwrap().iter().map(entry).collect();
+        self.processes = listing["nodes"].as_array().unwrap().iter().map(entry).collect();
     }
 
     /// Stops every node in good order.
@@ -169,7 +171,7 @@ impl Devnet {
         for child in &mut children {
             eventually("a process stops", || child.try_wait().unwrap());
         }
-        self.pids.clear();
+        self.processes.clear();
     }
 
     pub fn kill_supervisor(&mut self) {
@@ -206,17 +208,17 @@ impl Devnet {
 
     /// The nodes that are running, in order.
     pub fn ids(&self) -> Vec<u8> {
-        let mut ids: Vec<_> = self.pids.keys().copied().collect();
+        let mut ids: Vec<_> = self.processes.keys().copied().collect();
         ids.sort_unstable();
         ids
     }
 
     pub fn pid(&self, id: u8) -> Pid {
-        self.pids[&id]
+        self.processes[&id].pid
     }
 
     pub fn signal(&self, id: u8, signal: Signal) {
-        kill_process(self.pid(id), signal).unwrap();
+        self.processes[&id].signal(signal).unwrap();
     }
 
     /// Ends a node with `signal`, and waits until it is gone.
@@ -226,8 +228,8 @@ impl Devnet {
             return;
         }
         self.signal(id, signal);
-        let pid = self.pids.remove(&id).unwrap();
-        eventually("the node ends", || test_kill_process(pid).is_err().then_some(()));
+        let process = self.processes.remove(&id).unwrap();
+        eventually("the node ends", || process.is_gone().then_some(()));
     }
 
     /// The same for a node that [`Self::start_node`] started, whose status can be had.
@@ -236,7 +238,7 @@ impl Devnet {
         let child = self.restarted.get_mut(&id).unwrap();
         let status = eventually("the node ends", || child.try_wait().unwrap());
         self.restarted.remove(&id);
-        self.pids.remove(&id);
+        self.processes.remove(&id);
         status
     }
 
@@ -259,7 +261,7 @@ impl Devnet {
             clock.govern(&mut command);
         }
         let child = command.args(flags).stderr(log.unwrap()).spawn().unwrap();
-        self.pids.insert(id, Pid::from_child(&child));
+        self.processes.insert(id, Process::new(Pid::from_child(&child)));
         self.restarted.insert(id, child);
     }
 
@@ -322,8 +324,8 @@ impl Devnet {
 
 impl Drop for Devnet {
     fn drop(&mut self) {
-        for pid in self.pids.values() {
-            let _ = kill_process(*pid, Signal::KILL);
+        for process in self.processes.values() {
+            let _ = process.signal(Signal::KILL);
         }
         for child in self.supervisor.iter_mut().chain(self.restarted.values_mut()) {
             let _ = child.kill().and_then(|()| child.wait());
