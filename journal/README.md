@@ -42,6 +42,9 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [executor-cost](executor-cost.md) | Replaced. Warmers pack values and rehearse for the executor, which runs at a higher priority |
 | [tail-latency](tail-latency.md) | A failover's backlog is served, not shed; why a new leader was slow; the burst's spikes were the generator's |
 | [scout](scout.md) | Scouts and lanes, for cold keys that a hot value picks |
+| [claimed-fills](claimed-fills.md) | A fill that another node might repeat is claimed from a majority |
+| [clients-and-quotas](clients-and-quotas.md) | Clients, roles and quotas |
+| [deadlines](deadlines.md) | Deadlines and final answers |
 
 | The chain | Decision |
 |---|---|
@@ -55,6 +58,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [audit](audit.md) | Followers execute the blocks again; correcting a wrong root; replay in parallel |
 | [audit-coverage](audit-coverage.md) | Remembering which turns of the audit are left |
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
+| [split-check](split-check.md) | Checking a block in shares |
+| [verified-position](verified-position.md) | A block is shown once its pass has committed |
 
 | Replication | Decision |
 |---|---|
@@ -74,6 +79,10 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [guards](guards.md) | Prove that a node can be spared, and try a program before becoming it |
 | [lost-history](lost-history.md) | Index old state again from the log, and mend a lost archive in place |
 | [operations](operations.md) | An operator's certificate, restart in place, and backup as a rejoin |
+| [cluster-state](cluster-state.md) | The cluster's own state |
+| [formats-and-versions](formats-and-versions.md) | Formats that a later version can change |
+| [recovery-machine](recovery-machine.md) | Start-up as a state machine |
+| [typed-alarms](typed-alarms.md) | Alarms as a set of typed conditions |
 
 | Storage | Decision |
 |---|---|
@@ -84,6 +93,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [eviction](eviction.md) | S3-FIFO that a flood of hints cannot steer; entries that hold a hash of their key |
 | [memory](memory.md) | mimalloc on small pages, the cache on huge ones, and what a node takes beyond its cache |
 | [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |
+| [index-by-period](index-by-period.md) | The index leaves the store |
+| [statement-index](statement-index.md) | What statements need from the index |
 
 | Checking | Decision |
 |---|---|
@@ -95,12 +106,15 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [fault-testing](fault-testing.md) | Judging real processes by the final chain, and the bugs that it found |
 | [separate-machines](separate-machines.md) | The closing checks on nine machines: power cuts, slow leaders, an upgrade and a restore |
 | [review](review.md) | What models that wrote none of the code found in it |
+| [replaced-tests](replaced-tests.md) | Tests that were replaced after 0.4.0, and whether each is as strict |
+| [test-queue](test-queue.md) | One queue and one build for the tests |
+| [versions-compared](versions-compared.md) | 0.2.0, 0.3.0 and 0.4.0, side by side |
 
 ## Bugs
 
-One file for each bug that was found in 0.3.0, or in a fix since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **T**, a weakened test or figure.
-The testers were models, and their scripts are not in this repository. [What the fixes cost](cost-of-0.4.0.md) was timed for all together.
+One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
 |---|---|---|
@@ -126,7 +140,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | L19 | [A wrong block is receipted, and mostly never noticed](bugs/L19-wrong-block-goes-unnoticed.md) | Partly fixed |
 | L | [After a failed read, `backup` deleted the earlier backup's sound files](bugs/L-backup-deletes-sound-parts.md) | Fixed |
 | L | [A backup took blocks that the cluster had given up](bugs/L-backup-takes-given-up-blocks.md) | Fixed |
-| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Partly fixed |
+| L | [Damage to `data/alarm` on every node lifts a halt](bugs/L-damage-lifts-a-halt.md) | Fixed |
 | L | [The next run took over a write whose sync had failed](bugs/L-failed-sync-is-taken-over.md) | Fixed |
 | L | [A former leader audited its own wrong block](bugs/L-former-leader-audits-itself.md) | Fixed |
 | L | [A lost node's audit counted for blocks that it never saw](bugs/L-lost-node-vouches-for-other-blocks.md) | Fixed |
@@ -141,6 +155,13 @@ The testers were models, and their scripts are not in this repository. [What the
 | L | [A restored cluster's first folders passed for sound disks](bugs/restored-folders-pass-for-sound.md) | Fixed |
 | L | [A deposed leader's uncommitted end was put under a store that had lost its log](bugs/rival-tail-under-a-store.md) | Fixed |
 | L | [A stale sealed segment with equal counts was trusted, or ended the node](bugs/stale-segment-with-equal-counts.md) | Fixed |
+| L | [A cold start slipped in between a copying node's polls](bugs/L-cold-start-between-two-polls.md) | Fixed |
+| L | [A stale draft hid a lost last write](bugs/L-stale-draft-hides-a-lost-write.md) | Fixed |
+| L | [An unused folder copied a log, and passed for a sound disk](bugs/L-unused-folder-copies-unmarked.md) | Fixed |
+| L20 | [A volume that was mounted late was overwritten with a shorter log](bugs/L20-late-volume-is-overwritten.md) | Fixed |
+| L21 | [A sync that had failed was tried again, and believed](bugs/L21-failed-sync-is-believed.md) | Fixed |
+| L22 | [A backup to a URL stayed on the local disk](bugs/L22-url-is-taken-for-a-folder.md) | Fixed |
+| L23 | [A halt was forgotten if every alarm file was damaged and a majority was emptied](bugs/L23-halt-is-forgotten.md) | Fixed |
 | W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
 | W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Partly fixed |
 | W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Partly fixed |
@@ -158,10 +179,10 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [A poll that is read on a closing WebSocket is given again](bugs/W-closing-websocket-repeats-changes.md) | Fixed |
 | W | [A node that was not current estimated gas from its own head](bugs/W-estimate-from-an-old-head.md) | Fixed |
 | W | [Ethers' polling listeners hear each event several times](bugs/W-ethers-polling-repeats-events.md) | Open |
-| W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Partly fixed |
+| W | [`eth_fillTransaction` gave too little gas to a contract that reads the gas price](bugs/W-fill-estimates-at-no-price.md) | Fixed |
 | W | [After a forced start, a filter skipped the new blocks with no error](bugs/W-filter-skips-blocks-after-a-forced-start.md) | Fixed |
 | W | [`cast` was told "did not take the transaction; try another" of a payment that was made](bugs/W-library-repeats-a-payment.md) | Fixed |
-| W | [A web3.js listener with a `fromBlock` lost or repeated events as it began](bugs/W-listener-from-a-block-leaves-a-gap.md) | Partly fixed |
+| W | [A web3.js listener with a `fromBlock` lost or repeated events as it began](bugs/W-listener-from-a-block-leaves-a-gap.md) | Fixed |
 | W | [A node that was cut off during a forced start answered from the given-up blocks as if it were current](bugs/W-lost-node-passes-for-current.md) | Fixed |
 | W | [Two nodes, or two spellings, gave equal payments equal bytes](bugs/W-nodes-fill-in-equal-bytes.md) | Fixed |
 | W | [A node that returned on an old copy of its folder made its filters repeat changes](bugs/W-old-folder-repeats-changes.md) | Fixed |
@@ -170,8 +191,13 @@ The testers were models, and their scripts are not in this repository. [What the
 | W | [`resume --lost` said that blocks were given up, when none were](bugs/W-resume-names-an-earlier-loss.md) | Fixed |
 | W | [A second try succeeded at a node that had restarted, beside its equal](bugs/W-second-try-succeeds-after-a-restart.md) | Fixed |
 | W | [Through HAProxy, two equal payments both succeeded beside a frozen node](bugs/W-second-try-succeeds-twice.md) | Fixed |
-| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Partly fixed |
+| W | [Through HAProxy, equal payments both succeeded at a node whose clock was behind](bugs/W-slow-clock-hides-a-hold-up.md) | Fixed |
 | W | [A trace of the top call gave a log another's index](bugs/W-top-call-log-index.md) | Fixed |
+| W13 | [A halted node went on serving state that it knew to be wrong](bugs/W13-halted-node-serves-a-wrong-balance.md) | Fixed |
+| W14 | [A listener from a past block missed events, heard them twice, or heard new ones first](bugs/W14-listener-from-a-past-block.md) | Fixed |
+| W15 | [Behind a balancer that stamps no health checks, two equal payments both succeeded](bugs/W15-stamps-with-no-health-check.md) | Fixed |
+| W16 | [An estimate said `execution reverted` for a call that some limit would pay for](bugs/W16-estimate-steps-over-the-limits-that-work.md) | Fixed |
+| W17 | [A poll that was aborted during its reply lost its changes in silence](bugs/W17-aborted-poll-loses-its-changes.md) | Fixed |
 | X1 | [A removed node's keys could read the chain and stop the cluster](bugs/X1-removed-keys-still-work.md) | Fixed |
 | X2 | [Early nonces, sent once, made the leader refuse every payment](bugs/X2-early-nonces-fill-the-leader.md) | Fixed |
 | X3 | [Pipelined `GET /metrics` took a node to 3.5 GB](bugs/X3-pipelined-metrics-escape-the-budget.md) | Fixed |
@@ -234,7 +260,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [After many elections, one flipped bit kept a node down for minutes](bugs/H-many-terms-keep-a-node-down.md) | Fixed |
 | H | [Before Osaka, a quick MODEXP was refused under traffic](bugs/H-modexp-refused-under-traffic.md) | Fixed |
 | H | [A newcomer with a full disk blocked every change of members](bugs/H-newcomer-that-cannot-store.md) | Fixed |
-| H | [A node with a wrong store and a damaged alarm file needs room for two stores](bugs/H-no-room-beside-a-wrong-store.md) | Open |
+| H | [A node with a wrong store and a damaged alarm file needs room for two stores](bugs/H-no-room-beside-a-wrong-store.md) | Fixed |
 | H | [After a second copy by root, a node could not replace its store](bugs/H-roots-second-copy-blocks-a-repair.md) | Fixed |
 | H | [No election ended while it needed the vote of a slow disk](bugs/H-slow-votes-come-too-late.md) | Fixed |
 | H | [Archived files that came back were never read again](bugs/H-stand-in-hides-an-untagged-file.md) | Fixed |
@@ -247,6 +273,14 @@ The testers were models, and their scripts are not in this repository. [What the
 | H | [The listeners of ethers and web3.js fall silent when their node stops](bugs/H-websocket-listeners-go-quiet.md) | Open |
 | H | [A full disk's unstored entries kept a restarted cluster down](bugs/full-disks-unstored-end.md) | Fixed |
 | H | [A backup failed after each part that took 30 s to check](bugs/operator-4-slow-volume-fails-every-backup.md) | Fixed |
+| H | [A crash during a truncation cost a sound disk its vote](bugs/H-crash-in-a-truncation-costs-the-vote.md) | Fixed |
+| H | [A file was blanked after its sectors had healed](bugs/H-healed-file-is-blanked.md) | Fixed |
+| H | [A power cut brought back the mark of an emptied disk](bugs/H-power-cut-brings-back-the-emptied-mark.md) | Fixed |
+| H | [Four starts that waited for ever](bugs/H-starts-that-wait-for-each-other.md) | Fixed |
+| H | [A member that one node had not heard counted as away, and a tolerated cold start waited](bugs/H-unheard-member-counts-as-away.md) | Partly fixed |
+| H | [Busy nodes took every aio context, so nothing else on the machine could start](bugs/H-workers-take-every-aio-context.md) | Fixed |
+| H20 | [With a huge `history_blocks`, a backup ended one node after another](bugs/H20-huge-setting-ends-a-donor.md) | Fixed |
+| H22 | [Two errors named no remedy, or the wrong one](bugs/H22-errors-name-the-wrong-remedy.md) | Fixed |
 | P1 | [`status` exited 0 while restarted members were cut off](bugs/P1-status-with-members-cut-off.md) | Fixed |
 | P2 | [`restart` kept the old program behind a symbolic link](bugs/P2-restart-behind-a-link.md) | Fixed |
 | P3 | [ethers' `contract.on` never fired again after `forewarn restart`](bugs/P3-filters-die-at-a-restart.md) | Fixed |
@@ -283,6 +317,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | P | [An interrupted check pinned a store's files](bugs/operator-6-interrupted-check-pins-the-store.md) | Fixed |
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
 | P | [A flipped bit in a backup's `notes.json` passed `verify`](bugs/operator-8-damaged-notes-pass-verify.md) | Fixed |
+| P | [viem's estimate used up the payment that followed it](bugs/P-estimate-uses-up-its-payment.md) | Partly fixed |
 | T1 | [The test of a duplicate across a restart accepted a second success](bugs/T1-restart-test-took-a-second-success.md) | Fixed |
 | T2 | [The judge excused `undated` for far longer than the manual](bugs/T2-judge-excused-undated.md) | Fixed |
 | T3 | [No script ran `a_retired_call_is_not_left_to_a_preparer`](bugs/T3-test-that-never-ran.md) | Fixed |
@@ -300,3 +335,7 @@ The testers were models, and their scripts are not in this repository. [What the
 | T | [Tests that fixes had made weaker](bugs/T-tests-eased-by-fixes.md) | Fixed |
 | T | [Thirty-two tests at once can come near the machine's limits](bugs/T-tests-near-the-machines-limits.md) | Fixed |
 | T | [The test of a trace's memory limit raced the trace's time limit](bugs/T-trace-races-its-time-limit.md) | Fixed |
+| T7 | [Narrowed tests, and expected failures that proved little](bugs/T7-narrowed-tests-of-recovery.md) | Fixed |
+| S2 | [A rejoin threw its copy away when the donor restarted](bugs/S2-rejoin-starts-over.md) | Fixed |
+| S4 | [The gauges of room missed the log's volume and the archive's](bugs/S4-gauges-miss-a-volume.md) | Fixed |
+| V2 | [The audit fell behind, and waited for a node of another history](bugs/V2-audit-falls-behind.md) | Fixed |
