@@ -45,6 +45,8 @@ pub enum Promise {
     HonestDisk,
     /// Only a fault or a forced start destroys the last sound copy of a committed entry.
     LastCopy,
+    /// A forced start makes no node give up an entry that the members' sound copies lead up to.
+    Salvaged,
     /// Damage to a log is repaired, if any member has a sound copy.
     Repaired,
     /// The cluster commits again once a majority is well.

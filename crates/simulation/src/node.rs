@@ -33,6 +33,8 @@ pub struct Node {
     pub unmounted: Option<Snapshot>,
     /// The best entry that its disk has acknowledged, and must either match or admit to have lost.
     pub owed: LogId,
+    /// The best entry that a forced start must keep, and of which it had a sound copy.
+    pub salvageable: LogId,
     /// How it crashes, once its volume says that the time has come.
     pub doom: Option<Crash>,
     pub run: Option<Run>,

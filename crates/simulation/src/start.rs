@@ -157,6 +157,10 @@ impl World {
     fn check_honesty(&mut self, id: NodeId, opened: &Opened<u64>, is_emptied: bool) -> Checked {
         let (node, log) = (&mut self.nodes[usize::from(id)], opened.reader.shape());
         let (last, owed) = (log.last(), self.history.committed_through(id, node.owed));
+        let salvageable = std::mem::take(&mut node.salvageable);
+        require(last >= salvageable, Promise::Salvaged, || {
+            format!("node {id} goes on from {last:?}, but could have had {salvageable:?}")
+        })?;
         if last >= owed {
             node.owed = Default::default();
             return Ok(());

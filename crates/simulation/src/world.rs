@@ -224,6 +224,14 @@ impl World {
             }
         }
         self.history.forget_after(kept);
+        for id in Vec::from_iter(
+            self.history.members.ids().filter(|&id| !lost.contains(&id) && !self.runs(id)),
+        ) {
+            let disk = self.backup(id);
+            let held =
+                self.history.entries().map(|it| it.id).filter(|it| disk.copy_of(*it).is_some());
+            self.nodes[usize::from(id)].salvageable = held.last().unwrap_or_default();
+        }
         // Its hash would show a note to be of a lost block.
         self.nodes.iter_mut().for_each(|node| node.memory = Default::default());
         self.books = self.books.after_override();
@@ -353,8 +361,8 @@ impl World {
     /// Cuts a node's power, if it runs, and swaps its disk.
     pub fn swap_disk(&mut self, id: NodeId, data: &Snapshot) {
         self.crash(id, Crash::PowerLoss);
-        let Node { disk, owed, .. } = &mut self.nodes[usize::from(id)];
-        *owed = LogId::default();
+        let Node { disk, owed, salvageable, .. } = &mut self.nodes[usize::from(id)];
+        (*owed, *salvageable) = Default::default();
         disk.memory.restore(DATA.as_ref(), data);
         disk.memory.set_faults(Faults::default());
         *disk = Disk::idle(disk.memory.clone());

@@ -103,7 +103,9 @@ impl OpenLog {
     }
 
     pub fn give_up<P>(&self, shared: &Shared, claim: Claim, holders: &[Holder<P>]) -> Result<()> {
-        if !forewarn_types::planted("vote-with-cut-log") {
+        // Neither bug made the mark, which needs room of its own.
+        let unmarked = ["vote-with-cut-log", "forced-start-gives-up-after-any-failure"];
+        if !unmarked.into_iter().any(forewarn_types::planted) {
             shared.mark(Loss::GivenUp)?;
         }
         let committed = claim.committed_within(&self.own.log.shape(), &self.pieces(holders));

@@ -6,7 +6,7 @@ use forewarn_disk::simulated::Faults;
 
 use super::storms::{assert_often, check_seeds};
 use crate::checkers::Checked;
-use crate::checkers::Promise::{self, HonestDisk, LastCopy, Live, NeverLost};
+use crate::checkers::Promise::{self, HonestDisk, LastCopy, Live, NeverLost, Salvaged};
 use crate::payments::WiringBug;
 use crate::storm::run_on_bad_volumes;
 use crate::world::{Setup, World};
@@ -42,7 +42,7 @@ fn damage_that_hides_a_lost_write_is_found() {
 
 #[test]
 fn a_forced_start_that_drops_a_term_is_found() {
-    assert_found("forced-start-drops-a-term", BEYOND, &[NeverLost]);
+    assert_found("forced-start-drops-a-term", BEYOND, &[Salvaged]);
 }
 
 #[test]
@@ -60,10 +60,9 @@ fn work_by_path_on_a_late_volume_is_found() {
     assert_found("late-volume-is-overwritten", TOLERATED, &[HonestDisk]);
 }
 
-/// A store that has applied those entries turns their loss into a start that never ends.
 #[test]
 fn a_forced_start_that_gives_up_after_any_failure_is_found() {
-    assert_found("forced-start-gives-up-after-any-failure", BEYOND, &[NeverLost, Live]);
+    assert_found("forced-start-gives-up-after-any-failure", BEYOND, &[Salvaged]);
 }
 
 /// The node never comes back, or its peers take the dead entries.
