@@ -115,7 +115,61 @@ raised four holes. No seed had shown any of them.
 |---|---|
 | A withdrawal takes all that has not passed, not only from the wrong block on | It waits for no earlier share, and leaves the escrow empty |
 | Commands in a withdrawn span are void | The store is then never saved inside a span. Their senders hear "may yet commit", and ask again. Changes of members hold, as consensus has acted on them |
-| The maker examines itself | Only its state can tell a wrong compiled path from a stale cache or a wrong store. If it has died, a wrong path costs one more withdrawal, under the next leader |
+| The maker examines itself | Only its state can tell a wrong compiled path from a stale cache or a wrong store. If it has died, it examines its store on its return, and a wrong path costs one more withdrawal |
 | A checker keeps no votes | A new leader asks again for the few blocks that it inherits |
-| A stand-in races the checker after four times the median share, at least 20 ms | A fixed time would start a storm of stand-ins on a busy machine. A broken link starts one at once |
 | Held blocks have their own schedule | Otherwise an upgrade would serve nobody until 0.4.0's unaudited blocks were done |
+
+## Stand-ins collapsed the cluster near saturation
+
+At first a stand-in raced every checker that took four times the median share, and at least 20 ms. A checker that had been late
+got one at once for the next half second. The guess was that a time which follows the median prevents a storm. It does not.
+Nine nodes on one 32-core machine, three alternate runs each, in receipts a second:
+
+| `checkout` offered | 0.4.0 | With that policy |
+|---|---|---|
+| 10,000: p50 / p99 in ms | 18 / 27, 17 / 25, 19 / 32 | 21 / 31, 21 / 29, 22 / 33 |
+| 20,000: p99 | 153, 66, 224 | 52, 51, and a collapse to 11,749 |
+| 30,000 | 24,000-27,000 | 5,350, 4,134, 3,957 |
+| 40,000 | 22,000-24,000 | 1,882, 3,658, 5,107 |
+
+A stand-in lacks the values, so it costs several checks, and makes its own node late, which gets that node's shares stand-ins too.
+The roots also went to another follower whenever the list of fit ones changed, and each move hashes every block since the last lattice.
+No seed could show this, since a check takes no CPU in the simulation.
+
+Now a late share is raced only while most nodes keep up, by one that does, and out of a budget of one share in eight. The least
+patience is 40 ms, or half that for a checker that was just late. The roots go by lot, and stay put. `check/tests/tally.rs` runs the real
+tally against queues, for 2,500 blocks:
+
+| Blocks passed, and stand-ins | Before | After |
+|---|---|---|
+| Every follower can check three quarters of its load | 415, 1,907 | 1,869, 0 |
+| A stall of 300 ms at 83% load | 830, 2,786 | 2,436, 0 |
+| Four followers freeze: the longest wait | 29 ms | 49 ms |
+| One is starved: the same | 25 ms | 45 ms |
+
+On real nodes, on a machine that other work had saturated, one run each: 341 receipts a second became 3,128, and stand-ins fell from
+3,225 to 370. The changes were not timed apart.
+
+## What was seen
+
+| Test | Result |
+|---|---|
+| 100 storms for each fault: a stale fill, a wrong compiled path, a wrong store, a flipped bit, false alarms | No promise broken. 3, 26, 62, 60 and 70 of them withdrew blocks |
+| The leader is killed, cut off, paused or emptied, or all lose power, at each of 200 steps after a wrong block | The same. A successor withdrew it at 69 steps, and its maker at 131. The test keeps the first 120 |
+| The fault run, with a bit flipped in every 300th result | 11 withdrawals, and no promise broken. A new leader had begun after 23-40 ms. Once every node had made a wrong block, and so none was fit, it took 340-720 ms |
+| The fault run, with a stale cache or a wrong store in one leader | No wrong block passed. **A read on that node gave a wrong slot** before it left |
+
+Planting a wrong value in a running leader never gave a wrong block, in three tries. It went by its own recent writes, and then found
+that its cache contradicted its right block. The value must be there when its term begins.
+
+A model that tested the cluster as its operator found that a maker which was down for the withdrawal never examined itself, and that no alarm
+named it. The examination now reads the blocks from the log.
+
+## What was not deleted
+
+Halts, the dispute, the inquiry of the leader, and corrections of the state root all stay. A block is still shown before its check if
+`audit_share` leaves it out, or if 0.4.0 made it, and a cluster may be upgraded in a halt. They can go with that setting and that upgrade.
+
+The fault scripts that need a wrong block's receipt can no longer get one by default: `five-damaged-alarm-files`,
+`halt-during-backup-is-restored-as-sound` and `clear-halt-ignores-node-at-another-block`. Their cases are in
+`cli/tests/operator/halts.rs` and `backups.rs`, where the faulty leader's `audit_share` is next to nothing.
