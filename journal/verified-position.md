@@ -154,7 +154,7 @@ On real nodes, on a machine that other work had saturated, one run each: 341 rec
 
 | Test | Result |
 |---|---|
-| 100 storms for each fault: a stale fill, a wrong compiled path, a wrong store, a flipped bit, false alarms | No promise broken. 3, 26, 62, 60 and 70 of them withdrew blocks |
+| 100 storms for each fault: a stale fill, a wrong compiled path, a wrong store, a flipped bit, false alarms | No promise broken. 3, 54, 62, 60 and 70 of them withdrew blocks |
 | The leader is killed, cut off, paused or emptied, or all lose power, at each of 200 steps after a wrong block | The same. A successor withdrew it at 69 steps, and its maker at 131. The test keeps the first 120 |
 | The fault run, with a bit flipped in every 300th result | 11 withdrawals, and no promise broken. A new leader had begun after 23-40 ms. Once every node had made a wrong block, and so none was fit, it took 340-720 ms |
 | The fault run, with a stale cache or a wrong store in one leader | No wrong block passed. **A read on that node gave a wrong slot** before it left |

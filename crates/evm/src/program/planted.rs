@@ -1,7 +1,7 @@
 //! The planted bug `wrong-program`, which only test builds have: a program that pays 777 or 999 wei
 //! credits one more. The sample always misses the first and always draws the second, so that a test
 //! can choose who finds the bug. One that pays 555 takes the payee to have held one more.
-//! With `often-wrong-program`, every payment from nonce 4 on is like one of 777.
+//! With `often-wrong-program`, every payment after its program's probation is like one of 777.
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
@@ -10,10 +10,15 @@ use forewarn_types::{Key, Transaction, Value, planted};
 use super::run::Conclusion;
 
 /// Also gives the draw that decides whether it is compared.
-pub fn spoil(mut conclusion: Conclusion, draw: u64, call: &Transaction) -> (Conclusion, u64) {
+pub fn spoil(
+    mut conclusion: Conclusion,
+    draw: u64,
+    call: &Transaction,
+    is_trusted: bool,
+) -> (Conclusion, u64) {
     let amount: u64 = call.envelope.value().saturating_to();
     let is_hit = planted("wrong-program") && [555, 777, 999].contains(&amount)
-        || planted("often-wrong-program") && amount > 0 && call.envelope.nonce() >= 4;
+        || planted("often-wrong-program") && amount > 0 && is_trusted;
     if !is_hit {
         return (conclusion, draw);
     }

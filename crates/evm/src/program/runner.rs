@@ -134,7 +134,10 @@ impl Runner {
         let conclusion =
             run.conclude(&self.shelf, view, env, transaction, &mut self.benches[0], counted);
         #[cfg(feature = "planted-bugs")]
-        let (conclusion, draw) = super::planted::spoil(conclusion, draw, transaction);
+        let (conclusion, draw) = {
+            let is_trusted = !self.shelf.path(run.path()).is_none_or(is_on_probation);
+            super::planted::spoil(conclusion, draw, transaction, is_trusted)
+        };
         let Conclusion::Exact(executed) = &conclusion else { return conclusion };
         let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
         if counted {
