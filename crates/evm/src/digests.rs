@@ -22,6 +22,7 @@ use revm::primitives::hardfork::SpecId;
 use crate::environment::{Context, spec_id};
 use crate::planted;
 use crate::program::digest::parse_signed;
+use crate::repeats::Repeats;
 use crate::view::StateView;
 
 /// A precompile's address, or else [`KECCAK`].
@@ -288,6 +289,8 @@ pub(crate) fn keccak<V: StateView>(
 
 /// revm's precompiles, with their view's digests if it has any.
 pub(crate) struct Precompiles {
+    /// Only in a checker's machine.
+    pub repeats: Option<Repeats>,
     pub all: EthPrecompiles,
     /// What the call that is about to begin gave, when it was tried with less gas.
     pub tried: Option<PrecompileOutput>,
@@ -326,6 +329,19 @@ impl<V: StateView> PrecompileProvider<Context<V>> for Precompiles {
         context: &mut Context<V>,
         call: &CallInputs,
     ) -> Result<Option<InterpreterResult>, String> {
+        if let Some(repeats) = &self.repeats
+            && self.all.contains(&call.bytecode_address)
+        {
+            let asked = (call.bytecode_address, call.input.as_bytes_local(&context.local).to_vec());
+            if let Some(result) = repeats.recall(&asked, call.gas_limit) {
+                return Ok(Some(result));
+            }
+            let result = self.compute(context, call)?;
+            if let (Some(repeats), Some(result)) = (&mut self.repeats, &result) {
+                repeats.note(asked, result);
+            }
+            return Ok(result);
+        }
         let has_digests = context.journaled_state.database.0.digests().is_some();
         let function = function(&call.bytecode_address)
             .filter(|_| has_digests && call.input.len() < BYTES_MAX)

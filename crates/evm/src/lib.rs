@@ -14,6 +14,7 @@ mod planted;
 mod program;
 mod refusal;
 mod rehearsal;
+mod repeats;
 mod sandbox;
 mod steering;
 mod stretch;

@@ -84,9 +84,17 @@ impl Machine {
     /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
         let evm = new_evm(spec, &BlockEnv::default(), LentView::default(), ());
-        let precompiles = Precompiles { all: evm.precompiles.clone(), tried: None, gas: 0 };
+        let precompiles =
+            Precompiles { all: evm.precompiles.clone(), repeats: None, tried: None, gas: 0 };
         let evm = evm.with_precompiles(precompiles);
         Self { evm: Box::new(evm), handler: Watchful::default() }
+    }
+
+    /// revm, but a precompile call that a transaction repeats is computed once.
+    pub fn for_checks(spec: &ChainSpec) -> Self {
+        let mut machine = Self::new(spec);
+        machine.evm.precompiles.repeats = Some(Default::default());
+        machine
     }
 
     /// A machine that gives the same results sooner, once it has run a contract a few times.
@@ -159,6 +167,7 @@ impl Machine {
     ) -> Result<Executed, Failure> {
         self.handler.supervised = view.time_left().is_some();
         self.evm.precompiles.gas = 0;
+        self.evm.precompiles.repeats.iter_mut().for_each(|repeats| *repeats = Default::default());
         let context = &mut self.evm.ctx;
         context.block.number = U256::from(env.number);
         context.block.timestamp = U256::from(env.timestamp);

@@ -2,6 +2,7 @@
 
 mod refusals;
 mod rehearsals;
+mod repeats;
 mod supervision;
 mod writes;
 

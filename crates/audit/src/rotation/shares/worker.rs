@@ -131,9 +131,9 @@ impl Worker {
         // Every read from here on is of this block's state, or a later one's.
         let applied = ledger.head_number();
         before.want(subjects.iter().flat_map(|subject| subject.likely_reads(lineage)))?;
-        let (machine, runner) = self
-            .machines
-            .get_or_insert_with(|| (Machine::new(ledger.spec()), Runner::new(&self.programs)));
+        let (machine, runner) = self.machines.get_or_insert_with(|| {
+            (Machine::for_checks(ledger.spec()), Runner::new(&self.programs))
+        });
         let uncovered =
             read_ahead((runner, &mut self.reader), &subjects, lineage, (applied, &mut before))?;
         for round in 0.. {

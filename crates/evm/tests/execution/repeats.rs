@@ -1,0 +1,34 @@
+//! A checker's machine agrees with plain revm on calls that repeat.
+
+use super::*;
+
+#[test]
+fn a_result_is_recalled_only_for_the_same_precompile_and_input_and_with_enough_gas() {
+    // SHA-256 of a word costs 72, and the identity 18. A pairing of one word fails.
+    let calls = [
+        (2, 1, 99),
+        (2, 1, 72),
+        (2, 1, 71),
+        (2, 2, 99),
+        (4, 1, 99),
+        (8, 1, 99),
+        (8, 1, 99),
+        (2, 1, 99),
+    ];
+    let logged_call = |(precompile, input, gas)| {
+        let call = [
+            &[0x60, input][..],
+            &hex!("5f52 6020 6020 6020 5f"),
+            &[0x60, precompile, 0x60, gas, 0xfa],
+        ];
+        [&call.concat()[..], &hex!("5f52 6040 5f a0")].concat()
+    };
+    let mut state = state_with(&Vec::from_iter(calls.into_iter().flat_map(logged_call)));
+    let transaction = encoded(call(CONTRACT));
+    let plain = execute(&mut state, &transaction).unwrap();
+    let successes = plain.outcome.logs.iter().map(|log| log.data.data[31]);
+    assert!(successes.eq([1, 1, 0, 1, 1, 0, 0, 1]));
+    let checked =
+        Machine::for_checks(&SPEC).execute(&mut state, &ENV, &transaction, SENDER, Checks::All);
+    assert_eq!(checked, Ok(plain));
+}
