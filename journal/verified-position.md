@@ -148,7 +148,19 @@ tally against queues, for 2,500 blocks:
 | One is starved: the same | 25 ms | 45 ms |
 
 On real nodes, on a machine that other work had saturated, one run each: 341 receipts a second became 3,128, and stand-ins fell from
-3,225 to 370. The changes were not timed apart.
+3,225 to 370. The leader's changes were not timed apart.
+
+Followers also changed: stand-ins got threads of their own, and a check is dropped once its block has passed. With both, on the quiet machine:
+
+| Offered | 0.4.0 | Now |
+|---|---|---|
+| `checkout` at 20,000: p50 / p99 in ms | 35 / 113, 28 / 54, 33 / 87 | 32 / 65, 34 / 56, 30 / 48 |
+| `mix` at 20,000: the same | 23 / 137, 26 / 146, 22 / none | 30 / 237, 31 / 121, 26 / 117 |
+| `checkout` at 30,000: receipts a second | 26,900, 25,377, 28,671 | 22,255, 23,578, 25,897 |
+| At 40,000 | 22,665, 24,282, 25,297 | 22,008, 21,048, 25,177 |
+
+So it levels off 6-11% below 0.4.0, which skips most of its audit there. With one follower starved at 5,000 a second, one run of a debug
+build gave a p99 of 47 ms for all payments, against 27. Nothing was timed at 60,000, on separate machines, or with a failed follower at 40,000.
 
 ## What was seen
 
