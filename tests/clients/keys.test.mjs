@@ -46,13 +46,18 @@ function viem(transport, secret) {
 }
 
 function byEthers(provider, secret) {
-  const contract = new ethers.Contract(token.address, token.abi, new ethers.NonceManager(new ethers.Wallet(secret, provider)));
+  const contract = new ethers.Contract(
+    token.address,
+    token.abi,
+    new ethers.NonceManager(new ethers.Wallet(secret, provider)),
+  );
   return async (to) => (await (await contract.transfer(to, 1n)).wait()).status === 1;
 }
 
 /** Each makes a function that pays one unit, of the token or of ether, and confirms it. */
 const PAYERS = {
-  "viem, by a header": (secret) => viem(http(url, { fetchOptions: { headers: { Authorization: `Bearer ${key}` } } }), secret),
+  "viem, by a header": (secret) =>
+    viem(http(url, { fetchOptions: { headers: { Authorization: `Bearer ${key}` } } }), secret),
   "viem, by a password": (secret) => viem(http(byPassword), secret),
   ethers: (secret) => byEthers(new ethers.JsonRpcProvider(byPath), secret),
   "web3.js": (secret) => {
@@ -63,10 +68,14 @@ const PAYERS = {
       return (await eth.sendTransaction({ from, to: token.address, data })).status === 1n;
     };
   },
-  "web3.py": (secret) => async (to) => (await run("python3", ["support/pay.py", byPassword, secret, to, "confirm"])) === "1",
+  "web3.py": (secret) => async (to) =>
+    (await run("python3", ["support/pay.py", byPassword, secret, to, "confirm"])) === "1",
   cast: (secret) => async (to) => {
     const args = ["send", "--json", "--private-key", secret, token.address, "transfer(address,uint256)", to, 1];
-    return JSON.parse(await run("node_modules/.bin/cast", args, { ETH_RPC_URL: byPath, FOUNDRY_OFFLINE: "true" })).status === "0x1";
+    return (
+      JSON.parse(await run("node_modules/.bin/cast", args, { ETH_RPC_URL: byPath, FOUNDRY_OFFLINE: "true" })).status ===
+      "0x1"
+    );
   },
 };
 
@@ -79,7 +88,10 @@ async function fundedSecret() {
 }
 
 const received = async (address) =>
-  Number((await issuer.getBalance({ address })) + (await issuer.readContract({ ...token, functionName: "balanceOf", args: [address] })));
+  Number(
+    (await issuer.getBalance({ address })) +
+      (await issuer.readContract({ ...token, functionName: "balanceOf", args: [address] })),
+  );
 
 test("every library pays and confirms with the role pay alone, through a rolling restart", async (t) => {
   const payers = [];
@@ -103,7 +115,11 @@ test("every library pays and confirms with the role pay alone, through a rolling
 });
 
 test("viem and ethers do the same on a WebSocket", async () => {
-  const [payee, transport, provider] = [newAccount().address, webSocket(socketUrl(key)), new ethers.WebSocketProvider(socketUrl(key))];
+  const [payee, transport, provider] = [
+    newAccount().address,
+    webSocket(socketUrl(key)),
+    new ethers.WebSocketProvider(socketUrl(key)),
+  ];
   try {
     assert.ok(await viem(transport, await fundedSecret())(payee));
     assert.ok(await byEthers(provider, await fundedSecret())(payee));
@@ -121,7 +137,8 @@ test("the manual's payer with deadlines is told the truth, through a rolling res
   const [to, told] = [newAccount().address, { applied: 0, expired: 0 }];
   let isOver = false;
   const keepPaying = async (payer) => {
-    for (let turn = 0; !isOver || turn < 4; turn++) told[(await payWithin(payer, { to, value: 1n }, [0, 20, 1000, 20_000][turn % 4])).status]++;
+    for (let turn = 0; !isOver || turn < 4; turn++)
+      told[(await payWithin(payer, { to, value: 1n }, [0, 20, 1000, 20_000][turn % 4])).status]++;
   };
   const trouble = async () => {
     await cluster.restart();
@@ -134,7 +151,11 @@ test("the manual's payer with deadlines is told the truth, through a rolling res
 });
 
 test("ethers, web3.js and cast sign a deadline, and show a refusal for lateness", async () => {
-  const [secret, to, provider] = [await fundedSecret(), newAccount().address, new ethers.JsonRpcProvider(byPath, 1337, { cacheTimeout: -1 })];
+  const [secret, to, provider] = [
+    await fundedSecret(),
+    newAccount().address,
+    new ethers.JsonRpcProvider(byPath, 1337, { cacheTimeout: -1 }),
+  ];
   const { eth } = new Web3(byPath);
   const [{ address: from }] = eth.accounts.wallet.add(secret);
   const byCast = async (list) => {
@@ -149,7 +170,10 @@ test("ethers, web3.js and cast sign a deadline, and show a refusal for lateness"
     (accessList) => eth.sendTransaction({ from, to, value: 1n, accessList, gas: 25_300 }),
     byCast,
   ]) {
-    await assert.rejects(async () => pay(within(-1)), (error) => !assert.match(error.reason ?? error.message, /transaction expired/));
+    await assert.rejects(
+      async () => pay(within(-1)),
+      (error) => !assert.match(error.reason ?? error.message, /transaction expired/),
+    );
     await pay(within(60_000));
   }
   assert.equal(await received(to), 3);
@@ -158,7 +182,10 @@ test("ethers, web3.js and cast sign a deadline, and show a refusal for lateness"
 test("a payer cannot read the ledger, and a stranger can do nothing", async () => {
   const [payer, { address }] = [connect(byPath), issuer.account];
   await assert.rejects(payer.getBalance({ address }), /needs the role read/);
-  await assert.rejects(payer.readContract({ ...token, functionName: "balanceOf", args: [address] }), /needs the role read/);
+  await assert.rejects(
+    payer.readContract({ ...token, functionName: "balanceOf", args: [address] }),
+    /needs the role read/,
+  );
   await assert.rejects(payer.getLogs(), /needs the role read/);
   await assert.rejects(connect(url).getBlockNumber(), /a client's key is needed/);
   assert.equal((await fetch(`${url}/health`)).status, 200);
@@ -169,7 +196,11 @@ test("a quota holds for the whole cluster", async (t) => {
   const began = performance.now();
   let answered = 0;
   const storm = async () => {
-    while (answered < 1000) await rpc(limited, "eth_gasPrice").then(() => answered++, ({ data }) => assert.ok(data.retryAfterMs > 0));
+    while (answered < 1000)
+      await rpc(limited, "eth_gasPrice").then(
+        () => answered++,
+        ({ data }) => assert.ok(data.retryAfterMs > 0),
+      );
   };
   await Promise.all(Array.from({ length: 16 }, storm));
   const seconds = (performance.now() - began) / 1000;
@@ -214,7 +245,20 @@ test("the status page works with a monitor's key, in its path or as a password",
 test("pay, export and bench reach a balancer's TLS with a key, and check its certificate", async () => {
   const [pem, secure] = [join(dir, "balancer.pem"), new URL(url.replace("http://127.0.0.1", "https://127.0.0.3"))];
   const extensions = ["subjectAltName=IP:127.0.0.3", "basicConstraints=CA:FALSE"].flatMap((it) => ["-addext", it]);
-  await run("openssl", ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=test", "-keyout", `${pem}.key`, "-out", pem, ...extensions]);
+  await run("openssl", [
+    "req",
+    "-x509",
+    "-newkey",
+    "rsa:2048",
+    "-nodes",
+    "-subj",
+    "/CN=test",
+    "-keyout",
+    `${pem}.key`,
+    "-out",
+    pem,
+    ...extensions,
+  ]);
   cluster.reload(url, `frontend tls from common\n bind ${secure.host} ssl crt ${pem}\n default_backend tries\n`);
   const env = { SSL_CERT_FILE: pem, FOREWARN_CLIENT_KEY: issuerKey };
   const exporting = ["export", "--rpc", secure, "--to", 1];
