@@ -95,6 +95,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [disk-model](disk-model.md) | A clockless schedule that stands in for cloud volumes |
 | [index-by-period](index-by-period.md) | The index leaves the store |
 | [statement-index](statement-index.md) | What statements need from the index |
+| [archive](archive.md) | History stored once |
 
 | Checking | Decision |
 |---|---|
@@ -109,11 +110,13 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [replaced-tests](replaced-tests.md) | Tests that were replaced after 0.4.0, and whether each is as strict |
 | [test-queue](test-queue.md) | One queue and one build for the tests |
 | [versions-compared](versions-compared.md) | 0.2.0, 0.3.0 and 0.4.0, side by side |
+| [replaced-tests-of-redesigns](replaced-tests-of-redesigns.md) | An independent check of the tests that the redesigns replaced |
+| [simulated-volumes](simulated-volumes.md) | The real log and recovery, on simulated volumes |
 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
