@@ -53,7 +53,7 @@ forewarn bench --workload checkout --holding mix --size 2GB --wallets 150000 --r
 **0.4.0 is slower here,** because it audits every block. It has not been timed on separate machines.
 It also has less room for a neighbour. [Other runs](cost-of-0.4.0.md#on-a-busy-host) gave `checkout` a p99 of 48, 51 and 54 for the same code when the host was quiet, and **183** and **815** when it was busy.
 
-On this machine the audit gives way to 20,000 payments a second, and **falls behind**. These ran `checkout` alone with `--seconds 20`, once each.
+On one machine the audit gives way to 20,000 payments a second, and **falls behind**. These ran `checkout` alone with `--seconds 20`, once each.
 
 | Nodes | A second | Each follower audits | p50 / p99 | Blocks audited when the load ended |
 |---|---|---|---|---|
