@@ -123,7 +123,7 @@ pub(crate) struct Answer {
     pub led: bool,
     /// Its own log names it as a member, so it could lead.
     pub member: bool,
-    /// It can store nothing for now: it is a stand-in, or its disk is full or hung.
+    /// It can store nothing for now: its data is not open yet, or its disk is full or hung.
     pub unable: bool,
     pub origin: Origin,
 }

@@ -80,7 +80,7 @@ struct Node {
     old: bool,
     /// It was lost, or has recorded its removal.
     gone: bool,
-    /// Its disk is empty, and until it times out only a stand-in speaks for it.
+    /// Its disk is empty, and until it times out only its voter speaks for it.
     copying: bool,
 }
 

@@ -169,7 +169,7 @@ fn one_founder_that_remembers_the_growth_stops_five_old_disks() {
     };
     waits(&mut cluster);
 
-    // The same by its stand-in: no copy can be finished while this file is in the way.
+    // The same while it copies: no copy can be finished while this file is in the way.
     cluster.kill(0..5);
     fs::remove_dir_all(cluster.data(4)).unwrap();
     fs::create_dir(cluster.data(4)).unwrap();
