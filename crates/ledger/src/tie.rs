@@ -6,16 +6,11 @@ use forewarn_block::Block;
 use forewarn_index::Index;
 use forewarn_log::LogReader;
 use forewarn_store::{Store, Tie};
-use forewarn_types::{ChainSpec, Entry, LogId, Payload, Position};
+use forewarn_types::{ChainSpec, Entry, Payload, Position};
 
 use crate::{Error, Ledger, Result, Tagger, decode_block};
 
 impl Ledger {
-    /// Of an entry that has been applied. It does no I/O.
-    pub fn entry_id(&self, index: u64) -> LogId {
-        self.0.log.shape().id_at(index)
-    }
-
     /// Has the log treat blocks that are not this chain's as damage.
     pub(crate) fn judge_log(&self) {
         let (index, spec, tagger) = (self.index().clone(), self.spec().clone(), self.0.tagger);

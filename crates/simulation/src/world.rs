@@ -30,7 +30,7 @@ pub struct Setup {
     pub segment_bytes: u64,
     /// The chance that a turn of the applier ends in a flush of the store.
     pub flush_share: f64,
-    /// An empty disk copies the chain for up to this long, and has only a stand-in meanwhile.
+    /// An empty disk copies the chain for up to this long, and only votes meanwhile.
     pub copy_ms_max: u64,
     /// Whether some disks that have a log do so too, as if they had lost their stores.
     pub copies_stores: bool,
