@@ -30,3 +30,22 @@ CPU for a fill, in µs and with each node's idle work, in three runs of 8,000 fi
 
 **Cost.** A claim takes two more round trips, and about 80 µs of every other node. So it does not scale out: if a nonce manager's fills ever come by the thousands a second, claims should travel in batches.
 A wallet that prepares one fixed payment twice within 10 s gets an error, which viem calls a revert. So does a payment whose four fills all meet a failing node, where viem used to go on alone.
+
+## Claims outlast a restart
+
+A majority that restarted within 10 s gave a transaction again, as the [independent tester](replaced-tests.md) pointed out.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A node refuses claims for its first 10 s | A nonce manager's payments are claimed, and would fail after each cold start and in a quick rolling restart |
+| Such fills wait | viem gives up after 10 s, and then signs by itself |
+| Save the table at a stop, as the filters are | A kill leaves nothing |
+| Write each claim to the node's volume | A slow disk would stall the API's threads |
+| **Write each claim to a ring in `$RUNTIME_DIRECTORY`** | Chosen. No fill fails or waits |
+
+It costs one write of 32 bytes to a tmpfs for each fill that a node notes, under the table's lock, and up to 14 MiB. That CPU was not measured. Fills with random limits are kept too, so they no longer match after a restart.
+A balancer's name for the request is not kept, so its second try counts as an equal fill at a node that has restarted since the first.
+
+What is left needs a majority of the *machines* to reboot and serve within 10 s, or nodes with no `$RUNTIME_DIRECTORY`. Refusing claims for 10 s after a boot would end the former, but would fail payments on machines that boot quickly.
+
+**Test:** `a_cluster_that_was_killed_fills_in_new_transactions_at_once_and_no_recent_one_again`, on five real nodes, fails without the file.

@@ -107,3 +107,20 @@ A later member whose keys or `remembered` hang too is as good as down.
 
 **Tests,** in `snapshots.rs`: `snapshots_wait_if_one_of_their_machines_has_stayed_up`, `snapshots_and_an_empty_disk_wait_if_the_other_members_had_long_been_away` and `snapshots_of_all_the_founders_wait_for_a_later_member_whose_disk_hangs`.
 Two more hold the new wait to its bounds. The simulation's nodes do not note who was away, so only these cover that rule.
+
+## A volume goes back, and its machine reboots
+
+The [independent tester](../replaced-tests.md) saw that the proof takes the node's volume for the machine's only disk. The record is now also written to `$CACHE_DIRECTORY`, on the system's disk, and the latest of the three counts.
+The copy in memory stays, for a machine with one volume. A cache folder suits it, since the unit can provide one outside `/var/lib/forewarn`, and losing it only claims less.
+
+| Could a tolerated start wait for it? | No, because |
+|---|---|
+| A power cut leaves it later than the node's own | It names an applied entry, which is durable in the log |
+| It names what a forced start gave up | The forced term is later. It is also synced before the node's own, so it cannot keep such an entry for longer |
+| It is torn, or the system's disk cannot be read or written | It claims nothing. Unlike the node's own, a failed read does not count as an empty disk |
+
+**Cost.** Ten small writes a second and a sync every 5 s on the system's disk. A slow sync there delays the node's own record. Putting every volume back on purpose, on the same machines, now needs `resume --lost` after a reboot too.
+
+**What remains** also needs the system's disk of each of those machines to have gone back, or been replaced. A power cut can take the copy's last 5 s.
+
+**Tests.** `snapshots_of_every_volume_wait_beside_the_systems_disks_until_one_forced_start` fails without the copy. Two tests in `record/tests.rs` cut the power at each write after a forced start, and spoil the copy.

@@ -58,4 +58,4 @@ Now [a fill is claimed from the cluster](../claimed-fills.md), an equal one wait
 `faults.test.mjs` has viem beside a recovering node, and while the leader dies. The old expected failure waited for two sends, so it would have hung; its barrier now also opens when a payment fails.
 
 **What is left** is in [the manual](../../docs/api.md#equal-payments). If viem asks for no fill, or reaches no node with it, the node does get only the same bytes twice, and the table above holds.
-The rest is a majority that restarts within 10 s, and a small chance after one node's restart.
+Claims [outlast a restart](../claimed-fills.md#claims-outlast-a-restart), so the rest is a majority of machines that reboot within 10 s, and a small chance after one's reboot.

@@ -1,6 +1,7 @@
 //! The node, as its API sees it.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
 use crate::replica::Replica;
-use crate::{Node, access, filters};
+use crate::{Node, access, filters, machine};
 
 /// A follower that the leader has not heard from for this long is shown as unreachable.
 const SILENCE_MS_MAX: u64 = 1000;
@@ -136,6 +137,10 @@ impl Backend for Node {
 
     fn members(&self) -> Vec<NodeId> {
         self.peers.members().ids().collect()
+    }
+
+    fn fills_file(&self) -> Option<PathBuf> {
+        machine::file(machine::MEMORY, "fills", &self.authority, self.config.id)
     }
 
     fn has_peer(&self, id: NodeId) -> bool {

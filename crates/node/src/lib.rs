@@ -14,6 +14,7 @@ mod clock;
 mod correction;
 mod filters;
 mod gauges;
+mod machine;
 mod memory;
 mod note_file;
 mod orders;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, io, thread};
+use std::{io, thread};
 
 use forewarn_config::NodeFolder;
 use forewarn_disk::Disk;
@@ -10,22 +10,20 @@ use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_peers::Credentials;
 use forewarn_recovery::{NodeRecord, Place, Result};
-use forewarn_types::{Moment, Niceness, NodeId, certificate_stamp};
+use forewarn_types::{Moment, Niceness, NodeId};
 
-/// Its copy in memory is in systemd's `$RUNTIME_DIRECTORY`.
+use crate::machine;
+
 pub(crate) fn read(
     folder: &NodeFolder,
     id: NodeId,
     credentials: &Credentials,
 ) -> Result<NodeRecord> {
     let cluster = credentials.authority().to_owned();
-    let name = format!("remembered-{}-{id}", certificate_stamp(cluster.as_bytes()));
-    let runtime = env::var_os("RUNTIME_DIRECTORY").and_then(|all| env::split_paths(&all).next());
-    let runtime_path = runtime.filter(|dir| dir.is_absolute()).map(|dir| dir.join(name));
-    NodeRecord::read(
-        Disk::plain(),
-        Place { id, path: folder.remembered_file(), runtime_path, cluster },
-    )
+    let [runtime_path, system_path] =
+        [machine::MEMORY, machine::DISK].map(|it| machine::file(it, "remembered", &cluster, id));
+    let path = folder.remembered_file();
+    NodeRecord::read(Disk::plain(), Place { id, path, runtime_path, system_path, cluster })
 }
 
 /// For a node that has just caught up.

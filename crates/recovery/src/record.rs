@@ -11,8 +11,8 @@
 //! and what it has applied, and they note both in turn: any of them can then show that this disk has gone back.
 //! Those that are away hear nothing, so each node also notes which have long been silent.
 //!
-//! A volume can go back while its machine stays up, which no power cut does. So the record is kept in
-//! memory that outlasts the process too, and the later of the two counts.
+//! A volume can go back without the rest of its machine, which no power cut does. So the record is also kept
+//! in memory that outlasts the process, and on the system's disk. The latest of the three counts.
 
 mod note;
 #[cfg(test)]
@@ -47,6 +47,8 @@ pub struct Place {
     pub path: PathBuf,
     /// On a file system in memory.
     pub runtime_path: Option<PathBuf>,
+    /// On the system's disk. If it cannot be read it claims nothing, since that is no fault of the node's.
+    pub system_path: Option<PathBuf>,
     /// In each checksum, since a restored cluster's folder may be copied over one of the lost cluster's.
     pub cluster: String,
 }
@@ -95,6 +97,10 @@ impl NodeRecord {
             })
         };
         let (own, kept) = (read(&place.path)?, place.runtime_path.as_ref().map(read).transpose()?);
+        let warn = |error| tracing::warn!("cannot read {error}");
+        let system =
+            place.system_path.as_ref().map(|it| Note::read(&disk, it, &place.cluster, warn));
+        let kept = system.transpose()?.into_iter().chain(kept).max_by_key(|it| it.past.remembered);
         let later = kept.filter(|it| it.past.remembered > own.past.remembered);
         let past = later.map_or(own.past, |it| it.past);
         let state = State { witnessed: past.witnessed.clone(), ..State::default() }.into();
@@ -135,7 +141,7 @@ impl NodeRecord {
     /// forced to give up. The first call syncs only the name, and must come before the node serves, so that no
     /// copy of its folder lacks the file.
     pub fn write(&self, now_ms: u64, applied: LogId, members: &Members) -> Result<()> {
-        let Place { id, path, runtime_path, cluster } = &self.place;
+        let Place { id, path, runtime_path, system_path, cluster } = &self.place;
         let (past, is_settling, syncs) = self.state.lock().advance(now_ms, *id, applied, members);
         let text = |ns| {
             Note { past: past.clone(), birth: Some(Birth { ns, is_settling }) }.encode(cluster)
@@ -143,6 +149,12 @@ impl NodeRecord {
         let open = |path| self.disk.overwrite(path, Priority::Background);
         let kept =
             runtime_path.iter().try_for_each(|it| open(it)?.write_all_at(text(0).as_bytes(), 0));
+        // First, so that no power cut leaves in it an entry that the node's own has durably given up.
+        let copied = system_path.iter().try_for_each(|path| {
+            let file = open(path)?;
+            file.write_all_at(text(0).as_bytes(), 0)?;
+            if syncs { file.sync() } else { Ok(()) }
+        });
         // A write to part of a bad sector fails too, and every later start would count as emptied.
         if self.is_unread && !self.state.lock().is_named {
             self.disk.replace(path, text(0).as_bytes())?;
@@ -163,7 +175,7 @@ impl NodeRecord {
             file.sync()?;
             self.state.lock().told.noted = applied;
         }
-        Ok(kept?)
+        Ok(kept.and(copied)?)
     }
 }
 

@@ -70,7 +70,7 @@ impl Api {
             usage: Usage::default(),
             budget,
             marks: Marks::default(),
-            claims: Claims::new(),
+            claims: Claims::new(backend.fills_file().as_deref()),
             unapplied: Unapplied::default(),
             calls: counter!("forewarn_rpc_calls_total"),
             closing: CancellationToken::new(),

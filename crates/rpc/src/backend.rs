@@ -77,6 +77,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Names the receiver of what other nodes pass to [`Self::send_to_peer`]. Called once.
     fn on_peer_message(&self, handler: PeerHandler);
 
+    /// Where recent fills are kept for the node's next run, on a file system in memory. Called once.
+    fn fills_file(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+
     /// Keeps the filters of a server that has stopped, for the node's next run. May block.
     fn leave_filters(&self, _filters: &[u8]) {}
 

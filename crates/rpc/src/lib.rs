@@ -46,6 +46,8 @@ mod shape;
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use forewarn_pipeline::{Answer, Arrival, Batch, SubmitError};
 pub use limits::Limits;
+#[cfg(feature = "fuzzing")]
+pub use methods::live_claims;
 pub use pool::tidy_pools_with;
 pub use prometheus::install_metrics;
 #[cfg(feature = "fuzzing")]

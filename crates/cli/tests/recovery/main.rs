@@ -3,6 +3,7 @@
 mod cluster;
 mod damage;
 mod disks;
+mod fills;
 mod forced;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -284,6 +284,34 @@ fn snapshots_wait_if_one_of_their_machines_has_stayed_up() {
     assert!(!has_started, "the cluster started without receipted blocks");
 }
 
+/// No node has a runtime folder, as if every start followed a reboot.
+#[test]
+fn snapshots_of_every_volume_wait_beside_the_systems_disks_until_one_forced_start() {
+    let mut cluster = Cluster::create(5);
+    let cache = cluster.nodes.scratch().display().to_string().leak();
+    cluster.nodes.env.push(("CACHE_DIRECTORY", cache));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.kill(0..5);
+    (0..5).for_each(|id| cluster.save_data(id));
+    let notes = Vec::from_iter((0..5).map(|id| (id, fs::read(cluster.note(id)).unwrap())));
+    cluster.run(0..5);
+    cluster.check();
+    cluster.nodes.client(0).send(&cluster.wallet.pay(Address::ZERO, 1));
+    cluster.kill(0..5);
+    cluster.revert(notes);
+    cluster.run(0..5);
+    assert!(
+        !cluster.starts_without(0, "[0, 1, 2, 3, 4] have lost"),
+        "it started without receipted blocks"
+    );
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", "0,1,2,3,4"]));
+    cluster.check();
+    cluster.kill(0..5);
+    cluster.run(0..5);
+    cluster.check();
+}
+
 #[test]
 fn old_disks_whose_notes_cannot_be_read_count_as_empty() {
     let mut cluster = Cluster::start(5);

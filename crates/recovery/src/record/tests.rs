@@ -152,3 +152,48 @@ fn a_silent_member_is_noted_with_an_entry_from_within_its_silence() {
     }
     assert_eq!(read(&memory).past.missed, [(4, LogId { term: 1, index: 5_500 })].into());
 }
+
+const SYSTEM_PATH: &str = "/copy";
+
+fn read_with_copy(memory: &Memory) -> NodeRecord {
+    let (path, system_path) = (PATH.into(), Some(SYSTEM_PATH.into()));
+    let place = Place { path, system_path, cluster: "own".into(), ..Place::default() };
+    NodeRecord::read(memory.disk(), place).unwrap()
+}
+
+fn synced_with_copy(seed: u64) -> Memory {
+    let memory = with_file(seed, b"");
+    memory.disk().replace(SYSTEM_PATH, b"").unwrap();
+    let record = read_with_copy(&memory);
+    (0..2).for_each(|now_ms| record.write(now_ms, ID, &members()).unwrap());
+    memory
+}
+
+#[test]
+fn no_power_cut_brings_back_from_the_systems_disk_what_a_forced_start_gave_up() {
+    let forced = LogId { term: 2, index: 9 };
+    for (seed, changes) in (0..300).zip((0..30).cycle()) {
+        let memory = synced_with_copy(seed);
+        let record = read_with_copy(&memory);
+        memory.kill_after(changes);
+        (0..2).for_each(|now_ms| drop(record.write(now_ms, forced, &members())));
+        memory.cut_power(Tearing::Unordered);
+        if record.told().noted == forced || changes == 29 {
+            assert_eq!(read_with_copy(&memory).past.remembered, forced);
+        }
+    }
+}
+
+#[test]
+fn a_copy_on_the_systems_disk_that_is_damaged_or_unreadable_changes_nothing() {
+    for spoil in [Memory::flip_bit, Memory::spoil_sector] {
+        let memory = synced_with_copy(0);
+        spoil(&memory, SYSTEM_PATH.as_ref(), 9);
+        memory.cut_power(Tearing::Unordered);
+        let record = read_with_copy(&memory);
+        assert_eq!((record.past.remembered, record.is_unread), (ID, false));
+        let later = LogId { index: 99, ..ID };
+        (0..2).for_each(|now_ms| drop(record.write(now_ms, later, &members())));
+        assert_eq!(record.told().noted, later);
+    }
+}

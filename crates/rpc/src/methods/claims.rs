@@ -2,10 +2,13 @@
 //!
 //! The leader picks one of the calls that want the same transaction. The others must then note that claim, a
 //! majority of them with no objection, so that it outlasts the leader and the restart of any minority.
-//! Nothing is stored, and a claim may be noted twice.
+//! Each node also [keeps](kept) its claims until its machine reboots. A claim may be noted twice.
+
+mod kept;
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::path::Path;
 use std::time::Duration;
 
 use forewarn_types::NodeId;
@@ -16,6 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::kept::Kept;
+#[cfg(feature = "fuzzing")]
+pub use self::kept::live_claims;
 use crate::api::Api;
 use crate::args::Plain;
 use crate::attempt::Attempt;
@@ -52,16 +58,32 @@ struct Noted {
     /// By a digest of the sender and the transaction.
     holders: HashMap<u64, Claimant>,
     oldest_first: VecDeque<(Instant, u64)>,
+    kept: Option<Kept>,
+}
+
+impl Noted {
+    fn read(path: &Path) -> Self {
+        let (mut noted, now) = (Self::default(), Instant::now());
+        let kept = Kept::open(path, |age, digest, ticket| {
+            if let Entry::Vacant(holder) = noted.holders.entry(digest) {
+                holder.insert(Claimant { ticket, attempt: Attempt::default() });
+                noted.oldest_first.push_front((now - age, digest));
+            }
+        });
+        let warn = |error: &_| tracing::warn!("cannot keep fills in {}: {error}", path.display());
+        Self { kept: kept.inspect_err(warn).ok(), ..noted }
+    }
 }
 
 impl Claims {
-    pub fn new() -> Self {
-        Self { noted: Mutex::default(), asking: Semaphore::new(relay::CALLS_MAX / 2) }
+    pub fn new(file: Option<&Path>) -> Self {
+        let noted = file.map(Noted::read).unwrap_or_default().into();
+        Self { noted, asking: Semaphore::new(relay::CALLS_MAX / 2) }
     }
 
     /// False if another call has the transaction.
     pub(super) fn note(&self, digest: u64, claimant: Claimant) -> Result<bool> {
-        let Noted { holders, oldest_first } = &mut *self.noted.lock();
+        let Noted { holders, oldest_first, kept } = &mut *self.noted.lock();
         let now = Instant::now();
         while let Some((_, ended)) = oldest_first.pop_front_if(|it| now - it.0 >= LIFETIME) {
             holders.remove(&ended);
@@ -82,6 +104,9 @@ impl Claims {
             Entry::Vacant(holder) => {
                 holder.insert(claimant);
                 oldest_first.push_back((now, digest));
+                if let Some(kept) = kept {
+                    kept.push(digest, claimant.ticket);
+                }
                 Ok(true)
             }
         }
@@ -136,7 +161,7 @@ pub(super) fn note(api: &Api, params: &Params) -> Result<Json> {
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn a_claim_lasts_its_lifetime_and_no_flood_pushes_it_out() {
-    let claims = Claims::new();
+    let claims = Claims::new(None);
     let note =
         |digest, ticket| claims.note(digest, Claimant { ticket, attempt: Attempt::default() });
     assert!((0..CLAIMS_MAX as u64).all(|digest| note(digest, 1) == Ok(true)));

@@ -26,6 +26,8 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, keccak256};
 
 pub(crate) use self::claims::Claims;
+#[cfg(feature = "fuzzing")]
+pub use self::claims::live_claims;
 pub(crate) use self::cursors::Filters;
 pub(crate) use self::feed::{Feeds, Notice};
 pub(crate) use self::fill::not_filled;
