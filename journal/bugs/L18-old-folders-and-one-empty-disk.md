@@ -124,3 +124,4 @@ The copy in memory stays, for a machine with one volume. A cache folder suits it
 **What remains** also needs the system's disk of each of those machines to have gone back, or been replaced. A power cut can take the copy's last 5 s.
 
 **Tests.** `snapshots_of_every_volume_wait_beside_the_systems_disks_until_one_forced_start` fails without the copy. Two tests in `record/tests.rs` cut the power at each write after a forced start, and spoil the copy.
+`snapshots_wait_if_one_of_their_machines_has_stayed_up` timed out once on a busy machine. With a pause of a second after its payments, the cluster rightly waits, but with an alarm that the test did not know: node 0's copy then shows node 1 to be old too. It now accepts that alarm.

@@ -278,8 +278,10 @@ fn snapshots_wait_if_one_of_their_machines_has_stayed_up() {
     cluster.kill(3..5);
     cluster.lose_the_holders_unseen();
     let has_started = eventually("it starts, or says why not", || {
-        // The latter only on a slow machine.
-        ["node 0 once saw entry", AWAY].iter().find_map(|it| cluster.has_started_without(4, it))
+        // The others only on a slow machine, where node 0 has also noted node 1's progress, or who is away.
+        ["node 0 once saw entry", LOST, AWAY]
+            .iter()
+            .find_map(|it| cluster.has_started_without(4, it))
     });
     assert!(!has_started, "the cluster started without receipted blocks");
 }
