@@ -192,7 +192,7 @@ impl Injector {
         };
         self.await_room(count).await?;
         if kind == Kind::Blackout {
-            self.wait_for(|it| it.room() >= count + it.serving_after_long_absence()).await?;
+            self.await_room_for_blackout(count).await?;
         }
         let victims = self.choose(kind, count);
         let held = Duration::from_millis(self.random.random_range(match kind {
@@ -332,6 +332,10 @@ impl Injector {
 
     async fn await_room(&mut self, count: usize) -> Result<()> {
         self.wait_for(|it| it.room() >= count).await
+    }
+
+    async fn await_room_for_blackout(&mut self, count: usize) -> Result<()> {
+        self.wait_for(|it| it.room() >= count + it.serving_after_long_absence()).await
     }
 
     async fn wait_for(&mut self, are_back: impl Fn(&Self) -> bool) -> Result<()> {
