@@ -80,7 +80,7 @@ pub(crate) const SUBSCRIBER_LAG_MAX: u64 = 8_192;
 /// no block for this long is cut off, removed or stuck, and closes its WebSockets.
 pub(crate) const FEED_SILENCE_MAX: Duration = Duration::from_secs(10);
 
-/// Committed entries that a node may have left to apply and still call itself healthy: a second
+/// Committed blocks that a node may have left to apply and still call itself healthy: a second
 /// or so of a busy chain.
 pub(crate) const HEALTHY_LAG_MAX: u64 = 250;
 /// And how late it may apply them. A balancer then takes it out within [`PENDING_WAIT`].

@@ -47,7 +47,7 @@ impl Server {
             Status { role: Role::Recovering, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
             Status { is_unlinked: true, .. } => "no link to the leader".into(),
-            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} entries behind"),
+            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} blocks behind"),
             _ if self.progress.is_late.load(Relaxed) => {
                 "it applies blocks late, or not at all".into()
             }

@@ -129,7 +129,7 @@ async fn health_names_what_is_wrong() {
     let node = &cluster.nodes[0];
     assert_eq!(node.get("/health").await.status(), 200);
     for (script, problem) in [
-        (Script { lag: 5_000, ..Script::default() }, "5000 entries behind"),
+        (Script { lag: 5_000, ..Script::default() }, "5000 blocks behind"),
         (Script { leaderless: true, ..Script::default() }, "no leader is known"),
         (Script { unlinked: true, ..Script::default() }, "no link to the leader"),
         (Script { recovering: true, ..Script::default() }, "recovering"),
