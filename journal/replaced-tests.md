@@ -68,13 +68,13 @@ All four are still known issues. The tests of being unsure of a halt, and of the
 
 | Left of | Is it shown that no fix is possible? |
 |---|---|
-| [L18](bugs/L18-old-folders-and-one-empty-disk.md): a majority of snapshots, after every machine has rebooted | **For whole machines, yes:** the disks equal a tolerated power cut's. **Not if only the node's volume goes back.** A copy of `remembered` on the system's disk would show that, and `$RUNTIME_DIRECTORY` may already name such a folder |
+| [L18](bugs/L18-old-folders-and-one-empty-disk.md): a majority of snapshots, after every machine has rebooted | **For whole machines, yes:** the disks equal a tolerated power cut's. **Not if only the node's volume goes back.** A copy of `remembered` on the system's disk would show that, and `$RUNTIME_DIRECTORY` may already name such a folder. That copy has since been added |
 | L18: snapshots within 5 s of the others' stopping, and an empty disk | Yes, given that a power cut may take 5 s to reach every machine |
 | [L20](bugs/L20-late-volume-is-overwritten.md): a first start without the log's volume | It loses nothing |
 | [L21](bugs/L21-failed-sync-is-believed.md): another program is told first | No. It was reproduced, and is fixed |
 | [L23](bugs/L23-halt-is-forgotten.md): the file is deleted on every node | Yes, unless the audit finds the block again |
 | [W2](bugs/W2-ten-receipts-for-one-payment.md): viem asks for no fill, or reaches no node | Yes. The node gets only the same bytes twice |
-| W2: a majority restarts between two fills | **No.** A node could refuse claims for its first 10 s, at the price of such payments after each cold start. The first payment must also stay unsent through that start |
+| W2: a majority restarts between two fills | **No.** A node could refuse claims for its first 10 s, at the price of such payments after each cold start. The first payment must also stay unsent through that start. Claims have since been made to outlast a restart |
 | W2: random limits match after a restart | No. Claiming every fill would end it, and [was judged too costly](claimed-fills.md) |
 | [W13](bugs/W13-halted-node-serves-a-wrong-balance.md): what was served before the halt | No, and a block is now checked before it is served |
 | [W14](bugs/W14-listener-from-a-past-block.md): viem's filter ends within a block | Yes: viem's next filter names the block after. It reports the end |
