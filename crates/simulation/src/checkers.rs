@@ -71,6 +71,8 @@ pub struct History {
     /// Each committed entry, with the term of the node that first announced it.
     committed: Vec<(Entry, u64)>,
     pub members: Members,
+    /// The first list that named each node. No forced start takes that out of its settings.
+    joined: BTreeMap<NodeId, Members>,
     /// Each term's leader and its nonce.
     leaders: BTreeMap<u64, (NodeId, u64)>,
     /// Every entry ever written, with a bit for each node that has flushed it.
@@ -80,7 +82,8 @@ pub struct History {
 impl History {
     pub fn new(first: Entry, members: Members) -> Self {
         let flushed_by = BTreeMap::from([(first.id, (first.clone(), u64::MAX))]);
-        Self { committed: vec![(first, 0)], members, leaders: BTreeMap::new(), flushed_by }
+        let joined = members.ids().map(|id| (id, members.clone())).collect();
+        Self { committed: vec![(first, 0)], members, joined, leaders: BTreeMap::new(), flushed_by }
     }
 
     pub fn last_index(&self) -> u64 {
@@ -99,6 +102,11 @@ impl History {
     pub fn forget_after(&mut self, index: u64) {
         self.committed.truncate(index as usize);
         self.members = self.rosters().last().expect("the first entry is one").clone();
+    }
+
+    /// The members in a node's settings, which are from when it joined.
+    pub fn settings_of(&self, id: NodeId) -> &Members {
+        self.joined.get(&id).unwrap_or(&self.members)
     }
 
     /// Every list of members that has committed.
@@ -173,6 +181,9 @@ impl History {
         })?;
         if let Payload::Members(members) = &entry.payload {
             self.members = members.clone();
+            for id in members.ids() {
+                self.joined.entry(id).or_insert_with(|| members.clone());
+            }
         }
         self.committed.push((entry.clone(), term));
         Ok(())

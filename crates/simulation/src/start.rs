@@ -78,9 +78,7 @@ impl World {
             disk.pinned(dir).unwrap_or(disk)
         });
         let shared = Rc::new(Shared::new(disk.clone(), LOG.as_ref()));
-        // Its settings are from when it joined.
-        let joined = self.history.rosters().find(|it| it.contains(id));
-        let members = joined.unwrap_or(&self.history.members).clone();
+        let members = self.history.settings_of(id).clone();
         let host = Host::new(id, members.clone(), disk, lacks_parts, self.now_ms + copy_ms);
         let Note { remembered, witnessed } = node.note.clone();
         let noted = Past { remembered, witnessed, ..Past::default() };

@@ -1,3 +1,4 @@
+mod joiners;
 mod recovery;
 mod stories;
 mod storms;
