@@ -64,3 +64,31 @@ The recorder's judge was changed in two places: a feed with a `fromBlock` may be
 | 5 | Random contracts that create, destroy, and read the coinbase and block hashes, across withdrawals. Then a lost index, lost files of the log, a rejoin, and restores to the blocks around a withdrawal | 35,293 receipts, the same on every node. Every folder replays |
 | 5 | One node's index is spoilt 26 times, in nine ways, running and stopped | 13,640 right answers, and no false `null`, empty list or `nonce too low` |
 | 5 | Keys, roles and quotas by the manual, with bad input, old and empty disks, and restores | No removed or missing key got a result |
+| 9 | Power cuts on ext4, also with full disks, and flipped bits | No violation |
+| 9 | Frozen, slow, hung and emptied nodes, thin links and late volumes, after stand-ins got a budget. One node has `flipped-bit` | No violation |
+| 5 | Deadlines of 0 to 200 ms and a shared archive, across 7 withdrawals | 4,307 final statuses, and none changed |
+
+It found that a maker that restarted before its block was withdrawn never examined itself, that no alarm named it, and that `audit-behind` could be raised falsely.
+Those are fixed, and were run again. Still open: `verify` and `replay` take a held block for part of the chain, and a call that waits at a node that leaves gets no answer until its timeout.
+
+## The old reproductions, now that blocks need a pass
+
+On 5b38fff0, 125 of the first 136 exit 0. Blocks now have a second entry, which some of the others did not expect.
+
+| Script | As it is | Adapted |
+|---|---|---|
+| `backup-bad-record-blocks-every-restore` | Exits 1: it takes record 151 for block 151, and so damages a block that it then wants | Damages record 303. Exits 0 |
+| `more-damage-hides-a-lost-last-write`, in four modes | Cannot tell: it waits for a lag of one entry | A lag of two, and both are damaged. All exit 0 |
+| `shaped-payment-keeps-node-down` | Cannot tell: the pass is the last record | Damages the payment's header, with and without the pass's. Both exit 0 |
+| Three that need a halt | Cannot tell | [As before](replaced-tests.md). All exit 0 |
+| `sums-of-given-up-blocks-pay-twice` | Cannot tell, twice: the forced start gives up too few blocks | An earlier kill did not help. **This case is unchecked** |
+| `web3py-send-fails-though-paid` | Cannot tell: the run was given no Python with web3.py | Not run |
+
+## The injector's wait before a blackout
+
+[It now counts a long absence among a blackout's faults](bugs/H-unheard-member-counts-as-away.md). This verdict is from reading the change.
+
+It fits the promise as that now stands, and changes no seed, limit or judge. **It is not as strict as 0.4.0's,** since the promise itself is narrower.
+
+- It also leaves out two cases that are still promised. An absent member that then loses its own disk is one fault, and counts as two. And one that was cut off from only some nodes counts as absent, though it kept up.
+- `bring_old_disks` draws a blackout without the wait, so a run with `resize` or `replace` can still draw more faults than are tolerated.
