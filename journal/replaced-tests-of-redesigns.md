@@ -73,7 +73,7 @@ Those are fixed, and were run again. Still open: `verify` and `replay` take a he
 
 ## The old reproductions, now that blocks need a pass
 
-On 5b38fff0, 125 of the first 136 exit 0. Blocks now have a second entry, which some of the others did not expect.
+On 5b38fff0, 128 of 139 exit 0. Blocks now have a second entry, which some of the others did not expect.
 
 | Script | As it is | Adapted |
 |---|---|---|
@@ -91,4 +91,4 @@ On 5b38fff0, 125 of the first 136 exit 0. Blocks now have a second entry, which 
 It fits the promise as that now stands, and changes no seed, limit or judge. **It is not as strict as 0.4.0's,** since the promise itself is narrower.
 
 - It also leaves out two cases that are still promised. An absent member that then loses its own disk is one fault, and counts as two. And one that was cut off from only some nodes counts as absent, though it kept up.
-- `bring_old_disks` draws a blackout without the wait, so a run with `resize` or `replace` can still draw more faults than are tolerated.
+- `bring_old_disks` drew a blackout without the wait. It now waits, also when it goes on to draw a plain roll-back.
