@@ -116,7 +116,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
@@ -339,6 +339,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [Thirty-two tests at once can come near the machine's limits](bugs/T-tests-near-the-machines-limits.md) | Fixed |
 | T | [The test of a trace's memory limit raced the trace's time limit](bugs/T-trace-races-its-time-limit.md) | Fixed |
 | T7 | [Narrowed tests, and expected failures that proved little](bugs/T7-narrowed-tests-of-recovery.md) | Fixed |
+| T | [In the simulation, a forced start rewrote the settings of added nodes](bugs/T-forced-start-rewrites-simulated-settings.md) | Fixed |
 | S2 | [A rejoin threw its copy away when the donor restarted](bugs/S2-rejoin-starts-over.md) | Fixed |
 | S4 | [The gauges of room missed the log's volume and the archive's](bugs/S4-gauges-miss-a-volume.md) | Fixed |
 | V2 | [The audit fell behind, and waited for a node of another history](bugs/V2-audit-falls-behind.md) | Fixed |

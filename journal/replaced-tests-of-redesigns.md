@@ -81,8 +81,8 @@ On 5b38fff0, 128 of 139 exit 0. Blocks now have a second entry, which some of th
 | `more-damage-hides-a-lost-last-write`, in four modes | Cannot tell: it waits for a lag of one entry | A lag of two, and both are damaged. All exit 0 |
 | `shaped-payment-keeps-node-down` | Cannot tell: the pass is the last record | Damages the payment's header, with and without the pass's. Both exit 0 |
 | Three that need a halt | Cannot tell | [As before](replaced-tests.md). All exit 0 |
-| `sums-of-given-up-blocks-pay-twice` | Cannot tell, twice: the forced start gives up too few blocks | An earlier kill did not help. **This case is unchecked** |
-| `web3py-send-fails-though-paid` | Cannot tell: the run was given no Python with web3.py | Not run |
+| `sums-of-given-up-blocks-pay-twice` | Cannot tell, twice: the forced start gives up too few blocks | An earlier kill did not help. Those were test builds. Unchanged, it exits 0 on the release build of 5f367de0 |
+| `web3py-send-fails-though-paid` | Cannot tell: the run was given no Python with web3.py | It exits 0 on the release build of 5f367de0 |
 
 ## The injector's wait before a blackout
 
