@@ -116,7 +116,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
@@ -321,6 +321,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
 | P | [A flipped bit in a backup's `notes.json` passed `verify`](bugs/operator-8-damaged-notes-pass-verify.md) | Fixed |
 | P | [viem's estimate used up the payment that followed it](bugs/P-estimate-uses-up-its-payment.md) | Partly fixed |
+| P | [A starved node called a late repeat `undated`, 4 s after it had caught up](bugs/P-undated-on-a-starved-node.md) | Open |
 | T1 | [The test of a duplicate across a restart accepted a second success](bugs/T1-restart-test-took-a-second-success.md) | Fixed |
 | T2 | [The judge excused `undated` for far longer than the manual](bugs/T2-judge-excused-undated.md) | Fixed |
 | T3 | [No script ran `a_retired_call_is_not_left_to_a_preparer`](bugs/T3-test-that-never-ran.md) | Fixed |

@@ -18,3 +18,7 @@ The experiments stay in the lint, though a review advised taking them out: besid
 - [Busy nodes took every aio context](bugs/H-workers-take-every-aio-context.md). The benchmark's tests had only ever run beside each other.
 - `a_write_that_fails_leaves_nothing_for_the_next_run` set a limit on a file's size while a write could be in flight. By reasoning, such a write ends past the limit, and was taken for the remains of a failed one. The test now sets the limit again once writes are failing. Its assertion is the same.
 - With 32,768 process ids, the tests' threads use each again within seconds. One test took another's thread for its own stopped node, and the harness could have ended such a process. It now holds nodes by pidfd.
+
+## Result
+
+From a fresh clone on 32 idle cores, `.ci/run` takes 13 minutes with 1,616 Rust tests, against an aim of 12. The client suites and the release build each take about 9 of them, side by side.
