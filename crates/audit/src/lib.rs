@@ -9,16 +9,16 @@
 
 mod error;
 mod execute;
+mod live;
 mod offline;
 mod progress;
-mod rotation;
 mod suspects;
 
 pub use error::{Error, Result};
 pub use forewarn_check::Difference;
-pub use offline::{Report, check_store, replay, scan_state, verify};
-pub use progress::Progress;
-pub use rotation::{
+pub use live::{
     Alarm, Arrival, Auditor, Cluster, Message, inherit_retirements, read_wrong_block,
     write_wrong_block,
 };
+pub use offline::{Report, check_store, replay, scan_state, verify};
+pub use progress::Progress;

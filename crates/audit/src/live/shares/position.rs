@@ -15,7 +15,7 @@ use forewarn_disk::Disk;
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
-use crate::rotation::file::{self, Magic};
+use crate::live::file::{self, Magic};
 
 const FILE_NAME: &str = "checked";
 const MAGIC: Magic = *b"FWCHECKS\x01";

@@ -14,8 +14,8 @@ use forewarn_types::{Niceness, NodeId};
 use metrics::counter;
 
 use super::desk::Desk;
-use crate::rotation::dispute::Event;
-use crate::rotation::{Cluster, Message};
+use crate::live::dispute::Event;
+use crate::live::{Cluster, Message};
 
 /// Between looks at the shares' time limits, while any is left.
 const TICK: Duration = Duration::from_millis(4);
@@ -24,7 +24,7 @@ const STALL: Duration = Duration::from_secs(5);
 
 /// From this node itself. None is lost. There is one for each job, block and change of role, which are
 /// bounded where they are made.
-pub(in crate::rotation) enum Note {
+pub(in crate::live) enum Note {
     Voted(Vote),
     Elected { term: u64, head: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool },
     Proposed { term: u64, block: Arc<Block> },
@@ -33,7 +33,7 @@ pub(in crate::rotation) enum Note {
     LinkReset(NodeId),
 }
 
-pub(in crate::rotation) struct Teller {
+pub(in crate::live) struct Teller {
     desk: Arc<Desk>,
     cluster: Arc<dyn Cluster>,
     events: Sender<Event>,

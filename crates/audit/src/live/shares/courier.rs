@@ -17,10 +17,10 @@ use tokio::sync::watch;
 use super::desk::{Desk, News};
 use super::position::Position;
 use super::worker::Outcome;
-use crate::rotation::dispute::Event;
-use crate::rotation::message::{Orders, Question};
-use crate::rotation::whole::{count, last_accepted};
-use crate::rotation::{Alarm, Cluster, Message};
+use crate::live::dispute::Event;
+use crate::live::message::{Orders, Question};
+use crate::live::whole::{count, last_accepted};
+use crate::live::{Alarm, Cluster, Message};
 
 /// A message costs more than a payment's check, and no answer waits for these. So they go in batches.
 const STEP: Duration = Duration::from_millis(50);
@@ -83,7 +83,7 @@ impl Heads {
 
 impl Courier {
     /// Also returns where to put [`Message::Report`] and [`Message::Orders`].
-    pub(in crate::rotation) fn new(
+    pub(in crate::live) fn new(
         desk: Arc<Desk>,
         (data_dir, disk): (&Path, Disk),
         cluster: Arc<dyn Cluster>,

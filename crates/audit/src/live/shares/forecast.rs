@@ -9,7 +9,7 @@ use forewarn_evm::{Run, Runner, Stage, StateView};
 use forewarn_state::Reader;
 
 use crate::Result;
-use crate::rotation::before::Before;
+use crate::live::before::Before;
 
 /// Returns the indexes of the transactions that no path covered.
 pub(super) fn read_ahead(

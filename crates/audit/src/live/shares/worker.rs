@@ -11,9 +11,9 @@ use super::desk::{Desk, Job, Piece, Work};
 use super::forecast::read_ahead;
 use super::lane::Lane;
 use crate::Error;
-use crate::rotation::before::Before;
-use crate::rotation::makers::Makers;
-use crate::rotation::whole::{StateRoots, check_old_values, count, examine};
+use crate::live::before::Before;
+use crate::live::makers::Makers;
+use crate::live::whole::{StateRoots, check_old_values, count, examine};
 
 /// A transaction is run this often to find its cold keys. After that it waits for each in turn.
 const GUESSING_ROUNDS: usize = 4;

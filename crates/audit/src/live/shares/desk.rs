@@ -137,7 +137,7 @@ impl Drop for Job {
 }
 
 impl Desk {
-    pub(in crate::rotation) fn new(
+    pub(in crate::live) fn new(
         id: NodeId,
         share: f64,
         ledger: Ledger,

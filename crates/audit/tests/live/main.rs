@@ -1,0 +1,11 @@
+//! The audit of a running cluster.
+
+mod halts;
+mod makers;
+mod messages;
+mod position;
+mod replicas;
+mod retirements;
+#[path = "../support/mod.rs"]
+mod support;
+mod withdrawals;
