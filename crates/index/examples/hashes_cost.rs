@@ -21,6 +21,10 @@ const SEARCHES: u64 = 20_000;
 struct Unread;
 
 impl Chain for Unread {
+    fn base(&self) -> u64 {
+        0
+    }
+
     fn read(&self, _: RangeInclusive<u64>) -> io::Result<Vec<Posted>> {
         Err(io::ErrorKind::Unsupported.into())
     }

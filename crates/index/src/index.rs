@@ -134,6 +134,11 @@ impl Index {
         self.view().periods
     }
 
+    /// The last block of those.
+    pub fn frozen_block(&self) -> u64 {
+        self.view().frozen.block
+    }
+
     /// `None` unless it is frozen.
     pub fn period(&self, number: u64) -> Result<Option<Period>> {
         let view = self.view();

@@ -21,6 +21,7 @@ mod folder;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod index;
+mod leave;
 mod merge;
 mod open;
 mod pieces;
@@ -37,6 +38,7 @@ use std::ops::RangeInclusive;
 
 pub use check::Check;
 pub use index::{Index, Options, Period};
+pub use leave::Leave;
 pub use posting::{Edge, Kind, Order, Posted, Posting};
 pub use upkeep::Workers;
 
@@ -51,6 +53,9 @@ pub enum Error {
          time or cluster. Move this node's data aside, and start it again"
     )]
     Seam(u64),
+    /// The cause may name the archive's place.
+    #[error("the archive cannot give this part of history: {0}")]
+    Archive(io::Error),
     /// Damage is [`forewarn_disk::Fault::Corrupt`], and names its file.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -58,6 +63,9 @@ pub enum Error {
 
 /// What an index is made from. It is asked only about blocks that have been added.
 pub trait Chain: Send + Sync {
+    /// It has only the blocks after this one. That may move either way.
+    fn base(&self) -> u64;
+
     /// The first few of `blocks`: at least one.
     fn read(&self, blocks: RangeInclusive<u64>) -> io::Result<Vec<Posted>>;
 

@@ -59,7 +59,13 @@ impl Index {
         let mut outcome = Ok(None);
         // A range that ended inside a summary would cost a read more.
         self.walk(tag, &(1..=u64::MAX), Order::Descending, usize::MAX, |found| {
-            let found = found.map_err(|error| outcome = Err(error.into())).unwrap_or_default();
+            // A candidate's failure counts for more, since the caller may be able to read it after all.
+            let found = found.unwrap_or_else(|error| {
+                if outcome.is_ok() {
+                    outcome = Err(error.into());
+                }
+                Vec::new()
+            });
             for block in found.into_iter().filter(|it| blocks.contains(it)) {
                 match check(block) {
                     Ok(None) => {}

@@ -85,7 +85,9 @@ impl Ledger {
     pub fn written_before(&self, key: &Key, number: u64, priority: Priority) -> Result<Value> {
         self.check_committed(number - 1)?;
         let written = |block: Arc<Block>| Some(block.write(key)?.new.clone());
-        let kept_from = self.oldest_state() + 1;
+        // Only clients wait for an archive. To the audit, history begins with the node's own log.
+        let base = if priority == Priority::Query { 0 } else { self.0.log.base().block };
+        let kept_from = self.oldest_state().max(base) + 1;
         let tag = self.0.tagger.tag(Subject::Key(key));
         match self.find(tag, kept_from..=number - 1, Order::Descending, written)? {
             Some(value) => Ok(value),

@@ -62,9 +62,24 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn of_archive(cause: io::Error) -> Self {
+        forewarn_index::Error::Archive(cause).into()
+    }
+
     /// Whether the answer needs a part of the index that is being made.
     pub fn is_unindexed(&self) -> bool {
         matches!(self, Self::Index(forewarn_index::Error::Lacking(_)))
+    }
+
+    /// Whether the answer is in history that this node no longer has, or has yet to copy, and no archive gave it.
+    pub fn is_out_of_reach(&self) -> bool {
+        matches!(self, Self::Index(forewarn_index::Error::Archive(_)))
+    }
+
+    /// Whether the same read may succeed on a thread that has [`Leave`](crate::Leave).
+    pub fn needs_archive(&self) -> bool {
+        use forewarn_index::Error::Archive;
+        matches!(self, Self::Index(Archive(cause)) if cause.kind() == io::ErrorKind::WouldBlock)
     }
 
     /// Whether an open ledger can go on once its disk works again, or its log has been repaired.

@@ -53,6 +53,19 @@ impl Ledger {
         })
     }
 
+    /// The same for signed bytes, which are found at any age. Either search may fail while the other knows.
+    pub fn find_resent(
+        &self,
+        hash: B256,
+        (sender, nonce): (Address, u64),
+    ) -> Result<Option<(Arc<Block>, usize)>> {
+        if let Ok(Some(found)) = self.find_transaction(hash) {
+            return Ok(Some(found));
+        }
+        let user = self.transaction_by_nonce(sender, nonce)?;
+        Ok(user.filter(|(block, index)| block.transactions[*index].hash == hash))
+    }
+
     fn find_included(
         &self,
         subject: Subject,

@@ -68,6 +68,10 @@ impl Logged {
 }
 
 impl Chain for Logged {
+    fn base(&self) -> u64 {
+        self.log.base().block
+    }
+
     fn read(&self, blocks: RangeInclusive<u64>) -> io::Result<Vec<Posted>> {
         self.read(blocks).map_err(io::Error::other)
     }

@@ -89,7 +89,7 @@ impl Ledger {
     /// Opens at the store's last flush. The caller applies the entries after [`Self::position`].
     pub fn open(data_dir: &Path, disk: Disk, log: LogReader, options: Options) -> Result<Self> {
         let ledger = Self::open_with(data_dir, disk, log, options, true)?;
-        ledger.index().await_whole(INDEX_PATIENCE);
+        ledger.index().await_whole(ledger.0.log.base().block, INDEX_PATIENCE);
         Ok(ledger)
     }
 

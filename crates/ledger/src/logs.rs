@@ -76,7 +76,10 @@ impl BlocksWithLogs {
         let mut shares = tags.chunks(tags.len().div_ceil(THREADS_MAX).max(TAGS_PER_THREAD_MIN));
         let own = shares.next().expect("a condition has tags");
         let mut page = thread::scope(|scope| {
-            let start = |tags| thread::Builder::new().spawn_scoped(scope, move || self.read(tags));
+            let leave = crate::Leave::current();
+            let start = |tags| {
+                thread::Builder::new().spawn_scoped(scope, move || leave.during(|| self.read(tags)))
+            };
             let others: Vec<_> = shares.map(|tags| (tags, start(tags))).collect();
             let mut page = self.read(own)?;
             for (tags, thread) in others {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use forewarn_block::Block;
-use forewarn_ledger::Ledger;
+use forewarn_ledger::{Leave, Ledger};
 use forewarn_types::NodeId;
 use metrics::{Counter, counter};
 use tokio_util::sync::CancellationToken;
@@ -20,7 +20,7 @@ use crate::methods::handover::Witness;
 use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
-use crate::room::Room;
+use crate::room::{Lanes, Room};
 use crate::{Backend, Limits};
 
 pub(crate) struct Api {
@@ -29,6 +29,8 @@ pub(crate) struct Api {
     pub started: Instant,
     pub limits: Limits,
     pub pools: Pools,
+    /// For jobs that wait for an archive, which would keep their client's other jobs out of its lanes.
+    archive_lanes: Arc<Lanes>,
     pub relay: Relay,
     pub filters: Filters,
     pub witness: Witness,
@@ -60,6 +62,7 @@ impl Api {
             started: Instant::now(),
             limits,
             pools,
+            archive_lanes: Arc::default(),
             relay: Relay::start(backend.clone(), api.clone()),
             filters,
             witness: Witness::default(),
@@ -108,12 +111,14 @@ impl Api {
         &self,
         client: &Client,
         pool: &Pool,
-        job: impl FnOnce(&mut Room, Instant) -> Result<T> + Send + 'static,
+        job: impl FnOnce(&mut Room, Instant) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let (hold, lanes) = (client.budget.hold(), client.lanes.clone());
+        let (budget, lanes) =
+            (client.budget.clone(), [&client.lanes, &self.archive_lanes].map(Arc::clone));
         let work = move || {
             let deadline = Instant::now() + WORK_TIMEOUT;
-            let mut room = Room::new(hold, lanes, deadline);
+            let lanes = lanes[usize::from(Leave::current() != Leave::None)].clone();
+            let mut room = Room::new(budget.hold(), lanes, deadline);
             Ok((job(&mut room, deadline), room.finish()))
         };
         pool.run(client.id, work).await?.0

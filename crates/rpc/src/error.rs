@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::WORK_TIMEOUT;
 
+const NEEDS_ARCHIVE: &str = "that part of history is in an archive; retry";
+
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,11 @@ impl Error {
         self.code == -32002
     }
 
+    /// Whether its job should run again where it may wait for an archive.
+    pub fn needs_archive(&self) -> bool {
+        self.is_unavailable() && self.message == NEEDS_ARCHIVE
+    }
+
     pub fn out_of_memory() -> Self {
         Self::limit(
             "server busy: requests, running calls and unsent replies fill its memory; retry, and do not \
@@ -109,6 +116,14 @@ impl From<forewarn_ledger::Error> for Error {
             Future { .. } | OutsideWindow { .. } | Doubted { .. } => Self::failed(error),
             _ if error.is_unindexed() => {
                 Self::unavailable(format_args!("{error}; try another node"))
+            }
+            _ if error.needs_archive() => Self::unavailable(NEEDS_ARCHIVE),
+            _ if error.is_out_of_reach() => {
+                tracing::debug!(%error, "a read for the API failed");
+                Self::unavailable(
+                    "this node does not hold that part of history, and no archive has given it; retry, or \
+                     try another node",
+                )
             }
             // The cause may name the node's files, which are no business of a client's.
             _ => {

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use forewarn_ledger::Leave;
 use forewarn_types::Niceness;
 use metrics::{Counter, counter};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -19,9 +20,12 @@ use tokio::sync::oneshot;
 
 use crate::clients::ClientId;
 use crate::error::{Error, Result};
+use crate::limits::WORK_TIMEOUT;
 
 /// A queue whose oldest job has waited this long takes no more, however short it is.
 const QUEUE_DELAY_MAX: Duration = Duration::from_secs(2);
+/// A job begins no request to an archive after this. One that returns a page ends sooner, with what it has.
+const ARCHIVE_TIMEOUT: Duration = WORK_TIMEOUT.saturating_add(Duration::from_secs(2));
 
 /// How often a busy thread tidies, and how long after its last job an idle one does so again.
 const TIDY_PERIOD: Duration = Duration::from_millis(10);
@@ -46,11 +50,16 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn start() -> io::Result<Self> {
-        Ok(Self {
+        let mut pools = Self {
             lookups: Pool::start("lookups", 32, 8_192, 256)?,
             calls: Pool::start("calls", 16, 2_048, 32)?,
             scans: Pool::start("scans", 4, 1_024, 8)?,
-        })
+        };
+        let archive = Arc::new(Pool::start("archive-reads", 8, 1_024, 16)?);
+        for pool in [&mut pools.lookups, &mut pools.calls, &mut pools.scans] {
+            pool.archive = Some(archive.clone());
+        }
+        Ok(pools)
     }
 }
 
@@ -60,6 +69,8 @@ pub(crate) struct Pool {
     jobs_max: usize,
     refusals: Counter,
     shared: Arc<Shared>,
+    /// Runs again the jobs that turn out to need an archive, for which this pool's threads never wait.
+    archive: Option<Arc<Pool>>,
 }
 
 struct Shared {
@@ -154,7 +165,7 @@ impl Pool {
             work: Condvar::new(),
         });
         let refusals = counter!("forewarn_rpc_busy_total", "pool" => name);
-        let pool = Self { name, jobs_max, refusals, shared };
+        let pool = Self { name, jobs_max, refusals, shared, archive: None };
         pool.add_thread(&mut pool.shared.queue.lock())?;
         Ok(pool)
     }
@@ -169,6 +180,20 @@ impl Pool {
     /// Runs `job`, or refuses at once if the pool is full. A job whose caller has gone is skipped.
     /// The caller must keep polling: results that nobody takes hold up the pool.
     pub async fn run<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        job: impl FnOnce() -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        match (self.run_here(client, job.clone()).await, &self.archive) {
+            (Err(error), Some(archive)) if error.needs_archive() => {
+                let job = || Leave::until(Instant::now() + ARCHIVE_TIMEOUT).during(job);
+                archive.run_here(client, job).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn run_here<T: Send + 'static>(
         &self,
         client: ClientId,
         job: impl FnOnce() -> Result<T> + Send + 'static,
@@ -296,11 +321,38 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn jobs_that_hang_on_an_archive_hold_up_no_other_of_their_client() {
+        let pools = Arc::new(Pools::start().unwrap());
+        let (release, released) = tokio::sync::watch::channel(());
+        let (tries, mut tried) = tokio::sync::mpsc::unbounded_channel();
+        let hang = move || match Leave::check() {
+            Ok(()) => Ok(futures::executor::block_on(released.clone().changed()).is_err()),
+            Err(cause) => {
+                tries.send(()).unwrap();
+                Err(forewarn_ledger::Error::of_archive(cause).into())
+            }
+        };
+        let start = |_| {
+            let (pools, hang) = (pools.clone(), hang.clone());
+            tokio::spawn(async move { pools.lookups.run(ONE, hang).await })
+        };
+        let stuck = Vec::from_iter((0..200).map(start));
+        for _ in &stuck {
+            tried.recv().await;
+        }
+        assert_eq!(pools.lookups.run(ONE, || Ok(7)).await, Ok(7));
+        drop(release);
+        for job in stuck {
+            assert_eq!(job.await.unwrap(), Ok(true));
+        }
+    }
+
+    #[tokio::test]
     async fn a_full_pool_refuses_at_once_and_recovers() {
         let pool = Pool::start("scans", 1, 1, 2).unwrap();
         let (release, released) = mpsc::channel();
         let (start, started) = mpsc::channel();
-        let mut running = Box::pin(pool.run(ONE, move || {
+        let mut running = Box::pin(pool.run_here(ONE, move || {
             start.send(()).unwrap();
             Ok(released.recv().unwrap())
         }));

@@ -61,6 +61,10 @@ impl Model {
 }
 
 impl Chain for Model {
+    fn base(&self) -> u64 {
+        0
+    }
+
     fn read(&self, blocks: RangeInclusive<u64>) -> io::Result<Vec<Posted>> {
         if self.is_away.load(Relaxed) {
             return Err(io::ErrorKind::TimedOut.into());

@@ -52,8 +52,13 @@ impl Index {
 
     /// How many blocks cannot be searched until their index is made again, as far as is known.
     pub fn lacking(&self) -> u64 {
+        self.lacking_after(0)
+    }
+
+    fn lacking_after(&self, base: u64) -> u64 {
         let view = self.view();
-        let in_gaps: u64 = view.gaps().map(|it| it.length()).sum();
+        let lengths = view.gaps().map(|it| it.last.block.saturating_sub(it.after.block.max(base)));
+        let in_gaps: u64 = lengths.sum();
         let lost = self.pieces.lock().lost.len() as u64;
         in_gaps + lost * view.frozen.block / view.periods.max(1)
     }
@@ -73,12 +78,12 @@ impl Index {
         self.failures.lock().iter().next().map(|(work, cause)| format!("{work}: {cause}"))
     }
 
-    /// Waits while something is lacking and nothing fails, unless that looks like taking over `patience`.
-    pub fn await_whole(&self, patience: Duration) {
-        let (began, all) = (Instant::now(), self.lacking());
+    /// Waits while blocks after `base` are lacking and nothing fails, unless that looks like taking over `patience`.
+    pub fn await_whole(&self, base: u64, patience: Duration) {
+        let (began, all) = (Instant::now(), self.lacking_after(base));
         loop {
             let seen = *self.changes.lock();
-            let left = self.lacking();
+            let left = self.lacking_after(base);
             let earned = patience.mul_f64((1.0 - left as f64 / all.max(1) as f64).max(0.25));
             if left == 0 || self.failure().is_some() || began.elapsed() >= earned {
                 return;

@@ -21,10 +21,13 @@ impl Index {
     /// that periods can be frozen as they come.
     pub(crate) fn fill_gap(&self, chain: &dyn Chain) -> Result<bool> {
         let mut gaps = Vec::from_iter(self.view().gaps());
+        let (base, head) = (chain.base(), self.head());
+        let is_new = |gap: &Span| head - gap.last.block < NEWEST_BLOCKS;
+        gaps.retain(|gap| gap.after.block >= base || gap.last.block > base && is_new(gap));
         gaps.sort_by_key(Span::length);
         first_success(gaps.into_iter(), |mut gap| {
-            if gap.length() > 4 * NEWEST_BLOCKS && self.head() - gap.last.block < NEWEST_BLOCKS {
-                let first = gap.last.block - NEWEST_BLOCKS;
+            if gap.after.block < base || gap.length() > 4 * NEWEST_BLOCKS && is_new(&gap) {
+                let first = gap.last.block.saturating_sub(NEWEST_BLOCKS).max(base + 1);
                 gap.after = chain.read(first..=first)?[0].parent;
             }
             let draft = self.read_run(chain, gap.after, gap.last.block, |_| false).and_then(|it| {

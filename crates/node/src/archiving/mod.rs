@@ -3,6 +3,7 @@
 //! Each place has a thread for each lane, and one that looks at which archive is there. Nothing else
 //! waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod reads;
 mod source;
 
 use std::cell::RefCell;
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{env, io, thread};
 
-use forewarn_archive::{Archive, Error, History, Objects, Retention, Timing, View, Visit};
+use forewarn_archive::{Archive, Error, Objects, Retention, Timing, View, Visit};
 use forewarn_audit::Auditor;
 use forewarn_cluster::archives::{Job, LANES};
 use forewarn_cluster::{ClusterState, Periods};
@@ -25,7 +26,7 @@ use forewarn_replication::Replication;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Moment, Niceness, NodeId, certificate_stamp};
-use metrics::{counter, gauge};
+use metrics::gauge;
 use parking_lot::Mutex;
 use source::Own;
 
@@ -35,7 +36,7 @@ use crate::orders::Orders;
 const TICK: Duration = Duration::from_millis(100);
 /// For one object, of about 16 MiB.
 const JOB_DEADLINE: Duration = Duration::from_secs(60);
-/// For each request of a read, which holds a thread that other reads need.
+/// For each request of a read, for which a client waits.
 const READ_DEADLINE: Duration = Duration::from_secs(2);
 /// Bytes a second. A node that is slower than this is joined by the next.
 const SLOW_RATE: u64 = 10 << 20;
@@ -123,15 +124,7 @@ impl Archiver {
             archiver.repeat(move |own| own.look(place, &location, &mut storage))?;
             (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(place, lane)))?;
         }
-        let (own, history) = (archiver.clone(), History::default());
-        ledger.read_archive_with(move |number| {
-            let archives =
-                Vec::from_iter(own.reached.lock().iter().flatten().map(|it| it.1.clone()));
-            let block = history.block(own.own.ledger.cluster().archives(), &archives, number);
-            let outcome = if block.is_ok() { "read" } else { "failed" };
-            counter!("forewarn_archive_blocks_total", "outcome" => outcome).increment(1);
-            block.inspect_err(|error| tracing::debug!("{error}")).ok()
-        });
+        reads::serve(&archiver);
         Ok(archiver)
     }
 
@@ -206,7 +199,10 @@ impl Archiver {
                 }
             };
             let archive = Archive::reach(for_jobs.clone(), &self.cluster, Raw(rand::random()))?;
-            Ok::<_, Error>((archive.clone(), archive.through(for_reads.clone())))
+            Ok::<_, Error>((
+                archive.clone(),
+                archive.through(Arc::new(reads::ByLeave(for_reads.clone()))),
+            ))
         };
         let found = reach();
         self.reached.lock()[place] = found.as_ref().ok().cloned();

@@ -16,7 +16,7 @@ use forewarn_state::{Errand, ErrandRunner};
 use forewarn_types::{Niceness, NodeId, Refusal};
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use super::checker::{self, OVERHEAD_BYTES, Work};
 use super::faults::Spoiler;
@@ -24,12 +24,11 @@ use super::heads::HeadQuestion;
 use super::hinter::{Hinter, Wanted};
 use super::leader::rehearsals_max;
 use super::pool::{Pool, Shape};
+use super::searches::Searches;
 use super::understudy::Understudy;
 use super::waiting::{Standing, Waiting};
 use crate::cost::{Function, Tier};
-use crate::gateway::{
-    Answer, Batch, Call, Committed, Effects, Gateway, Search, SubmitError, Verdict,
-};
+use crate::gateway::{Answer, Batch, Call, Effects, Gateway, Search, SubmitError, Verdict};
 use crate::protocol::{Cue, Downward, Hint, Message};
 use crate::room::has_room;
 use crate::stage::Stage;
@@ -39,8 +38,6 @@ use crate::warm::Lessons;
 const UNCHECKED_BYTES_MAX: usize = 48 << 20;
 /// Of a slow function's calls, one in so many is still hinted, which shows if it has become cheap.
 const SLOW_HINTED_ONE_IN: u64 = 16;
-/// Resubmissions that may search the disk for their original at once.
-const SEARCHES_MAX: usize = 16;
 
 /// Sends to a node's leader, this node's own included. False if the message was dropped.
 pub type Link = Box<dyn Fn(NodeId, Message) -> bool + Send + Sync>;
@@ -152,12 +149,12 @@ impl Shared {
     /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
     async fn search(
         &self,
-        searches: &Semaphore,
+        searches: &Searches,
         search: Search,
         standing: &Standing,
     ) -> Option<Answer> {
         self.join_history().await?;
-        let found = find(self.ledger.clone(), searches, &search).await?;
+        let found = searches.find(&self.ledger, &search).await?;
         let (client, verdict) = standing.wait();
         self.with_gateway(|gateway, now, out| gateway.searched(client, (search, found), now, out));
         match verdict.await.ok()?.0 {
@@ -190,7 +187,7 @@ impl Shared {
 pub struct GatewayDriver {
     shared: Arc<Shared>,
     understudy: Arc<Understudy>,
-    searches: Arc<Semaphore>,
+    searches: Arc<Searches>,
     head: Mutex<HeadQuestion>,
     answered: AtomicU64,
 }
@@ -260,7 +257,7 @@ impl GatewayDriver {
             (Understudy::new(rehearsals_max(options.workers)), shared.clone());
         understudy
             .start(shared.ledger.clone(), move |to, message| _ = (sender.link)(to, message))?;
-        let searches = Arc::new(Semaphore::new(SEARCHES_MAX));
+        let searches = Arc::default();
         Ok(Self { shared, understudy, searches, head: Mutex::default(), answered: 0.into() })
     }
 
@@ -411,19 +408,4 @@ impl GatewayDriver {
             (self.shared.link)(leader, Message::AskHead { term, question });
         }
     }
-}
-
-async fn find(ledger: Ledger, searches: &Semaphore, search: &Search) -> Option<Option<Committed>> {
-    let hash = search.hash;
-    ledger.heads().wait_for(|head| *head >= search.through).await.ok()?;
-    let mut found = ledger.recent_transaction(hash);
-    if found.is_none() {
-        let _turn = searches.acquire().await.ok()?;
-        let read = tokio::task::spawn_blocking(move || ledger.find_transaction(hash)).await.ok()?;
-        if let Err(error) = &read {
-            tracing::warn!(%hash, %error, "could not search for a resubmitted transaction");
-        }
-        found = read.ok()?;
-    }
-    Some(found)
 }

@@ -8,6 +8,7 @@ mod hinter;
 mod leader;
 mod pool;
 mod sealer;
+mod searches;
 mod understudy;
 mod waiting;
 

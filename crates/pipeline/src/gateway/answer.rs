@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 use forewarn_block::Block;
 use forewarn_types::Refusal;
 
@@ -46,6 +46,8 @@ pub enum Verdict {
 #[derive(Clone, Debug)]
 pub struct Search {
     pub hash: B256,
+    /// Its sender and nonce.
+    pub slot: (Address, u64),
     /// The search must cover the blocks up to this one.
     pub through: u64,
     refusal: Refusal,
@@ -111,7 +113,7 @@ impl Learnt {
     /// For a call that came between `earliest` and `at`. See [`super::Call`].
     pub fn search(
         &self,
-        hash: B256,
+        (hash, slot): (B256, (Address, u64)),
         through: u64,
         refusal: Refusal,
         (earliest, at): (Option<Duration>, Duration),
@@ -120,7 +122,7 @@ impl Learnt {
         let settled = earliest.map_or(0, |at| self.settled_at(at));
         let forgotten = self.forgotten.1;
         let doubtful = self.settled_at(at).max(inherited).max(forgotten);
-        Search { hash, through, refusal, settled, doubtful }
+        Search { hash, slot, through, refusal, settled, doubtful }
     }
 }
 

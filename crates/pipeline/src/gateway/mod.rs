@@ -462,7 +462,7 @@ impl<C: Client> Gateway<C> {
             if self.kept.contains_key(&ticket) {
                 let Kept { checked, call, .. } = *self.forget(ticket);
                 let search = self.learnt.search(
-                    checked.transaction.hash,
+                    (checked.transaction.hash, (checked.sender, checked.transaction.nonce())),
                     through,
                     refusal,
                     (call.earliest, call.at),

@@ -10,6 +10,7 @@ use forewarn_evm::{OpcodeOptions, PrestateOptions, Tracer};
 
 use super::{Arg, Fields, Plain, Read, Unread};
 
+#[derive(Clone)]
 pub(crate) struct TraceOptions {
     pub tracer: Tracer,
     /// For each transaction.

@@ -22,7 +22,7 @@ use crate::protocol::Params;
 use crate::request::{Request, strictly_at};
 
 /// Where a sandbox starts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Setting {
     /// The block whose state it reads.
     height: u64,
@@ -33,6 +33,7 @@ struct Setting {
     block: Option<BlockOverrides>,
 }
 
+#[derive(Clone)]
 struct Replay {
     /// The one after the setting's height.
     block: Pinned,
@@ -202,18 +203,18 @@ async fn run<T: Send + 'static>(
     request: &Request<'_>,
     pool: &Pool,
     setting: Setting,
-    job: impl FnOnce(&mut Sandbox) -> Ran<T> + Send + 'static,
+    job: impl FnOnce(&mut Sandbox) -> Ran<T> + Clone + Send + 'static,
 ) -> Result<T> {
     let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
     let Setting { height, env, replay, state, block } = setting;
-    let spare = request.client.budget.hold();
+    let budget = request.client.budget.clone();
     let work = request.api.work(request.client, pool, move |room, deadline| {
         let (mut view, mut room) = (ledger.at(height)?, |bytes| room.fit(bytes).is_ok());
         let mut sandbox =
             Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
         let run = || {
             if let Some(Replay { block, before, through }) = replay {
-                sandbox.preload(prefetch(&ledger, &block, through, deadline, spare));
+                sandbox.preload(prefetch(&ledger, &block, through, deadline, budget.hold()));
                 for earlier in &block.transactions[..before] {
                     sandbox.replay(&decode(earlier), earlier.sender)?;
                 }

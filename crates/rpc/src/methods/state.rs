@@ -82,6 +82,7 @@ pub(super) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result
     if let Some(value) = ledger.resident_at(height, &key) {
         return Ok(value);
     }
-    let view = ledger.at(height)?;
-    request.api.pools.lookups.run(request.client.id, move || Ok(view.value(&key)?)).await
+    let ledger = ledger.clone();
+    let read = move || Ok(ledger.at(height)?.value(&key)?);
+    request.api.pools.lookups.run(request.client.id, read).await
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{U64, keccak256};
 use bytes::Bytes;
 use forewarn_pipeline::{Answer, Committed};
-use forewarn_types::{Outline, Refusal};
+use forewarn_types::{Key, Outline, Refusal, Transaction};
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::time::{self, sleep};
 
@@ -59,14 +59,32 @@ async fn screen(request: &Request<'_>, raw: &[u8]) -> std::result::Result<(), Su
     if request.api.backend.status().refuses_payments() || request.api.leader_head.is_unanswered() {
         return Err(SubmitError::Unavailable);
     }
-    match Box::pin(time::timeout(LEADER_WAIT, request.find_transaction(keccak256(raw)))).await {
-        Ok(Ok(Some(_))) => return Ok(()),
-        Ok(Ok(None)) => {}
+    match Box::pin(time::timeout(LEADER_WAIT, is_applied(request, raw))).await {
+        Ok(Ok(true)) => return Ok(()),
+        Ok(Ok(false)) => {}
         _ => return Err(SubmitError::Unavailable),
     }
     let (fee, cap) = (price_max as f64 * gas_limit as f64 / 1e18, cap as f64 / 1e18);
     let cause = format!("tx fee ({fee:.2} ether) exceeds the configured cap ({cap:.2} ether)");
     Err(SubmitError::Refused(Refusal::Invalid(cause)))
+}
+
+/// At any age, where its hash alone would be searched for only in the node's span.
+async fn is_applied(request: &Request<'_>, raw: &[u8]) -> Result<bool> {
+    if request.find_transaction(keccak256(raw)).await?.is_some() {
+        return Ok(true);
+    }
+    let (ledger, raw) = (request.ledger()?.clone(), Bytes::copy_from_slice(raw));
+    let search = move || {
+        let decoded = Transaction::decode_submitted(raw, ledger.spec().chain_id).ok();
+        let Some((sender, it)) = decoded.and_then(|it| Some((it.recover_sender().ok()?, it)))
+        else {
+            return Ok(false);
+        };
+        let next = ledger.at(ledger.head_number())?.value(&Key::Account(sender))?.account().nonce;
+        Ok(it.nonce() < next && ledger.find_resent(it.hash, (sender, it.nonce()))?.is_some())
+    };
+    request.api.pools.lookups.run(request.client.id, search).await
 }
 
 pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
