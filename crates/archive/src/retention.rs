@@ -322,7 +322,8 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
         };
         let done_at = holding.lane(job.task).done_at.get(&node);
         // So that lanes begin with different nodes, and one that always fails is not always first.
-        let lot = digest(&[node, job.task.lane() as u8, job.step as u8, job.archive.0[0]]);
+        let [low, high] = node.to_le_bytes();
+        let lot = digest(&[low, high, job.task.lane() as u8, job.step as u8, job.archive.0[0]]);
         (has_had_its_say, Some(node) == leader, Reverse(done_at), lot)
     };
     holding.nodes.get(&id)?;

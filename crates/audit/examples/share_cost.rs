@@ -19,7 +19,7 @@ use forewarn_log::Log;
 use forewarn_store::Store;
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write, thread_cpu_time};
 
-const FOLLOWERS: [u8; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+const FOLLOWERS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 const HINT_AGE_BLOCKS: u64 = 3;
 
 struct State {

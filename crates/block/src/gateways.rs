@@ -6,11 +6,11 @@
 //! 8 each      their numbers, little-endian
 //! varint each for each transaction, the place of its run among those
 //! from version 4 of the frame:
-//! byte, byte  the block's maker, and the checker of its roots
-//! byte each   for each run, its checker. A run with several is listed once for each
+//! 2 varints   the block's maker, and the checker of its roots
+//! varint each for each run, its checker. A run with several is listed once for each
 //! ```
 
-use forewarn_types::wire::{DecodeError, Reader, put_varint};
+use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use crate::Shares;
 
@@ -31,8 +31,8 @@ pub(crate) fn encode(gateways: &[u64], shares: &Shares) -> Vec<u8> {
     let mut bytes = Vec::new();
     put_varint(&mut bytes, runs.len() as u64);
     bytes.extend(runs.iter().flat_map(|(run, _)| run.to_le_bytes()).chain(places));
-    bytes.extend([shares.maker, shares.roots]);
-    bytes.extend(runs.iter().map(|(_, checker)| **checker));
+    let checkers = runs.iter().map(|(_, checker)| *checker);
+    [shares.maker, shares.roots].iter().chain(checkers).for_each(|id| id.encode(&mut bytes));
     bytes
 }
 
@@ -54,7 +54,8 @@ pub(crate) fn decode(
     }
     let mut shares = None;
     if has_shares {
-        let ([maker, roots], checkers) = (reader.array()?, reader.take(runs.len())?);
+        let (maker, roots) = (reader.read()?, reader.read()?);
+        let checkers = runs.iter().map(|_| reader.read()).collect::<Result<Vec<_>, _>>()?;
         let checkers = places.iter().map(|place| checkers[*place]).collect();
         shares = Some(Shares { maker, roots, checkers });
     }

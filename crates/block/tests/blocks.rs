@@ -164,9 +164,9 @@ proptest! {
     }
 
     #[test]
-    fn so_do_its_gateways_and_shares(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()], 0..3u8), 0..300)) {
+    fn so_do_its_gateways_and_shares(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()], 254..258u16), 0..300)) {
         let (transactions, gateways, checkers): (_, Vec<_>, _) = copies.into_iter().collect();
-        let (env, shares) = (BlockEnv { number: 1, timestamp: 10 }, Shares { maker: 9, roots: 8, checkers });
+        let (env, shares) = (BlockEnv { number: 1, timestamp: 10 }, Shares { maker: 40_000, roots: 8, checkers });
         let body = Body::shared(env, 0, transactions, gateways.clone(), shares.clone(), Changes::default(), &Alone);
         let block = Block::decode(&SPEC, &genesis().tip().seal(body).1).unwrap();
         prop_assert_eq!((block.gateways, block.shares), (gateways, Some(shares)));

@@ -252,10 +252,11 @@ impl Schedule {
     /// Finds stand-ins among `followers`. The caller tells each, and the message may be lost.
     pub fn orders(&mut self, followers: &[NodeId], now: Duration) -> Vec<(NodeId, Task)> {
         let (mut left, mut orders) = (std::mem::take(&mut self.left), Vec::new());
-        let mut loads = [0; 1 << NodeId::BITS];
+        let mut loads = BTreeMap::<NodeId, usize>::new();
         for (task, left) in left.iter_mut().take(WATCHED_MAX) {
             self.review(task, left, followers, now);
-            left.holder.inspect(|it| loads[usize::from(*it)] += usize::from(left.orders > 0));
+            left.holder
+                .inspect(|it| *loads.entry(*it).or_default() += usize::from(left.orders > 0));
         }
         let present = || followers.iter().filter(|id| self.is_present(**id, now));
         let most_keep_up =
@@ -273,10 +274,10 @@ impl Schedule {
                 let has_block = self.peer(*id).last >= task.block.number;
                 left.maker != Some(*id) && !is_out && has_block && self.is_present(*id, now)
             });
-            let best =
-                able.min_by_key(|id| (self.peer(*id).slow_until.max(now), loads[*id as usize]));
-            if let Some(stand_in) = best.filter(|id| loads[usize::from(*id)] < ORDERS_MAX) {
-                loads[usize::from(stand_in)] += 1;
+            let load = |id: &NodeId| loads.get(id).copied().unwrap_or_default();
+            let best = able.min_by_key(|id| (self.peer(*id).slow_until.max(now), load(id)));
+            if let Some(stand_in) = best.filter(|id| load(id) < ORDERS_MAX) {
+                *loads.entry(stand_in).or_default() += 1;
                 self.credit = self.credit.map(|it| it - usize::from(is_race) * SHARES_PER_RACE);
                 let doublings = self.credit.map_or(0, |_| left.orders.min(DOUBLINGS_MAX));
                 left.due = now + self.timing.stand_in_patience * (1 << doublings);

@@ -117,13 +117,16 @@ impl Wire for Task {
         self.block.encode(out);
         match self.part {
             Part::Whole => out.push(0),
-            Part::Share(checker) => out.extend([1, checker]),
+            Part::Share(checker) => {
+                out.push(1);
+                checker.encode(out);
+            }
         }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (block, is_share) = (reader.read()?, reader.flag()?);
-        Ok(Self { block, part: if is_share { Part::Share(reader.byte()?) } else { Part::Whole } })
+        Ok(Self { block, part: if is_share { Part::Share(reader.read()?) } else { Part::Whole } })
     }
 }
 

@@ -18,7 +18,7 @@ struct Outcome {
 
 /// Node 0 makes a block every 4 ms, unless one is 200 ms old. It has a share for each follower that `speed`
 /// then gives any: the hundredths of a check that it makes in a millisecond.
-fn run(speed: impl Fn(u8, u64) -> u64) -> Outcome {
+fn run(speed: impl Fn(u16, u64) -> u64) -> Outcome {
     let (mut tally, mut outcome) = (Tally::default(), Outcome::default());
     let (mut queues, mut made_at) = (vec![VecDeque::<(Task, u64)>::new(); 9], Vec::new());
     let members = Vec::from_iter(0..9);

@@ -19,7 +19,7 @@ use serde_json::json;
 
 const PAYEE: Address = Address::repeat_byte(0x77);
 
-fn listed(cluster_dir: &Path) -> Vec<u8> {
+fn listed(cluster_dir: &Path) -> Vec<u16> {
     OperatorFolder::new(cluster_dir).load_roster().unwrap().members().ids().collect()
 }
 
@@ -278,7 +278,7 @@ fn links_of(folder: &NodeFolder) -> Peers {
 }
 
 /// With the messages that come over them, and their senders.
-fn listening_links_of(folder: &NodeFolder) -> (Peers, Receiver<(u8, Vec<u8>)>) {
+fn listening_links_of(folder: &NodeFolder) -> (Peers, Receiver<(u16, Vec<u8>)>) {
     let config = folder.load_config().unwrap();
     let options = Options {
         id: config.id,
@@ -305,7 +305,7 @@ fn say(peers: &Peers, to: u8, term: u64, body: &[u8]) {
     put_varint(&mut message, term);
     message.extend(body);
     eventually("it is sent", || {
-        peers.send(to, Channel::Control, message.clone().into()).then_some(())
+        peers.send(to.into(), Channel::Control, message.clone().into()).then_some(())
     });
 }
 
@@ -335,9 +335,9 @@ fn assert_node_5_is_shut_out(mut devnet: Devnet) {
     let stolen = links_of(&NodeFolder::new(devnet.node_dir(5)));
     let assert_shut_out = |id: u8| {
         let is_told = |reason: String| reason.contains("node 5 has been removed").then_some(());
-        eventually("calls are refused", || is_told(stolen.call(id).err()?.to_string()));
+        eventually("calls are refused", || is_told(stolen.call(id.into()).err()?.to_string()));
         for channel in [Channel::Gateway, Channel::Audit] {
-            eventually("links are refused", || is_told(stolen.problem(id, channel)?));
+            eventually("links are refused", || is_told(stolen.problem(id.into(), channel)?));
         }
         say(&stolen, id, 1 << 30, &OUTDATED);
         say(&stolen, id, 0, &DISMISSED);
@@ -381,7 +381,7 @@ fn one_peers_word_does_not_end_a_member_that_has_missed_a_removal() {
             say(&stolen, id, 0, &POLL);
             let is_ended = NodeFolder::new(devnet.node_dir(id)).is_removed().unwrap();
             assert!(!is_ended, "node {id} has recorded its removal");
-            heard.try_iter().find(|(from, message)| *from == id && message[1] == ANSWER)
+            heard.try_iter().find(|(from, message)| *from == u16::from(id) && message[1] == ANSWER)
         });
     }
     stolen.stop();

@@ -106,7 +106,7 @@ fn commands() -> impl Strategy<Value = Command> {
 proptest! {
     #[test]
     fn a_node_that_restarts_after_every_entry_agrees_and_no_order_acts_twice(
-        steps in prop::collection::vec((0..5u8, commands(), 0..20u8), 0..200),
+        steps in prop::collection::vec((0..5u16, commands(), 0..20u8), 0..200),
     ) {
         let (mut steady, mut restarted) = (Machine::new(), Machine::new());
         for (who, command, change) in steps {

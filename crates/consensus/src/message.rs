@@ -174,7 +174,7 @@ impl Wire for Message {
             }
             Body::Resign { successor } => {
                 out.extend([5, successor.is_some().into()]);
-                out.extend(*successor);
+                successor.iter().for_each(|it| it.encode(out));
             }
             Body::Poll { last } => {
                 out.push(6);
@@ -202,12 +202,12 @@ impl Wire for Message {
                 remembered.encode(out);
                 put_varint(out, witnessed.len() as u64);
                 for (node, told) in witnessed {
-                    out.push(*node);
+                    node.encode(out);
                     told.encode(out);
                 }
                 put_varint(out, missed.len() as u64);
                 for (node, recent) in missed {
-                    out.push(*node);
+                    node.encode(out);
                     recent.encode(out);
                 }
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
@@ -262,7 +262,7 @@ impl Wire for Message {
                 previous: number(reader)?,
                 hint: log_id(reader)?,
             },
-            5 => Body::Resign { successor: option(reader, |reader| reader.byte())? },
+            5 => Body::Resign { successor: option(reader, |reader| reader.read())? },
             6 => Body::Poll { last: log_id(reader)? },
             7 => Body::Answer(Answer {
                 nonce: nonce(reader)?,
@@ -325,7 +325,7 @@ fn by_node<T>(
 ) -> Result<BTreeMap<NodeId, T>, DecodeError> {
     let (count, mut all) = (reader.count()?, BTreeMap::new());
     for _ in 0..count {
-        let node = reader.byte()?;
+        let node = reader.read()?;
         if all.last_key_value().is_some_and(|(last, _)| *last >= node) {
             return Err(DecodeError("nodes are out of order"));
         }

@@ -232,12 +232,12 @@ mod tests {
     proptest! {
         #[test]
         fn a_hello_round_trips_and_survives_damage(
-            from: u8, channel in 0..=Channel::ALL.len(), address: String, at: usize, byte: u8,
+            from: NodeId, channel in 0..=Channel::ALL.len(), address: String, at: usize, byte: u8,
         ) {
             let link = Channel::ALL.get(channel).copied().map(Purpose::Link);
             let purpose = link.unwrap_or(Purpose::Call(Service::Orders));
             let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Replica };
-            let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from), address };
+            let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from as u8), address };
             let mut bytes = hello.to_bytes().to_vec();
             prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));
             let at = at % bytes.len();

@@ -220,7 +220,7 @@ fn a_call_is_served_whatever_else_knocks() {
     assert!(a.peers.call(1).is_err());
     b.peers.serve(|from, connection| {
         let request = connection.receive()?;
-        connection.send(&[&[from][..], &request])
+        connection.send(&[&[from as u8][..], &request])
     });
     let _silent = TcpStream::connect(&options.listen).unwrap();
     TcpStream::connect(&options.listen).unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();

@@ -40,6 +40,8 @@ const LONG_SILENCE_MS: u64 = 5_000;
 /// A silent member that had applied more than this node had so long ago was running. One that stopped with its
 /// last word had not, even if this node lags.
 const RECENT_MS: u64 = LONG_SILENCE_MS / 2;
+/// Nodes that have long been removed give way, so that a copy fits its place in the file.
+const WITNESSED_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub struct Place {
@@ -134,6 +136,10 @@ impl NodeRecord {
         }
         let mut state = self.state.lock();
         state.heard_ms.insert(node, now_ms);
+        if state.witnessed.len() >= WITNESSED_MAX && !state.witnessed.contains_key(&node) {
+            let stalest = state.witnessed.iter().min_by_key(|it| it.1.applied).map(|it| *it.0);
+            state.witnessed.retain(|id, _| Some(*id) != stalest);
+        }
         state.witnessed.insert(node, told) != Some(told)
     }
 

@@ -41,7 +41,7 @@ impl StartingNode for Showing {
 
 fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
     let (authority, both) = (Authority::generate().unwrap(), support::members(2));
-    let start = |id: u8, members| {
+    let start = |id: u16, members| {
         let (listen, credentials) =
             (both.0[usize::from(id)].address.clone(), authority.issue(id).unwrap());
         let genesis = Default::default();

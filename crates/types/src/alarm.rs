@@ -132,7 +132,7 @@ pub trait Public {
 }
 
 impl Public for &'static str {}
-impl Public for u8 {}
+impl Public for u16 {}
 impl Public for u32 {}
 impl Public for u64 {}
 impl Public for usize {}

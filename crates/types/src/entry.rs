@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::tagged;
 use crate::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 
-/// Only the entries [`Payload::Members`] and [`Payload::Bar`] store one as a byte.
-pub type NodeId = u8;
+/// Never used twice in a cluster's life, so there are enough for 17 new nodes a day for ten years.
+pub type NodeId = u16;
 
 /// Names one entry for ever. Ordered as Raft compares logs: by term, then index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)] //
@@ -191,16 +191,39 @@ impl Wire for LogId {
     }
 }
 
+impl Wire for NodeId {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, u64::from(*self));
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.varint()?.try_into().map_err(|_| DecodeError("a node's id is too large"))
+    }
+}
+
 /// Added to the count of a list in which any member has a key.
 const WITH_KEYS: u8 = 64;
+/// Added to the count of a list in which any id exceeds a byte. Its ids are varints.
+const WIDE: u8 = 128;
+
+fn is_wide(id: NodeId) -> bool {
+    id > u8::MAX.into()
+}
 
 /// The count, and then each id and address. With keys, each of those is followed by 0, or by 1 and the key.
 impl Wire for Members {
     fn encode(&self, out: &mut Vec<u8>) {
         let has_keys = self.0.iter().any(|member| member.key.is_some());
-        out.push(self.0.len() as u8 + if has_keys { WITH_KEYS } else { 0 });
+        let has_wide = self.ids().any(is_wide);
+        out.push(self.0.len() as u8 + WITH_KEYS * u8::from(has_keys) + WIDE * u8::from(has_wide));
         for Member { id, address, key } in &self.0 {
-            out.push(*id);
+            if has_wide {
+                id.encode(out)
+            } else {
+                out.push(*id as u8)
+            }
             address.encode(out);
             out.extend(has_keys.then_some(u8::from(key.is_some())));
             out.extend(key.iter().flatten());
@@ -209,12 +232,14 @@ impl Wire for Members {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let first = reader.byte()?;
-        let (has_keys, count) = (first & WITH_KEYS != 0, usize::from(first & !WITH_KEYS));
+        let (has_keys, has_wide) = (first & WITH_KEYS != 0, first & WIDE != 0);
+        let count = usize::from(first & !(WITH_KEYS | WIDE));
         if count > Self::VOTERS_MAX {
             return Err(DecodeError("too many members"));
         }
         let member = |_| {
-            let (id, address) = (reader.byte()?, reader.read()?);
+            let id = if has_wide { reader.read()? } else { reader.byte()?.into() };
+            let address = reader.read()?;
             let key = match if has_keys { reader.byte()? } else { 0 } {
                 0 => None,
                 1 => Some(reader.array()?.into()),
@@ -225,6 +250,9 @@ impl Wire for Members {
         let members: Vec<_> = (0..count).map(member).collect::<Result<_, _>>()?;
         if has_keys != members.iter().any(|member| member.key.is_some()) {
             return Err(DecodeError("a list of keys has none"));
+        }
+        if has_wide != members.iter().any(|member| is_wide(member.id)) {
+            return Err(DecodeError("a list of wide ids has none"));
         }
         Ok(Self(members))
     }
@@ -246,7 +274,11 @@ impl Wire for Entry {
                 put_varint(out, *number);
                 put_bytes(out, bytes);
             }
-            Payload::Bar(id) => out.extend([3, *id]),
+            Payload::Bar(id) if is_wide(*id) => {
+                out.push(8);
+                id.encode(out);
+            }
+            Payload::Bar(id) => out.extend([3, *id as u8]),
             Payload::Command(bytes) => {
                 out.push(4);
                 put_bytes(out, bytes);
@@ -272,11 +304,15 @@ impl Wire for Entry {
             0 => Payload::Blank,
             1 => Payload::Members(reader.read()?),
             2 => Payload::Block { number: reader.varint()?, bytes: reader.shared_bytes()? },
-            3 => Payload::Bar(reader.byte()?),
+            3 => Payload::Bar(reader.byte()?.into()),
             4 => Payload::Command(reader.shared_bytes()?),
             5 => Payload::Replicas(tagged::read(reader)?),
             6 => Payload::Withdraw { kept: reader.varint()? },
             7 => Payload::Pass { through: reader.varint()? },
+            8 => match reader.read()? {
+                id if is_wide(id) => Payload::Bar(id),
+                _ => return Err(DecodeError("a wide id fits a byte")),
+            },
             _ => return Err(DecodeError::TOO_NEW),
         };
         Ok(Self { id, payload })

@@ -61,11 +61,12 @@ fn value() -> impl Strategy<Value = Value> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    let member = (any::<u8>(), ".{0,12}", any::<Option<[u8; 32]>>())
+    let node = || prop_oneof![0..=256u16, any::<u16>()];
+    let member = (node(), ".{0,12}", any::<Option<[u8; 32]>>())
         .prop_map(|(id, address, key)| Member { id, address, key: key.map(Into::into) });
     let payload = prop_oneof![
         Just(Payload::Blank),
-        any::<u8>().prop_map(Payload::Bar),
+        node().prop_map(Payload::Bar),
         vec(member.clone(), 0..9).prop_map(|members| Payload::Members(Members(members))),
         vec(member, 0..200).prop_map(|members| Payload::Replicas(Members(members))),
         any::<u64>().prop_map(|through| Payload::Pass { through }),

@@ -25,7 +25,7 @@ use crate::setup::{
     find_genesis,
 };
 
-const NODES_DEFAULT: u8 = 9;
+const NODES_DEFAULT: NodeId = 9;
 
 /// How long a cluster that has a leader is held back for a node that is still catching up.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(30);
@@ -36,8 +36,8 @@ pub struct Args {
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
     /// From 4 to 32 [default: 9]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(Members::VOTERS_MIN as i64..=Members::VOTERS_MAX as i64))]
-    nodes: Option<u8>,
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(NodeId).range(Members::VOTERS_MIN as i64..=Members::VOTERS_MAX as i64))]
+    nodes: Option<NodeId>,
     /// Node i serves JSON-RPC on this port plus i. All ports are among the 100 from here [default: 8545]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=65436))]
     base_port: Option<u16>,
@@ -151,7 +151,7 @@ fn give_word(dir: PathBuf) {
 
 fn hosts(ids: impl Iterator<Item = NodeId>, base_port: u16) -> Result<Vec<Host>> {
     ids.map(|id| {
-        Host::new(id, "127.0.0.1", base_port.saturating_add(id.into())).map_err(|why| anyhow!(why))
+        Host::new(id, "127.0.0.1", base_port.saturating_add(id)).map_err(|why| anyhow!(why))
     })
     .collect()
 }

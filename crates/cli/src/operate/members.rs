@@ -138,7 +138,7 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
         roster.members().ids().chain(roster.retired.iter().copied()).max().unwrap_or_default();
     // A folder that the roster has forgotten may be the only copy of a member's keys.
     let id = (last..=NodeId::MAX).skip(1).find(|&id| !folder.node(id).dir().exists());
-    let host = Host { id: id.context("all 256 node ids have been used")?, ..host };
+    let host = Host { id: id.context("all 65,536 node ids have been used")?, ..host };
 
     // Any newcomer may take over its predecessor's address.
     let mut future = roster.clone();

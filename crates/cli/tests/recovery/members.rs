@@ -229,7 +229,7 @@ fn a_removal_that_a_power_cut_interrupts_stops_nothing_and_can_be_finished() {
         cluster.run(0..=id);
         (0..id).for_each(|id| cluster.nodes.wait_until_serving(id));
         let roster = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap();
-        if !roster.retired.contains(&id) {
+        if !roster.retired.contains(&id.into()) {
             succeeds(&mut cluster.nodes.command(&["remove-node", &name]));
         }
         cluster.await_alarm(id, "has been removed");

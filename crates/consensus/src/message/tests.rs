@@ -15,7 +15,7 @@ fn any_id() -> impl Strategy<Value = LogId> {
 }
 
 fn any_payload() -> impl Strategy<Value = Payload> {
-    let member = (any::<u8>(), ".{0,12}").prop_map(|(id, address)| Member::new(id, address));
+    let member = (any::<NodeId>(), ".{0,12}").prop_map(|(id, address)| Member::new(id, address));
     prop_oneof![
         Just(Payload::Blank),
         vec(member, 0..4).prop_map(|members| Payload::Members(Members(members))),
@@ -25,7 +25,7 @@ fn any_payload() -> impl Strategy<Value = Payload> {
 }
 
 fn any_message() -> impl Strategy<Value = Message> {
-    let fields = (any_id(), any_number(), any::<u64>(), any::<[bool; 4]>(), of(any::<u8>()));
+    let fields = (any_id(), any_number(), any::<u64>(), any::<[bool; 4]>(), of(any::<NodeId>()));
     (0..14, fields, vec(any_payload(), 0..4)).prop_map(|(kind, fields, payloads)| {
         let (id, number, nonce, [a, b, c, d], successor) = fields;
         let entry = |(index, payload)| Entry { id: LogId { index, ..id }, payload };
@@ -47,7 +47,7 @@ fn any_message() -> impl Strategy<Value = Message> {
                 committed: id,
                 trusted: a,
                 remembered: LogId { index: number, ..id },
-                missed: (0..number as u8 % 4)
+                missed: (0..number as NodeId % 4)
                     .map(|it| (it, LogId { term: 1, index: it.into() }))
                     .collect(),
                 witnessed: successor

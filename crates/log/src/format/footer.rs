@@ -72,7 +72,7 @@ fn decode_version_1(reader: &mut Reader) -> Result<Body, DecodeError> {
         shape.members.push((reader.varint()?, reader.read()?));
     }
     while reader.remaining() > 0 {
-        shape.bars.push((reader.varint()?, reader.byte()?));
+        shape.bars.push((reader.varint()?, reader.byte()?.into()));
     }
     Ok(Body { records, withdrawals: Vec::new(), shape })
 }
@@ -112,7 +112,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_footer_round_trips_and_a_changed_one_is_rejected(
-            records: Vec<(u16, bool)>, term: u64, barred: Option<u8>, bit: usize,
+            records: Vec<(u16, bool)>, term: u64, barred: Option<u16>, bit: usize,
         ) {
             let (mut table, mut shape) = (Table::default(), LogShape::default());
             records.iter().for_each(|&(bytes, is_block)| table.push_length(bytes.into(), is_block));

@@ -34,7 +34,7 @@ struct Subject {
     dead: Vec<Entry>,
 }
 
-fn members(count: u8) -> Members {
+fn members(count: u16) -> Members {
     Members((0..count).map(|id| Member::new(id, format!("host{id}:1"))).collect())
 }
 

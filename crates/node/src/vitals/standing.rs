@@ -63,7 +63,7 @@ impl Wire for Standing {
         out.extend([self.handovers, flags.iter().rfold(0, |all, it| all << 1 | u8::from(*it))]);
         for ids in [self.orders.heir.as_slice(), &self.orders.relieved] {
             out.push(ids.len() as u8);
-            out.extend(ids);
+            ids.iter().for_each(|id| id.encode(out));
         }
     }
 
@@ -72,7 +72,7 @@ impl Wire for Standing {
         let (handovers, flags) = (reader.byte()?, reader.byte()?);
         let [is_ready, has_sums, has_just_left, is_strained, is_able, has_room] =
             [0, 1, 2, 3, 4, 5].map(|bit| flags >> bit & 1 == 1);
-        let mut ids = || (0..reader.byte()?).map(|_| reader.byte()).collect::<Result<Vec<_>, _>>();
+        let mut ids = || (0..reader.byte()?).map(|_| reader.read()).collect::<Result<Vec<_>, _>>();
         let orders = Orders { heir: ids()?.pop(), relieved: ids()? };
         Ok(Self {
             power,

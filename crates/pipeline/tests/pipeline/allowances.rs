@@ -336,7 +336,7 @@ proptest! {
             let stranded = Vec::from_iter(chosen(6).then_some(Stranded { ticket, sender, nonce, missing: cost }));
             let forwards = vec![forward; usize::from(chosen(3)) + usize::from(chosen(4))];
             let recalls = Vec::from_iter((chosen(0) && chosen(5)).then_some(Recall { ticket, sender, nonce }));
-            cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, Upward { round, sequence, forwards, hints, stranded, recalls, ..Upward::default() }));
+            cluster.rig.desk.arrivals.push_back((GATEWAYS as u16, Upward { round, sequence, forwards, hints, stranded, recalls, ..Upward::default() }));
             sequence += 1;
             cluster.tick_by(ms(if chosen(5) { 20 } else { 0 }));
         }

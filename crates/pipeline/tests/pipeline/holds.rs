@@ -123,7 +123,7 @@ fn a_withdrawn_copy_never_runs() {
         let early = pay_at(1)(&mut cluster.wallets[0]);
         let round = forewarn_pipeline::protocol::Round { term: 1, boot: 9, number: 1 };
         let forwards = vec![crate::allowances::forward(0, &early)];
-        let (node, arrivals) = (GATEWAYS as u8, &mut cluster.rig.desk.arrivals);
+        let (node, arrivals) = (GATEWAYS as u16, &mut cluster.rig.desk.arrivals);
         arrivals.push_back((node, Upward { round, forwards, ..Upward::default() }));
         cluster.run_for(ms(ticks));
         let round = forewarn_pipeline::protocol::Round { number: 2, ..round };

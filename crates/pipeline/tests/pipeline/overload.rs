@@ -455,7 +455,7 @@ fn work_that_waits_for_a_follower_does_not_lower_the_capacity() {
         };
         let forwards = (10 * sequence..10 * sequence + 10).map(forward).collect();
         let message = Upward { round, sequence, forwards, ..Upward::default() };
-        cluster.rig.desk.arrivals.push_back((GATEWAYS as u8, message));
+        cluster.rig.desk.arrivals.push_back((GATEWAYS as u16, message));
         crowd.run(&mut cluster, 1, 1);
         cluster.run_for(ms(19));
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame     kind (1 byte), then the kind's fields in the order declared below
-//! u64       varint
+//! u64       varint; so is a node's id
 //! list      varint count, then the items; so are bytes
 //! ```
 
@@ -64,11 +64,12 @@ impl Wire for Frame {
                 put_varint(out, *id);
                 put_varint(out, *sent_us);
                 put_varint(out, *bytes);
-                put_bytes(out, sources);
+                sources.encode(out);
                 carried.encode(out);
             }
             Self::Copy { origin, id, place, bytes } => {
-                out.extend([2, *origin]);
+                out.push(2);
+                origin.encode(out);
                 put_varint(out, *id);
                 out.push(*place);
                 put_bytes(out, bytes);
@@ -83,7 +84,7 @@ impl Wire for Frame {
                 put_varint(out, *backlog_us);
                 put_varint(out, delays_us.len() as u64);
                 for (relay, delay_us) in delays_us {
-                    out.push(*relay);
+                    relay.encode(out);
                     put_varint(out, *delay_us);
                 }
             }
@@ -95,7 +96,7 @@ impl Wire for Frame {
             0 => Self::Direct(reader.shared_bytes()?),
             1 => {
                 let (id, sent_us, bytes) = (reader.varint()?, reader.varint()?, reader.varint()?);
-                let sources = list(reader, |reader| reader.byte())?;
+                let sources = reader.list(LIST_MAX)?;
                 let carried: Vec<Piece> = reader.list(LIST_MAX)?;
                 if carried.iter().any(|piece| usize::from(piece.place) >= sources.len()) {
                     return Err(DecodeError("a piece has no place in its message"));
@@ -103,7 +104,7 @@ impl Wire for Frame {
                 Self::Notice { id, sent_us, bytes, sources, carried }
             }
             2 => Self::Copy {
-                origin: reader.byte()?,
+                origin: reader.read()?,
                 id: reader.varint()?,
                 place: reader.byte()?,
                 bytes: reader.shared_bytes()?,
@@ -111,7 +112,7 @@ impl Wire for Frame {
             3 => Self::Missing { id: reader.varint()?, place: reader.byte()? },
             4 => Self::Report {
                 backlog_us: reader.varint()?,
-                delays_us: list(reader, |reader| Ok((reader.byte()?, reader.varint()?)))?,
+                delays_us: list(reader, |reader| Ok((reader.read()?, reader.varint()?)))?,
             },
             _ => return Err(DecodeError("unknown kind of frame")),
         })
@@ -121,12 +122,12 @@ impl Wire for Frame {
 impl Wire for Piece {
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.place);
-        put_bytes(out, &self.onward);
+        self.onward.encode(out);
         put_bytes(out, &self.bytes);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (place, onward) = (reader.byte()?, list(reader, |reader| reader.byte())?);
+        let (place, onward) = (reader.byte()?, reader.list(LIST_MAX)?);
         Ok(Self { place, onward, bytes: reader.shared_bytes()? })
     }
 }

@@ -91,7 +91,7 @@ impl Network {
         let all = self.followers().len();
         rand::seq::index::sample(&mut self.random, all, count)
             .iter()
-            .map(|at| at as u8 + 1)
+            .map(|at| at as NodeId + 1)
             .collect()
     }
 

@@ -45,9 +45,9 @@ const NO_CHANGES: &[u8] = b"[]";
 /// A poll returns about this much of blocks or transactions, and leaves the rest for the next.
 const LIST_BYTES: usize = 1 << 20;
 
-/// Random, but for the low byte. The top bit is set because clients differ on leading zeros.
+/// Random, but for the low bits, which name the keeper. The top bit is set because clients differ on leading zeros.
 pub(super) fn new_id(owner: NodeId) -> U128 {
-    U128::from(1 << 127 | rand::random::<u128>() << 8 | u128::from(owner))
+    U128::from(1 << 127 | rand::random::<u128>() << NodeId::BITS | u128::from(owner))
 }
 
 pub(super) async fn new_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -92,7 +92,7 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
 
 /// Has the filter's keeper carry out `order`.
 async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
-    let keeper = id.0.byte(0);
+    let keeper = id.0.wrapping_to::<NodeId>();
     if keeper == api.id || !id.0.bit(127) {
         return api.filters.obey(id, order);
     }

@@ -11,7 +11,8 @@ fn check(cluster: Cluster) -> impl Checker<Cluster> {
 
 #[test]
 fn recovery_holds_in_every_short_history() {
-    let setting = |name| std::env::var(name).ok().map(|it| it.parse().expect("a small number"));
+    let setting =
+        |name| std::env::var(name).ok().map(|it| it.parse::<u8>().expect("a small number"));
     let (nodes, steps) = (setting("MODEL_NODES").unwrap_or(3), setting("MODEL_STEPS").unwrap_or(3));
     let scenes = [
         (Scene::Fixed, nodes, steps),
@@ -21,7 +22,7 @@ fn recovery_holds_in_every_short_history() {
         (Scene::Shrinking, 5, steps - 1),
     ];
     for (scene, nodes, steps) in scenes {
-        let checker = check(Cluster::new(scene, nodes, steps, None));
+        let checker = check(Cluster::new(scene, nodes.into(), steps, None));
         let states = checker.unique_state_count();
         println!("{scene:?}, {nodes} nodes, {steps} steps: {states} distinct states");
         checker.assert_properties();

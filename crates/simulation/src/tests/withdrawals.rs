@@ -39,7 +39,10 @@ storms! {
 }
 
 /// Node 0 leads, and makes a wrong block. The leader of the moment fails at that step after the first payment.
-fn fail_at(step: u32, fail: fn(&mut World, u8)) -> Result<World, crate::checkers::Violation> {
+fn fail_at(
+    step: u32,
+    fail: fn(&mut World, forewarn_types::NodeId),
+) -> Result<World, crate::checkers::Violation> {
     let mut world =
         World::new(Setup { members: 5, fault: Some(Fault::WrongStore), ..Setup::nine(7) });
     let load = world.setup.load;
@@ -74,7 +77,7 @@ impl World {
 
 #[test]
 fn the_leader_may_fail_at_every_step_of_a_withdrawal() -> Checked {
-    let failures: [fn(&mut World, u8); 5] = [
+    let failures: [fn(&mut World, forewarn_types::NodeId); 5] = [
         |world, id| world.crash(id, Crash::Kill),
         |world, id| world.isolate(id),
         |world, id| world.pause(id, 700),
