@@ -211,3 +211,21 @@ tests:
       - expr: *firing
         eval_time: 4m
         exp_samples: []
+
+  - name: backups that have stopped, none at all, and a node that has not heard of the last
+    interval: 1m
+    input_series:
+      - {series: 'forewarn_backup_age_seconds{job="forewarn-stopped", instance="a"}', values: 7200+60x1600}
+      - {series: 'forewarn_backup_age_seconds{job="forewarn-stopped", instance="b"}', values: -1x1600}
+      - {series: 'forewarn_backup_age_seconds{job="forewarn-never", instance="a"}', values: -1x1600}
+      - {series: 'forewarn_backup_age_seconds{job="forewarn", instance="a"}', values: 60x1600}
+      - {series: 'forewarn_backup_age_seconds{job="forewarn", instance="b"}', values: 99000+60x1600}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 23h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 26h10m
+        exp_samples:
+          - {labels: '{alertname="ForewarnBackupOld"}', value: 1}
+          - {labels: '{alertname="ForewarnNoBackup"}', value: 1}

@@ -64,6 +64,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its archive's volume free."
 
+      # For a daily backup. Lower it for one that is more frequent, or follows the chain.
+      - alert: ForewarnBackupOld
+        expr: min by (job) (forewarn_backup_age_seconds >= 0) > 26 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup is {{ $value | humanizeDuration }} old."
+
+      - alert: ForewarnNoBackup
+        expr: max by (job) (forewarn_backup_age_seconds) < 0
+        for: 26h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has never been backed up."
+
       - alert: ForewarnNodeDown
         expr: up{job=~"forewarn.*"} == 0
         for: 1m

@@ -1,34 +1,45 @@
 //! One cluster's objects in one place.
 //!
 //! ```text
-//! CLUSTER/archive                       "FWARCHV", version 1, the archive's id, CRC-32
 //! CLUSTER/periods/NNNN/NNN/DIGEST.KIND  by the period's thousands and the rest
-//! CLUSTER/checkpoints/ID/STEP-DIGEST.KIND
+//! HOME/archive                          "FWARCHV", version 1, the archive's id, CRC-32
+//! HOME/checkpoints/ID/STEP-DIGEST.KIND
+//! HOME/heads/                           see `head.rs`
 //! ```
+//!
+//! `CLUSTER` is the tag of the cluster that made the period. `HOME` is this cluster's, or `backup`.
 
 use std::fmt::{self, Display};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{ArchiveId, Digest};
+use forewarn_cluster::archives::{Ancestor, ArchiveId, Archives, Digest};
 use forewarn_types::tagged;
 use metrics::counter;
 
-use crate::{Error, Objects, Result};
+use crate::{Error, Objects, Result, cipher};
 
-const MAGIC: &[u8; 8] = b"FWARCHV\x01";
+pub(crate) const MAGIC: &[u8; 8] = b"FWARCHV\x01";
+pub(crate) const BACKUP_HOME: &str = "backup";
 const MARKER_BYTES_MAX: u64 = 4096;
 /// No object is larger, so no read takes more memory, whatever the storage holds.
 pub(crate) const OBJECT_BYTES_MAX: u64 = 256 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub(crate) enum Kind {
+    #[n(0)]
     Blocks,
+    #[n(1)]
     Index,
+    #[n(2)]
     Seal,
+    #[n(3)]
     State,
+    #[n(4)]
     Checkpoint,
+    #[n(5)]
+    Tail,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,13 +52,20 @@ pub(crate) struct Name {
 
 #[derive(Clone)]
 pub struct Archive {
-    objects: Arc<dyn Objects>,
-    cluster: Arc<str>,
+    pub(crate) objects: Arc<dyn Objects>,
+    pub(crate) cluster: Arc<str>,
+    pub(crate) home: Arc<str>,
+    pub(crate) ancestors: Arc<[Ancestor]>,
     id: ArchiveId,
 }
 
 pub(crate) fn digest(bytes: &[u8]) -> Digest {
     blake3::hash(bytes).into()
+}
+
+/// Whether a folder at the top of a place may be an archive's. Any other is left alone.
+pub(crate) fn is_home(name: &str) -> bool {
+    name == BACKUP_HOME || name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 fn folder(period: u64) -> String {
@@ -62,6 +80,7 @@ impl Display for Name {
             Kind::Seal => "seal",
             Kind::State => "state",
             Kind::Checkpoint => "checkpoint",
+            Kind::Tail => "tail",
         };
         write!(out, "{}.{kind}", blake3::Hash::from(self.digest))
     }
@@ -77,13 +96,53 @@ impl Name {
 impl Archive {
     /// Learns which archive is in that place. If none is, it starts one, and `fresh` must be random.
     pub fn reach(objects: Arc<dyn Objects>, cluster: &str, fresh: ArchiveId) -> Result<Self> {
-        let archive = Self { objects, cluster: cluster.into(), id: fresh };
-        if let Some(id) = archive.read_id()? {
-            return Ok(Self { id, ..archive });
+        Self::at(objects, cluster, cluster, &[], fresh).marked()
+    }
+
+    /// The same for a cluster that may have been restored. An archive that it has inherited keeps its id,
+    /// but only while it holds nothing that emptying this cluster's folder would have taken.
+    pub fn reach_as_heir(
+        objects: Arc<dyn Objects>,
+        cluster: &str,
+        state: &Archives,
+        fresh: ArchiveId,
+    ) -> Result<Self> {
+        let mut archive = Self::at(objects, cluster, cluster, state.ancestors(), fresh);
+        if state.iter().any(|it| it.1.is_inherited) {
+            for home in archive.objects.folders("")?.into_iter().filter(|it| is_home(it)) {
+                let found = Self { home: home.into(), ..archive.clone() }.read_id()?;
+                let inherited = found.filter(|id| state.get(id).is_some_and(|it| it.is_inherited));
+                archive.id = inherited.unwrap_or(archive.id);
+            }
         }
-        archive.objects.put_if_absent(&archive.marker(), tagged::seal(MAGIC, &fresh).into())?;
-        let id = archive.read_id()?.ok_or_else(|| archive.replaced())?;
-        Ok(Self { id, ..archive })
+        archive.marked()
+    }
+
+    /// Neither reads nor writes.
+    pub(crate) fn at(
+        objects: Arc<dyn Objects>,
+        home: &str,
+        cluster: &str,
+        ancestors: &[Ancestor],
+        id: ArchiveId,
+    ) -> Self {
+        Self {
+            objects,
+            cluster: cluster.into(),
+            home: home.into(),
+            ancestors: ancestors.into(),
+            id,
+        }
+    }
+
+    /// With the id that its place has, which is its own if that had none.
+    pub(crate) fn marked(self) -> Result<Self> {
+        if let Some(id) = self.read_id()? {
+            return Ok(Self { id, ..self });
+        }
+        self.objects.put_if_absent(&self.marker(), tagged::seal(MAGIC, &self.id).into())?;
+        let id = self.read_id()?.ok_or_else(|| self.replaced())?;
+        Ok(Self { id, ..self })
     }
 
     /// The same archive through other connections, such as those with a shorter deadline.
@@ -102,26 +161,30 @@ impl Archive {
 
     fn read_id(&self) -> Result<Option<ArchiveId>> {
         let marker = self.objects.get(&self.marker(), 0..MARKER_BYTES_MAX)?;
+        marker.as_deref().map(cipher::refuse_encrypted).transpose()?;
         // A damaged one names a new archive, alike for every node, and all is read back under that name.
         let damaged = |it: &[u8]| tagged::Raw(*digest(it).first_chunk().expect("it has 32"));
         Ok(marker.map(|it| tagged::unseal(MAGIC, &it).unwrap_or_else(|_| damaged(&it))))
     }
 
     fn marker(&self) -> String {
-        format!("{}/archive", self.cluster)
+        format!("{}/archive", self.home)
     }
 
     /// Steps are counted for each archive, so one that took another's place must not delete by them.
-    fn checkpoints(&self) -> String {
-        format!("{}/checkpoints/{:032x}", self.cluster, u128::from_be_bytes(self.id.0))
+    pub(crate) fn checkpoints(&self) -> String {
+        format!("{}/checkpoints/{:032x}", self.home, u128::from_be_bytes(self.id.0))
     }
 
-    fn path(&self, name: &Name) -> String {
+    pub(crate) fn path(&self, name: &Name) -> String {
         match name.kind {
-            Kind::State | Kind::Checkpoint => {
+            Kind::State | Kind::Checkpoint | Kind::Tail => {
                 format!("{}/{}-{name}", self.checkpoints(), name.number)
             }
-            _ => format!("{}/{}", self.cluster, name.in_periods()),
+            _ => {
+                let maker = self.ancestors.iter().find(|it| name.number < it.periods);
+                format!("{}/{}", maker.map_or(&*self.cluster, |it| &it.cluster), name.in_periods())
+            }
         }
     }
 
@@ -144,7 +207,12 @@ impl Archive {
         let length = bytes.as_ref().map_or(0, Bytes::len);
         counter!("forewarn_archive_read_bytes_total").increment(length as u64);
         let damaged = || Error::Damaged(format!("{}/{}", self.objects, self.path(name)));
-        bytes.filter(|it| digest(it).starts_with(expected)).ok_or_else(damaged)
+        let bytes = bytes.ok_or_else(damaged)?;
+        if digest(&bytes).starts_with(expected) {
+            return Ok(bytes);
+        }
+        cipher::refuse_encrypted(&bytes)?;
+        Err(damaged())
     }
 
     /// Reads all of it, and returns its length. `None` if it is missing or wrong.
@@ -155,10 +223,18 @@ impl Archive {
         }
     }
 
-    /// Whatever has that name is either the same bytes, or damaged.
+    /// Like [`Self::check`], but an object that cannot be read counts as damaged.
+    pub(crate) fn is_sound(&self, name: &Name) -> Result<bool> {
+        match self.read(name) {
+            Err(Error::Io(error)) if cipher::is_refusal(&error) => Err(error.into()),
+            read => Ok(read.is_ok()),
+        }
+    }
+
+    /// Whatever has that name is either the same bytes, or damaged or unreadable.
     pub(crate) fn write(&self, name: &Name, bytes: Bytes) -> Result<()> {
         let path = self.path(name);
-        if !self.objects.put_if_absent(&path, bytes.clone())? && self.check(name)?.is_none() {
+        if !self.objects.put_if_absent(&path, bytes.clone())? && !self.is_sound(name)? {
             self.objects.replace(&path, bytes.clone())?;
         }
         counter!("forewarn_archive_written_bytes_total").increment(bytes.len() as u64);
@@ -173,17 +249,6 @@ impl Archive {
         };
         let files = self.objects.list(&format!("{}/{}", self.cluster, folder(period)))?;
         Ok(files.iter().filter_map(named).collect())
-    }
-
-    /// The only objects that are ever deleted. `is_over` is asked about each one's step.
-    pub(crate) fn delete_checkpoints(&self, is_over: impl Fn(u64) -> bool) -> Result<()> {
-        let folder = self.checkpoints();
-        for file in self.objects.list(&folder)? {
-            if file.split_once('-').is_some_and(|(step, _)| step.parse().is_ok_and(&is_over)) {
-                self.objects.delete(&format!("{folder}/{file}"))?;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -2,15 +2,17 @@
 //!
 //! ```text
 //! checkpoint   "FWCHKPT" and the version (1), `Checkpoint` with tagged fields, CRC-32 of both
-//! part         "FWSTATE" and the version (1), then keys and values in turn, as the lattice hashes them
+//! part         "FWSTATE" and the version (2), then a zstd frame of keys and values in turn, as the lattice hashes them
 //! ```
 //!
 //! One node makes it, so a second cannot compare bytes. It adds the entries up to the state root instead.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use forewarn_block::Lattice;
 use forewarn_cluster::ClusterState;
-use forewarn_cluster::archives::{CheckpointId, Checkpoints};
+use forewarn_cluster::archives::{CheckpointId, Finding, Holding};
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Position, Value};
@@ -18,10 +20,15 @@ use forewarn_types::{Key, Position, Value};
 use crate::archive::{Kind, Name};
 use crate::part::OBJECT_BYTES;
 use crate::seal::Object;
-use crate::{Archive, Error, Result, Visit};
+use crate::tail::{self, Piece};
+use crate::{Archive, Error, Result, Seal, Visit, head};
 
 const MAGIC: &[u8; 8] = b"FWCHKPT\x01";
-const PART_MAGIC: &[u8; 8] = b"FWSTATE\x01";
+const PART_MAGIC: &[u8; 8] = b"FWSTATE\x02";
+/// Keys are hashes, so a higher one gains little.
+const ZSTD_LEVEL: i32 = 1;
+/// Two of the largest periods. An archive that lacks more is given no tail: its periods will get there.
+const TAIL_BYTES_MAX: u64 = 8 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Checkpoint {
@@ -30,7 +37,10 @@ pub struct Checkpoint {
     #[n(1)]
     pub logged: Logged,
     #[n(2)]
-    parts: Vec<Object>,
+    pub(crate) parts: Vec<Object>,
+    /// The entries from the archive's last period to here, so that it is of use at once.
+    #[cbor(n(3), default)]
+    pub(crate) tail: Vec<Piece>,
 }
 
 /// What the maker's store had beside the entries. No state root covers it.
@@ -65,7 +75,21 @@ pub struct Logged {
     pub salt: [u8; 16],
 }
 
+/// What gives a state's entries to its argument, as [`Source::scan`](crate::Source::scan) does.
+pub type Scan<'a> = &'a dyn Fn(&mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored>;
+
+impl From<CheckpointId> for Name {
+    fn from(CheckpointId { step, digest, .. }: CheckpointId) -> Self {
+        Self { number: step, kind: Kind::Checkpoint, digest }
+    }
+}
+
 impl Checkpoint {
+    /// Reads no entry.
+    pub fn open(archive: &Archive, id: CheckpointId) -> Result<Self> {
+        Ok(tagged::unseal(MAGIC, &archive.read(&id.into())?)?)
+    }
+
     /// Gives `take` every entry, and `pace` each part's length. No entry may be believed unless it succeeds.
     pub fn read(
         archive: &Archive,
@@ -73,17 +97,50 @@ impl Checkpoint {
         pace: &dyn Fn(u64) -> Result<()>,
         mut take: impl FnMut(Key, Value),
     ) -> Result<Self> {
-        let name = Name { number: id.step, kind: Kind::Checkpoint, digest: id.digest };
-        let checkpoint: Self = tagged::unseal(MAGIC, &archive.read(&name)?)?;
-        let mut lattice = Lattice::default();
-        for part in &checkpoint.parts {
+        let (checkpoint, mut lattice) = (Self::open(archive, id)?, Lattice::default());
+        for (nth, part) in checkpoint.parts.iter().enumerate() {
             pace(part.bytes.into())?;
-            entries(&archive.read(&part.name(id.step, Kind::State))?, |key, value| {
+            checkpoint.read_part(archive, id, nth, |key, value| {
                 lattice.add(&key, &value);
                 take(key, value);
             })?;
         }
         checkpoint.check_root(&lattice).map(|()| checkpoint)
+    }
+
+    pub fn part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// For reading on many threads. The caller must add the entries up to the state root.
+    pub fn read_part(
+        &self,
+        archive: &Archive,
+        id: CheckpointId,
+        nth: usize,
+        take: impl FnMut(Key, Value),
+    ) -> Result<()> {
+        Ok(entries(&archive.read(&self.parts[nth].name(id.step, Kind::State))?, take)?)
+    }
+
+    /// All its objects, itself among them.
+    pub(crate) fn names(&self, id: CheckpointId) -> Vec<Name> {
+        let parts = self.parts.iter().map(|it| it.name(id.step, Kind::State));
+        parts.chain(self.tail.iter().map(Piece::name)).chain([id.into()]).collect()
+    }
+
+    /// After all that it names.
+    pub(crate) fn write(
+        &self,
+        archive: &Archive,
+        step: u64,
+        needs_block: u64,
+    ) -> Result<CheckpointId> {
+        let encoded = tagged::seal(MAGIC, self);
+        let (block, digest) = (self.stored.position.block, Object::of(&encoded).digest);
+        let bytes = self.parts.iter().map(|it| u64::from(it.bytes)).sum();
+        let id = CheckpointId { step, block, bytes, digest, needs_block };
+        archive.write(&id.into(), encoded.into()).map(|()| id)
     }
 
     fn check_root(&self, lattice: &Lattice) -> Result<()> {
@@ -93,40 +150,89 @@ impl Checkpoint {
 }
 
 pub(crate) fn entries(part: &[u8], mut take: impl FnMut(Key, Value)) -> Result<(), DecodeError> {
-    let mut reader = Reader::new(part.strip_prefix(PART_MAGIC).ok_or(DecodeError::TOO_NEW)?);
+    let frame = part.strip_prefix(PART_MAGIC).ok_or(DecodeError::TOO_NEW)?;
+    let plain = zstd::bulk::decompress(frame, 2 * OBJECT_BYTES)
+        .map_err(|_| DecodeError("its compressed entries are malformed"))?;
+    let mut reader = Reader::new(&plain);
     while reader.remaining() > 0 {
         take(reader.read()?, reader.read()?);
     }
     Ok(())
 }
 
-/// First deletes what earlier jobs made, but for `kept`. The log takes no report of an earlier step, so
-/// that is safe however late it happens.
-pub(crate) fn make(visit: &Visit, archive: &Archive, kept: &Checkpoints) -> Result<CheckpointId> {
-    let Visit { job, source, pace, .. } = *visit;
-    let is_kept = |step| kept.newest.iter().chain(&kept.older).any(|it| it.step == step);
-    archive.delete_checkpoints(|step| step < job.step && !is_kept(step))?;
-    let write = |kind, bytes: Vec<u8>| {
-        let object = Object::of(&bytes);
-        pace(object.bytes.into())?;
-        archive.write(&object.name(job.step, kind), bytes.into()).map(|()| object)
-    };
-    let (mut parts, mut part, mut lattice) = (Vec::new(), PART_MAGIC.to_vec(), Lattice::default());
-    let stored = source.scan(&mut |key, value| {
-        if part.len() >= OBJECT_BYTES {
-            parts.push(write(Kind::State, std::mem::replace(&mut part, PART_MAGIC.to_vec()))?);
+pub(crate) fn compressed(plain: &[u8]) -> Result<Bytes> {
+    Ok([&PART_MAGIC[..], &zstd::bulk::compress(plain, ZSTD_LEVEL)?].concat().into())
+}
+
+/// Gives `take` the state as parts.
+pub(crate) fn cut(scan: Scan, mut take: impl FnMut(Bytes) -> Result<()>) -> Result<Stored> {
+    let mut plain = Vec::new();
+    let stored = scan(&mut |key, value| {
+        if plain.len() >= OBJECT_BYTES {
+            take(compressed(&plain)?)?;
+            plain.clear();
         }
-        lattice.add(key, value);
-        key.encode(&mut part);
-        value.encode(&mut part);
+        key.encode(&mut plain);
+        value.encode(&mut plain);
         Ok(())
     })?;
-    parts.push(write(Kind::State, part)?);
-    let (block, bytes) = (stored.position.block, parts.iter().map(|it| u64::from(it.bytes)).sum());
-    let checkpoint = Checkpoint { logged: source.logged(stored.position)?, stored, parts };
-    checkpoint.check_root(&lattice)?;
-    let digest = write(Kind::Checkpoint, tagged::seal(MAGIC, &checkpoint))?.digest;
-    Ok(CheckpointId { step: job.step, block, bytes, digest })
+    take(compressed(&plain)?).map(|()| stored)
+}
+
+/// First deletes what earlier jobs made and nothing names. The log takes no report of an earlier step, so
+/// that is safe however late it happens.
+pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Result<CheckpointId> {
+    let Visit { job, source, pace, .. } = *visit;
+    head::collect(archive, job.step, holding.checkpoints.kept())?;
+    let write = |kind, bytes: Bytes| {
+        let object = Object::of(&bytes);
+        pace(object.bytes.into())?;
+        archive.write(&object.name(job.step, kind), bytes).map(|()| object)
+    };
+    let (mut parts, lattice) = (Vec::new(), RefCell::new(Lattice::default()));
+    let summed: Scan = &|take| {
+        let mut lattice = lattice.borrow_mut();
+        source.scan(&mut |key, value| {
+            lattice.add(key, value);
+            take(key, value)
+        })
+    };
+    let stored = cut(summed, |bytes| write(Kind::State, bytes).map(|it| parts.push(it)))?;
+    let (at, tail) = (stored.position, Vec::new());
+    let mut checkpoint = Checkpoint { logged: source.logged(at)?, stored, parts, tail };
+    checkpoint.check_root(&lattice.borrow())?;
+
+    let tip = holding.tip.map(|it| Seal::decode(&archive.read(&it.into())?)).transpose()?;
+    let (after, mut bytes) = (tip.as_ref().map(Seal::end).unwrap_or_default(), 0);
+    // The node may have dropped what another archive holds.
+    let is_behind = visit.state.iter().any(|it| it.1.periods() > holding.periods());
+    for piece in tail::cut(source, after, at.index, job.step) {
+        if bytes > TAIL_BYTES_MAX || piece.is_err() && is_behind {
+            checkpoint.tail.clear();
+            return checkpoint.write(archive, job.step, at.block + 1);
+        }
+        let (piece, object) = piece?;
+        bytes += u64::from(write(Kind::Tail, object)?.bytes);
+        checkpoint.tail.push(piece);
+    }
+    checkpoint.write(archive, job.step, after.block)
+}
+
+pub(crate) fn review(visit: &Visit, archive: &Archive, holding: &Holding) -> Result<Finding> {
+    for id in holding.checkpoints.kept() {
+        let read = |name| (visit.pace)(archive.read(&name)?.len() as u64);
+        match Checkpoint::open(archive, id)
+            .and_then(|it| it.names(id).into_iter().try_for_each(read))
+        {
+            Err(damage @ Error::Damaged(_)) => {
+                tracing::warn!("{damage}; its checkpoint will be replaced");
+                metrics::counter!("forewarn_archive_damaged_objects_total").increment(1);
+                return Ok(Finding::Lost(id));
+            }
+            read => read?,
+        }
+    }
+    Ok(Finding::Sound)
 }
 
 pub(crate) fn check(visit: &Visit, archive: &Archive, id: CheckpointId) -> Result<()> {
@@ -145,11 +251,8 @@ fn sound_objects_that_do_not_add_up_to_the_root_are_refused() {
     let archive = Archive::reach(objects, "cluster", Raw([1; 16])).unwrap();
     let read = |state_root| {
         let logged = Logged { state_root, ..Logged::default() };
-        let bytes =
-            tagged::seal(MAGIC, &Checkpoint { stored: Stored::default(), logged, parts: vec![] });
-        let name = Object::of(&bytes).name(0, Kind::Checkpoint);
-        archive.write(&name, bytes.into()).unwrap();
-        let id = CheckpointId { step: 0, block: 0, bytes: 0, digest: name.digest };
+        let empty = Checkpoint { stored: Stored::default(), logged, parts: vec![], tail: vec![] };
+        let id = empty.write(&archive, 0, 0).unwrap();
         Checkpoint::read(&archive, id, &|_| Ok(()), |_, _| ())
     };
     assert!(read(Lattice::default().digest().0).is_ok());

@@ -16,13 +16,17 @@
 
 mod archive;
 mod checkpoint;
+mod cipher;
+mod head;
 mod history;
 mod objects;
 mod part;
 mod period;
 mod retention;
+mod saved;
 mod seal;
 mod storage;
+mod tail;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod visit;
@@ -30,14 +34,18 @@ mod visit;
 use std::io;
 
 pub use archive::Archive;
-pub use checkpoint::{Checkpoint, Logged, Stored};
+pub use checkpoint::{Checkpoint, Logged, Scan, Stored};
+pub use cipher::{SecretKey, encrypted};
 use forewarn_types::wire::DecodeError;
+pub use head::{Notes, pin};
 pub use history::History;
 pub use objects::Objects;
 pub use period::{Bounds, Source};
 pub use retention::{Retention, Timing, View};
+pub use saved::{Recorded, Saved};
 pub use seal::Seal;
 pub use storage::{bucket, folder};
+pub use tail::Mark;
 pub use visit::Visit;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -57,6 +65,8 @@ pub enum Error {
     Differs(u64),
     #[error("a checkpoint is not the state after block {0}")]
     WrongState(u64),
+    #[error("another run is writing to {0}")]
+    Contended(String),
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,

@@ -21,6 +21,9 @@ pub trait Objects: Display + Send + Sync {
     /// The last components of the objects' names that are directly in `folder`, sorted.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 
+    /// The same for the folders in it. A folder may be empty.
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
+
     /// Succeeds if there is none.
     fn delete(&self, name: &str) -> io::Result<()>;
 }

@@ -59,6 +59,14 @@ pub struct Row {
 
 /// The rows of a table's blocks, in order.
 pub fn blocks(table: &[u8]) -> Result<Vec<Row>, DecodeError> {
+    Ok(rows(table)?
+        .into_iter()
+        .filter_map(|(row, is_in_chain)| is_in_chain.then_some(row))
+        .collect())
+}
+
+/// Every row, and whether it is that of a block of the chain.
+pub fn rows(table: &[u8]) -> Result<Vec<(Row, bool)>, DecodeError> {
     let mut reader = Reader::new(table);
     if reader.array()? != *MAGIC {
         return Err(DecodeError::TOO_NEW);
@@ -68,7 +76,7 @@ pub fn blocks(table: &[u8]) -> Result<Vec<Row>, DecodeError> {
         let start = end;
         end += u64::from(u32::from_le_bytes(reader.array()?));
         let (is_in_chain, digest) = (reader.flag()?, reader.array()?);
-        rows.extend(is_in_chain.then_some(Row { range: start..end, digest }));
+        rows.push((Row { range: start..end, digest }, is_in_chain));
     }
     reader.finish().map(|()| rows)
 }

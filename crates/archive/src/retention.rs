@@ -39,7 +39,7 @@ pub struct Timing {
     pub scrub: u64,
     /// Between two periods of a pass.
     pub scrub_gap: u64,
-    /// The most between two checkpoints. They are not scrubbed, but replaced.
+    /// The most between two checkpoints.
     pub checkpoint: u64,
 }
 
@@ -73,6 +73,8 @@ struct Place {
     look_at_ms: u64,
     /// Why the last look failed.
     unreachable: Option<String>,
+    /// Why its head could not be written, and how many times running.
+    unpinned: Option<(String, u32)>,
     lanes: [Watch; LANES],
 }
 
@@ -127,6 +129,13 @@ impl Retention {
             *place = Place { archive: found.map(|id| (id, now_ms)), ..Place::default() };
         }
         (place.look_at_ms, place.unreachable) = (now_ms + wait_ms, unreachable);
+    }
+
+    /// Takes the outcome of [`pin`](crate::pin).
+    pub fn pinned(&mut self, place: usize, outcome: Result<()>) {
+        let unpinned = &mut self.places[place].unpinned;
+        let times = unpinned.take().map_or(0, |it| it.1).saturating_add(1);
+        *unpinned = outcome.err().map(|why| (why.to_string(), times));
     }
 
     pub fn visited(
@@ -211,6 +220,10 @@ impl Retention {
                 None => failure.map(|_| alarm!(ArchiveFailing, "work on archive {} fails", number)),
             };
             all.extend(alarm.map(|it| failure.iter().fold(it, |it, (_, why)| it.because(why))));
+            // Once or twice, it may only have met another writer.
+            let unpinned = place.unpinned.as_ref().filter(|it| it.1 > 2);
+            let stale = alarm!(ArchiveFailing, "archive {}'s head cannot be written", number);
+            all.extend(unpinned.map(|(why, _)| stale.because(why)));
             // Every node that may be down has had its turn.
             let turns = nodes.voters.majority() as u64;
             let is_stuck = place.lanes.iter().enumerate().any(|(lane, watch)| {
@@ -298,17 +311,24 @@ fn next_job(
 }
 
 fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Task> {
-    let (kept, tip) = (&holding.checkpoints, holding.tip?);
+    let kept = &holding.checkpoints;
     if let Some((offer, _)) = kept.offer {
         // A wrong block's state adds up to its root as well.
         return (offer.block <= view.checked_block).then_some(Task::Check);
     }
-    let is_due = kept.newest.is_none_or(|newest| {
-        let size = newest.bytes.div_ceil(view.state.periods().bytes_at(tip.last_block));
-        holding.periods() - kept.periods >= size * PERIODS_PER_CHECKPOINT
-            || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
-    });
-    is_due.then_some(Task::Make)
+    let Some(newest) = kept.newest else {
+        return (holding.tip.is_some() || view.ready_periods == 0).then_some(Task::Make);
+    };
+    let size = newest.bytes.div_ceil(view.state.periods().bytes_at(newest.block));
+    let wanted = if kept.periods == 0 { 1 } else { size * PERIODS_PER_CHECKPOINT };
+    if holding.periods() - kept.periods >= wanted
+        || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
+    {
+        return Some(Task::Make);
+    }
+    // Two are read, at no more than the rate of the periods' scrub.
+    let wait_ms = timing.scrub.saturating_add(timing.scrub_gap.saturating_mul(2 * size));
+    (view.wall_ms.abs_diff(kept.read_ms) >= wait_ms).then_some(Task::Review)
 }
 
 /// How many nodes come before `id` for the job. The leader has payments to order, and a node cannot
@@ -318,7 +338,9 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
         let has_had_its_say = match job.task {
             Task::Add => holding.offers.contains_key(&node),
             Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
-            Task::Make | Task::Check => holding.checkpoints.offer.is_some_and(|it| it.1 == node),
+            Task::Make | Task::Check | Task::Review => {
+                holding.checkpoints.offer.is_some_and(|it| it.1 == node)
+            }
         };
         let done_at = holding.lane(job.task).done_at.get(&node);
         // So that lanes begin with different nodes, and one that always fails is not always first.

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    ClientOptions, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
@@ -117,6 +119,16 @@ impl Storage {
         Ok(Arc::new(Self { place, store, prefix, root, deadline, calls, runtime }))
     }
 
+    fn names(&self, folder: &str, pick: fn(ListResult) -> Vec<Path>) -> io::Result<Vec<String>> {
+        let listed = self.call(folder, |store, path| async move {
+            store.list_with_delimiter(Some(&path)).await
+        })?;
+        let paths = pick(listed);
+        let mut names = Vec::from_iter(paths.iter().filter_map(Path::filename).map(String::from));
+        names.sort();
+        Ok(names)
+    }
+
     fn call<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
         name: &str,
@@ -173,13 +185,11 @@ impl Objects for Storage {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let listed = self.call(folder, |store, path| async move {
-            store.list_with_delimiter(Some(&path)).await
-        })?;
-        let names = listed.objects.iter().filter_map(|it| it.location.filename());
-        let mut names = Vec::from_iter(names.map(String::from));
-        names.sort();
-        Ok(names)
+        self.names(folder, |listed| listed.objects.into_iter().map(|it| it.location).collect())
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.names(folder, |listed| listed.common_prefixes)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

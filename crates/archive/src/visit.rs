@@ -44,12 +44,13 @@ impl Visit<'_> {
             true => Finding::Written(seal),
             false => Finding::Whole(seal),
         };
-        let kept = &self.state.get(&target.id()).expect("it gave the job").checkpoints;
-        let outcome = match (self.job.task, kept.offer) {
+        let holding = self.state.get(&target.id()).expect("it gave the job");
+        let outcome = match (self.job.task, holding.checkpoints.offer) {
             (Task::Add, _) => visitor.add()?.map(left),
             (Task::Scrub | Task::Mend, _) => visitor.mend()?.map(left),
+            (Task::Review, _) => Ok(checkpoint::review(self, target, holding)?),
             // A failure is reported too. That ends the step, so the next job deletes what this one left.
-            (_, None) => checkpoint::make(self, target, kept).map(Finding::Made),
+            (_, None) => checkpoint::make(self, target, holding).map(Finding::Made),
             (_, Some((id, _))) => match checkpoint::check(self, target, id) {
                 Err(unsure @ Error::Io(_)) => return Err(unsure),
                 checked => checked.map(|()| Finding::Sound),

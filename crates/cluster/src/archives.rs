@@ -7,12 +7,14 @@
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
 
 mod checkpoints;
+mod inheritance;
 
 use std::collections::BTreeMap;
 
 pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
+pub use inheritance::{Ancestor, Inheritance};
 
 use crate::{Nodes, Orderer, Stamp};
 
@@ -62,6 +64,9 @@ pub enum Task {
     /// The checkpoint that is on offer.
     #[n(4)]
     Check,
+    /// The scrub of the checkpoints that count.
+    #[n(5)]
+    Review,
 }
 
 /// How a job ended.
@@ -78,9 +83,12 @@ pub enum Finding {
     Damaged,
     #[n(3)]
     Made(#[n(0)] CheckpointId),
-    /// The checkpoint on offer is right.
+    /// The checkpoint on offer is right, or those that were reviewed are whole.
     #[n(4)]
     Sound,
+    /// A review found an object of this checkpoint missing or wrong.
+    #[n(5)]
+    Lost(#[n(0)] CheckpointId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -131,6 +139,9 @@ pub struct Holding {
     pub lanes: [Lane; LANES],
     #[n(7)]
     pub checkpoints: Checkpoints,
+    /// All its periods are those of the cluster that this one was restored from.
+    #[cbor(n(8), default)]
+    pub is_inherited: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -140,6 +151,11 @@ pub struct Archives {
     /// See [`Nodes::founded_at`].
     #[n(1)]
     founded_at: u64,
+    #[cbor(n(2), default)]
+    ancestors: Vec<Ancestor>,
+    /// For the next founding.
+    #[n(3)]
+    bequest: Option<Inheritance>,
 }
 
 impl Task {
@@ -147,7 +163,7 @@ impl Task {
         match self {
             Self::Add => 0,
             Self::Scrub | Self::Mend => 1,
-            Self::Make | Self::Check => 2,
+            Self::Make | Self::Check | Self::Review => 2,
         }
     }
 }
@@ -176,6 +192,12 @@ impl Holding {
         is_majority(nodes, |id| self.nodes.get(id) == Some(&true))
     }
 
+    /// Whether a cluster could be restored from it alone.
+    pub fn has_checkpoint(&self) -> bool {
+        let last_block = self.tip.map_or(0, |it| it.last_block);
+        self.checkpoints.kept().any(|it| it.needs_block <= last_block)
+    }
+
     pub fn may_scrub(&self) -> bool {
         self.tip.is_some() && self.suspects.len() < SUSPECTS_MAX
     }
@@ -185,7 +207,7 @@ impl Holding {
             Task::Add => job.period == self.periods(),
             Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
             Task::Mend => self.suspects.contains_key(&job.period),
-            Task::Make => self.tip.is_some() && self.checkpoints.offer.is_none(),
+            Task::Make | Task::Review => self.checkpoints.offer.is_none(),
             Task::Check => self.checkpoints.offer.is_some(),
         };
         let fits = match (job.task, finding) {
@@ -193,6 +215,7 @@ impl Holding {
                 it.period == job.period
             }
             (Task::Make, Finding::Made(it)) => it.step == job.step,
+            (Task::Review, Finding::Sound | Finding::Lost(_)) => true,
             (Task::Check, Finding::Sound) | (_, Finding::Damaged) => true,
             _ => false,
         };
@@ -206,6 +229,7 @@ impl Holding {
                     self.scrubbed_ms = at_ms;
                 }
                 self.offers.clear();
+                self.is_inherited = false;
             }
             Finding::Whole(seal) | Finding::Written(seal) => {
                 // What others saw is gone, and this node must not be the one to read its own writes back.
@@ -289,7 +313,7 @@ impl Archives {
         };
         match (job.task, holding.tip) {
             (Task::Add, _) => holding.note_next(by, finding, stamp.at_ms),
-            (Task::Make | Task::Check, Some(tip)) => {
+            (Task::Make | Task::Check | Task::Review, tip) => {
                 if let (Finding::Damaged, Some((_, maker))) = (finding, holding.checkpoints.offer) {
                     lane.done_at.remove(&maker);
                 }
@@ -306,7 +330,7 @@ impl Archives {
     pub(crate) fn forget_all_but(&mut self, nodes: &Nodes) {
         // A restored cluster has objects of its own, and may give old numbers to new blocks.
         if std::mem::replace(&mut self.founded_at, nodes.founded_at) != nodes.founded_at {
-            self.holdings.clear();
+            self.refound();
         }
         let stays = |id: &NodeId| nodes.get(*id).is_some();
         for holding in self.holdings.values_mut() {
@@ -315,7 +339,8 @@ impl Archives {
             holding.lanes.iter_mut().for_each(|lane| lane.done_at.retain(|id, _| stays(id)));
         }
         // One that nobody reaches may only be away. If it is forgotten, it is read back from its start.
-        self.holdings.retain(|_, it| !it.nodes.is_empty() || it.lane(Task::Add).step > 0);
+        self.holdings
+            .retain(|_, it| !it.nodes.is_empty() || it.lane(Task::Add).step > 0 || it.is_inherited);
         while self.holdings.len() > ARCHIVES_MAX {
             let least = self.iter().min_by_key(|(_, it)| (it.nodes.len(), it.periods()));
             let least = *least.expect("there are too many").0;

@@ -5,7 +5,7 @@ use std::fmt;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
-use crate::archives::{Finding, Job, Reach};
+use crate::archives::{Finding, Inheritance, Job, Reach};
 use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
@@ -54,6 +54,12 @@ pub enum Command {
     ReachArchives(#[n(0)] Reach),
     #[n(21)]
     NotePeriod(#[n(0)] Job, #[n(1)] Finding),
+    /// Only `restore` orders this, just before it founds the new cluster.
+    #[n(22)]
+    Bequeath(#[n(0)] Inheritance),
+    /// A backup holds the chain up to this block, and took so many milliseconds.
+    #[n(23)]
+    NoteBackup(#[n(0)] u64, #[n(1)] u64),
     #[n(10)]
     AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
     #[n(11)]
@@ -80,6 +86,7 @@ impl Command {
             }
             Self::SetPeriod(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
+            Self::Bequeath(_) | Self::NoteBackup(..) => Versions::FIRST,
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
@@ -94,6 +101,7 @@ impl Command {
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
+            Self::Bequeath(_) | Self::NoteBackup(..) => false,
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
@@ -110,6 +118,7 @@ impl Command {
             Self::NoteSweep(_) => false,
             Self::SetPeriod(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => false,
+            Self::Bequeath(_) | Self::NoteBackup(..) => false,
             // A key that has been ended stays so, and those in use go on working.
             Self::AddClient(..)
             | Self::ChangeClient(..)
@@ -120,7 +129,13 @@ impl Command {
 
     /// Whether it comes so often that its records would crowd out the others. It is never refused.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::NoteSweep(_) | Self::ReachArchives(_) | Self::NotePeriod(..))
+        matches!(
+            self,
+            Self::NoteSweep(_)
+                | Self::ReachArchives(_)
+                | Self::NotePeriod(..)
+                | Self::NoteBackup(..)
+        )
     }
 }
 
@@ -136,6 +151,8 @@ impl fmt::Display for Command {
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
             Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
             Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),
+            Self::Bequeath(_) => write!(out, "leave the restored history in its archives"),
+            Self::NoteBackup(block, _) => write!(out, "note a backup up to block {block}"),
             Self::AddClient(name, _, terms) => write!(out, "add the client {name:.64}: {terms}"),
             Self::ChangeClient(name, terms) => write!(out, "change the client {name:.64}: {terms}"),
             Self::RemoveClient(name) => write!(out, "remove the client {name:.64}"),

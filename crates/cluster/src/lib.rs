@@ -35,5 +35,5 @@ pub use command::{Command, Order, Orderer};
 pub use nodes::Nodes;
 pub use paths::{DisabledPaths, PathId, Progress, Reason};
 pub use periods::Periods;
-pub use state::{ClusterState, Outcome, Record, Stamp};
+pub use state::{ClusterState, LastBackup, Outcome, Record, Stamp};
 pub use sweep::{STRIPES, Sweep, Verdict};

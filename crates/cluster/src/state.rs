@@ -31,6 +31,20 @@ pub struct ClusterState {
     archives: Archives,
     #[cbor(n(5), default)]
     access: Access,
+    #[n(9)]
+    backup: Option<LastBackup>,
+}
+
+/// The last run of `forewarn backup` that succeeded, wherever it wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct LastBackup {
+    #[n(0)]
+    pub block: u64,
+    /// Unix time, by the leader's clock. The backup has every payment that had a receipt by then.
+    #[n(1)]
+    pub began_ms: u64,
+    #[n(2)]
+    index: u64,
 }
 
 /// Who ordered something, and when.
@@ -90,6 +104,11 @@ impl ClusterState {
         &self.archives
     }
 
+    /// Of this cluster, and not of one that it was restored from.
+    pub fn last_backup(&self) -> Option<LastBackup> {
+        self.backup.filter(|it| it.index > self.nodes.founded_at)
+    }
+
     /// After each order: says which block follows it.
     pub fn date(&mut self, next_block: u64) {
         self.periods.date(next_block);
@@ -144,6 +163,11 @@ impl ClusterState {
             Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
             Command::ReachArchives(reach) => next.archives.set_reach(reach, stamp, nodes),
             Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),
+            Command::Bequeath(inheritance) => next.archives.bequeath(inheritance),
+            &Command::NoteBackup(block, took_ms) => {
+                let began_ms = stamp.at_ms.saturating_sub(took_ms);
+                next.backup = Some(LastBackup { block, began_ms, index: stamp.index });
+            }
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
             Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),

@@ -26,7 +26,7 @@ impl Upkeep {
 
     /// Leaves none, nor any word of their durability.
     pub fn take_archives(&mut self) -> Vec<Location> {
-        self.archive_is_durable = false;
+        (self.archive_is_durable, self.archive_key_file) = (false, None);
         std::mem::take(&mut self.archive)
     }
 
@@ -37,7 +37,7 @@ impl Upkeep {
 }
 
 impl Location {
-    fn parse(text: &str) -> Result<Self, &'static str> {
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
         let Some((_, rest)) =
             text.trim().split_once("://").filter(|it| it.0.eq_ignore_ascii_case("s3"))
         else {

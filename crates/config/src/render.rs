@@ -105,6 +105,8 @@ impl Display for Upkeep {
         let archive = optional("archive", archive, "\"/mnt/archive/forewarn\"");
         let archive_is_durable =
             optional("archive_is_durable", self.archive_is_durable.then_some(true), "true");
+        let key = self.archive_key_file.as_ref().map(|it| value(it.display().to_string()));
+        let archive_key_file = optional("archive_key_file", key, "\"/etc/forewarn/archive.key\"");
         write!(
             out,
             r#"[upkeep]
@@ -119,6 +121,8 @@ segment = "{segment}"
 {archive}
 # Says that one archive is as safe as two. A single folder is then shared too.
 {archive_is_durable}
+# Encrypts shared archives. The file has 64 hex digits, the same on every node.
+{archive_key_file}
 # How much of the newest log stays out of the archive.
 archive_after = "{archive_after}"
 "#

@@ -101,6 +101,8 @@ pub struct Upkeep {
     pub archive: Vec<Location>,
     /// The operator's word that any one of them may be the only copy of history.
     pub archive_is_durable: bool,
+    /// The key that encrypts shared archives. A relative path starts at the node's folder.
+    pub archive_key_file: Option<std::path::PathBuf>,
     /// A sealed segment moves to the node's own archive once this much of the log follows it.
     pub archive_after: ByteSize,
 }
@@ -201,6 +203,7 @@ impl Default for Upkeep {
             segment: ByteSize::mib(256),
             archive: Vec::new(),
             archive_is_durable: false,
+            archive_key_file: None,
             archive_after: ByteSize::gib(16),
         }
     }

@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use forewarn_peers::Channel;
 use forewarn_rpc::{Backend, Role};
+use forewarn_types::Moment;
 use forewarn_types::alarm::Code;
 use metrics::gauge;
 use rustix::fs::{StatVfs, statvfs};
@@ -47,6 +48,10 @@ impl Node {
         ] {
             gauge!("forewarn_role", "role" => name).set(u8::from(status.role == role));
         }
+        let backup = self.replica.get().and_then(|it| it.ledger.cluster().last_backup());
+        let age_ms = backup.map(|it| Moment::now().wall_ms.saturating_sub(it.began_ms));
+        gauge!("forewarn_backup_age_seconds").set(age_ms.map_or(-1.0, |it| it as f64 / 1000.0));
+        gauge!("forewarn_backup_block").set(backup.map_or(0, |it| it.block) as f64);
         gauge!("forewarn_term").set(status.term as f64);
         gauge!("forewarn_lag_entries").set(status.lag as f64);
         gauge!("forewarn_has_leader").set(u8::from(status.leader.is_some()));

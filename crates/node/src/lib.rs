@@ -55,6 +55,7 @@ use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
+pub use crate::archiving::open_place;
 pub use crate::memory::machine_memory;
 use crate::replica::Replica;
 pub use crate::signals::StopSignals;

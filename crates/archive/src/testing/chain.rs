@@ -69,7 +69,12 @@ impl Chain {
         take: &mut dyn FnMut(&Key, &Value) -> Result<()>,
     ) -> Result<Stored> {
         self.state(block).try_for_each(|(key, value)| take(&key, &value))?;
-        Ok(Stored { position: Position { index: block, block }, ..Stored::default() })
+        Ok(Stored { position: self.position(block), ..Stored::default() })
+    }
+
+    pub fn position(&self, block: u64) -> Position {
+        let entry = self.entries.iter().rfind(|it| it.block_number() == Some(block));
+        Position { index: entry.map_or(0, |it| it.id.index), block }
     }
 
     fn push(&mut self, payload: Payload) -> u64 {

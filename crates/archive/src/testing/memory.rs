@@ -24,6 +24,8 @@ pub struct Shelf {
     pub drops_writes: bool,
     /// The request of this number takes effect, and its answer is lost.
     pub fails_at: u64,
+    /// No request after this one arrives, as when the asker has lost its power.
+    pub ends_at: Option<u64>,
 }
 
 impl Memory {
@@ -34,7 +36,7 @@ impl Memory {
     fn call<T>(&self, request: impl FnOnce(&mut Shelf) -> io::Result<T>) -> io::Result<T> {
         let mut shelf = self.shelf();
         shelf.requests += 1;
-        if shelf.is_away {
+        if shelf.is_away || shelf.ends_at.is_some_and(|last| shelf.requests > last) {
             return Err(ErrorKind::ConnectionRefused.into());
         }
         let answer = request(&mut shelf);
@@ -76,6 +78,16 @@ impl Objects for Memory {
         self.call(|shelf| {
             let names = shelf.objects.keys().filter_map(|it| it.rsplit_once('/'));
             Ok(names.filter(|it| it.0 == folder).map(|it| it.1.into()).collect())
+        })
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        self.call(|shelf| {
+            let within = shelf.objects.keys().filter_map(|it| it.strip_prefix(&prefix));
+            let mut names = Vec::from_iter(within.filter_map(|it| Some(it.split_once('/')?.0)));
+            names.dedup();
+            Ok(names.into_iter().map(String::from).collect())
         })
     }
 

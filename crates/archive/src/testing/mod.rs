@@ -4,11 +4,14 @@ mod chain;
 mod memory;
 mod server;
 
+use std::sync::Arc;
+
 pub use chain::Chain;
 pub use memory::{Memory, Shelf};
 pub use server::S3Server;
 
-use crate::{Checkpoint, Seal, checkpoint, part};
+use crate::head::Head;
+use crate::{Checkpoint, Seal, SecretKey, checkpoint, encrypted, part};
 
 /// Gives `input` to each decoder.
 pub fn decode(input: &[u8]) {
@@ -17,7 +20,15 @@ pub fn decode(input: &[u8]) {
         seal.names().for_each(|name| _ = name.to_string());
     }
     let _ = (Seal::decode(input), minicbor::decode::<Checkpoint>(input));
-    let _ = checkpoint::entries(&[b"FWSTATE\x01", input].concat(), |_, _| ());
+    let _ = minicbor::decode::<Head>(input);
+    let _ = checkpoint::entries(&[b"FWSTATE\x02", input].concat(), |_, _| ());
+    let _ = checkpoint::entries(&checkpoint::compressed(input).expect("it fits"), |_, _| ());
+    let plain = Arc::<Memory>::default();
+    let secret = encrypted(plain.clone(), &SecretKey([7; 32]));
+    secret.replace("one", input.to_vec().into()).expect("it is in memory");
+    plain.shelf().objects.insert("other".into(), input.to_vec().into());
+    assert_eq!(secret.get("one", 0..1 << 30).ok().flatten().as_deref(), Some(input));
+    assert!(secret.get("other", 0..1 << 30).ok().flatten().is_none_or(|it| it.is_empty()));
     for table in [input, &[b"FWPART\0\x01", input].concat()] {
         let rows = part::blocks(table).unwrap_or_default();
         assert!(rows.is_sorted_by(|one, next| one.range.end <= next.range.start));

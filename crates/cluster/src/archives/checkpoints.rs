@@ -17,6 +17,9 @@ pub struct CheckpointId {
     pub bytes: u64,
     #[cbor(n(3), with = "tagged::bytes")]
     pub digest: Digest,
+    /// With periods that reach this block, the archive has every entry up to the checkpoint.
+    #[cbor(n(4), default)]
+    pub needs_block: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -35,18 +38,34 @@ pub struct Checkpoints {
     /// When that was. Unix time, by the leader's clock.
     #[n(4)]
     pub at_ms: u64,
+    /// When they were last read, by the same clock.
+    #[cbor(n(5), default)]
+    pub read_ms: u64,
 }
 
 impl Checkpoints {
-    pub(super) fn note(&mut self, by: NodeId, finding: Finding, tip: SealId, at_ms: u64) {
+    /// Those that count, the newest first.
+    pub fn kept(&self) -> impl Iterator<Item = CheckpointId> + use<> {
+        self.newest.into_iter().chain(self.older)
+    }
+
+    pub(super) fn note(&mut self, by: NodeId, finding: Finding, tip: Option<SealId>, at_ms: u64) {
+        let (periods, last_block) = tip.map_or((0, 0), |it| (it.period + 1, it.last_block));
         match (finding, self.offer) {
             (Finding::Made(id), None) => self.offer = Some((id, by)),
+            (Finding::Sound, None) => self.read_ms = at_ms,
+            (Finding::Lost(id), None) => {
+                let mut sound = self.kept().filter(|it| *it != id);
+                (self.newest, self.older) = (sound.next(), sound.next());
+                // So that another is due at once.
+                (self.periods, self.at_ms) = (0, 0);
+            }
             (Finding::Sound, Some((_, maker))) if maker == by => {}
             (Finding::Sound, Some((id, _))) => {
-                let stays = |it: &CheckpointId| self.older.is_none() || it.block <= tip.last_block;
+                let stays = |it: &CheckpointId| self.older.is_none() || it.block <= last_block;
                 let older = self.newest.filter(stays).or(self.older);
                 *self =
-                    Self { newest: Some(id), older, offer: None, periods: tip.period + 1, at_ms };
+                    Self { newest: Some(id), older, offer: None, periods, at_ms, read_ms: at_ms };
             }
             _ => self.offer = None,
         }
@@ -60,8 +79,8 @@ fn no_maker_confirms_its_own_and_one_that_the_periods_reach_is_kept() {
         [(5, 9, None), (15, 9, Some(5)), (25, 9, Some(5)), (35, 29, Some(25))]
     {
         let (id, tip) = (
-            CheckpointId { step: block, block, bytes: 1, digest },
-            SealId { period: 0, last_block, digest },
+            CheckpointId { step: block, block, bytes: 1, digest, needs_block: 0 },
+            Some(SealId { period: 0, last_block, digest }),
         );
         all.note(1, Finding::Made(id), tip, 0);
         all.note(1, Finding::Sound, tip, 0);

@@ -1,19 +1,21 @@
 //! Runs this node's part in the shared archives: [`Retention`] decides, and threads do as it says.
 //!
-//! Each place has a thread for each lane, and one that looks at which archive is there. Nothing else
-//! waits for an archive, but a read of a block that the node's own log has failed to give.
+//! Each place has a thread for each lane, one that looks at which archive is there, and one for its head.
+//! Nothing else waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod pins;
 mod reads;
 mod source;
 
 use std::cell::RefCell;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{env, io, thread};
 
-use forewarn_archive::{Archive, Error, Objects, Retention, Timing, View, Visit};
+use forewarn_archive::{Archive, Error, Objects, Retention, SecretKey, Timing, View, Visit};
 use forewarn_audit::Auditor;
 use forewarn_cluster::archives::{Job, LANES};
 use forewarn_cluster::{ClusterState, Periods};
@@ -53,6 +55,7 @@ pub(crate) struct Archiver {
     leader: Mutex<Option<NodeId>>,
     auditor: Arc<Auditor>,
     upkeep: Upkeep,
+    key_file: Option<PathBuf>,
     /// Names this cluster's objects.
     cluster: String,
     machine: Mutex<Retention>,
@@ -75,15 +78,22 @@ fn timing(upkeep: &Upkeep) -> Timing {
     Timing { patience, retry: 1000, look: patience / 4, scrub, scrub_gap, checkpoint: DAY_MS }
 }
 
-fn open(location: &Location, deadline: Duration) -> io::Result<Arc<dyn Objects>> {
+/// A bucket's keys come from this process's environment.
+pub fn open_place(
+    location: &Location,
+    key_file: Option<&Path>,
+    deadline: Duration,
+) -> io::Result<Arc<dyn Objects>> {
     let variables = env::vars_os()
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    match location {
+    let key = key_file.map(SecretKey::read).transpose()?;
+    let plain = match location {
         Location::Folder(path) => forewarn_archive::folder(path, deadline),
         Location::Bucket { name, prefix } => {
             forewarn_archive::bucket(name, prefix, variables, deadline)
         }
-    }
+    }?;
+    Ok(key.iter().fold(plain, forewarn_archive::encrypted))
 }
 
 impl Archiver {
@@ -103,6 +113,7 @@ impl Archiver {
             leader: Mutex::default(),
             auditor: auditor.clone(),
             upkeep: upkeep.clone(),
+            key_file: upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it)),
             cluster: certificate_stamp(node.authority.as_bytes()),
             machine: machine.into(),
             reached: vec![None; places.len()].into(),
@@ -122,6 +133,8 @@ impl Archiver {
         for (place, location) in places.iter().cloned().enumerate() {
             let mut storage = None;
             archiver.repeat(move |own| own.look(place, &location, &mut storage))?;
+            let mut pins = pins::Pins::new(&node.config);
+            archiver.repeat(move |own| pins.keep_up(own, place))?;
             (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(place, lane)))?;
         }
         reads::serve(&archiver);
@@ -188,17 +201,21 @@ impl Archiver {
     }
 
     fn look(&self, place: usize, location: &Location, storage: &mut Option<[Arc<dyn Objects>; 2]>) {
-        if !self.machine.lock().should_look(place, Moment::now().steady_ms) {
+        // Until its founding is applied, a restored cluster does not know what it has inherited.
+        let state = self.own.ledger.cluster();
+        if state.nodes().founded_at != self.own.ledger.logged_founding()
+            || !self.machine.lock().should_look(place, Moment::now().steady_ms)
+        {
             return;
         }
+        let open = |deadline| open_place(location, self.key_file.as_deref(), deadline);
         let mut reach = || {
             let [for_jobs, for_reads] = match storage {
                 Some(opened) => opened,
-                None => {
-                    storage.insert([open(location, JOB_DEADLINE)?, open(location, READ_DEADLINE)?])
-                }
+                None => storage.insert([open(JOB_DEADLINE)?, open(READ_DEADLINE)?]),
             };
-            let archive = Archive::reach(for_jobs.clone(), &self.cluster, Raw(rand::random()))?;
+            let (objects, fresh) = (for_jobs.clone(), Raw(rand::random()));
+            let archive = Archive::reach_as_heir(objects, &self.cluster, state.archives(), fresh)?;
             Ok::<_, Error>((
                 archive.clone(),
                 archive.through(Arc::new(reads::ByLeave(for_reads.clone()))),

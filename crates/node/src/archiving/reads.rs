@@ -51,6 +51,10 @@ impl Objects for ByLeave {
         Err(ErrorKind::Unsupported.into())
     }
 
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.folders(folder)
+    }
+
     fn delete(&self, _: &str) -> io::Result<()> {
         Err(ErrorKind::Unsupported.into())
     }

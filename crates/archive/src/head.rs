@@ -1,0 +1,239 @@
+//! A *head* names all that can be restored from a place: the newest seal, the tail, and checkpoints.
+//! It stands in for the cluster's log once that is gone, and it pins what it names.
+//!
+//! ```text
+//! HOME/heads/NUMBER.head    "FWHEAD\0" and the version (1), `Head` with tagged fields, CRC-32 of both
+//! HOME/heads/NUMBER.spare   the same again
+//! ```
+//!
+//! A head is written after all that it names, and before any that it replaces is deleted. So a power cut
+//! leaves the old one or the new one. Of two writers of one number, only the first succeeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use forewarn_cluster::archives::{Ancestor, ArchiveId, CheckpointId, Holding, SealId};
+use forewarn_types::wire::DecodeError;
+use forewarn_types::{Position, Version, tagged};
+
+use crate::archive::OBJECT_BYTES_MAX;
+use crate::tail::Piece;
+use crate::{Archive, Checkpoint, Error, Mark, Objects, Result, Saved, Source, cipher};
+
+pub(crate) const MAGIC: &[u8; 8] = b"FWHEAD\0\x01";
+const COPIES: [&str; 2] = ["head", "spare"];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub(crate) struct Head {
+    #[n(0)]
+    pub cluster: String,
+    #[n(1)]
+    pub ancestors: Vec<Ancestor>,
+    #[n(2)]
+    pub id: ArchiveId,
+    #[n(3)]
+    pub tip: Option<SealId>,
+    /// It may begin before the tip's end.
+    #[n(4)]
+    pub tail: Vec<Piece>,
+    /// Those of the last block, if there is one, and of the last entry.
+    #[n(5)]
+    pub marks: Vec<Mark>,
+    /// Oldest first. None is past the last entry.
+    #[n(6)]
+    pub checkpoints: Vec<CheckpointId>,
+    #[n(7)]
+    pub notes: Notes,
+    /// In a backup: the blocks up to this one have been checked, with the checkpoints before this step.
+    #[n(8)]
+    pub checked: (u64, u64),
+    /// In a backup: where the scrub goes on, among the periods and among the other objects.
+    #[n(9)]
+    pub scrub_next: [(u64, usize); 2],
+}
+
+/// What is kept beside the chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Notes {
+    /// One node's, as a `forewarn.toml`.
+    #[n(0)]
+    pub settings: String,
+    /// The disabled paths, encoded. The log may not have them all yet.
+    #[cbor(n(1), with = "tagged::bytes")]
+    pub retirements: Vec<u8>,
+    /// The block for which the audit has halted the cluster.
+    #[n(2)]
+    pub wrong_block: Option<u64>,
+    /// The cluster's.
+    #[n(3)]
+    pub version: Version,
+    /// Unix time, by the writer's clock. It is only shown.
+    #[n(4)]
+    pub at_ms: u64,
+}
+
+/// What a number's two files hold.
+pub(crate) struct Found {
+    /// `None` if neither is sound.
+    pub head: Option<Head>,
+    /// A copy that is not.
+    pub damaged: Option<String>,
+}
+
+impl Head {
+    pub fn empty(archive: &Archive) -> Self {
+        let (cluster, ancestors) = (archive.cluster.to_string(), archive.ancestors.to_vec());
+        Self { cluster, ancestors, id: archive.id(), ..Self::default() }
+    }
+
+    pub fn end(&self) -> Position {
+        self.marks.last().map(|it| it.at).unwrap_or_default()
+    }
+
+    pub fn write(&self, archive: &Archive, number: u64) -> Result<()> {
+        let [first, second] = paths(&archive.home, number);
+        let bytes = Bytes::from(tagged::seal(MAGIC, self));
+        if !archive.objects.put_if_absent(&first, bytes.clone())? {
+            return Err(Error::Contended(archive.objects.to_string()));
+        }
+        Ok(archive.objects.replace(&second, bytes)?)
+    }
+}
+
+fn paths(home: &str, number: u64) -> [String; 2] {
+    COPIES.map(|copy| format!("{home}/heads/{number}.{copy}"))
+}
+
+pub(crate) fn numbers(objects: &dyn Objects, home: &str) -> Result<BTreeSet<u64>> {
+    let number = |file: &String| {
+        file.split_once('.').filter(|it| COPIES.contains(&it.1))?.0.parse::<u32>().ok()
+    };
+    Ok(objects.list(&format!("{home}/heads"))?.iter().filter_map(number).map(u64::from).collect())
+}
+
+/// Every head there, by its number.
+pub(crate) fn list(objects: &dyn Objects, home: &str) -> Result<BTreeMap<u64, Found>> {
+    /// Listings that a writer may outdate, one after another.
+    const TRIES: usize = 20;
+    for _ in 0..TRIES {
+        let each = |number| Ok(read(objects, home, number)?.map(|it| (number, it)));
+        if let Some(all) = numbers(objects, home)?.into_iter().map(each).collect::<Result<_>>()? {
+            return Ok(all);
+        }
+    }
+    Err(Error::Contended(objects.to_string()))
+}
+
+/// `None` if it has been deleted. A writer leaves one copy alone for a moment, so that is no damage.
+fn read(objects: &dyn Objects, home: &str, number: u64) -> Result<Option<Found>> {
+    let (mut found, mut failure) = (Found { head: None, damaged: None }, None);
+    for path in paths(home, number) {
+        match objects.get(&path, 0..OBJECT_BYTES_MAX) {
+            Ok(None) => continue,
+            Ok(Some(bytes)) => match tagged::unseal(MAGIC, &bytes) {
+                Ok(head) => {
+                    found.head.get_or_insert(head);
+                    continue;
+                }
+                Err(DecodeError::TOO_NEW) => return Err(DecodeError::TOO_NEW.into()),
+                Err(_) => failure = failure.or(cipher::refuse_encrypted(&bytes).err()),
+            },
+            Err(error) => failure = Some(error),
+        }
+        found.damaged = Some(format!("{objects}/{path}"));
+    }
+    match (&found.head, failure) {
+        (None, Some(failure)) => Err(failure.into()),
+        _ => Ok((found.head.is_some() || found.damaged.is_some()).then_some(found)),
+    }
+}
+
+pub(crate) fn delete(archive: &Archive, number: u64) -> Result<()> {
+    Ok(paths(&archive.home, number).iter().rev().try_for_each(|it| archive.objects.delete(it))?)
+}
+
+/// Makes an archive's head say what the cluster's log does. Any node may, at any time. It deletes only heads
+/// that lie on this node's chain and reach no further, so one of a history that was given up stays.
+pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Notes) -> Result<()> {
+    // First, so that a head which is written meanwhile is not taken for an older one.
+    let found = list(&*archive.objects, &archive.home)?;
+    let mut saved = Saved::periods_of(archive, holding.tip);
+    let sealed = saved.sealed()?;
+    for id in holding.checkpoints.kept().filter(|it| it.needs_block <= sealed.block) {
+        let Checkpoint { tail, .. } = match Checkpoint::open(archive, id) {
+            Err(Error::Damaged(_)) => continue,
+            opened => opened?,
+        };
+        if saved.head.tail.is_empty() {
+            saved.head.tail = tail.into_iter().filter(|it| it.last_index > sealed.index).collect();
+        }
+        saved.head.checkpoints.insert(0, id);
+    }
+    saved.head.notes = notes;
+    let own = &saved.head;
+    let gist = |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block);
+    let is_current =
+        |it: &Found| it.damaged.is_none() && it.head.as_ref().map(gist) == Some(gist(own));
+    let current = found.iter().rfind(|it| is_current(it.1));
+    let (number, own) = match current.and_then(|(number, it)| Some((*number, it.head.clone()?))) {
+        Some(current) => current,
+        None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(()),
+        None => {
+            let number = found.keys().next_back().map_or(1, |last| last + 1);
+            saved.mark_end()?;
+            saved.head.write(archive, number)?;
+            (number, saved.head.clone())
+        }
+    };
+    let newest = |it: &Head| it.checkpoints.last().map(|it| it.block);
+    for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
+        // Two nodes must not each delete the other's, so equals are ranked by number.
+        let is_behind = |it: &Head| {
+            (it.end().index, newest(it), other) < (own.end().index, newest(&own), number)
+                && (newest(it).is_none() || newest(&own).is_some())
+        };
+        match head {
+            Some(head) if !is_behind(head) || !saved.or_node_has(source, &head.marks)? => {}
+            _ => delete(archive, other)?,
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the checkpoints and tails that neither a head nor `kept` names. Those of `step` and later may be
+/// in the making, and stay. A period's objects are never deleted: a restored cluster may be reading them.
+pub(crate) fn collect(
+    archive: &Archive,
+    step: u64,
+    kept: impl IntoIterator<Item = CheckpointId>,
+) -> Result<()> {
+    let (objects, top) = (&archive.objects, format!("{}/checkpoints", archive.home));
+    let mut unnamed = BTreeSet::new();
+    for folder in objects.folders(&top)?.iter().map(|it| format!("{top}/{it}")) {
+        let is_over = |file: &String| {
+            let made = file.split_once('-').and_then(|it| it.0.parse::<u64>().ok());
+            made.is_some_and(|made| made < step || folder != archive.checkpoints())
+        };
+        let files = objects.list(&folder)?.into_iter().filter(is_over);
+        unnamed.extend(files.map(|file| format!("{folder}/{file}")));
+    }
+    // An archive that has since taken this one's place may be making its first checkpoint.
+    if unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints())) {
+        archive.confirm()?;
+    }
+    let own = Head { checkpoints: kept.into_iter().collect(), ..Head::empty(archive) };
+    for head in list(&**objects, &archive.home)?.into_values().flat_map(|it| it.head).chain([own]) {
+        let Saved { archive, head, .. } = Saved::new(objects.clone(), &archive.home, head);
+        head.tail.iter().for_each(|it| _ = unnamed.remove(&archive.path(&it.name())));
+        for id in head.checkpoints {
+            match Checkpoint::open(&archive, id) {
+                Err(Error::Damaged(_)) => {
+                    let of_its_step = format!("{}/{}-", archive.checkpoints(), id.step);
+                    unnamed.retain(|it| !it.starts_with(&of_its_step));
+                }
+                it => it?.names(id).iter().for_each(|it| _ = unnamed.remove(&archive.path(it))),
+            }
+        }
+    }
+    Ok(unnamed.iter().try_for_each(|it| objects.delete(it))?)
+}

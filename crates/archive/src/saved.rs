@@ -1,0 +1,304 @@
+//! Reads what a head names, with no cluster to ask. It writes nothing, and takes no lock.
+
+use std::sync::Arc;
+use std::{fmt, iter};
+
+use forewarn_cluster::archives::{Ancestor, Archives, CheckpointId, Inheritance, SealId};
+use forewarn_types::wire::{DecodeError, Wire};
+use forewarn_types::{Entry, Position};
+
+use crate::archive::{BACKUP_HOME, Kind, Name, is_home};
+use crate::head::{self, Found, Head};
+use crate::seal::{Part, walk};
+use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, Source, part};
+
+const GAP: DecodeError = DecodeError("its entries are not those that its head says");
+
+/// One history in an archive or a backup: every entry from the first, and checkpoints among them.
+#[derive(Clone)]
+pub struct Saved {
+    pub(crate) archive: Archive,
+    pub(crate) head: Head,
+    /// A head's file that is damaged.
+    damaged: Option<String>,
+}
+
+pub struct Recorded {
+    pub entry: Entry,
+    /// It is a block that was taken out of the chain.
+    pub is_withdrawn: bool,
+}
+
+impl Recorded {
+    /// Its number, if it is a block of the chain.
+    pub fn block(&self) -> Option<u64> {
+        self.entry.block_number().filter(|_| !self.is_withdrawn)
+    }
+}
+
+impl Saved {
+    /// Every history in a place, less those that another of the same cluster continues. An error stands for
+    /// a head that is lost, and that may have reached further than any.
+    pub fn find(objects: &Arc<dyn Objects>) -> Result<Vec<Result<Self>>> {
+        let (mut sound, mut lost) = (Vec::new(), Vec::new());
+        for home in objects.folders("")?.iter().filter(|it| is_home(it)) {
+            let wanted = if home == BACKUP_HOME { 1 } else { usize::MAX };
+            for Found { head, damaged } in
+                head::list(&**objects, home)?.into_values().rev().take(wanted)
+            {
+                match head {
+                    Some(head) if head.marks.is_empty() => {}
+                    Some(head) => {
+                        sound.push(Self { damaged, ..Self::new(objects.clone(), home, head) })
+                    }
+                    None => lost.extend(damaged.map(|it| Err(Error::Damaged(it)))),
+                }
+            }
+        }
+        sound.sort_by_key(|it| std::cmp::Reverse((it.end().index, it.head.checkpoints.len())));
+        let mut longest = Vec::<Self>::new();
+        'each: for one in sound {
+            for other in &mut longest {
+                if other.cluster() == one.cluster()
+                    && !other.checkpoints().is_empty()
+                    && other.has(&one.head.marks).unwrap_or(false)
+                {
+                    let halt = &mut other.head.notes.wrong_block;
+                    *halt = halt.or(one
+                        .notes()
+                        .wrong_block
+                        .filter(|_| one.end().block == other.head.marks[0].at.block));
+                    continue 'each;
+                }
+            }
+            longest.push(one);
+        }
+        Ok(longest.into_iter().map(Ok).chain(lost).collect())
+    }
+
+    pub(crate) fn new(objects: Arc<dyn Objects>, home: &str, head: Head) -> Self {
+        let archive = Archive::at(objects, home, &head.cluster, &head.ancestors, head.id);
+        Self { archive, head, damaged: None }
+    }
+
+    /// What a running cluster's log says that an archive holds.
+    pub fn periods_of(archive: &Archive, tip: Option<SealId>) -> Self {
+        Self { archive: archive.clone(), head: Head { tip, ..Head::empty(archive) }, damaged: None }
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// The tag of the cluster that it is of.
+    pub fn cluster(&self) -> &str {
+        &self.head.cluster
+    }
+
+    pub fn is_backup(&self) -> bool {
+        &*self.archive.home == BACKUP_HOME
+    }
+
+    pub fn end(&self) -> Position {
+        self.head.end()
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.head.notes
+    }
+
+    /// Oldest first.
+    pub fn checkpoints(&self) -> &[CheckpointId] {
+        &self.head.checkpoints
+    }
+
+    pub fn periods(&self) -> u64 {
+        self.head.tip.map_or(0, |it| it.period + 1)
+    }
+
+    /// How many of its periods end at or before `block`.
+    pub fn periods_through(&self, block: u64) -> Result<u64> {
+        Ok(self.first_seal(|it| it.last_block > block)?.map_or(self.periods(), |it| it.period))
+    }
+
+    /// Where the log stood when `period` began.
+    pub fn start_of(&self, period: u64) -> Result<Position> {
+        period.checked_sub(1).map_or(Ok(Position::default()), |it| Ok(self.seal(it)?.end()))
+    }
+
+    /// What a cluster that is restored to `block` finds in this place, and in the archives that it had then.
+    pub fn inheritance(&self, block: u64, state: &Archives) -> Result<Inheritance> {
+        let (periods, mut left) = (self.periods_through(block)?, Inheritance::default());
+        let own = Ancestor { cluster: self.head.cluster.clone(), periods };
+        let cut = |it: &Ancestor| Ancestor { periods: it.periods.min(periods), ..it.clone() };
+        left.ancestors = self.head.ancestors.iter().map(cut).chain([own]).collect();
+        left.ancestors.dedup_by_key(|it| it.periods);
+        let others = state.iter().map(|(id, it)| (*id, it.sound_periods().min(periods)));
+        for (id, held) in others.chain([(self.head.id, periods)]).filter(|it| it.1 > 0) {
+            left.tips.insert(id, self.seal(held - 1)?.id());
+        }
+        Ok(left)
+    }
+
+    /// The entries that follow `block`'s, an object at a time. Those before any damage come before its error.
+    pub fn entries_after(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
+        let mut is_past = block == 0;
+        self.entries_around(block).map(move |entries| {
+            let is_early = |it: &Recorded| {
+                let was_past = is_past;
+                is_past |= it.block() == Some(block);
+                !was_past
+            };
+            Ok(entries?.into_iter().skip_while(is_early).collect())
+        })
+    }
+
+    /// Reads all that no restore would, from `block` on: the heads' copies, and the index.
+    pub fn check_the_rest(&self, block: u64) -> Result<()> {
+        self.damaged.clone().map_or(Ok(()), |it| Err(Error::Damaged(it)))?;
+        for period in self.periods_through(block)?..self.periods() {
+            let seal = self.seal(period)?;
+            let mut rest = seal.names().filter(|it| it.kind != Kind::Blocks);
+            rest.try_for_each(|it| self.archive.read(&it).map(drop))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sealed(&self) -> Result<Position> {
+        self.start_of(self.periods())
+    }
+
+    pub(crate) fn seal(&self, period: u64) -> Result<Seal> {
+        let seal = self.first_seal(|it| it.period >= period)?;
+        seal.ok_or_else(|| Error::NotHeld(format!("period {period}")))
+    }
+
+    fn first_seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Option<Seal>> {
+        let read = |id: SealId| Seal::decode(&self.archive.read(&id.into())?);
+        self.head.tip.filter(&is_late_enough).map(|tip| walk(tip, is_late_enough, read)).transpose()
+    }
+
+    /// Makes the head's marks those of its last period or its tail.
+    pub(crate) fn mark_end(&mut self) -> Result<()> {
+        let end = self.head.tail.last().map_or_else(|| self.sealed(), |it| Ok(it.end()))?;
+        let (mut of_block, mut last) = (None, None);
+        self.head.marks.clear();
+        for entries in self.entries_around(end.block) {
+            let (entries, mark) = (entries?, |it: &Recorded| Mark::of(&it.entry, end.block));
+            of_block = entries.iter().rfind(|it| it.block().is_some()).map(mark).or(of_block);
+            last = entries.last().map(mark).or(last);
+        }
+        self.head.marks = of_block.into_iter().chain(last).collect();
+        if self.end() == end { Ok(()) } else { Err(GAP.into()) }
+    }
+
+    pub(crate) fn has(&self, marks: &[Mark]) -> Result<bool> {
+        'each: for mark in marks {
+            for entries in self.entries_around(mark.at.block) {
+                match entries?.iter().find(|it| {
+                    it.entry.id.index >= mark.at.index || it.block() > Some(mark.at.block)
+                }) {
+                    Some(it) if Mark::of(&it.entry, mark.at.block) == *mark => continue 'each,
+                    Some(_) => break,
+                    None => {}
+                }
+            }
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// The same for a node's own chain, whose older entries may be only in these periods.
+    pub(crate) fn or_node_has(&self, source: &dyn Source, marks: &[Mark]) -> Result<bool> {
+        marks.iter().try_fold(true, |has, mark| match source.entries(mark.at.index) {
+            Err(_) if self.head.tip.is_some_and(|it| mark.at.block <= it.last_block) => {
+                Ok(has && self.has(&[*mark])?)
+            }
+            read => Ok(has && read?.first().map(|it| Mark::of(it, mark.at.block)) == Some(*mark)),
+        })
+    }
+
+    /// From the start of the part that has `block`.
+    fn entries_around(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
+        let last = self.head.marks.last().map_or(u64::MAX, |it| it.at.index);
+        let (mut saved, mut parts) = (self.clone(), self.parts_from(block));
+        let (mut at, mut failure, mut is_over) = (Position { index: 0, block }, None, false);
+        iter::from_fn(move || {
+            if is_over || at.index == last {
+                return None;
+            } else if let Some(error) = failure.take() {
+                let Some(newer) = saved.newer() else {
+                    is_over = true;
+                    return Some(Err(error));
+                };
+                (parts, saved) = (newer.parts_from(at.block), newer);
+            }
+            let mut entries = Vec::new();
+            failure = match parts.next() {
+                None if last == u64::MAX || block > saved.end().block => return None,
+                None => Some(GAP.into()),
+                Some(part) => part.and_then(|it| saved.read_part(it, &mut entries)).err(),
+            };
+            entries.retain(|it| (at.index + 1..=last).contains(&it.entry.id.index));
+            at.index = entries.last().map_or(at.index, |it| it.entry.id.index);
+            at.block = entries.iter().rev().find_map(Recorded::block).unwrap_or(at.block);
+            Some(Ok(entries))
+        })
+    }
+
+    /// A run of `backup` may replace the tail while it is being read. Its head has the same entries.
+    fn newer(&self) -> Option<Self> {
+        let objects = self.is_backup().then_some(&self.archive.objects)?;
+        let head = head::list(&**objects, BACKUP_HOME).ok()?.pop_last()?.1.head?;
+        let is_newer = !self.head.marks.is_empty() && head.end().index >= self.end().index;
+        (is_newer && head.id == self.head.id && head.tail != self.head.tail)
+            .then(|| Self::new(objects.clone(), BACKUP_HOME, head))
+    }
+
+    fn parts_from(&self, block: u64) -> Box<dyn Iterator<Item = Result<(Name, Part)>> + Send> {
+        let first = match block.checked_sub(1).map_or(Ok(0), |it| self.periods_through(it)) {
+            Ok(first) => first,
+            Err(error) => return Box::new(iter::once(Err(error))),
+        };
+        let saved = self.clone();
+        let sealed = (first..self.periods()).flat_map(move |period| match saved.seal(period) {
+            Ok(seal) => Vec::from_iter(
+                seal.parts.iter().map(|it| Ok((it.object.name(period, Kind::Blocks), *it))),
+            ),
+            Err(error) => vec![Err(error)],
+        });
+        let tail = self.head.tail.clone().into_iter().map(|it| Ok((it.name(), it.part)));
+        Box::new(
+            sealed
+                .chain(tail)
+                .filter(move |it| !it.as_ref().is_ok_and(|it| it.1.last_block < block)),
+        )
+    }
+
+    /// If the whole cannot be read, each entry is read by itself, as far as they are sound.
+    fn read_part(&self, (name, part): (Name, Part), entries: &mut Vec<Recorded>) -> Result<()> {
+        let whole = self.archive.read(&name).ok();
+        let read = |range: std::ops::Range<u64>, digest: &[u8]| match &whole {
+            Some(whole) if range.end > whole.len() as u64 => Err(GAP.into()),
+            Some(whole) => Ok(whole.slice(range.start as usize..range.end as usize)),
+            None => self.archive.read_range(&name, range, digest),
+        };
+        for (row, is_in_chain) in
+            part::rows(&read(0..part.table.bytes.into(), &part.table.digest)?)?
+        {
+            let entry = Entry::from_bytes(&read(row.range, &row.digest)?)?;
+            let is_withdrawn = entry.block_number().is_some() && !is_in_chain;
+            entries.push(Recorded { entry, is_withdrawn });
+        }
+        Ok(())
+    }
+}
+
+/// Its name among the histories of one place: its home, and the start of its last entry's digest.
+impl fmt::Display for Saved {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let digest =
+            blake3::Hash::from(self.head.marks.last().map(|it| it.digest).unwrap_or_default());
+        write!(out, "{}/{}", self.archive.home, &digest.to_hex()[..8])
+    }
+}

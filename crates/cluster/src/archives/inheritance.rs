@@ -1,0 +1,44 @@
+//! What a restored cluster keeps of the archives that it came from. It reads their periods where they are,
+//! and stores its own under its own name.
+
+use std::collections::BTreeMap;
+
+use super::{ArchiveId, Archives, Holding, SealId};
+
+/// An earlier cluster of the same chain.
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Ancestor {
+    /// Its tag, which is the name of its folder in an archive.
+    #[n(0)]
+    pub cluster: String,
+    /// That folder has the periods before this one, but for those of an earlier ancestor.
+    #[n(1)]
+    pub periods: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Inheritance {
+    /// Oldest first.
+    #[n(0)]
+    pub ancestors: Vec<Ancestor>,
+    /// The newest period of the restored chain that each archive holds.
+    #[n(1)]
+    pub tips: BTreeMap<ArchiveId, SealId>,
+}
+
+impl Archives {
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
+    }
+
+    pub(crate) fn bequeath(&mut self, inheritance: &Inheritance) {
+        self.bequest = Some(inheritance.clone());
+    }
+
+    pub(super) fn refound(&mut self) {
+        let Inheritance { ancestors, tips } = self.bequest.take().unwrap_or_default();
+        let held = |tip| Holding { tip: Some(tip), is_inherited: true, ..Holding::default() };
+        self.holdings = tips.into_iter().map(|(id, tip)| (id, held(tip))).collect();
+        self.ancestors = ancestors;
+    }
+}

@@ -1,0 +1,52 @@
+//! Keeps an archive's head up with the log, so that the archive can be restored without it. The leader
+//! writes it at once. Others look now and then, in case it cannot, or the head is damaged.
+
+use std::time::{Duration, Instant};
+
+use forewarn_archive::Notes;
+use forewarn_cluster::archives::{CheckpointId, SealId};
+use forewarn_config::{Faults, NodeConfig};
+use forewarn_types::{Moment, NodeId};
+
+use super::Archiver;
+
+const INTERVAL: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_secs(1);
+
+pub struct Pins {
+    id: NodeId,
+    settings: String,
+    /// What the last try was for, with the halt.
+    tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>),
+    due: Instant,
+}
+
+impl Pins {
+    pub fn new(config: &NodeConfig) -> Self {
+        let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
+        Self { id: config.id, settings, tried: Default::default(), due: Instant::now() + INTERVAL }
+    }
+
+    pub fn keep_up(&mut self, archiver: &Archiver, place: usize) {
+        let (state, leader) = (archiver.own.ledger.cluster(), *archiver.leader.lock());
+        let Some(archive) = archiver.reached.lock()[place].as_ref().map(|it| it.0.clone()) else {
+            return;
+        };
+        let holding = state.archives().get(&archive.id());
+        // With no leader, this node's state may be old, or of a history that was given up.
+        let Some(holding) = holding.filter(|_| leader.is_some()) else { return };
+        let wrong_block = archiver.auditor.wrong_block();
+        let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block);
+        if Instant::now() < self.due && (leader != Some(self.id) || wanted == self.tried) {
+            return;
+        }
+        let (settings, version) = (self.settings.clone(), state.version());
+        let retirements = archiver.auditor.retirements().unwrap_or_default();
+        let notes =
+            Notes { settings, retirements, wrong_block, version, at_ms: Moment::now().wall_ms };
+        let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
+        (self.tried, self.due) =
+            (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });
+        archiver.machine.lock().pinned(place, pinned);
+    }
+}
