@@ -4,7 +4,7 @@
 mod copy;
 mod spares;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
@@ -36,6 +36,8 @@ struct Start<'a> {
     own: RefCell<OwnFiles>,
     /// The parts of the checkpoint being copied that only its donor has.
     donors_own: RefCell<Vec<Part>>,
+    /// A copy has failed its check. If it was a graft, the fault may be in the parts that it kept.
+    was_rejected: Cell<bool>,
     suspects: RefCell<Suspects>,
     spares: RefCell<Spares>,
     report: RefCell<Report>,
@@ -64,6 +66,7 @@ impl Site {
             order,
             own: RefCell::default(),
             donors_own: RefCell::default(),
+            was_rejected: Cell::default(),
             suspects: Suspects::noted(self).into(),
             spares: RefCell::default(),
             report: Report::new("", "entries", 0).into(),
@@ -158,7 +161,7 @@ impl Host for Start<'_> {
     }
 
     fn install(&self, log: &LogReader) -> Result<()> {
-        self.site.install_candidate(log)
+        self.site.install_candidate(log).inspect_err(|_| self.was_rejected.set(true))
     }
 
     fn make_room(&self) {

@@ -16,6 +16,8 @@ use crate::{Error, Result};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub position: Position,
+    /// See [`Self::hollow`].
+    pub is_hollow: bool,
     /// Names and sizes. The manifest is last. The rest have random names and never change, so a
     /// file of the same name on another node need not be copied again.
     pub files: Vec<(String, u64)>,
@@ -31,6 +33,17 @@ impl Checkpoint {
     /// hard-linked, or copied if `to` is on another file system or they are another user's.
     pub fn link(from: &Path, to: &Path) -> Result<Self> {
         Self::write(&Disk::new(DiskModel::None)?, &Manifest::read(from)?, from, to)
+    }
+
+    /// Makes `dir` a *hollow* store, and removes any parts from it. That is listed and copied like any
+    /// other, but cannot be opened. After a crash, call it again.
+    pub fn hollow(dir: &Path) -> Result<()> {
+        let manifest = Manifest { position: manifest::HOLLOW, ..Manifest::default() };
+        if !Self::read(dir).is_ok_and(|it| it.is_hollow) {
+            fs::create_dir_all(dir).map_err(Error::io(dir))?;
+            manifest.write_first(&Disk::cached()?, dir)?;
+        }
+        manifest.remove_garbage(dir)
     }
 
     pub(crate) fn write(disk: &Disk, manifest: &Manifest, from: &Path, to: &Path) -> Result<Self> {
@@ -57,9 +70,10 @@ impl Checkpoint {
         Ok(Self::of(manifest))
     }
 
-    fn of(manifest: &Manifest) -> Self {
+    pub(crate) fn of(manifest: &Manifest) -> Self {
         let itself = (manifest::FILE_NAME.into(), manifest.encode().len() as u64);
-        Self { position: manifest.position, files: manifest.files().chain([itself]).collect() }
+        let (position, files) = (manifest.position, manifest.files().chain([itself]).collect());
+        Self { position, is_hollow: position == manifest::HOLLOW, files }
     }
 }
 

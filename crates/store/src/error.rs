@@ -21,6 +21,8 @@ pub enum Error {
     TooNew(PathBuf),
     #[error("the store in {} is already open", .0.display())]
     Locked(PathBuf),
+    #[error("the state in {} has been dropped, since an archive holds it", .0.display())]
+    Hollow(PathBuf),
     #[error("{:?} is given two values: {:?} and {:?}", .0.key, .0.values[0], .0.values[1])]
     Conflict(Arc<Conflict>),
 }

@@ -23,6 +23,7 @@ mod filter;
 mod flush;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod graft;
 mod import;
 mod legacy;
 mod lookups;
@@ -47,6 +48,7 @@ mod workers;
 pub use annex::Tie;
 pub use checkpoint::{Checkpoint, check_part};
 pub use error::{Conflict, Error, Result};
+pub use graft::Graft;
 pub use import::{ImportWriter, Importer};
 #[cfg(any(test, feature = "testing"))]
 pub use legacy::rewrite_as_legacy;

@@ -31,6 +31,8 @@ use crate::{Error, Result, Salt, Tie};
 
 pub const FILE_NAME: &str = "manifest";
 pub const MAGIC: &[u8] = b"FWSTOR";
+/// The position of a store whose parts have been dropped.
+pub const HOLLOW: Position = Position { index: u64::MAX, block: u64::MAX };
 
 #[derive(Default)]
 pub struct Manifest {
@@ -52,6 +54,12 @@ impl Manifest {
             Err(DecodeError::TOO_NEW) => Err(Error::TooNew(path)),
             decoded => decoded.map_err(Error::damaged(&path, 0)),
         }
+    }
+
+    /// For reading its entries. A hollow store must not pass for an empty one.
+    pub fn read_unless_hollow(dir: &Path) -> Result<Self> {
+        let manifest = Self::read(dir)?;
+        if manifest.position == HOLLOW { Err(Error::Hollow(dir.into())) } else { Ok(manifest) }
     }
 
     /// Makes the folder for a new store.

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use forewarn_disk::{Disk, Priority};
-use forewarn_types::{Key, Value};
+use forewarn_types::{Key, Position, Value};
 
 use crate::entries::{Placed, decode_value, visit_pages};
 use crate::manifest::Manifest;
@@ -15,6 +15,7 @@ use crate::{Result, Salt};
 pub struct Sparse {
     disk: Disk,
     salt: Salt,
+    pub position: Position,
     /// Those of newer runs first.
     parts: Vec<SparsePart>,
 }
@@ -34,7 +35,7 @@ struct Mark {
 impl Sparse {
     /// Its indexes take `memory_bytes` at most, and one mark for each part.
     pub fn open(dir: &Path, disk: Disk, memory_bytes: usize) -> Result<Self> {
-        let Manifest { salt, runs, .. } = Manifest::read(dir)?;
+        let Manifest { salt, position, runs, .. } = Manifest::read_unless_hollow(dir)?;
         let summaries = runs.iter().flat_map(|run| &run.parts);
         let bytes: u64 = summaries.clone().map(|summary| summary.data_bytes).sum();
         let stride = (bytes as usize / BLOCK_BYTES).div_ceil(memory_bytes / size_of::<Mark>());
@@ -44,7 +45,7 @@ impl Sparse {
             Ok(SparsePart { summary, file, marks: marks(part.index(), stride) })
         };
         let parts = summaries.map(open).collect::<Result<_>>()?;
-        Ok(Self { disk, salt, parts })
+        Ok(Self { disk, salt, position, parts })
     }
 
     pub fn get_blocking(&self, key: &Key, priority: Priority) -> Result<Value> {

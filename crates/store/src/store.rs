@@ -53,7 +53,7 @@ impl Store {
             TryLockError::WouldBlock => Error::Locked(dir.into()),
             TryLockError::Error(error) => Error::io(dir)(error),
         })?;
-        let manifest = Manifest::read(dir)?;
+        let manifest = Manifest::read_unless_hollow(dir)?;
         let mut runs = Vec::new();
         for Run { id, blocks, parts } in manifest.runs.iter().cloned() {
             let parts = parts.into_iter().map(|part| Part::open(&disk, dir, EXTENSION, part));

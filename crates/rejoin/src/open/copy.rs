@@ -1,6 +1,7 @@
 //! Fetching a store's parts from one donor, and checking a copied store before it is used.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use forewarn_block::Genesis;
 use forewarn_ledger::{decode_block, read_genesis};
 use forewarn_log::LogReader;
 use forewarn_recovery::{Failure, Result, Standing, ensure};
-use forewarn_store::{Checkpoint, Store};
+use forewarn_store::{Checkpoint, Graft, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, Position, alarm, start_thread};
 
@@ -17,7 +18,7 @@ use super::Start;
 use crate::donor::{self, Donor};
 use crate::failures::{of_ledger, of_store};
 use crate::pool::Pool;
-use crate::protocol::{Offer, Part};
+use crate::protocol::{Listing, Offer, Part};
 use crate::{Report, Site, folder};
 
 /// More would take memory bandwidth from anything else on the machine, and wait for the disk.
@@ -36,11 +37,15 @@ impl Start<'_> {
         let Offer { genesis_record, genesis, store } = donor.offer()?;
         site.own_genesis(Genesis::from_bytes(&genesis_record)?)?;
         let offered = |part: &Part| genesis.parts.contains(part) || store.parts.contains(part);
-        let mends = own.lacking.as_ref().filter(|_| keeps_store).map(|lacking| {
+        let lost = own.lacking.as_ref().filter(|_| keeps_store).map(|lacking| {
             let held = unreadable.iter().filter(|it| folder::holds(&folders.store, it));
             Vec::from_iter(lacking.iter().chain(held).cloned())
         });
-        let mends = mends.filter(|parts| parts.iter().all(offered));
+        let mends = lost.clone().filter(|parts| parts.iter().all(offered));
+        let lost = lost.filter(|it| mends.is_none() && !it.is_empty() && !self.was_rejected.get());
+        let graft = lost.and_then(|lost| graft(&folders.store, &lost, &store));
+        let is_graft = graft.is_some();
+        let store = graft.unwrap_or(store);
         let for_store = mends.as_ref().unwrap_or(&store.parts);
         let wanted: BTreeSet<Part> = genesis.parts.iter().chain(for_store).cloned().collect();
         let is_donors_own =
@@ -52,7 +57,8 @@ impl Start<'_> {
         pool.distrust(&Vec::from_iter(unreadable.iter().flat_map(|it| site.files_of(it))))?;
         if mends.is_none() && own.lacking.as_ref().is_none_or(|it| !it.is_empty()) {
             // It can never be opened again, and the copy may need its room.
-            folder::remove_files(disk, &folders.store, &[])?;
+            let needed = store.parts.iter().map(|it| &*it.name).chain([folder::MANIFEST]);
+            folder::remove_files(disk, &folders.store, &Vec::from_iter(needed.filter(|_| is_graft)))?;
         }
         let id = donor.id;
         let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
@@ -70,6 +76,13 @@ impl Start<'_> {
         folder::assemble(disk, &pool.dir, &site.candidate(), &store)?;
         Ok(Some(Checkpoint::read(&site.candidate()).map_err(of_store)?.position))
     }
+}
+
+/// The sound parts of the store in `dir`, and as little of the `offered` one as makes up for the `lost`.
+fn graft(dir: &Path, lost: &[Part], offered: &Listing) -> Option<Listing> {
+    let graft = Graft::plan(dir, |name| lost.iter().any(|it| it.name == name), &offered.manifest)?;
+    tracing::info!(files = lost.len(), "copying only the ranges of the lost files");
+    Some(Listing { manifest: graft.manifest, parts: folder::parts(graft.checkpoint) })
 }
 
 impl Site {

@@ -6,6 +6,7 @@ mod crowding;
 mod damage;
 mod faults;
 mod format;
+mod graft;
 mod import;
 mod merge;
 mod model;
