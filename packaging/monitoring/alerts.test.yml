@@ -136,6 +136,20 @@ tests:
           - {labels: '{alertname="ForewarnDiskNearlyFull", instance="a"}', value: 1}
           - {labels: '{alertname="ForewarnDiskNearlyFull", instance="b"}', value: 1}
 
+  - name: one cache will be too small, one has too few filters, and one had for a while
+    interval: 1m
+    input_series:
+      - {series: 'forewarn_alarm_start_time_seconds{job="forewarn", instance="a", code="cache-too-small"}', values: 5x70}
+      - {series: 'forewarn_alarm_start_time_seconds{job="forewarn", instance="c", code="cache-too-small"}', values: 0x70}
+      - {series: 'forewarn_store_extra_reads{job="forewarn", instance="b"}', values: 2x70}
+      - {series: 'forewarn_store_extra_reads{job="forewarn", instance="c"}', values: 2x30 0x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="ForewarnCacheTooSmall", instance="a"}', value: 1}
+          - {labels: '{alertname="ForewarnCacheTooSmall", instance="b"}', value: 1}
+
   - name: one node is stuck, one lags, and one recovers for long
     interval: 15s
     input_series:

@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "The cluster has never been backed up."
 
+      - alert: ForewarnCacheTooSmall
+        expr: forewarn_alarm_start_time_seconds{code="cache-too-small"} > 0 or on (job, instance) forewarn_store_extra_reads > 0.5
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The state is outgrowing the cache of {{ $labels.instance }}, and payments will slow down. Raise `cache`."
       - alert: ForewarnNodeDown
         expr: up{job=~"forewarn.*"} == 0
         for: 1m

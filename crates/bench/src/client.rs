@@ -243,6 +243,8 @@ impl Receipt {
 pub struct Header {
     pub hash: B256,
     pub timestamp: U64,
+    #[serde(rename = "stateRoot")]
+    pub state_root: Option<B256>,
 }
 
 /// A blocking client for one endpoint. It connects when needed.

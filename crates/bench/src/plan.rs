@@ -116,10 +116,17 @@ fn holds(client: &mut Client, world: &World) -> Result<bool> {
     Ok(holds)
 }
 
+/// Whether the state is still the genesis's. An idle chain makes blocks too.
+fn is_unused(client: &mut Client) -> Result<bool> {
+    let head = client.head()?;
+    let mut root = |block| client.header(block).ok()?.state_root.filter(|it| !it.is_zero());
+    Ok(head == 0 || root(0).is_some_and(|first| root(head) == Some(first)))
+}
+
 /// Every wallet's. Those of other shards are left at zero.
 fn nonces(node: &Endpoint, world: &World, shard: Shard) -> Result<Vec<Option<u32>>> {
     let mut nonces = vec![Some(0); world.wallets.count() as usize];
-    if Client::new(node).head()? > 0 {
+    if !is_unused(&mut Client::new(node))? {
         let own = || (shard.index..world.wallets.count()).step_by(shard.count as usize);
         let call =
             |wallet| ("eth_getTransactionCount", json!([world.wallets.address(wallet), "latest"]));

@@ -61,7 +61,7 @@ pub struct GenesisArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Every node")]
 pub struct Settings {
-    /// Memory for state [default: 1GiB]
+    /// Memory for state [default: 1GiB; with init, a twentieth of the state if that is more]
     #[arg(long, value_name = "SIZE", value_parser = parse_cache)]
     cache: Option<ByteSize>,
     /// The disk to model [default: none]
@@ -217,9 +217,22 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         nodes: hosts,
     };
     let authority = Authority::generate()?;
-    let mut sums_bytes_max = 0;
+    let files = Checkpoint::read(&Folders::new(&data[0]).store)?.files;
+    let state_bytes = files.iter().map(|(_, bytes)| bytes).sum();
+    let (suited, mut sums_bytes_max) = (ByteSize(forewarn_state::cache_bytes_for(state_bytes)), 0);
+    // A devnet's nodes share one machine's memory.
+    let sizes_cache = is_shipped && inherited.is_none() && settings.cache.is_none();
+    if sizes_cache && suited > ByteSize::gib(1) {
+        say(format_args!(
+            "each node gets a cache of {suited}, for {} of state",
+            HumanBytes(state_bytes)
+        ));
+    }
     for host in &roster.nodes {
         let mut config = roster.node_config(host);
+        if sizes_cache {
+            config.cache = suited;
+        }
         if let Some(inherited) = &inherited {
             config = config.with_settings_of(inherited.clone());
         }

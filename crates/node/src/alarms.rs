@@ -67,6 +67,7 @@ impl Node {
         all.extend(replica.replication.status().waiting.map(|wait| wait.alarm()));
         all.extend(replica.timekeeper.alarm());
         all.extend(replica.vitals.alarm());
+        all.extend(replica.ledger.state().alarm());
         all.extend(replica.ledger.index().alarms());
         all.extend(replica.archiver.alarms());
         all

@@ -16,6 +16,7 @@
 
 mod backing;
 mod cache;
+mod capacity;
 mod errands;
 mod reader;
 mod report;
@@ -33,12 +34,15 @@ use std::sync::Arc;
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Store};
-use forewarn_types::{Key, Position, Value, Write};
+use forewarn_types::alarm::Alarm;
+use forewarn_types::{Key, Moment, Position, Value, Write};
 use metrics::{Gauge, gauge};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
+use crate::capacity::Capacity;
+pub use crate::capacity::cache_bytes_for;
 pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;
@@ -82,6 +86,7 @@ struct Inner<B> {
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
     totals: Totals,
+    capacity: Mutex<Capacity>,
     bytes_gauge: Gauge,
 }
 
@@ -89,6 +94,10 @@ impl<B> Clone for State<B> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }
+}
+
+fn store_options(cache_bytes: usize) -> Options {
+    Options { memory_bytes: cache_bytes / STORE_SHARE, ..Options::default() }
 }
 
 impl State {
@@ -105,8 +114,7 @@ impl State {
 
     /// Opens the store in `dir`, with its share of `cache_bytes`. Install the metrics recorder first.
     pub fn open_store(dir: &Path, disk: Disk, cache_bytes: usize) -> Result<Store> {
-        let memory_bytes = cache_bytes / STORE_SHARE;
-        Store::open(dir, disk, Options { memory_bytes, ..Options::default() })
+        Store::open(dir, disk, store_options(cache_bytes))
     }
 
     /// Shares the rest between the cache's entries and the sums that check witnesses. The store must
@@ -117,7 +125,8 @@ impl State {
         cache_bytes: usize,
         witnessing: Option<Witnessing>,
     ) -> Result<Self> {
-        let prepared = witnessing.map_or(Ok(None), |it| sums::upkeep::prepare(&store, disk, it))?;
+        let witnessed_max = witnessing.as_ref().map_or(u64::MAX, Witnessing::state_bytes_max);
+        let prepared = witnessing.map(|it| sums::upkeep::prepare(&store, disk, it)).transpose()?;
         let sums = prepared.as_ref().map(|it| it.sums.clone());
         let taken_bytes = cache_bytes / STORE_SHARE
             + cache_bytes / INDEX_SHARE
@@ -125,6 +134,8 @@ impl State {
         let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         let state = Self::assemble(store, cache, sums);
+        *state.0.capacity.lock() =
+            Capacity::new(witnessed_max.min(store_options(cache_bytes).state_bytes_max()));
         prepared.map_or(Ok(()), |it| it.start(Arc::downgrade(&state.0)))?;
         Ok(state)
     }
@@ -139,7 +150,9 @@ impl<B: Backing> State<B> {
     fn assemble(store: B, cache: Cache, sums: Option<Arc<Sums>>) -> Self {
         let (totals, bytes_gauge) = (Totals::new(), gauge!("forewarn_cache_bytes"));
         let (shelf, sums) = (Shelf::default(), sums.map(RwLock::new));
-        let state = Self(Arc::new(Inner { store, cache, shelf, sums, totals, bytes_gauge }));
+        let capacity = Capacity::new(u64::MAX).into();
+        let state =
+            Self(Arc::new(Inner { store, cache, shelf, sums, totals, capacity, bytes_gauge }));
         state.report_bytes();
         state
     }
@@ -234,6 +247,7 @@ impl<B: Backing> State<B> {
             }
         }
         writes.iter().for_each(|write| self.0.shelf.remove(&write.key));
+        self.0.capacity.lock().note(writes);
         self.report_bytes();
         Ok(())
     }
@@ -248,6 +262,12 @@ impl<B: Backing> State<B> {
     /// What the cache's entries take now.
     pub fn entry_bytes(&self) -> usize {
         self.0.cache.bytes()
+    }
+
+    /// Holds from weeks before the state outgrows the cache. Ask at least hourly.
+    pub fn alarm(&self) -> Option<Alarm> {
+        let state_bytes = self.0.store.entry_bytes();
+        self.0.capacity.lock().alarm(Moment::now().steady_ms, state_bytes)
     }
 
     pub fn usage(&self) -> Usage {

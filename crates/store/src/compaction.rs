@@ -18,7 +18,7 @@ use crate::filter::Filter;
 use crate::merge::Merge;
 use crate::options::{Budget, INPUT_CHUNKS, MERGES_MAX};
 use crate::prefix::ALL_PREFIXES;
-use crate::run::{PartWriter, Run};
+use crate::run::{PartWriter, Plan, Run};
 use crate::shared::{Shared, extra_reads, index_bytes};
 
 /// Runs in one merge. Each record is rewritten once for each fourfold growth of its run, or less.
@@ -216,7 +216,10 @@ impl Job {
         let keys: u64 = parts.map(|part| part.summary.filtered_keys).sum();
         // No filter is built that memory could not keep.
         let room = budget.filter_bytes(index_bytes(&shared.version().runs));
-        let plan = shared.plan((filtered && Filter::could_fit(keys, room)).then_some(keys));
+        let plan = match filtered && Filter::could_fit(keys, room) {
+            true => shared.plan(Some(keys)),
+            false => Plan { stride: budget.options.stride(bytes), ..shared.plan(None) },
+        };
         let blocks = inputs.iter().map(|run| run.blocks.clone());
         let blocks = blocks.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
         let blocks = blocks.expect("a merge has inputs");

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, U256};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_erratic_varint, put_varint};
-use forewarn_types::{Key, Value, prefetch};
+use forewarn_types::{Key, Value};
 
 use crate::filter::{MIX, Probe};
 use crate::page::{BLOCK_BYTES, PAYLOAD_BYTES, PageFile, PageWriter, page_bytes};
@@ -201,41 +201,6 @@ pub fn visit_pages(
     Ok(())
 }
 
-/// The fences among which `prefix` most likely falls, if they cover `covered`. Prefixes are
-/// uniform, so interpolation lands within a few cache lines, where bisecting a large index would
-/// miss the cache ten times.
-#[inline]
-fn fences_near(count: usize, covered: &Prefixes, prefix: u32) -> Range<usize> {
-    const SLACK: usize = 24;
-    let part = u64::from(prefix.saturating_sub(*covered.start()));
-    let whole = u64::from(covered.end().saturating_sub(*covered.start())) + 1;
-    let guess = (part.min(whole) * count as u64 / whole) as usize;
-    guess.saturating_sub(SLACK)..(guess + SLACK).min(count)
-}
-
-/// Starts loading what a search for `prefix` will read of an index that covers about `covered`.
-#[inline]
-pub fn prefetch_fences(index: &[u8], covered: &Prefixes, prefix: u32) {
-    let fences = index.as_chunks::<4>().0;
-    prefetch(&fences[fences_near(fences.len(), covered, prefix)]);
-    [fences.first(), fences.last()].into_iter().flatten().for_each(prefetch);
-}
-
-/// How many fences are at most `prefix`.
-fn fences_through(fences: &[[u8; 4]], prefix: u32) -> usize {
-    let through = |fence: &[u8; 4]| u32::from_le_bytes(*fence) <= prefix;
-    let [first, .., last] = fences else { return fences.partition_point(through) };
-    let covered = u32::from_le_bytes(*first)..=u32::from_le_bytes(*last);
-    let Range { mut start, mut end } = fences_near(fences.len(), &covered, prefix);
-    while start > 0 && !through(&fences[start]) {
-        (start, end) = (start.saturating_sub(2 * (end - start)), start);
-    }
-    while end < fences.len() && through(&fences[end - 1]) {
-        (start, end) = (end, fences.len().min(end + 2 * (end - start)));
-    }
-    start + fences[start..end].partition_point(through)
-}
-
 pub struct Entries {
     /// The lengths of `addresses` and `body`, and the last prefix, before the newest prefix came.
     group_start: (usize, usize, u32),
@@ -341,21 +306,6 @@ impl Entries {
         Ok(Some(*at - entry.value.len()..*at))
     }
 
-    /// Pages that include all of a part's records with these prefixes.
-    pub fn span(index: &[u8], prefixes: &Prefixes) -> Range<u64> {
-        let fences = index.as_chunks().0;
-        let through = fences_through(fences, *prefixes.start());
-        let end = match prefixes.start() == prefixes.end() {
-            true => through,
-            false => fences_through(fences, *prefixes.end()),
-        };
-        let mut start = through.saturating_sub(1);
-        while start > 0 && fences[start - 1] == fences[start] {
-            start -= 1;
-        }
-        (start * BLOCK_BYTES) as u64..(end * BLOCK_BYTES) as u64
-    }
-
     pub fn new() -> Self {
         Self {
             group_start: (0, 0, 0),
@@ -411,20 +361,6 @@ mod tests {
                 prop_assert!(expected < wanted);
             }
             prop_assert_eq!((decoded.remaining().max(1), expected), (skipped.remaining(), prefix));
-        }
-
-        #[test]
-        fn fences_are_found_however_uneven_they_are(
-            fences in prop::collection::vec((any::<u32>(), 0..4u32), 0..600),
-            (prefix, shift) in (any::<u32>(), 0..4u32),
-        ) {
-            let mut fences: Vec<_> = fences.iter().map(|(at, shift)| at >> (9 * shift)).collect();
-            fences.sort_unstable();
-            let bytes: Vec<_> = fences.iter().map(|fence| fence.to_le_bytes()).collect();
-            for prefix in fences.iter().copied().chain([prefix >> (9 * shift), 0, u32::MAX]) {
-                let expected = fences.partition_point(|fence| *fence <= prefix);
-                prop_assert_eq!(fences_through(&bytes, prefix), expected);
-            }
         }
     }
 }

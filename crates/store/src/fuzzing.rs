@@ -2,6 +2,7 @@
 //! the checksums, which random bytes never would.
 
 use crate::entries::{Entries, Placed};
+use crate::fences::Fences;
 use crate::filter::{Probe, Whole};
 use crate::legacy;
 use crate::manifest::{MAGIC, Manifest};
@@ -30,5 +31,7 @@ fn decode_page(payload: &[u8]) {
         assert!(payload.get(value).is_some());
         Entries::probe(&key);
     }
-    Entries::span(payload, &(key.prefix..=u32::MAX));
+    for stride in [1, 3] {
+        Fences::new(payload, stride).span(&(key.prefix..=u32::MAX));
+    }
 }

@@ -12,12 +12,14 @@
 //!
 //! [`Tie`]: crate::Tie
 
+use std::path::Path;
+
 use forewarn_disk::{Disk, Priority};
 use forewarn_types::sip_hash;
 use forewarn_types::wire::{DecodeError, Reader};
 
 use crate::page::BLOCK_BYTES;
-use crate::run::{Part, Run, Summary};
+use crate::run::{Run, Summary};
 use crate::{Result, Salt, Store};
 
 pub const EXTENSION: &str = "postings";
@@ -50,22 +52,21 @@ impl Store {
         let (tag, saved) = (block_tag(&shared.salt, name), shared.saved.lock());
         let may_hold = |it: &&Summary| (it.first..=it.last).contains(&crate::prefix::prefix(tag));
         for &summary in saved.manifest.legacy.parts().filter(may_hold) {
-            let part = Part::open(&shared.disk, &shared.dir, EXTENSION, summary)?;
-            find(&shared.disk, &part, tag, &mut blocks)?;
+            find(&shared.disk, &shared.dir, summary, tag, &mut blocks)?;
         }
         blocks.sort_unstable();
         Ok(blocks)
     }
 }
 
-fn find(disk: &Disk, part: &Part, tag: u64, blocks: &mut Vec<u64>) -> Result<()> {
+fn find(disk: &Disk, dir: &Path, part: Summary, tag: u64, blocks: &mut Vec<u64>) -> Result<()> {
+    let (file, index) = part.open(disk, dir, EXTENSION)?;
     let page = |offset: u64| offset..offset.saturating_add(BLOCK_BYTES as u64);
-    let (&depth, top) = part.index().split_first().unwrap_or((&0, &[]));
-    let (file, mut from) = (part.file(), (tag, 0));
+    let (&depth, top) = index.split_first().unwrap_or((&0, &[]));
+    let mut from = (tag, 0);
     loop {
         let mut next = None;
-        let mut offset =
-            descend(top, from, &mut next).map_err(file.damaged(part.summary.index_offset))?;
+        let mut offset = descend(top, from, &mut next).map_err(file.damaged(part.index_offset))?;
         for _ in 0..depth {
             offset = file.read(disk, page(offset), Priority::Query, |payload| match payload {
                 [1, fences @ ..] => descend(fences, from, &mut next),
@@ -110,7 +111,7 @@ pub fn gather(leaf: &[u8], wanted: u64, blocks: &mut Vec<u64>) -> Result<(), Dec
 
 /// For tests: makes the closed store in `dir` one of an earlier release, with these few names posted.
 #[cfg(any(test, feature = "testing"))]
-pub fn rewrite_as_legacy(dir: &std::path::Path, posted: &[(&[u8], u64)]) -> Result<()> {
+pub fn rewrite_as_legacy(dir: &Path, posted: &[(&[u8], u64)]) -> Result<()> {
     use forewarn_types::wire::put_erratic_varint;
 
     let (disk, mut manifest) = (Disk::cached()?, crate::manifest::Manifest::read(dir)?);

@@ -19,6 +19,7 @@ mod compaction;
 mod crowding;
 mod entries;
 mod error;
+mod fences;
 mod filter;
 mod flush;
 #[cfg(any(test, feature = "fuzzing"))]

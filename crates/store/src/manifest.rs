@@ -90,6 +90,10 @@ impl Manifest {
         entries.chain(postings).map(|(part, extension)| (part.file_name(extension), part.bytes))
     }
 
+    pub fn data_bytes(&self) -> u64 {
+        self.runs.iter().flat_map(|run| &run.parts).map(|part| part.data_bytes).sum()
+    }
+
     pub fn part_ids(&self) -> HashSet<u64> {
         self.runs.iter().flat_map(|run| &run.parts).map(|part| part.id).collect()
     }

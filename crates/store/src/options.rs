@@ -8,6 +8,7 @@
 //! 2/3   the directory of flushed runs and the indexes' growth, then filters in what is left
 //! ```
 
+use crate::fences::Fences;
 use crate::page::BLOCK_BYTES;
 
 /// Full write buffers that may wait for the disk. With one more, `apply` blocks.
@@ -26,11 +27,14 @@ pub(crate) const MERGES_MAX: usize = 4;
 /// The chunks that a merge's inputs and its batch share. Its output has one more.
 pub(crate) const INPUT_CHUNKS: usize = 4;
 
+/// A look-up then reads 128 KiB.
+const STRIDE_MAX: usize = 32;
+
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Write buffers, indexes, filters and merge buffers together. Only three things can exceed
-    /// it: a block larger than a write buffer, the entries' indexes (a thousandth of the state's
-    /// size on disk) if they alone take over five sixths, and under 4 MiB the merges' 80 KiB each.
+    /// it: a block larger than a write buffer, the indexes of a state of over 8,000 times this,
+    /// and under 4 MiB the merges' 80 KiB each.
     pub memory_bytes: usize,
     /// The size at which a merge starts a new file, and frees the input that it has passed.
     pub part_bytes: u64,
@@ -42,9 +46,24 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    /// The largest state whose index is kept whole, in half of the memory. Past it, reads grow longer.
+    pub fn state_bytes_max(&self) -> u64 {
+        (self.memory_bytes / 2 / size_of::<u32>()) as u64 * BLOCK_BYTES as u64
+    }
+
+    /// For the fences of a state of this size.
+    pub(crate) fn stride(&self, state_bytes: u64) -> usize {
+        match state_bytes <= self.state_bytes_max() {
+            true => 1,
+            false => Fences::stride(state_bytes, self.memory_bytes / 3).min(STRIDE_MAX),
+        }
+    }
+}
+
 /// The shares of [`Options::memory_bytes`].
 pub(crate) struct Budget {
-    options: Options,
+    pub options: Options,
     /// For buffers and chunks.
     writing_bytes: usize,
 }
@@ -79,6 +98,8 @@ impl Budget {
 
     pub fn filter_bytes(&self, index_bytes: u64) -> u64 {
         let rest = self.options.memory_bytes - self.writing_bytes;
+        // With no filters, a cold key would take a read from every run.
+        let index_bytes = index_bytes.min(self.options.memory_bytes as u64 / 2);
         (rest as u64).saturating_sub(self.directory_bytes() as u64 + index_bytes)
     }
 }

@@ -8,7 +8,7 @@ use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::entries::{Entries, Placed, decode_value, prefetch_fences, visit_pages};
+use crate::entries::{Entries, Placed, decode_value, visit_pages};
 use crate::filter::Columns;
 use crate::page::length;
 use crate::prefix::{Prefixes, prefix_range};
@@ -197,7 +197,7 @@ pub(crate) fn prefetch_searches(shared: &Shared, version: &Version, keys: &[Plac
         version.buffers().for_each(|buffer| buffer.prefetch_head(key));
         // The oldest run is the largest, and has most of the keys that the cache lacks.
         let oldest = runs.last().and_then(|run| run.overlaps(key.prefix..=key.prefix).next());
-        oldest.inspect(|(part, _)| prefetch_fences(part.index(), &part.prefixes(), key.prefix));
+        oldest.inspect(|(part, _)| part.fences().prefetch(&part.prefixes(), key.prefix));
     }
     let mut probes = SmallVec::<[_; 128]>::new();
     for key in keys {

@@ -15,6 +15,7 @@ use forewarn_types::wire::DecodeError;
 
 use crate::Result;
 use crate::entries::{Entries, Placed};
+use crate::fences::Fences;
 use crate::filter::{Column, Columns, Filter, Whole};
 use crate::page::{PageFile, PageWriter};
 use crate::prefix::Prefixes;
@@ -90,6 +91,20 @@ impl Summary {
         format!("{:016x}.{extension}", self.id)
     }
 
+    /// The file, and its index.
+    pub fn open(&self, disk: &Disk, dir: &Path, extension: &str) -> Result<(PageFile, Vec<u8>)> {
+        let file = PageFile { id: self.id, file: disk.open(dir.join(self.file_name(extension)))? };
+        let size = file.file.size()?;
+        if size != self.bytes {
+            let cause = DecodeError("the file's length is not the manifest's");
+            return Err(file.damaged(size.min(self.bytes))(cause));
+        }
+        let index = file.read(disk, self.index_page(), Priority::Background, |payload| {
+            payload.strip_prefix(MAGIC).map(Vec::from).ok_or(DecodeError("unknown format"))
+        })?;
+        Ok((file, index))
+    }
+
     pub fn filter_page(&self) -> Range<u64> {
         self.data_bytes..self.index_offset
     }
@@ -111,22 +126,15 @@ pub struct Part {
 
 pub struct OpenPart {
     pub file: PageFile,
-    index: Vec<u8>,
+    fences: Fences,
 }
 
 impl Part {
-    pub fn open(disk: &Disk, dir: &Path, extension: &str, summary: Summary) -> Result<Self> {
-        let file =
-            PageFile { id: summary.id, file: disk.open(dir.join(summary.file_name(extension)))? };
-        let size = file.file.size()?;
-        if size != summary.bytes {
-            let cause = DecodeError("the file's length is not the manifest's");
-            return Err(file.damaged(size.min(summary.bytes))(cause));
-        }
-        let index = file.read(disk, summary.index_page(), Priority::Background, |payload| {
-            payload.strip_prefix(MAGIC).map(Vec::from).ok_or(DecodeError("unknown format"))
-        })?;
-        Ok(Self { summary, open: Arc::new(OpenPart { file, index }), filter: None, column: None })
+    /// See [`Fences::new`] for `stride`.
+    pub fn open(disk: &Disk, dir: &Path, summary: Summary, stride: usize) -> Result<Self> {
+        let (file, index) = summary.open(disk, dir, EXTENSION)?;
+        let open = Arc::new(OpenPart { file, fences: Fences::new(&index, stride) });
+        Ok(Self { summary, open, filter: None, column: None })
     }
 
     /// The part without its filter and column, which it would keep from others.
@@ -142,12 +150,12 @@ impl Part {
         self.summary.first..=self.summary.last
     }
 
-    pub fn index(&self) -> &[u8] {
-        &self.open.index
+    pub fn fences(&self) -> &Fences {
+        &self.open.fences
     }
 
     pub fn span(&self, prefixes: &Prefixes) -> Range<u64> {
-        Entries::span(self.index(), prefixes)
+        self.fences().span(prefixes)
     }
 
     pub fn read_filter(&self, disk: &Disk) -> Result<Whole> {
@@ -163,6 +171,8 @@ pub struct Plan<'a> {
     pub chunk_bytes: usize,
     /// The run's expected number of filtered keys, if the part is to have a filter.
     pub filtered_keys: Option<u64>,
+    /// See [`Fences::new`].
+    pub stride: usize,
 }
 
 /// Writes one part. The file is made with the first record.
@@ -231,8 +241,7 @@ impl<'a> PartWriter<'a> {
     pub fn finish(self) -> Result<Option<Part>> {
         let Self { table, pages, mut filter, mut summary, .. } = self;
         let Some(mut pages) = pages else { return Ok(None) };
-        let mut index = table.finish(&mut pages)?;
-        index.shrink_to_fit();
+        let index = table.finish(&mut pages)?;
         summary.data_bytes = pages.offset();
         if let Some(filter) = &mut filter {
             filter.shrink_to_fit();
@@ -241,7 +250,8 @@ impl<'a> PartWriter<'a> {
         summary.index_offset = pages.offset();
         pages.push(&[MAGIC, &index])?;
         summary.bytes = pages.offset();
-        let open = Arc::new(OpenPart { file: pages.finish(self.plan.disk)?, index });
+        let fences = Fences::new(&index, self.plan.stride);
+        let open = Arc::new(OpenPart { file: pages.finish(self.plan.disk)?, fences });
         let filter = filter.map(|whole| Filter::Whole(whole).into());
         Ok(Some(Part { summary, open, filter, column: None }))
     }

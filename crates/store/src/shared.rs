@@ -50,7 +50,7 @@ pub fn parts(runs: &[Run]) -> impl Iterator<Item = &Part> {
 }
 
 pub fn index_bytes(runs: &[Run]) -> u64 {
-    parts(runs).map(|part| part.index().len() as u64).sum()
+    parts(runs).map(|part| part.fences().bytes() as u64).sum()
 }
 
 /// What threads wait on, with [`Shared::changed`].
@@ -182,6 +182,7 @@ impl Shared {
             dir: &self.dir,
             chunk_bytes: self.budget.chunk_bytes(),
             filtered_keys,
+            stride: 1,
         }
     }
 

@@ -7,9 +7,10 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_types::{Key, Position, Value};
 
 use crate::entries::{Placed, decode_value, visit_pages};
+use crate::fences::Fences;
 use crate::manifest::Manifest;
-use crate::page::{BLOCK_BYTES, PageFile, length};
-use crate::run::{Part, Summary};
+use crate::page::length;
+use crate::run::Part;
 use crate::{Result, Salt};
 
 pub struct Sparse {
@@ -17,50 +18,28 @@ pub struct Sparse {
     salt: Salt,
     pub position: Position,
     /// Those of newer runs first.
-    parts: Vec<SparsePart>,
-}
-
-struct SparsePart {
-    summary: Summary,
-    file: PageFile,
-    marks: Box<[Mark]>,
-}
-
-/// The start of a page.
-struct Mark {
-    prefix: u32,
-    block: u32,
+    parts: Vec<Part>,
 }
 
 impl Sparse {
     /// Its indexes take `memory_bytes` at most, and one mark for each part.
     pub fn open(dir: &Path, disk: Disk, memory_bytes: usize) -> Result<Self> {
-        let Manifest { salt, position, runs, .. } = Manifest::read_unless_hollow(dir)?;
-        let summaries = runs.iter().flat_map(|run| &run.parts);
-        let bytes: u64 = summaries.clone().map(|summary| summary.data_bytes).sum();
-        let stride = (bytes as usize / BLOCK_BYTES).div_ceil(memory_bytes / size_of::<Mark>());
-        let open = |&summary: &Summary| {
-            let part = Part::open(&disk, dir, crate::run::EXTENSION, summary)?;
-            let file = PageFile { id: summary.id, file: part.file().file.clone() };
-            Ok(SparsePart { summary, file, marks: marks(part.index(), stride) })
-        };
-        let parts = summaries.map(open).collect::<Result<_>>()?;
+        let manifest @ Manifest { salt, position, .. } = Manifest::read_unless_hollow(dir)?;
+        let stride = Fences::stride(manifest.data_bytes(), memory_bytes);
+        let summaries = manifest.runs.iter().flat_map(|run| &run.parts);
+        let parts =
+            summaries.map(|it| Part::open(&disk, dir, *it, stride)).collect::<Result<_>>()?;
         Ok(Self { disk, salt, position, parts })
     }
 
     pub fn get_blocking(&self, key: &Key, priority: Priority) -> Result<Value> {
         let key = Placed::new(&self.salt, key);
-        for SparsePart { summary, file, marks } in &self.parts {
-            if !(summary.first..=summary.last).contains(&key.prefix) {
-                continue;
-            }
-            let next = marks.partition_point(|mark| mark.prefix <= key.prefix);
-            let offset = |mark: &Mark| u64::from(mark.block) * BLOCK_BYTES as u64;
-            let Some(start) = marks[..next].last().map(offset) else { continue };
-            let span = start..marks.get(next).map_or(summary.data_bytes, offset);
-            let bytes = self.disk.read_blocking(&file.file, start, length(&span), priority)?;
+        let prefixes = key.prefix..=key.prefix;
+        for part in self.parts.iter().filter(|part| part.prefixes().contains(&key.prefix)) {
+            let (file, span) = (part.file(), part.span(&prefixes));
+            let bytes = self.disk.read_blocking(&file.file, span.start, length(&span), priority)?;
             let mut found = None;
-            visit_pages(file, start, &bytes, &(key.prefix..=key.prefix), |held, value| {
+            visit_pages(file, span.start, &bytes, &prefixes, |held, value| {
                 if *held == key {
                     found = Some(decode_value(value)?);
                 }
@@ -74,19 +53,6 @@ impl Sparse {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.parts.iter().map(|part| size_of_val(&*part.marks)).sum()
+        self.parts.iter().map(|part| part.fences().bytes()).sum()
     }
-}
-
-/// At least `stride` blocks apart. A page of several blocks has one prefix in the index for them all.
-fn marks(index: &[u8], stride: usize) -> Box<[Mark]> {
-    let (mut marks, mut due, mut previous) = (Vec::new(), 0, None);
-    for (block, fence) in index.as_chunks().0.iter().enumerate() {
-        let prefix = u32::from_le_bytes(*fence);
-        if previous.replace(prefix) != Some(prefix) && block >= due {
-            marks.push(Mark { prefix, block: block as u32 });
-            due = block + stride;
-        }
-    }
-    marks.into()
 }

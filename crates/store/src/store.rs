@@ -15,7 +15,7 @@ use crate::buffer::{Batch, Buffer};
 use crate::filter::Directory;
 use crate::manifest::Manifest;
 use crate::options::{BUFFER_APPLIES_MAX, Budget, FROZEN_MAX};
-use crate::run::{EXTENSION, Part, Run};
+use crate::run::{Part, Run, Summary};
 use crate::save::{Saved, Unsaved};
 use crate::shared::{Progress, Shared, Version, index_bytes, parts, report};
 use crate::{Checkpoint, Error, Options, Result, Salt, Snapshot};
@@ -54,9 +54,11 @@ impl Store {
             TryLockError::Error(error) => Error::io(dir)(error),
         })?;
         let manifest = Manifest::read_unless_hollow(dir)?;
-        let mut runs = Vec::new();
+        let (mut runs, stride) = (Vec::new(), options.stride(manifest.data_bytes()));
+        // A filter is fifty times the size of the fences beside it.
+        let stride = |part: Summary| if part.filter_page().is_empty() { stride } else { 1 };
         for Run { id, blocks, parts } in manifest.runs.iter().cloned() {
-            let parts = parts.into_iter().map(|part| Part::open(&disk, dir, EXTENSION, part));
+            let parts = parts.into_iter().map(|part| Part::open(&disk, dir, part, stride(part)));
             runs.push(Run { id, blocks, parts: parts.collect::<Result<_>>()? });
         }
         let budget = Budget::new(options, index_bytes(&runs));

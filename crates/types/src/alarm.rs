@@ -106,6 +106,7 @@ codes! {
         IndexIncomplete,
         LogUnreadable,
         LinksJammed,
+        CacheTooSmall,
         /// What a later version's code is read as.
         #[serde(other)]
         Unknown;

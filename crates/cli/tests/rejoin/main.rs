@@ -4,6 +4,7 @@ mod archive;
 mod bad_sectors;
 mod damage;
 mod donors;
+mod grafts;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod history;

@@ -58,7 +58,11 @@ impl Start<'_> {
         if mends.is_none() && own.lacking.as_ref().is_none_or(|it| !it.is_empty()) {
             // It can never be opened again, and the copy may need its room.
             let needed = store.parts.iter().map(|it| &*it.name).chain([folder::MANIFEST]);
-            folder::remove_files(disk, &folders.store, &Vec::from_iter(needed.filter(|_| is_graft)))?;
+            folder::remove_files(
+                disk,
+                &folders.store,
+                &Vec::from_iter(needed.filter(|_| is_graft)),
+            )?;
         }
         let id = donor.id;
         let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;

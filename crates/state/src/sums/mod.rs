@@ -75,13 +75,13 @@ impl Sums {
         self.sums.len() * size_of::<u64>()
     }
 
-    /// Whether witnesses of a state of this size are worth making. If not, [`upkeep`] hears of it.
+    /// Whether witnesses of a state of this size can be made. [`upkeep`] hears if they are too large.
     pub fn fit(&self, state_bytes: u64) -> bool {
-        let fits = upkeep::are_small_enough(state_bytes, self.bits);
-        if !fits {
+        if !upkeep::are_small_enough(state_bytes, self.bits) {
             self.outgrown_at.store(state_bytes, Ordering::Relaxed);
         }
-        fits
+        // Ever more buckets are then too large for a witness, so the leader's reads rise by degrees.
+        upkeep::are_small_enough(state_bytes / 2, self.bits)
     }
 
     pub fn is_complete(&self) -> bool {

@@ -69,10 +69,7 @@ pub fn save_first_sums(
 ) -> io::Result<()> {
     let disk = Disk::cached()?;
     let store = Store::open(dir, disk.clone(), Options::default()).map_err(io::Error::other)?;
-    let Some(bits) = upkeep::bits(upkeep::Witnessing::BITS_MIN, bytes_max, store.entry_bytes())
-    else {
-        return Ok(());
-    };
+    let bits = upkeep::bits(upkeep::Witnessing::BITS_MIN, bytes_max, store.entry_bytes());
     let snapshot = store.snapshot().map_err(io::Error::other)?;
     let threads = thread::available_parallelism().map_or(1, usize::from);
     for files in files.chunks(((PASS_BYTES_MAX / size_of::<u64>()) >> bits).max(1)) {

@@ -51,17 +51,21 @@ pub struct Witnessing {
 impl Witnessing {
     /// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
     pub const BITS_MIN: u8 = 18;
+
+    /// The largest state whose witnesses are all worth making.
+    pub(crate) fn state_bytes_max(&self) -> u64 {
+        BUCKET_BYTES_MAX << bits_max(self.bytes_max)
+    }
 }
 
 fn bits_max(bytes_max: usize) -> u8 {
     (bytes_max / size_of::<u64>()).max(1).ilog2().min(32) as u8
 }
 
-/// The buckets for a state of this size. `None` if the sums would be of no use in their memory.
-pub(super) fn bits(bits_min: u8, bytes_max: usize, state_bytes: u64) -> Option<u8> {
+/// The buckets for a state of this size.
+pub(super) fn bits(bits_min: u8, bytes_max: usize, state_bytes: u64) -> u8 {
     let wanted = (state_bytes / BUCKET_BYTES_WANTED).max(1).ilog2() as u8;
-    let bits = wanted.max(bits_min).min(bits_max(bytes_max));
-    are_small_enough(state_bytes, bits).then_some(bits)
+    wanted.max(bits_min).min(bits_max(bytes_max))
 }
 
 /// Whether a witness of one of these buckets is worth making.
@@ -97,12 +101,9 @@ impl Prepared {
     }
 }
 
-/// Call it before anything is applied. `None` if the sums would be of no use in that memory.
-pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<Option<Prepared>> {
-    let Some(bits) = bits(options.bits_min, options.bytes_max, store.entry_bytes()) else {
-        tracing::warn!("witnessed hints are off: the state is too large for their share of cache");
-        return Ok(None);
-    };
+/// Call it before anything is applied.
+pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<Prepared> {
+    let bits = bits(options.bits_min, options.bytes_max, store.entry_bytes());
     let bits_max = bits_max(options.bytes_max);
     let Witnessing { file, history, bytes_max, .. } = options;
     let changes = Changes::beside(&file, disk.clone());
@@ -119,7 +120,7 @@ pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<
             (sums, Opening::Scan(store.snapshot()?))
         }
     };
-    Ok(Some(Prepared { sums: sums.into(), upkeep, opening }))
+    Ok(Prepared { sums: sums.into(), upkeep, opening })
 }
 
 /// One write a bucket. Saves and changes then add about a tenth to what the log writes.
@@ -215,10 +216,9 @@ impl Upkeep {
                 return self.give_up(&error);
             }
             let outgrown_at = sums.outgrown_at.load(Relaxed);
-            if let larger @ Some(_) =
-                bits(0, self.bytes_max, outgrown_at).filter(|it| *it > sums.bits)
-            {
-                return larger;
+            let larger = bits(0, self.bytes_max, outgrown_at);
+            if larger > sums.bits {
+                return Some(larger);
             }
             self.write_changes(&sums);
             let applied = sums.applied.lock();

@@ -52,7 +52,7 @@ fn larger_sums_that_are_built_beside_writes_are_exact_and_the_cache_makes_room()
     // Without a pause, so that blocks come between the new sums' start and their snapshot.
     let mut block = 2;
     node.bits = loop {
-        if let Some(bits) = node.state.bucket_bits() {
+        if let Some(bits) = node.state.bucket_bits().filter(|bits| *bits != first_bits) {
             break bits;
         }
         chain.lock().churn();

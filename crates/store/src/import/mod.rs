@@ -81,6 +81,7 @@ impl Importer {
         // What it writes stays in the page cache, where a modelled disk expects to find it.
         let disk = Disk::cached()?;
         let plan = Plan {
+            stride: 1,
             disk: &disk,
             dir: &self.dir,
             chunk_bytes: self.tail_bytes(),

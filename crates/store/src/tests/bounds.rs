@@ -53,16 +53,20 @@ fn field(of: u64, field: u8) -> Key {
     Key::Slot(Address::repeat_byte(of as u8 % 4), slot)
 }
 
+fn import(dir: &Path, keys: impl Iterator<Item = Key>, value: &Value) {
+    let importer = Importer::new(dir, SALT, 64 << 20).unwrap();
+    let mut writer = importer.writer();
+    keys.for_each(|key| writer.put(&key, value).unwrap());
+    drop(writer);
+    importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
+}
+
 #[test]
 fn a_cold_key_costs_one_read_even_if_its_neighbour_was_written() {
     const STRUCTS: u64 = 50_000;
     let (dir, reads) = (tempfile::tempdir().unwrap(), Reads::default());
     let (old, new) = (Value::slot(U256::from(u64::MAX)), Value::slot(U256::ONE));
-    let importer = Importer::new(dir.path(), SALT, 64 << 20).unwrap();
-    let mut writer = importer.writer();
-    (0..2 * STRUCTS).for_each(|it| writer.put(&field(it / 2, it as u8 % 2), &old).unwrap());
-    drop(writer);
-    importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
+    import(dir.path(), (0..2 * STRUCTS).map(|it| field(it / 2, it as u8 % 2)), &old);
     let genesis = Checkpoint::read(dir.path()).unwrap().files.remove(0);
     assert!(genesis.1 <= 50 * 2 * STRUCTS, "{genesis:?}");
 
@@ -92,11 +96,7 @@ fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
     const KEYS: u64 = 400_000;
     let (dir, reads) = (tempfile::tempdir().unwrap(), Reads::default());
     let (old, new) = (Value::slot(U256::MAX), Value::slot(U256::ONE));
-    let importer = Importer::new(dir.path(), SALT, 64 << 20).unwrap();
-    let mut writer = importer.writer();
-    (0..KEYS).for_each(|of| writer.put(&field(of, 0), &old).unwrap());
-    drop(writer);
-    importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
+    import(dir.path(), (0..KEYS).map(|of| field(of, 0)), &old);
     // A genesis that others share is not rewritten so soon.
     for other in ["genesis", "neighbour"] {
         Checkpoint::link(dir.path(), &dir.path().join(other)).unwrap();
@@ -118,4 +118,26 @@ fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
         assert_eq!(&get(&store, &field(100 * number, 0)).unwrap(), expected);
     });
     assert!(cost < 1.1, "a key costs {cost} reads");
+}
+
+#[test]
+fn a_state_whose_index_would_fill_the_memory_keeps_its_filters() {
+    const MEMORY_BYTES: usize = 16 << 10;
+    const KEYS: u64 = 400_000;
+    let (dir, reads) = (tempfile::tempdir().unwrap(), Reads::default());
+    let (old, new) = (Value::slot(U256::MAX), Value::slot(U256::ONE));
+    import(dir.path(), (0..KEYS).map(|of| field(of, 0)), &old);
+    let store = reads.open(dir.path(), MEMORY_BYTES);
+    assert!(store.entry_bytes() / 1024 > MEMORY_BYTES as u64);
+    for block in 0..3 {
+        let write = |of| Write { key: field(of, 0), old: old.clone(), new: new.clone() };
+        let writes = Vec::from_iter((block * 300..block * 300 + 300).map(write));
+        store.apply(at(block + 1), &writes).unwrap();
+        store.flush().unwrap();
+    }
+    let cost = reads.each(2_000, |of| {
+        assert_eq!(&get(&store, &field(of, 0)).unwrap(), if of < 900 { &new } else { &old });
+    });
+    assert!(cost < 1.1, "a key costs {cost} reads");
+    assert!(crate::shared::index_bytes(&store.shared().version().runs) < MEMORY_BYTES as u64 / 2);
 }

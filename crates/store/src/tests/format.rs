@@ -12,7 +12,13 @@ use crate::run::{PartWriter, Plan, Run};
 #[test]
 fn the_format_is_unchanged() {
     let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::new(DiskModel::None).unwrap());
-    let plan = Plan { disk: &disk, dir: dir.path(), chunk_bytes: 8192, filtered_keys: Some(500) };
+    let plan = Plan {
+        disk: &disk,
+        dir: dir.path(),
+        chunk_bytes: 8192,
+        filtered_keys: Some(500),
+        stride: 1,
+    };
     let mut entries = PartWriter::new(plan, 1);
     for key in (0..500).map(|it| Placed::new(&SALT, &key(it))).collect::<BTreeSet<_>>() {
         let value = match key.key() {

@@ -9,7 +9,13 @@ use crate::run::{PartWriter, Plan, Run};
 /// Merges runs of very unlike sizes, each in several parts, whose records come from `record`.
 fn check(record: impl Fn(&mut SmallRng) -> (Placed, Vec<u8>)) {
     let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
-    let plan = Plan { disk: &disk, dir: dir.path(), chunk_bytes: 64 << 10, filtered_keys: None };
+    let plan = Plan {
+        disk: &disk,
+        dir: dir.path(),
+        chunk_bytes: 64 << 10,
+        filtered_keys: None,
+        stride: 1,
+    };
     let (random, mut runs, mut all) = (&mut seeded(1), Vec::new(), BTreeMap::new());
     for id in 0..20 {
         let records: BTreeMap<_, _> =
