@@ -26,12 +26,14 @@ pub(crate) struct Capacity {
     grown_bytes: i64,
     /// That, and the time, at each of the last day's hours.
     past: VecDeque<(u64, i64)>,
+    /// In this hour.
+    was_logged: bool,
 }
 
 impl Capacity {
     pub fn new(state_bytes_max: u64) -> Self {
         gauge!("forewarn_state_capacity_bytes").set(state_bytes_max as f64);
-        Self { state_bytes_max, grown_bytes: 0, past: VecDeque::new() }
+        Self { state_bytes_max, grown_bytes: 0, past: VecDeque::new(), was_logged: false }
     }
 
     pub fn note(&mut self, writes: &[Write]) {
@@ -47,6 +49,7 @@ impl Capacity {
         if self.past.back().is_none_or(|(at_ms, _)| at_ms + HOUR_MS <= now_ms) {
             self.past.retain(|(at_ms, _)| now_ms <= at_ms + DAY_MS);
             self.past.push_back((now_ms, self.grown_bytes));
+            self.was_logged = false;
         }
         let daily_bytes = (self.grown_bytes - self.past.front()?.1).max(0) as u64;
         let outlook = match self.state_bytes_max.checked_sub(state_bytes) {
@@ -57,13 +60,17 @@ impl Capacity {
         };
         let alarm =
             alarm!(CacheTooSmall, "the state {} the memory for witnesses and filters", outlook);
-        Some(alarm.in_full(format_args!(
+        let in_full = format!(
             "the state {outlook} the memory for witnesses and filters: it has {} MB, and there is room \
              for {} MB. Raise `cache` to {}GiB or more, with the default `witness_share`",
             state_bytes / 1_000_000,
             self.state_bytes_max / 1_000_000,
             cache_bytes_for(state_bytes.max(NOTICE_DAYS * daily_bytes / 2)) >> 30,
-        )))
+        );
+        if !std::mem::replace(&mut self.was_logged, true) {
+            tracing::warn!("{in_full}");
+        }
+        Some(alarm.in_full(in_full))
     }
 }
 

@@ -18,7 +18,7 @@ fn lose_a_file(is_wrong: bool) -> (Cluster, u8, Vec<PathBuf>) {
     fs::remove_dir_all(&dir).unwrap();
     let importer = Importer::new(&dir, genesis.salt(), 64 << 20).unwrap();
     let mut writer = importer.writer();
-    let put = |key: &Key, value: &Value| match is_wrong && genesis.place(key) % 100 == 0 {
+    let put = |key: &Key, value: &Value| match is_wrong && genesis.place(key).is_multiple_of(100) {
         true => Ok(()),
         false => writer.put(key, value),
     };
