@@ -103,51 +103,42 @@ mod planted {
         assert!((1..=8).any(caught), "{bug} broke none of {promises:?}");
     }
 
-    /// Leaders compute wrong results, under load and beside kills and elections. No promise may break but
-    /// those `excused`. Returns how often blocks were withdrawn.
-    fn withdrawals(bug: &str, excused: &[&str]) -> usize {
+    /// Leaders compute wrong results, under load and beside kills and elections. No promise may break.
+    /// Returns how often nodes logged those words.
+    fn logged_beside(bug: &str, words: &str) -> usize {
         let (ports, evidence) = (Ports::take(), tempfile::tempdir().unwrap());
         let mut command =
             faults(&ports, "--faults 6 --seed 1 --fault-kinds kill,stall,pause --keep");
         command.arg("--states").arg(evidence.path()).env("FOREWARN_PLANTED_BUG", bug);
         let verdict = last_line(&String::from_utf8(command.output().unwrap().stdout).unwrap());
         for (promise, finding) in verdict["promises"].as_object().unwrap() {
-            assert!(
-                finding["broken"] == 0 || excused.contains(&&**promise),
-                "{promise}: {finding}"
-            );
+            assert_eq!(finding["broken"], 0, "{promise}: {finding}");
         }
         assert!(verdict["promises"]["replayable"]["checks"].as_u64() > Some(0));
         let run = std::fs::read_dir(evidence.path()).unwrap().next().unwrap().unwrap().path();
         let log = |id| std::fs::read_to_string(run.join(format!("devnet/node{id}/node.log")));
-        (0..5).map(|id| log(id).unwrap().matches("two checkers have found").count()).sum()
+        (0..5).map(|id| log(id).unwrap().matches(words).count()).sum()
     }
 
     #[test]
     fn no_client_sees_a_bit_that_flips_in_a_leader() {
-        assert!(withdrawals("flipped-bit", &[]) > 0);
+        assert!(logged_beside("flipped-bit", "two checkers have found") > 0);
     }
 
     #[test]
     fn no_client_sees_a_wrong_compiled_path() {
-        assert!(withdrawals("often-wrong-program", &[]) > 0);
+        assert!(logged_beside("often-wrong-program", "two checkers have found") > 0);
     }
 
-    /// That node's own reads are wrong until it leaves, which it may do before it makes a wrong block.
+    /// The node may find its own fault before it makes a wrong block.
     #[test]
-    fn no_block_has_a_leaders_stale_fill_or_wrong_store() {
-        let excused = [
-            "exact-reads",
-            "calls-see-their-block",
-            "batch-reads-one-block",
-            "pending-covers-receipts",
-            "comes-back",
-        ];
-        std::thread::scope(|scope| {
-            for bug in ["stale-fill", "wrong-store"] {
-                scope.spawn(move || println!("{bug}: {} withdrawals", withdrawals(bug, &excused)));
-            }
-        });
+    fn no_client_sees_a_leaders_stale_fill() {
+        assert!(logged_beside("stale-fill", "memory contradicts its store") > 0);
+    }
+
+    #[test]
+    fn no_client_sees_a_leaders_wrong_store() {
+        assert!(logged_beside("wrong-store", "store contradicts its log") > 0);
     }
 
     #[test]

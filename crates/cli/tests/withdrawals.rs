@@ -103,6 +103,44 @@ fn a_leader_with_a_wrong_store_leaves_and_every_copy_of_the_chain_is_right() {
     assert_replays(&mut devnet);
 }
 
+/// Waits until the faulty node has logged those words, and has caught up after that.
+#[track_caller]
+fn await_repair(devnet: &Devnet, words: &str) {
+    eventually("it has repaired itself", || {
+        let log = fs::read_to_string(devnet.node_dir(FAULTY).join("node.log")).unwrap();
+        log.split_once(words)?.1.contains("caught up").then_some(())
+    });
+    devnet.wait_until_serving(FAULTY);
+}
+
+#[test]
+fn a_read_of_a_wrong_stored_value_fails_and_the_node_copies_a_peers_store() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.rot(FAULTY, &[PAYEE]);
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+    await_repair(&devnet, "store contradicts its log");
+    devnet.client(FAULTY).send(&Wallet::new(0).pay(PAYEE, 1));
+    assert_history(&devnet, &devnet.ids(), 0..=1);
+    assert_replays(&mut devnet);
+}
+
+#[test]
+fn a_leader_whose_store_has_lost_a_payers_money_does_not_say_that_it_lacks_funds() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.rot(FAULTY, &[wallet.address]);
+    devnet.start_node(FAULTY);
+    lead_with(&devnet, FAULTY);
+    let payment = wallet.pay(PAYEE, 1001);
+    let raw = json!([alloy_primitives::hex::encode_prefixed(&payment)]);
+    let answer = format!("{:?}", devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw));
+    assert!(!answer.contains("insufficient funds"), "{answer}");
+    await_repair(&devnet, "store contradicts its log");
+    devnet.client(FAULTY).send_unrefused(&payment);
+    assert_history(&devnet, &devnet.ids(), [0, 1001]);
+}
+
 /// Five nodes, led by one that has a planted bug.
 #[cfg(feature = "planted-bugs")]
 fn led_by_one_with(bug: &'static str, invented: &[Address]) -> Devnet {
@@ -117,19 +155,14 @@ fn led_by_one_with(bug: &'static str, invented: &[Address]) -> Devnet {
 
 #[test]
 #[cfg(feature = "planted-bugs")]
-fn a_leader_whose_cache_is_stale_ends_and_is_sound_once_it_is_started_again() {
+fn a_leader_whose_cache_is_stale_restarts_and_is_then_sound() {
     let (mut devnet, mut wallet) = (led_by_one_with("lost-cache-write", &[]), Wallet::new(0));
     // The leader goes by its own recent writes until a new term.
     devnet.client(FAULTY).send(&wallet.pay(PAYEE, 1));
     [0, FAULTY].into_iter().for_each(|id| lead_with(&devnet, id));
     devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1));
     SOUND.into_iter().for_each(|id| await_alarm(&devnet, id, "block-withdrawn"));
-    eventually("it has ended", || devnet.client(FAULTY).role().is_none().then_some(()));
-    let log = fs::read_to_string(devnet.node_dir(FAULTY).join("node.log")).unwrap();
-    assert!(log.contains("memory contradicts its store"), "{log}");
-
-    devnet.end_node(FAULTY, Signal::KILL);
-    devnet.start_node(FAULTY);
+    await_repair(&devnet, "memory contradicts its store");
     lead_with(&devnet, FAULTY);
     devnet.client(FAULTY).send(&wallet.pay(PAYEE, 1));
     assert_history(&devnet, &devnet.ids(), 0..=3);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{Position, Version, Versions};
+use forewarn_types::{Key, Position, Version, Versions};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -23,6 +23,8 @@ pub enum Error {
          this value was last written before this node's history window"
     )]
     Doubted { number: u64 },
+    #[error("this node's records disagree about {key:?}, and its log cannot decide: {cause}")]
+    Unconfirmed { key: Key, cause: Box<Error> },
     #[error("entry {index} does not follow entry {applied}")]
     EntryOutOfOrder { index: u64, applied: u64 },
     #[error(

@@ -9,7 +9,6 @@
 use alloy_primitives::B256;
 use forewarn_disk::Priority;
 use forewarn_evm::{StateView, Unavailable};
-use forewarn_state::Use;
 use forewarn_types::{Key, Value};
 
 use crate::recent::Before;
@@ -45,7 +44,7 @@ impl Ledger {
         if let Some(value) = crate::planted::uncommitted_value(self.head_number(), key) {
             return Some(value);
         }
-        let newest = self.state().resident(key, Use::Speculative);
+        let newest = self.newest_resident(key, Priority::Query);
         let tag = self.0.tagger.tag(Subject::Key(key));
         match self.0.recent.read().before(key, tag, number + 1).ok()? {
             Before::Written { block, old } => (!self.0.doubt.covers(block)).then_some(old),
@@ -105,10 +104,7 @@ impl View {
             Before::Written { block, old } => return self.value_before(key, block, old),
             Before::Unwritten { next } => next,
         };
-        let newest = match ledger.state().resident(key, Use::Speculative) {
-            Some(value) => value,
-            None => ledger.store().get_blocking(key, self.priority)?,
-        };
+        let newest = ledger.newest(key, self.priority)?;
         match ledger.before(key, tag, next, self.priority)? {
             Before::Written { block, old } => self.value_before(key, block, old),
             Before::Unwritten { .. } => Ok(newest),

@@ -12,6 +12,7 @@
 
 mod archived;
 mod cluster;
+mod confirm;
 mod doubt;
 mod error;
 mod find;

@@ -134,8 +134,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
             // The payments need none of them, so a damaged log is not waited for.
             let read = |index| replica.log.entries(index, 1).ok()?.pop();
             let void: Option<Vec<_>> = (next..entry.id.index).map(read).collect();
-            auditor
-                .after_withdrawal(&void.unwrap_or_default(), caught_up.load(Ordering::Relaxed))?;
+            auditor.after_withdrawal(&void.unwrap_or_default(), caught_up.load(Ordering::Relaxed));
         }
         if block.is_some_and(|block| block.correction().is_some()) {
             // Until its next flush, the store on disk would rest on a wrong root and fail `verify`.

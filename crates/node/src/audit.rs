@@ -89,6 +89,10 @@ pub(crate) fn start(
     let Node { folder, config, disk, peers, .. } = node;
     let links = Arc::new(Links { peers: peers.clone(), replication: replication.clone() });
     let (data, share) = (folder.data(), config.audit_share);
+    if share > 0.0 {
+        let damaged = node.damaged.clone();
+        ledger.confirm_reads(move || _ = damaged.send_replace(true));
+    }
     let (ledger, programs) = (ledger.clone(), router.gateway().programs().clone());
     let auditor = Auditor::start(config.id, share, &data, disk.clone(), ledger, programs, links)
         .context("cannot start the audit")?;

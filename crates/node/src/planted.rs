@@ -45,18 +45,19 @@ pub fn garble(block: &forewarn_block::Block, bytes: bytes::Bytes) -> bytes::Byte
 /// With `wrong-store` or `stale-fill`, the cluster's second leader takes office with the slots that the newest
 /// blocks wrote as they were before. The second has them so only in its cache.
 pub fn spoil_state(ledger: &forewarn_ledger::Ledger, log: &forewarn_log::LogReader) {
-    use forewarn_types::{Key, Value, Write};
+    use forewarn_types::{Key, Write};
     if !(planted("wrong-store") || planted("stale-fill")) || log.shape().term_starts.len() != 3 {
         return;
     }
     let position = ledger.position();
     for number in position.block.saturating_sub(100)..=position.block {
         for Write { key, old, new } in &ledger.committed_block(number).unwrap().writes {
-            let set = |value: &Value| [Write { key: *key, old: value.clone(), new: value.clone() }];
             if matches!(key, Key::Slot(..)) {
-                ledger.state().apply(position, &set(old)).unwrap();
-                let stored = if planted("stale-fill") { new } else { old };
-                ledger.store().apply(position, &set(stored)).unwrap();
+                ledger.state().spoil_cache(key, old);
+                let undone = [Write { key: *key, old: new.clone(), new: old.clone() }];
+                if planted("wrong-store") {
+                    ledger.store().apply(position, &undone).unwrap();
+                }
             }
         }
     }

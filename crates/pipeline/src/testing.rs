@@ -12,7 +12,7 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Value, Warming, Witnesses
 use slab::Slab;
 
 use crate::cost::Tier;
-use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
+use crate::leader::{Cut, Host, Job, Leader, Options, Premise, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Upward};
 use crate::warm::{Lessons, Surroundings};
 
@@ -292,6 +292,10 @@ impl<B: Backing> Host for Desk<B> {
 
     fn confirm(&mut self) {
         self.wants_confirmation = true;
+    }
+
+    fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
+        Some(vec![true; premises.len()])
     }
 
     fn members(&mut self) -> Vec<NodeId> {

@@ -28,7 +28,10 @@ const TICK_MS: u64 = 20;
 pub enum Fault {
     StaleFill,
     WrongPath,
+    /// From before its sums were built, so that only other machines can tell.
     WrongStore,
+    /// The same slot, and a balance, from after that.
+    RottenStore,
     /// In a result that any leader is about to seal, now and then.
     FlippedBit,
     /// Any checker now and then calls a right share wrong, even one that it has passed before.

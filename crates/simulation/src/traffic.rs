@@ -13,7 +13,7 @@ use crate::checkers::{Checked, Promise, require};
 use crate::checks::Fault;
 use crate::host::Waiter;
 use crate::node::{Input, Node};
-use crate::payments::{Memory, Station, WiringBug};
+use crate::payments::{Memory, Station, WORKLOAD, WiringBug};
 use crate::world::World;
 
 impl World {
@@ -67,6 +67,14 @@ impl World {
             process.station.submit(self.now_ms, load, &mut self.books, &mut self.rng);
         }
         let messages = process.station.tick(self.now_ms, &process.replica, load, &mut self.rng);
+        let (fault, all) = (self.setup.fault.filter(|_| id == Fault::MACHINE), &WORKLOAD.keys[..]);
+        let keys = match fault {
+            Some(Fault::StaleFill | Fault::RottenStore) => all,
+            // No record of its own contradicts it.
+            Some(Fault::WrongStore) => &[],
+            _ => &all[self.now_ms as usize % all.len()..][..1],
+        };
+        process.station.check_reads(keys, &process.replica, fault == Some(Fault::RottenStore))?;
         // Now and then, by the clock, so that the note is behind.
         if process.is_serving && self.now_ms.is_multiple_of(4) {
             let now_ms = self.now_ms;

@@ -171,6 +171,25 @@ fn report(name: &str, payments: usize, work: impl FnOnce() -> Tally) {
     println!("{name:32} {time_us:8.2} {memory:8.2} {witness:8.2} {disk:8.2} {doubted:8.3}");
 }
 
+/// One key at a time, as the API reads them.
+fn clients_reads(state: &State) -> forewarn_state::Result<()> {
+    const READS: u32 = 10_000;
+    let time = |name: &str, read: &dyn Fn(Key) -> forewarn_state::Result<()>| {
+        let started = process_cpu_time();
+        let done = (0..READS).try_for_each(|_| read(field(rand::random_range(0..RECORDS), 0)));
+        println!("  a client's {name}: {:.2?}", (process_cpu_time() - started) / READS);
+        done
+    };
+    let (hot, query) = (field(0, 0), Priority::Query);
+    state.confirm(hot, query)()?;
+    let found =
+        |value: Option<Value>| value.map(drop).ok_or_else(|| io::Error::other("it is cold").into());
+    time("hot key, unconfirmed", &|_| found(state.resident(&hot, Use::Speculative)))?;
+    time("hot key", &|_| found(state.resident_confirmed(&hot)))?;
+    time("cold key, unconfirmed", &|key| state.store().get_blocking(&key, query).map(drop))?;
+    time("cold key", &|key| state.confirm(key, query)().map(drop))
+}
+
 fn import(dir: &Path) -> forewarn_state::Result<()> {
     let importer = Importer::new(dir, Salt::random(), 256 << 20)?;
     let mut writer = importer.writer();
@@ -233,6 +252,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "the same on four threads",
         times.as_secs_f64() * 1e6 / (4 * payments) as f64
     );
+    clients_reads(&follower)?;
     let mut plain = batches(BATCHES, payment);
     report("leader, reading", payments, || read(&mut leading, &model, &mut plain, None));
     for (name, backlog) in [("leader, with witnesses", 0), ("the same, 20,000 writes later", 4000)]

@@ -17,6 +17,7 @@
 mod backing;
 mod cache;
 mod capacity;
+mod confirm;
 mod errands;
 mod reader;
 mod report;
@@ -43,6 +44,8 @@ pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
 use crate::capacity::Capacity;
 pub use crate::capacity::cache_bytes_for;
+use crate::confirm::Checksums;
+pub use crate::confirm::{Buckets, Confirmation};
 pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;
@@ -58,6 +61,8 @@ pub use crate::sums::upkeep::{History, Witnessing};
 const STORE_SHARE: usize = 4;
 /// So much more is left to the index of blocks, which the ledger has.
 pub const INDEX_SHARE: usize = 12;
+/// Of the rest, so much goes to the checksums that confirm reads: one for about every four entries.
+const CHECKSUMS_SHARE: usize = 32;
 
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +88,9 @@ struct Inner<B> {
     store: B,
     cache: Cache,
     shelf: Shelf,
+    checksums: Checksums,
+    /// Held while a block is applied.
+    applying: Mutex<()>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
     totals: Totals,
@@ -131,7 +139,8 @@ impl State {
         let taken_bytes = cache_bytes / STORE_SHARE
             + cache_bytes / INDEX_SHARE
             + sums.as_ref().map_or(0, |sums| sums.bytes());
-        let cache = Cache::new(cache_bytes.saturating_sub(taken_bytes), rand::random());
+        let entry_bytes = cache_bytes.saturating_sub(taken_bytes);
+        let cache = Cache::new(entry_bytes - entry_bytes / CHECKSUMS_SHARE, rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         let state = Self::assemble(store, cache, sums);
         *state.0.capacity.lock() =
@@ -151,8 +160,19 @@ impl<B: Backing> State<B> {
         let (totals, bytes_gauge) = (Totals::new(), gauge!("forewarn_cache_bytes"));
         let (shelf, sums) = (Shelf::default(), sums.map(RwLock::new));
         let capacity = Capacity::new(u64::MAX).into();
-        let state =
-            Self(Arc::new(Inner { store, cache, shelf, sums, totals, capacity, bytes_gauge }));
+        let checksums = Checksums::new(cache.capacity_bytes() / CHECKSUMS_SHARE);
+        let applying = Mutex::default();
+        let state = Self(Arc::new(Inner {
+            store,
+            cache,
+            shelf,
+            checksums,
+            applying,
+            sums,
+            totals,
+            capacity,
+            bytes_gauge,
+        }));
         state.report_bytes();
         state
     }
@@ -227,7 +247,8 @@ impl<B: Backing> State<B> {
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
     pub fn apply(&self, position: Position, writes: &[Write]) -> Result<()> {
-        let Inner { store, cache, sums, .. } = &*self.0;
+        let Inner { store, cache, sums, checksums, applying, .. } = &*self.0;
+        let _applying = applying.lock();
         // Entries come last. Otherwise a lease, taken just after its set was visited, could get
         // the old value from the store or from a witness, and keep it.
         store.apply(position, writes)?;
@@ -236,10 +257,14 @@ impl<B: Backing> State<B> {
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
         for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
             cache.prefetch(names, false);
+            checksums.prefetch(names);
             for (write, name) in writes.iter().zip(names) {
+                checksums.write(*name, &write.new);
                 #[cfg(feature = "planted-bugs")]
                 if write.key == Key::Account([0x77; 20].into())
                     && forewarn_types::planted("lost-cache-write")
+                    // Like a fault of memory, it ends with a restart in place.
+                    && !std::env::args().any(|it| it.starts_with("--listener"))
                 {
                     continue;
                 }
@@ -254,9 +279,12 @@ impl<B: Backing> State<B> {
 
     fn report_bytes(&self) {
         let sums_bytes = self.0.sums.as_ref().map_or(0, |sums| sums.read().bytes());
-        self.0
-            .bytes_gauge
-            .set((self.entry_bytes() + sums_bytes + self.0.store.memory_bytes()) as f64);
+        self.0.bytes_gauge.set(
+            (self.entry_bytes()
+                + self.0.checksums.bytes()
+                + sums_bytes
+                + self.0.store.memory_bytes()) as f64,
+        );
     }
 
     /// What the cache's entries take now.

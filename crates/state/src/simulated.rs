@@ -10,7 +10,8 @@ use forewarn_types::{Bucket, Key, Position, Value, Write};
 use parking_lot::Mutex;
 
 use crate::cache::Cache;
-use crate::{Backing, Result, State, Sums};
+use crate::confirm::Entries;
+use crate::{Backing, Buckets, Result, State, Sums};
 
 /// A read sees the state at its start, and ends only when [`Self::end_reads`] says so.
 #[derive(Default)]
@@ -126,5 +127,14 @@ impl Backing for Simulated {
 
     fn salt(&self) -> Salt {
         Salt::default()
+    }
+}
+
+impl Buckets for Simulated {
+    fn entries(&self, key: Key, bucket: Option<Bucket>, _: Priority) -> Entries {
+        let (sender, entries) = std::sync::mpsc::sync_channel(1);
+        let alone = || vec![(key, self.value(&key))];
+        let _ = sender.send(Ok(bucket.map_or_else(alone, |bucket| self.bucket(bucket))));
+        entries
     }
 }

@@ -202,6 +202,12 @@ impl Store {
         self.shared().noticed(error)
     }
 
+    /// The same for a store that is wrong in no file in particular. Its manifest stands for all of it.
+    pub fn condemn(&self, cause: &'static str) -> Error {
+        let path = self.shared().dir.join(crate::manifest::FILE_NAME).into();
+        self.notice(Error::Damaged { path, offset: 0, cause })
+    }
+
     /// About how large the state is on disk.
     pub fn entry_bytes(&self) -> u64 {
         self.shared().version().runs.iter().map(Run::bytes).sum()

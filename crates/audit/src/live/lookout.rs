@@ -113,7 +113,10 @@ impl Lookout {
         };
         if let Some((write, held)) = ledger.state().contradiction(&block.writes, uncached) {
             doubt();
-            self.compare(block, write, held, is_leader);
+            // Now, since the block is about to overwrite the evidence.
+            if !ledger.finds_own_fault([write.key]) {
+                self.compare(block, write, held, is_leader);
+            }
         }
     }
 

@@ -277,8 +277,8 @@ impl Auditor {
     }
 
     /// Call on the applier's thread, once it has applied the withdrawal of these entries. If they were
-    /// this node's, it examines itself meanwhile. After an error the process must end.
-    pub fn after_withdrawal(&self, void: &[Entry], is_news: bool) -> Result<()> {
+    /// this node's, it examines itself meanwhile.
+    pub fn after_withdrawal(&self, void: &[Entry], is_news: bool) {
         self.desk.withdraw();
         self.withdrawals.take(void, is_news)
     }
@@ -453,6 +453,12 @@ impl Driver {
             };
             let members = self.cluster.members();
             match event {
+                // It has found the cause itself, and the repair needs no operator.
+                Event::Message { message: Message::Sound { .. }, .. }
+                    if self.ledger.is_unsound() =>
+                {
+                    continue;
+                }
                 Event::Message { from, message: Message::Inquiry { block } } => {
                     if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {
                         self.cluster.send(from, Message::Account { block, agreed }.to_bytes());

@@ -4,10 +4,11 @@
 //! | It finds | So the fault is in | And it |
 //! |---|---|---|
 //! | A difference | The way it ran them | Disables the compiled paths that may be to blame |
-//! | None, but its cache contradicts its store | Its memory | Ends, to be started again |
-//! | None at all | Its store | Holds itself damaged |
+//! | None, but its cache contradicts its store | Its memory | Restarts |
+//! | None, but its log contradicts its store | Its store | Restarts, and copies a peer's |
+//! | None at all | All its records | Holds itself damaged |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -54,7 +55,7 @@ impl Withdrawals {
 
     /// The ledger has just applied the withdrawal of these entries, and applies nothing during the call. One
     /// that a node meets while it catches up may be long past, so it `is_news` only afterwards.
-    pub fn take(&self, void: &[Entry], is_news: bool) -> Result<()> {
+    pub fn take(&self, void: &[Entry], is_news: bool) {
         let decode = |entry: &Entry| match &entry.payload {
             Payload::Block { number, bytes } => Some(self.ledger.decode(*number, bytes).ok()),
             _ => None,
@@ -68,11 +69,11 @@ impl Withdrawals {
             self.announce(maker);
         }
         if maker != Some(self.id) {
-            return Ok(());
+            return;
         }
         let Some(made) = blocks.collect::<Option<Vec<_>>>() else {
             tracing::error!("this node sealed a block that does not decode");
-            return Ok(());
+            return;
         };
         self.examine(&made, is_this_runs)
     }
@@ -102,11 +103,11 @@ impl Withdrawals {
         alarms.values().map(|(_, alarm)| alarm.clone()).collect()
     }
 
-    fn examine(&self, made: &[Arc<Block>], is_this_runs: bool) -> Result<()> {
+    fn examine(&self, made: &[Arc<Block>], is_this_runs: bool) {
         let (ledger, first) = (&self.ledger, &made[0]);
         let alone = Lineage::alone(first.clone());
         let before = || Before::new(ledger, &alone, Priority::Needed);
-        let mut state = Noting { before: before(), read: BTreeMap::new() };
+        let mut state = Noting { before: before(), read: BTreeSet::new() };
         let (mut window, mut overlay) = (Window::new(ledger.head()), Overlay::new(before()));
         let (mut machine, mut roots) = (Machine::new(ledger.spec()), StateRoots::default());
         for block in made {
@@ -117,32 +118,25 @@ impl Withdrawals {
             match state.before.was_exact().map_err(Error::from).and(found) {
                 Ok(()) => overlay.apply(block.writes.to_vec()),
                 // The fault may have been in the memory of an earlier run.
-                Err(Error::Difference(_)) if !is_this_runs => return Ok(()),
+                Err(Error::Difference(_)) if !is_this_runs => return,
                 Err(Error::Difference(difference)) => {
                     tracing::error!("this node's state is sound, and by it too {difference}");
                     let suspects = suspects(&mut machine, overlay, block).into_iter();
                     let what = difference.to_string();
                     self.recall
                         .update(suspects.map(|program| Mismatch { program, what: what.clone() }));
-                    return Ok(());
+                    return;
                 }
                 Err(error) => {
                     tracing::error!("this node cannot examine its withdrawn blocks: {error}");
-                    return Ok(());
+                    return;
                 }
             }
         }
-        let is_stale = |(key, used): &(Key, Value)| {
-            ledger.store().get_blocking(key, Priority::Needed).is_ok_and(|stored| stored != *used)
-        };
-        if let Some((key, _)) = state.read.into_iter().find(is_stale) {
-            let what =
-                format!("this node's memory contradicts its store at {key:?}: start it again");
-            return Err(Difference::of(first, what).into());
+        if !ledger.finds_own_fault(state.read) {
+            let what = "it was withdrawn, though it is right by this node's state";
+            let _ = self.events.send(Event::Refuted(Difference::of(first, what)));
         }
-        let what = "it was withdrawn, though it is right by this node's state";
-        let _ = self.events.send(Event::Refuted(Difference::of(first, what)));
-        Ok(())
     }
 }
 
@@ -162,15 +156,16 @@ fn check(
     Ok(check_header(lineage.block())?)
 }
 
-/// Notes what it gives.
+/// Notes the keys that it is asked for.
 struct Noting<'a> {
     before: Before<'a>,
-    read: BTreeMap<Key, Value>,
+    read: BTreeSet<Key>,
 }
 
 impl StateView for Noting<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        self.before.get(key).inspect(|value| _ = self.read.insert(*key, value.clone()))
+        self.read.insert(*key);
+        self.before.get(key)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -9,8 +9,14 @@ use forewarn_types::{Account, Key, Write};
 use super::{Devnet, Signal};
 
 impl Devnet {
-    /// Stops a node, and gives these accounts 1,000 wei in its store, with right checksums.
+    /// As [`Self::rot`], and the node builds its sums from that store. So only other machines can tell.
     pub fn invent(&mut self, id: u8, accounts: &[Address]) {
+        self.rot(id, accounts);
+        let _ = std::fs::remove_file(self.node_dir(id).join("data/sums"));
+    }
+
+    /// Stops a node, and gives these accounts 1,000 wei in its store, with right checksums.
+    pub fn rot(&mut self, id: u8, accounts: &[Address]) {
         self.end_node(id, Signal::TERM);
         let dir = self.node_dir(id).join("data/store");
         let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();

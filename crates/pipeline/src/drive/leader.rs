@@ -24,7 +24,7 @@ use super::pool::{Pool, Shape};
 use super::sealer::{self, Sealed, Sealers};
 use super::understudy::Cues;
 use crate::cost::{Costs, Tier};
-use crate::leader::{Cut, Host, Job, Leader, Options, Prepared, Preparer, Task, rehearse};
+use crate::leader::{Cut, Host, Job, Leader, Options, Premise, Prepared, Preparer, Task, rehearse};
 use crate::protocol::{Downward, Message, Upward};
 use crate::room::Shares;
 use crate::warm::{Lessons, Surroundings};
@@ -83,6 +83,7 @@ enum Input {
     Loaded(Vec<(Fetch, Option<Value>)>),
     Applied(u64),
     Confirmed,
+    Vouched(Vec<bool>),
     Stop,
 }
 
@@ -139,6 +140,7 @@ impl LeaderDriver {
         let rehearsals_max = rehearsals_max(workers);
         let rehearsers = start_rehearsers(rehearsals_max, &shared, &lessons.costs)?;
         let fetcher = start_fetcher(&shared)?;
+        let voucher = start_voucher(&shared)?;
         let sealers = sealer::start(&shared.sealed, tip, &shared.cluster)?;
         let driver = Self(shared.clone());
         thread::Builder::new().name("executor".into()).spawn(move || {
@@ -156,6 +158,7 @@ impl LeaderDriver {
             let leader = Leader::new(options, shared.ledger.spec(), &lessons, Duration::ZERO);
             let host = Machinery {
                 fetcher,
+                voucher,
                 shared,
                 disk,
                 preparers,
@@ -296,6 +299,29 @@ fn start_fetcher(shared: &Arc<Shared>) -> io::Result<Pool<Fetch>> {
     Ok(pool)
 }
 
+fn start_voucher(shared: &Arc<Shared>) -> io::Result<Pool<Vec<Premise>>> {
+    let niceness = Niceness::Ordinary;
+    let shape = Shape { name: "voucher", threads: 1, niceness, batch_max: 1, wake_at: 1 };
+    let (pool, shared) = (Pool::new(&shape), shared.clone());
+    pool.start(&shape, move || {
+        let shared = shared.clone();
+        move |batches: Vec<Vec<Premise>>| {
+            for premises in batches {
+                let start = |it: Premise| (shared.ledger.confirm_at(it.block, it.key), it.value);
+                let reads = Vec::from_iter(premises.into_iter().map(start));
+                let are_true = reads.into_iter().map(|(read, taken)| match read() {
+                    Ok(value) => value == taken,
+                    // Or a node with a very short history could refuse nothing.
+                    Err(error) => matches!(error, forewarn_ledger::Error::OutsideWindow { .. }),
+                });
+                shared.tell(Input::Vouched(are_true.collect()));
+            }
+            0
+        }
+    })?;
+    Ok(pool)
+}
+
 /// The slow transactions that a node runs at once.
 pub(super) fn rehearsals_max(workers: usize) -> usize {
     workers.div_ceil(2).clamp(2, 4)
@@ -354,6 +380,7 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
                     host.cpu_micros.increment((cpu_time - before).as_micros() as u64);
                 }
                 Input::Confirmed => leader.confirmed(),
+                Input::Vouched(are_true) => leader.vouched(&are_true),
                 Input::Stop => return,
             }
         }
@@ -379,6 +406,7 @@ struct Machinery {
     rehearsers: Pool<Box<Job>>,
     sealers: Sealers,
     fetcher: Pool<Fetch>,
+    voucher: Pool<Vec<Premise>>,
     /// Those of this turn.
     fetches: Vec<Fetch>,
     first_block: u64,
@@ -451,6 +479,14 @@ impl Host for Machinery {
     fn confirm(&mut self) {
         let inputs = self.shared.inputs.clone();
         self.shared.cluster.confirm(Box::new(move || drop(inputs.send(Input::Confirmed))));
+    }
+
+    fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
+        if !self.shared.ledger.confirms_reads() {
+            return Some(vec![true; premises.len()]);
+        }
+        self.voucher.push([premises]);
+        None
     }
 
     fn members(&mut self) -> Vec<NodeId> {

@@ -8,9 +8,9 @@
 
 use forewarn_types::Refusal;
 
-use super::job::{Job, Label};
+use super::Leader;
+use super::job::Job;
 use super::windows::{Ahead, Seat};
-use super::{Leader, Verdict};
 use crate::cost::{Cost, Tier};
 use crate::protocol::Reply;
 
@@ -146,14 +146,5 @@ impl Leader {
     pub(super) fn shed(&mut self, mut job: Box<Job>, cause: Cause) {
         self.end(job.label.seat, Outcome::Dropped(cause));
         self.free(&mut job);
-    }
-
-    /// Ends a job with a verdict on the state as it is now.
-    pub(super) fn judge(&mut self, label: &Label, refusal: Refusal) {
-        if self.windows.place(label.seat).is_some() {
-            let reply = Reply::Judged(refusal, self.pending.basis());
-            self.verdicts.push(Verdict { source: label.source, reply });
-            self.end(label.seat, Outcome::Judged);
-        }
     }
 }

@@ -110,7 +110,8 @@ fn take_next(jobs: &mut VecDeque<Box<Job>>, windows: &Windows) -> Option<Box<Job
 enum Attempt {
     /// With the index of its means among the tallies of executions.
     Done(Executed, usize),
-    Refused(Refusal),
+    /// With the sender's account, unless that had no part in it.
+    Refused(Refusal, Option<Value>),
     /// Its sender's next nonce is this, and it must wait: for that, or behind a rival.
     Early(u64),
     /// Its values must be read again, all together.
@@ -199,7 +200,7 @@ impl Leader {
                 self.advance(seat.window, next);
                 self.hold(job);
             }
-            Attempt::Refused(refusal) => {
+            Attempt::Refused(refusal, account) => {
                 if let Refusal::NonceTooLow { expected, .. }
                 | Refusal::NonceTooHigh { expected, .. } = refusal
                 {
@@ -208,7 +209,7 @@ impl Leader {
                 if let Refusal::Expired { deadline_ms } = refusal {
                     self.pending.owe_block_after(deadline_ms);
                 }
-                self.judge(&job.label, refusal);
+                self.judge(&job.label, refusal, account.map(|it| (Key::Account(job.sender), it)));
                 self.conclude(&mut job);
             }
             Attempt::Cold => self.cool(job),
@@ -279,22 +280,29 @@ impl Leader {
         };
         let (nonce, expected) = (transaction.nonce(), account.account().nonce);
         if nonce < expected {
-            return Attempt::Refused(Refusal::NonceTooLow { sender, nonce, expected });
+            return Attempt::Refused(
+                Refusal::NonceTooLow { sender, nonce, expected },
+                Some(account),
+            );
         } else if let Err(refusal) = transaction.check_deadline(self.pending.time_ms())
             && !planted::has(Bug::IgnoreDeadlines)
         {
-            return Attempt::Refused(refusal);
+            return Attempt::Refused(refusal, None);
         } else if nonce > expected
             && (nonce - expected >= NONCES_MAX || job.label.overdue_for == Some(expected))
         {
-            return Attempt::Refused(Refusal::NonceTooHigh { sender, nonce, expected });
+            return Attempt::Refused(
+                Refusal::NonceTooHigh { sender, nonce, expected },
+                Some(account),
+            );
         } else if nonce > expected || !self.windows.is_first(job.label.seat) {
             return Attempt::Early(expected);
         }
         // Warming leaves them out if the sender could not pay, since they can take milliseconds.
         if transaction.unrecovered_authorities() > 0 {
             let funds = check_funds(transaction, sender, account.account().balance);
-            return funds.map_or_else(Attempt::Refused, |()| Attempt::Cold);
+            return funds
+                .map_or_else(|why| Attempt::Refused(why, Some(account)), |()| Attempt::Cold);
         }
         let is_slow = job.tier == Tier::Slow;
         if job.pack.is_none() && !is_slow {
@@ -374,7 +382,9 @@ impl Leader {
                 }
                 Attempt::Done(executed, 1)
             }
-            Err(Failure::Refused(refusal)) if view.trace.is_real() => Attempt::Refused(refusal),
+            Err(Failure::Refused(refusal)) if view.trace.is_real() => {
+                Attempt::Refused(refusal, Some(account))
+            }
             // Or a read or a block's hash failed, as happens when leadership ends.
             _ if is_slow || view.trace.is_out_of_time || view.trace.is_real() => {
                 if is_slow {

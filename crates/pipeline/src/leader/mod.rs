@@ -29,6 +29,7 @@ mod queue;
 mod slow;
 mod tallies;
 mod tries;
+mod verdicts;
 mod view;
 mod windows;
 mod written;
@@ -56,10 +57,12 @@ pub use self::prepare::{Prepared, Preparer, Task, rehearse};
 use self::slow::Stuck;
 use self::tallies::{Stage, Tallies};
 pub use self::tries::Tries;
-use self::windows::{Source, Windows};
+pub use self::verdicts::Premise;
+use self::verdicts::{Unvouched, Verdict};
+use self::windows::Windows;
 use crate::cost::{Costs, Tier};
 use crate::planted::{self, Bug};
-use crate::protocol::{Downward, Reply, Wishes};
+use crate::protocol::{Downward, Wishes};
 use crate::warm::Lessons;
 
 /// The least time between blocks. Every block costs each node a write, an fsync and several
@@ -118,6 +121,9 @@ pub trait Host {
     fn seal(&mut self, cut: Cut, spent: Vec<Box<Job>>);
     /// Calls [`Leader::confirmed`] once an entry appended after this call has committed.
     fn confirm(&mut self);
+    /// Whether a second record confirms each, of which the blocks are applied. If it must read to tell,
+    /// it calls [`Leader::vouched`] later.
+    fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>>;
 
     fn members(&mut self) -> Vec<NodeId>;
     /// It may be lost.
@@ -139,14 +145,6 @@ pub struct Options {
     /// The committed head, and its time.
     pub head: u64,
     pub head_timestamp_ms: u64,
-}
-
-/// A verdict that rests on state. A deposed leader's state is committed but old, and it would tell
-/// a client "insufficient funds" for a payment that its successor has receipted. So a verdict leaves
-/// only once an entry appended *after* it has committed.
-struct Verdict {
-    source: Source,
-    reply: Reply,
 }
 
 /// A block that is cut and not applied.
@@ -183,6 +181,7 @@ pub struct Leader {
     included_at: Duration,
     /// Verdicts that wait for [`Self::confirmed`].
     confirming: Option<Vec<Verdict>>,
+    unvouched: Unvouched,
     unapplied: VecDeque<Unapplied>,
     wishes: Wishes,
     cut_at: Duration,
@@ -219,6 +218,7 @@ impl Leader {
             verdicts: Vec::new(),
             included_at: Duration::ZERO,
             confirming: None,
+            unvouched: Unvouched::default(),
             unapplied: VecDeque::new(),
             wishes: Wishes { hints, ..Wishes::default() },
             cut_at: now,
@@ -243,7 +243,7 @@ impl Leader {
     /// Whether it has no transaction, owes no verdict, and has all its room back.
     pub fn is_empty(&self) -> bool {
         self.windows.is_empty()
-            && self.verdicts.is_empty()
+            && self.verdicts.len() + self.unvouched.len() == 0
             && self.pending.open_len() == 0
             && !self.pending.is_pinned()
             && self.intake.is_empty()
@@ -277,6 +277,7 @@ impl Leader {
         if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
             self.end_block(host);
         }
+        self.ask_to_vouch(host);
         self.write_to_gateways(host);
         worked
     }
@@ -320,7 +321,7 @@ impl Leader {
         let is_old = |block: &Unapplied| self.now > block.cut_at + UNAPPLIED_AGE_MAX;
         self.unapplied.front().is_some_and(is_old)
             || self.unapplied.iter().map(|block| block.bytes).sum::<usize>() > UNAPPLIED_BYTES_MAX
-            || self.verdicts.len() >= REFUSALS_WAITING_MAX
+            || self.verdicts.len() + self.unvouched.len() >= REFUSALS_WAITING_MAX
     }
 
     /// Cuts the open block. With none coming, a blank entry confirms the verdicts instead.
@@ -351,12 +352,6 @@ impl Leader {
         self.unapplied.push_back(Unapplied { cut_at: self.now, transactions, bytes, verdicts });
         let next = Vec::with_capacity(self.spent.len() * 5 / 4);
         host.seal(cut, std::mem::replace(&mut self.spent, next));
-    }
-
-    fn release(&mut self, verdicts: Vec<Verdict>) {
-        for Verdict { source, reply } in verdicts {
-            self.origins.reply(source, reply);
-        }
     }
 
     /// Sends the replies, and a beacon to every gateway when its time comes or the wishes change.

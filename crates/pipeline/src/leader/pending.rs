@@ -105,6 +105,11 @@ impl Pending {
         self.ring.get(key)
     }
 
+    /// Whether the value that [`Self::get`] gives is a transaction's result.
+    pub fn has_written(&self, key: &Key) -> bool {
+        self.ring.is_written(key)
+    }
+
     #[inline]
     pub fn prefetch(&self, key: &Key) {
         self.ring.prefetch(key);
@@ -117,6 +122,10 @@ impl Pending {
 
     pub fn applied_through(&self) -> u64 {
         self.applied
+    }
+
+    pub fn last_cut(&self) -> u64 {
+        self.number - 1
     }
 
     pub fn open_len(&self) -> usize {

@@ -121,6 +121,10 @@ impl Ring {
         Some(&self.at(self.find(key, self.hash(key), self.len)?).value)
     }
 
+    pub fn is_written(&self, key: &Key) -> bool {
+        self.find(key, self.hash(key), self.len).is_some_and(|it| self.at(it).write.is_some())
+    }
+
     /// The key's entry if it is among the newest `recent`, or else a new one, whose value the
     /// caller must set. Also says whether it is new.
     #[inline]

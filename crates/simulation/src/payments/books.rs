@@ -243,9 +243,7 @@ impl Books {
         self.overloads += u64::from(*refusal == Refusal::Overloaded);
         let transaction = &submission.transaction;
         self.check_untaken(submission)?;
-        if self.has_fault {
-            return Ok(());
-        } else if self.unrefused.is_some() {
+        if self.unrefused.is_some() {
             let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
                 && self.applied.contains(&transaction.hash);
             require(!is_own_nonce, Promise::TrueRefusals, || {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_check::{Groundwork, Reads};
+use forewarn_disk::Priority;
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::Tier;
@@ -17,8 +18,8 @@ use forewarn_pipeline::gateway::{
 };
 use forewarn_pipeline::protocol::{Downward, Hint, Upward};
 use forewarn_pipeline::warm::{Lessons, Order, Surroundings, Warmer, Warmth};
-use forewarn_state::{Simulated, State};
-use forewarn_types::{BlockEnv, NodeId, Position};
+use forewarn_state::{Backing, Confirmation, Simulated, State};
+use forewarn_types::{BlockEnv, Key, NodeId, Position, Value};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -104,6 +105,14 @@ impl Surroundings for Chain<'_> {
     }
 }
 
+/// What a client is told of a key. `None` where a real node would ask its log.
+pub(super) fn confirmed(state: &State<Simulated>, key: Key) -> Option<Value> {
+    state.resident_confirmed(&key).or_else(|| match state.confirm(key, Priority::Query)().ok()? {
+        Confirmation::Agreed(value) | Confirmation::StaleCache(value) => Some(value),
+        Confirmation::Disputed(_) => None,
+    })
+}
+
 impl Station {
     pub fn new(id: NodeId, boot: u64, now_ms: u64, fault: Option<Fault>) -> Self {
         let (mut entries, rot) = (WORKLOAD.state.0.clone(), WORKLOAD.rot());
@@ -112,6 +121,10 @@ impl Station {
         }
         let state =
             Fault::afflict(fault, id, || State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot));
+        if (id, fault) == (Fault::MACHINE, Some(Fault::RottenStore)) {
+            let rot = [WORKLOAD.rot(), WORKLOAD.theft()];
+            state.store().apply(Position::default(), &rot).expect("memory does not fail");
+        }
         let lessons = Lessons::new(Programs::new(&SPEC));
         let warmer = Warmer::new(Tier::Ordinary, &SPEC, &lessons, state.clone());
         Self {
@@ -204,6 +217,15 @@ impl Station {
         }
         self.gateway.end_waits(pipeline_time(now_ms), &mut self.effects);
         std::iter::from_fn(|| self.gateway.take_upward(pipeline_time(now_ms))).collect()
+    }
+
+    /// Clients read `keys`. Only a store that `is_rotten` may leave them without an answer.
+    pub fn check_reads(&self, keys: &[Key], replica: &Replica, is_rotten: bool) -> Checked {
+        keys.iter().try_for_each(|key| {
+            let told = confirmed(&self.state, *key);
+            let is_right = told.as_ref().map_or(is_rotten, |it| *it == replica.value(key));
+            require(is_right, Promise::ExactReads, || format!("{key:?} was read as {told:?}"))
+        })
     }
 
     pub fn hear(&mut self, from: NodeId, message: Downward, now_ms: u64) {

@@ -12,7 +12,9 @@ use forewarn_block::{Alone, Block, Tip};
 use forewarn_evm::Rehearser;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::{Costs, Tier};
-use forewarn_pipeline::leader::{Cut, Host, Job, Leader, Options, Preparer, Task, rehearse};
+use forewarn_pipeline::leader::{
+    Cut, Host, Job, Leader, Options, Premise, Preparer, Task, rehearse,
+};
 use forewarn_pipeline::protocol::{Downward, Upward};
 use forewarn_state::{Simulated, State, Use};
 use forewarn_types::{Key, NodeId, Value, Warming};
@@ -268,6 +270,15 @@ impl Host for Machinery<'_> {
 
     fn confirm(&mut self) {
         self.desk.turn.confirms = true;
+    }
+
+    fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
+        let is_true = |Premise { block, key, value }| {
+            let mut later = self.replica.blocks.iter().skip(block as usize + 1);
+            let old = later.find_map(|block| Some(block.write(&key)?.old.clone()));
+            old.or_else(|| super::station::confirmed(&self.desk.state, key)) == Some(value)
+        };
+        Some(premises.into_iter().map(is_true).collect())
     }
 
     fn members(&mut self) -> Vec<NodeId> {

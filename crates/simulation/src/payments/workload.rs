@@ -59,6 +59,13 @@ impl Workload {
         Write { key, old: self.state.0[&key].clone(), new: Value::slot(U256::from(1000)) }
     }
 
+    /// What such a store has in place of the first sender's money.
+    pub fn theft(&self) -> Write {
+        let key = Key::Account(self.senders[0].address);
+        let new = Value::Account(Account { balance: U256::ONE, ..Account::default() });
+        Write { key, old: self.state.0[&key].clone(), new }
+    }
+
     fn new() -> Self {
         let wallets: Vec<_> = (0..WALLETS).map(Wallet::new).collect();
         let funded = Account { balance: U256::from(5 * COIN_WEI / 2), ..Account::default() };

@@ -34,6 +34,7 @@ storms! {
     no_storm_shows_a_stale_fill: StaleFill;
     no_storm_shows_a_wrong_compiled_path: WrongPath;
     no_storm_shows_a_wrong_store: WrongStore;
+    no_storm_shows_a_store_that_has_gone_wrong_under_its_sums: RottenStore;
     no_storm_shows_a_flipped_bit: FlippedBit;
     no_false_alarm_withdraws_a_block_that_was_shown: FalseAlarms;
 }

@@ -78,6 +78,11 @@ impl Cache {
         self.entries.load(Relaxed) * ENTRY_BYTES + self.large.read().bytes()
     }
 
+    /// Of its entries, when it was made.
+    pub fn capacity_bytes(&self) -> usize {
+        self.sets.len() * WAYS * ENTRY_BYTES
+    }
+
     /// Gives up whole ways until it takes `bytes` less than when it was made, or has only two left.
     pub fn shrink_by(&self, bytes: usize) {
         let way_words = self.sets.len() * Entry::WORDS;

@@ -15,6 +15,7 @@ pub(crate) mod scan;
 pub(crate) mod upkeep;
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::time::{Duration, Instant};
 
 use forewarn_store::Salt;
 use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
@@ -34,6 +35,8 @@ pub(crate) struct Sums {
     /// sum with the entries that it covers.
     sums: Box<[AtomicU64]>,
     complete: AtomicBool,
+    /// If they are from a file, when they should be complete.
+    due: Option<Instant>,
     /// They were given a wrong old value, and prove nothing any more.
     condemned: AtomicBool,
     urgency: AtomicU8,
@@ -60,6 +63,7 @@ impl Sums {
             bits,
             sums: on_huge_pages(1 << bits, || AtomicU64::new(0)),
             complete: AtomicBool::new(false),
+            due: None,
             condemned: AtomicBool::new(false),
             urgency: AtomicU8::new(Urgency::Someday as u8),
             outgrown_at: 0.into(),
@@ -86,6 +90,13 @@ impl Sums {
 
     pub fn is_complete(&self) -> bool {
         self.complete.load(Ordering::Acquire) && !self.is_condemned()
+    }
+
+    /// Waits for sums that lack only the last few blocks before the opening.
+    pub fn await_if_due(&self) {
+        while !self.is_complete() && self.due.is_some_and(|due| Instant::now() < due) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
 
     pub fn condemn(&self) {
@@ -160,7 +171,12 @@ impl Sums {
         if forewarn_types::planted("trusted-witness") {
             return true;
         }
-        self.sums[bucket.number as usize].load(Ordering::Relaxed) == sum
+        self.of(bucket) == sum
+    }
+
+    #[inline]
+    pub fn of(&self, bucket: Bucket) -> u64 {
+        self.sums[bucket.number as usize].load(Ordering::Relaxed)
     }
 
     /// What each token adds to its bucket's sum.

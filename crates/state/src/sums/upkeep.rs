@@ -29,6 +29,8 @@ const BUCKET_BYTES_MAX: u64 = 6 << 10;
 const THREADS: usize = 4;
 /// Saved sums that need more blocks than this from the log take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
+/// For so long after a start, a read that needs the sums waits for saved ones to be moved.
+const GAP_TIME: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LOOK_FOR_COMMIT_EVERY: Duration = Duration::from_millis(10);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -110,7 +112,9 @@ pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<
     let upkeep =
         Upkeep { disk, changes, file, history, bytes_max, opened_at: store.position().block };
     let (sums, opening) = match upkeep.load(store, bits, bits_max) {
-        Ok((sums, saved)) => (sums, Opening::Saved(saved)),
+        Ok((sums, saved)) => {
+            (Sums { due: Some(Instant::now() + GAP_TIME), ..sums }, Opening::Saved(saved))
+        }
         Err(error) => {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, file = %upkeep.file.display(), "not using the saved sums");

@@ -1,0 +1,141 @@
+//! Reads whose value no other machine will check, such as a client's. Each needs a second record on this
+//! node that agrees with the cache or the store.
+//!
+//! | Second record | Covers | Costs |
+//! |---|---|---|
+//! | [`Checksums`] | Keys that were lately written or confirmed | One line of memory |
+//! | The sums | Every account and slot, once they are complete | A read of the key's bucket |
+//! | The key itself | Code | Its hash |
+//!
+//! Records may disagree only because a block was being applied. So a disagreement counts only if it is
+//! still there between two blocks.
+
+mod checksums;
+
+use std::sync::mpsc::{Receiver, sync_channel};
+
+use alloy_primitives::keccak256;
+use forewarn_disk::Priority;
+use forewarn_store::Store;
+use forewarn_types::{Bucket, Key, Value};
+
+pub(crate) use self::checksums::Checksums;
+use crate::witnesses::Tokens;
+use crate::{Backing, Result, State, Usage, Use};
+
+/// What this node's records say of a key. Each has the store's value.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// No record contradicts it.
+    Agreed(Value),
+    /// Only the cache does.
+    StaleCache(Value),
+    /// The second record does. That may be the wrong one, or the fault may lie with another key of the bucket.
+    Disputed(Value),
+}
+
+/// A store whose reads see the state at their start, and end on another thread.
+pub trait Buckets: Backing {
+    /// The entries of the key's `bucket`, or without one the key alone.
+    fn entries(&self, key: Key, bucket: Option<Bucket>, priority: Priority) -> Entries;
+}
+
+pub(crate) type Entries = Receiver<Result<Vec<(Key, Value)>>>;
+
+impl Buckets for Store {
+    fn entries(&self, key: Key, bucket: Option<Bucket>, priority: Priority) -> Entries {
+        let (sender, entries) = sync_channel(1);
+        if let Some(Bucket { bits, number }) = bucket {
+            self.bucket(number.into(), bits, priority, move |found| drop(sender.send(found)));
+        } else {
+            let done = move |value: Result<_>| drop(sender.send(value.map(|it| vec![(key, it)])));
+            self.get(&key, priority, done.clone()).into_iter().map(Ok).for_each(done);
+        }
+        entries
+    }
+}
+
+impl<B: Buckets> State<B> {
+    /// The value, if memory holds it and confirms it. Never starts or waits for a read.
+    pub fn resident_confirmed(&self, key: &Key) -> Option<Value> {
+        let (cache, checksums) = (&self.0.cache, &self.0.checksums);
+        let name = cache.namer.name(key);
+        checksums.prefetch(&[name]);
+        let cached = cache.get(name, Use::Speculative, &mut Usage::default(), None);
+        let value = cached.ok().or_else(|| self.0.shelf.get(key))?;
+        (checksums.get(name).checksum == Some(checksums.of(&value))).then_some(value)
+    }
+
+    /// Starts to compare all records of a key. The result waits for the disk. It leaves the cache as it is.
+    pub fn confirm(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
+        self.0.sums.as_ref().map(|sums| sums.read().clone()).inspect(|sums| sums.await_if_due());
+        let first = self.compare(key, priority);
+        move || match first()? {
+            agreed @ Confirmation::Agreed(_) => Ok(agreed),
+            _ => {
+                let between_blocks = self.0.applying.lock();
+                let second = self.compare(key, priority);
+                drop(between_blocks);
+                second()
+            }
+        }
+    }
+
+    /// Every record is as of this call.
+    fn compare(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
+        let checksums = &self.0.checksums;
+        let known = checksums.get(self.0.cache.namer.name(&key));
+        let cached = self.resident(&key, Use::Speculative);
+        let stored = self.stored(key, known.checksum.is_none(), priority);
+        move || {
+            let (value, is_disputed) = stored()?;
+            Ok(match cached {
+                _ if is_disputed || known.checksum.is_some_and(|it| it != checksums.of(&value)) => {
+                    Confirmation::Disputed(value)
+                }
+                Some(cached) if cached != value => Confirmation::StaleCache(value),
+                Some(_) => {
+                    checksums.offer(known, &value);
+                    Confirmation::Agreed(value)
+                }
+                None => Confirmation::Agreed(value),
+            })
+        }
+    }
+
+    /// The store's value, and whether its hash or the sums contradict it, all as of this call.
+    fn stored(
+        &self,
+        key: Key,
+        needs_sums: bool,
+        priority: Priority,
+    ) -> impl FnOnce() -> Result<(Value, bool)> {
+        let sums = needs_sums.then(|| self.bucket_bits().and(self.complete_sums())).flatten();
+        let bucket = sums.as_ref().and_then(|sums| sums.bucket(&key));
+        let expected = sums.zip(bucket).map(|(sums, bucket)| (sums.of(bucket), sums));
+        let entries = self.store().entries(key, bucket, priority);
+        move || {
+            let entries = entries.recv().map_err(std::io::Error::other)??;
+            let value = entries.iter().find(|it| it.0 == key).map(|it| it.1.clone());
+            let is_disputed = match (key, &value, expected) {
+                (Key::Code(hash), Some(Value::Code(code)), _) => {
+                    keccak256(code.original_byte_slice()) != hash
+                }
+                (.., Some((expected, sums))) => {
+                    let mut tokens = Tokens::with_capacity(entries.len());
+                    entries.iter().for_each(|(key, value)| tokens.push(sums.salt(), key, value));
+                    let terms = sums.terms([&*tokens.finish()]);
+                    terms.into_iter().fold(0, u64::wrapping_add) != expected
+                }
+                _ => false,
+            };
+            Ok((value.unwrap_or_default(), is_disputed))
+        }
+    }
+
+    /// Changes the key's entry in the cache, if it has one, as a stale fill or a flipped bit would.
+    #[cfg(feature = "planted-bugs")]
+    pub fn spoil_cache(&self, key: &Key, value: &Value) {
+        self.0.cache.write(self.0.cache.namer.name(key), value);
+    }
+}
