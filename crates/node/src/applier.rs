@@ -59,6 +59,20 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     Ok(())
 }
 
+impl Replica {
+    /// Whether blocks from before a forced start still wait for a ruling. They may have been shown.
+    pub fn holds_doubtful_blocks(&self) -> bool {
+        self.ledger.position().index < self.serves_from.load(Ordering::Relaxed)
+    }
+
+    /// The log's shape is too costly to ask on each request.
+    fn note_last_break(&self) -> u64 {
+        let index = self.log.shape().last_break();
+        self.serves_from.store(index, Ordering::Relaxed);
+        index
+    }
+}
+
 /// `rest` is what only the applier needs.
 struct Wiring<'a, Rest> {
     replica: &'a Replica,
@@ -109,13 +123,12 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn take_office(&mut self, term: u64, held: Vec<Option<Arc<Block>>>) {
-        let Replica { ledger, log, auditor, replication, .. } = self.replica;
-        let (applied, last_break) = (ledger.position(), log.shape().last_break());
-        if last_break > 1 {
+        let Replica { ledger, auditor, replication, .. } = self.replica;
+        if self.replica.note_last_break() > 1 {
             // This store may be all that is left of that pass.
-            replication.pass(term, applied.block);
+            replication.pass(term, ledger.position().block);
         }
-        auditor.take_office(term, held, applied.index < last_break);
+        auditor.take_office(term, held, self.replica.holds_doubtful_blocks());
     }
 
     fn apply(&mut self, entry: &Entry, block: Option<&Arc<Block>>) -> Result<()> {
@@ -202,7 +215,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
-        self.replica.serves_from.store(log.shape().last_break(), Ordering::Relaxed);
+        self.replica.note_last_break();
         self.replica.auditor.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");

@@ -31,7 +31,7 @@ impl Node {
             .map(AsRef::as_ref)
             .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
             .filter(|replica| replica.auditor.is_informed() && !replica.auditor.is_damaged())
-            .filter(|it| it.serves_from.load(Ordering::Relaxed) <= it.ledger.position().index)
+            .filter(|it| !it.holds_doubtful_blocks())
     }
 }
 
@@ -53,8 +53,8 @@ impl Backend for Node {
         };
         let (consensus, position) = (replica.replication.status(), replica.ledger.position());
         // It serves nobody until `clear-halt`, which must find it.
-        let holds_wrong_block = replica.auditor.wrong_block().is_some()
-            && position.index < replica.serves_from.load(Ordering::Relaxed);
+        let holds_wrong_block =
+            replica.auditor.wrong_block().is_some() && replica.holds_doubtful_blocks();
         let role = match consensus.role {
             forewarn_replication::Role::Leader if holds_wrong_block => Role::Leader,
             _ if self.serving().is_none() => Role::Recovering,
@@ -78,11 +78,7 @@ impl Backend for Node {
             cluster_version,
             term: consensus.term,
             leader: consensus.leader,
-            // In blocks, each of which is followed by its pass.
-            lag: (consensus
-                .heard_committed
-                .saturating_sub(position.index + replica.replication.held()))
-            .div_ceil(2),
+            lag: replica.replication.lag(position.block, consensus.heard_committed),
             is_starved: replica.vitals.is_relieved(),
             is_unlinked: consensus
                 .leader

@@ -165,9 +165,9 @@ impl Replication {
         self.driver.state.lock().core.status()
     }
 
-    /// See [`apply::Mailbox::held`].
-    pub fn held(&self) -> u64 {
-        self.driver.state.lock().mailbox.held()
+    /// See [`apply::Mailbox::lag`].
+    pub fn lag(&self, head: u64, commit: u64) -> u64 {
+        self.driver.state.lock().mailbox.lag(head, commit)
     }
 
     /// See [`Core::register`].

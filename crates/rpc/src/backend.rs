@@ -111,7 +111,7 @@ pub struct Status {
     pub cluster_version: u32,
     pub term: u64,
     pub leader: Option<NodeId>,
-    /// Log entries that this node knows to be committed and has not applied yet.
+    /// Blocks that this node knows to be committed and checked, and has not applied yet.
     pub lag: u64,
     /// What is wrong, and needs an operator.
     #[serde(default)]

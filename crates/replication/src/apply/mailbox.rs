@@ -79,6 +79,10 @@ pub struct Mailbox<D> {
     /// Applied, or held.
     taken: u64,
     escrow: Escrow,
+    /// The last block whose pass is known to be committed.
+    passed: u64,
+    /// The index and the last block of each pass that may not be. The leader's window bounds them.
+    passes: VecDeque<(u64, u64)>,
     /// The last entry that the herald has had as each kind of news.
     foreseen: u64,
     proclaimed: u64,
@@ -110,6 +114,8 @@ impl<D> Mailbox<D> {
             delivered: applied,
             taken: applied,
             escrow: Escrow::default(),
+            passed: 0,
+            passes: VecDeque::new(),
             heralds_escrow: Escrow::default(),
             untold: VecDeque::new(),
             deferred: VecDeque::new(),
@@ -125,7 +131,10 @@ impl<D> Mailbox<D> {
 
     pub fn hear(&mut self, event: &consensus::Event) {
         let notice = match *event {
-            consensus::Event::Decided(index) => return self.decided = index,
+            consensus::Event::Decided(index) => {
+                self.decided = index;
+                return self.commit_passes(index);
+            }
             consensus::Event::Committed(index) => return self.commit(index),
             consensus::Event::MembersChanged(_) => return,
             consensus::Event::Leading { term } => {
@@ -156,9 +165,12 @@ impl<D> Mailbox<D> {
         match write {
             LogWrite::Append(entries) => {
                 self.appended = entries.last().map_or(self.appended, |last| last.id.index);
+                let pass = |entry: &Entry| Some((entry.id.index, Escrow::passed_by(entry)?));
+                self.passes.extend(entries.iter().filter_map(pass));
             }
             LogWrite::TruncateAfter(index) => {
                 (self.appended, self.foreseen) = (*index, self.foreseen.min(*index));
+                self.passes.retain(|(at, _)| at <= index);
             }
             LogWrite::Term(_) | LogWrite::Copied => {}
         }
@@ -190,9 +202,11 @@ impl<D> Mailbox<D> {
         self.taken
     }
 
-    /// The entries that are committed, and wait only for a check.
-    pub fn held(&self) -> u64 {
-        self.fetched - self.delivered
+    /// The blocks after `head` that are committed and passed, if the entries up to `commit` are committed.
+    /// Each of those that has not come here yet may be a block, and counts as one.
+    pub fn lag(&self, head: u64, commit: u64) -> u64 {
+        let seen = self.decided.max(self.committed).min(self.appended).max(self.fetched);
+        self.passed.saturating_sub(head) + commit.saturating_sub(seen)
     }
 
     /// The last entry that has been delivered.
@@ -295,8 +309,15 @@ impl<D> Mailbox<D> {
         None
     }
 
+    fn commit_passes(&mut self, index: u64) {
+        while let Some((_, block)) = self.passes.pop_front_if(|(at, _)| *at <= index) {
+            self.passed = self.passed.max(block);
+        }
+    }
+
     fn commit(&mut self, index: u64) {
         self.committed = index;
+        self.commit_passes(index);
         while let Some((at, done)) = self.unconfirmed.pop_front_if(|(at, _)| *at <= index) {
             self.notices.push_back((at, Notice::OnceApplied(Due::Confirmed(done))));
         }
