@@ -28,12 +28,18 @@ pub(crate) fn read(
 
 /// For a node that has just caught up.
 pub(crate) fn keep(record: Arc<NodeRecord>, log: LogReader, ledger: Ledger) -> io::Result<()> {
+    let copied = record.clone();
     let write = move || {
         let (applied, shape) = (ledger.position().index, log.shape());
         record.write(Moment::now().steady_ms, shape.id_at(applied), shape.voters())
     };
-    // A failure is met again, and reported, below.
-    let _ = write();
+    // The second syncs, after which no cold start counts this node as away. A failure is met again, and reported, below.
+    let _ = write().and_then(|()| write());
+    repeat("remembered", write)?;
+    repeat("remembered-copy", move || copied.copy())
+}
+
+fn repeat(name: &str, write: impl Fn() -> Result<()> + Send + 'static) -> io::Result<()> {
     let keep = move || {
         Niceness::Upkeep.set();
         let mut has_warned = false;
@@ -46,5 +52,5 @@ pub(crate) fn keep(record: Arc<NodeRecord>, log: LogReader, ledger: Ledger) -> i
             thread::sleep(Duration::from_millis(NodeRecord::INTERVAL_MS));
         }
     };
-    thread::Builder::new().name("remembered".into()).spawn(keep).map(drop)
+    thread::Builder::new().name(name.into()).spawn(keep).map(drop)
 }

@@ -83,6 +83,9 @@ struct State {
     missed: BTreeSet<NodeId>,
     /// What this node had applied at each recent write, with its time.
     recent: VecDeque<(u64, LogId)>,
+    /// The last write, until it is copied to the system's disk.
+    uncopied: Option<Past>,
+    synced_in_copy: Option<LogId>,
 }
 
 impl NodeRecord {
@@ -147,20 +150,19 @@ impl NodeRecord {
     /// forced to give up. The first call syncs only the name, and must come before the node serves, so that no
     /// copy of its folder lacks the file.
     pub fn write(&self, now_ms: u64, applied: LogId, members: &Members) -> Result<()> {
-        let Place { id, path, runtime_path, system_path, cluster } = &self.place;
+        let Place { id, path, runtime_path, cluster, .. } = &self.place;
         let (past, is_settling, syncs) = self.state.lock().advance(now_ms, *id, applied, members);
+        self.state.lock().uncopied = Some(past.clone());
         let text = |ns| {
             Note { past: past.clone(), birth: Some(Birth { ns, is_settling }) }.encode(cluster)
         };
         let open = |path| self.disk.overwrite(path, Priority::Background);
         let kept =
             runtime_path.iter().try_for_each(|it| open(it)?.write_all_at(text(0).as_bytes(), 0));
-        // First, so that no power cut leaves in it an entry that the node's own has durably given up.
-        let copied = system_path.iter().try_for_each(|path| {
-            let file = open(path)?;
-            file.write_all_at(text(0).as_bytes(), 0)?;
-            if syncs { file.sync() } else { Ok(()) }
-        });
+        // A forced start gave up what the copy may name, and no power cut may bring that back.
+        if applied < self.past.remembered && self.state.lock().synced_in_copy.is_none() {
+            let _ = self.copy();
+        }
         // A write to part of a bad sector fails too, and every later start would count as emptied.
         if self.is_unread && !self.state.lock().is_named {
             self.disk.replace(path, text(0).as_bytes())?;
@@ -181,7 +183,24 @@ impl NodeRecord {
             file.sync()?;
             self.state.lock().told.noted = applied;
         }
-        Ok(kept.and(copied)?)
+        Ok(kept?)
+    }
+
+    /// Brings the copy on the system's disk up to the last write, and to its last sync. It needs a thread of
+    /// its own: the node goes on giving receipts while that disk hangs, and must go on recording them.
+    pub fn copy(&self) -> Result<()> {
+        let (past, noted, synced) = {
+            let mut state = self.state.lock();
+            (state.uncopied.take(), state.told.noted, state.synced_in_copy)
+        };
+        let (Some(path), Some(past)) = (&self.place.system_path, past) else { return Ok(()) };
+        let file = self.disk.overwrite(path, Priority::Background)?;
+        file.write_all_at(Note { past, birth: None }.encode(&self.place.cluster).as_bytes(), 0)?;
+        if Some(noted) != synced {
+            file.sync()?;
+            self.state.lock().synced_in_copy = Some(noted);
+        }
+        Ok(())
     }
 }
 

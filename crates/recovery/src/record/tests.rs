@@ -161,11 +161,15 @@ fn read_with_copy(memory: &Memory) -> NodeRecord {
     NodeRecord::read(memory.disk(), place).unwrap()
 }
 
+fn write_and_copy(record: &NodeRecord, now_ms: u64, applied: LogId) -> Result<()> {
+    record.write(now_ms, applied, &members()).and(record.copy())
+}
+
 fn synced_with_copy(seed: u64) -> Memory {
     let memory = with_file(seed, b"");
     memory.disk().replace(SYSTEM_PATH, b"").unwrap();
     let record = read_with_copy(&memory);
-    (0..2).for_each(|now_ms| record.write(now_ms, ID, &members()).unwrap());
+    (0..2).for_each(|now_ms| write_and_copy(&record, now_ms, ID).unwrap());
     memory
 }
 
@@ -193,7 +197,7 @@ fn a_copy_on_the_systems_disk_that_is_damaged_or_unreadable_changes_nothing() {
         let record = read_with_copy(&memory);
         assert_eq!((record.past.remembered, record.is_unread), (ID, false));
         let later = LogId { index: 99, ..ID };
-        (0..2).for_each(|now_ms| drop(record.write(now_ms, later, &members())));
+        (0..2).for_each(|now_ms| drop(write_and_copy(&record, now_ms, later)));
         assert_eq!(record.told().noted, later);
     }
 }
