@@ -22,6 +22,9 @@ use crate::router::Term;
 use crate::standby::Standby;
 use crate::{Node, workers};
 
+/// A founder catches up sooner, while the first block is at hand.
+const SHORT_CHAIN_BLOCKS: u64 = 256;
+
 /// Opens the node's data, and follows the cluster until replication stops.
 pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     if node.is_removed() {
@@ -216,6 +219,14 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         crate::settled::resume(path, ledger.clone(), router.clone(), is_restarting)?;
         self.replica.note_last_break();
+        let began_ms = match self.head() {
+            0 => Some(self.replica.timekeeper.latest_time_ms()),
+            1..SHORT_CHAIN_BLOCKS => {
+                ledger.block(1).ok().flatten().map(|it| it.timestamp_ms)
+            }
+            _ => None,
+        };
+        began_ms.into_iter().for_each(|it| _ = self.replica.chain_began_ms.set(it));
         self.replica.auditor.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");

@@ -137,6 +137,12 @@ impl Backend for Node {
 
     fn fills_file(&self) -> Option<PathBuf> {
         machine::file(machine::MEMORY, "fills", &self.authority, self.config.id)
+            .or_else(|| machine::process_file("fills").ok())
+    }
+
+    fn chain_age(&self) -> Option<Duration> {
+        let began_ms = *self.replica.get()?.chain_began_ms.get()?;
+        Some(Duration::from_millis(self.latest_time_ms().saturating_sub(began_ms)))
     }
 
     fn has_peer(&self, id: NodeId) -> bool {

@@ -1,9 +1,11 @@
 //! Files that stay with the machine, and not with the node's volumes, in folders that the supervisor names.
 
-use std::env;
-use std::path::PathBuf;
+use std::os::fd::IntoRawFd;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
 
 use forewarn_types::{NodeId, certificate_stamp};
+use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Lasts until a reboot.
 pub(crate) const MEMORY: &str = "RUNTIME_DIRECTORY";
@@ -13,4 +15,15 @@ pub(crate) const DISK: &str = "CACHE_DIRECTORY";
 pub(crate) fn file(variable: &str, name: &str, authority: &str, id: NodeId) -> Option<PathBuf> {
     let dir = env::split_paths(&env::var_os(variable)?).next().filter(|it| it.is_absolute())?;
     Some(dir.join(format!("{name}-{}-{id}", certificate_stamp(authority.as_bytes()))))
+}
+
+/// A file in memory that lasts as long as the process, through restarts in place.
+pub(crate) fn process_file(name: &str) -> io::Result<PathBuf> {
+    let (open, target) = (Path::new("/proc/self/fd"), format!("/memfd:{name} (deleted)"));
+    let is_inherited =
+        |path: &PathBuf| fs::read_link(path).is_ok_and(|it| it == Path::new(&target));
+    match open.read_dir()?.flatten().map(|it| it.path()).find(is_inherited) {
+        Some(path) => Ok(path),
+        None => Ok(open.join(memfd_create(name, MemfdFlags::empty())?.into_raw_fd().to_string())),
+    }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Replica {
     pub caught_up: AtomicBool,
     /// Nor until it has this entry. Blocks that are held before it may have been shown, and lost their pass.
     pub serves_from: AtomicU64,
+    /// The first block's time, if the chain was short when this node caught up.
+    pub chain_began_ms: std::sync::OnceLock<u64>,
     /// The fault that the applier is waiting out.
     pub stuck_on: Mutex<Option<Alarm>>,
     /// A block, and the lattice that a majority's scans gave after it, against its state root.
@@ -144,6 +146,7 @@ impl Replica {
                 donor,
                 caught_up: false.into(),
                 serves_from: 0.into(),
+                chain_began_ms: Default::default(),
                 stuck_on: Mutex::default(),
                 correction: Mutex::default(),
             },

@@ -82,6 +82,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// The time since the first block, before which nothing was filled in. `None` stands for any long time.
+    fn chain_age(&self) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
     /// Keeps the filters of a server that has stopped, for the node's next run. May block.
     fn leave_filters(&self, _filters: &[u8]) {}
 

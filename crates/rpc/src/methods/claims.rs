@@ -3,6 +3,8 @@
 //! The leader picks one of the calls that want the same transaction. The others must then note that claim, a
 //! majority of them with no objection, so that it outlasts the leader and the restart of any minority.
 //! Each node also [keeps](kept) its claims until its machine reboots. A claim may be noted twice.
+//!
+//! A node that may have forgotten a live claim notes none, until that one would have ended.
 
 mod kept;
 
@@ -11,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::time::Duration;
 
-use forewarn_types::NodeId;
+use forewarn_types::{Moment, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -38,7 +40,7 @@ pub(super) const LIFETIME: Duration = Duration::from_secs(10);
 const CLAIMS_MAX: usize = 450_000;
 /// How long one leader is asked, before the node looks for another.
 const LEADER_WAIT: Duration = Duration::from_secs(1);
-const LEADERLESS_PAUSE: Duration = Duration::from_millis(50);
+const PAUSE: Duration = Duration::from_millis(50);
 
 /// One call that wants a transaction.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub(super) struct Claimant {
 
 pub(crate) struct Claims {
     noted: Mutex<Noted>,
+    /// It has all that this node has noted since then, by the steady clock.
+    since_ms: u64,
     /// Questions in flight. Half of the relay is left to the filters.
     asking: Semaphore,
 }
@@ -77,8 +81,9 @@ impl Noted {
 
 impl Claims {
     pub fn new(file: Option<&Path>) -> Self {
-        let noted = file.map(Noted::read).unwrap_or_default().into();
-        Self { noted, asking: Semaphore::new(relay::CALLS_MAX / 2) }
+        let noted = file.map(Noted::read).unwrap_or_default();
+        let since_ms = noted.kept.as_ref().map_or(Moment::now().steady_ms, |it| it.since_ms);
+        Self { noted: noted.into(), since_ms, asking: Semaphore::new(relay::CALLS_MAX / 2) }
     }
 
     /// False if another call has the transaction.
@@ -104,8 +109,9 @@ impl Claims {
             Entry::Vacant(holder) => {
                 holder.insert(claimant);
                 oldest_first.push_back((now, digest));
-                if let Some(kept) = kept {
-                    kept.push(digest, claimant.ticket);
+                if let Some(Err(error)) = kept.as_mut().map(|it| it.push(digest, claimant.ticket)) {
+                    tracing::warn!("cannot keep fills for this node's next run: {error}");
+                    *kept = None;
                 }
                 Ok(true)
             }
@@ -113,10 +119,19 @@ impl Claims {
     }
 }
 
+/// Whether this node has every live fill that any run of it has noted.
+pub(super) fn are_complete(api: &Api) -> bool {
+    let known = Duration::from_millis(Moment::now().steady_ms - api.claims.since_ms);
+    known > LIFETIME || api.backend.chain_age().is_some_and(|age| age <= known)
+}
+
 /// Whether the cluster gives the transaction to this call. It gives it to no other for [`LIFETIME`].
 pub(super) async fn claim(api: &Api, digest: u64, claimant: Claimant) -> Result<bool> {
     let ask = async |node: NodeId, wait| {
         if node == api.id {
+            while !are_complete(api) {
+                sleep(PAUSE).await;
+            }
             return Some(api.claims.note(digest, claimant));
         }
         let answer = api.relay.insist(node, NOTE, (digest, claimant), wait).await?;
@@ -133,7 +148,7 @@ pub(super) async fn claim(api: &Api, digest: u64, claimant: Claimant) -> Result<
                     Some(false) => return Ok(false),
                     None => {}
                 },
-                None => sleep(LEADERLESS_PAUSE).await,
+                None => sleep(PAUSE).await,
             }
         };
         let mut answers = FuturesUnordered::new();
@@ -155,6 +170,9 @@ pub(super) async fn claim(api: &Api, digest: u64, claimant: Claimant) -> Result<
 
 pub(super) fn note(api: &Api, params: &Params) -> Result<Json> {
     let (Plain(digest), Plain(claimant)) = (params.required(0)?, params.required(1)?);
+    if !are_complete(api) {
+        return Err(Error::unavailable("the node has lost its recent fills"));
+    }
     api.claims.note(digest, claimant).map(Json::of)
 }
 

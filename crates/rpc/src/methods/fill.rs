@@ -160,7 +160,7 @@ async fn fill_for(
     // A payer's own code may spend nearly all of its funds, once the gas has been bought.
     let has_code =
         sender.has_code() || call.authorization_list.as_ref().is_some_and(|it| !it.is_empty());
-    let residue = Residue::of(api.id, api.backend.members());
+    let residue = api.marks.residue(api.id, api.backend.members(), claims::are_complete(api));
     let claimant = Claimant { ticket: rand::random(), attempt: request.attempt };
     (call.to, call.nonce, call.chain_id) = (Some(to), Some(nonce), Some(spec.chain_id));
     for tried in 1..=TRIES_MAX {
@@ -246,7 +246,7 @@ impl Room {
         let varied = |spread, is_charged, terms: &dyn Fn(u128) -> Terms| {
             let mark = if is_charged { mark.lowest_first() } else { mark };
             let terms = terms(mark.within(spread, residue));
-            Varied { terms, spread, is_private: mark.is_private(spread) }
+            Varied { terms, spread, is_private: mark.is_private(spread, residue) }
         };
         if prices.max(gases) < self.tip_spread.min(STRIDE * STRIDE) {
             varied(self.tip_spread, true, &|more| (gas, price, tip + more))

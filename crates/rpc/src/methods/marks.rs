@@ -1,4 +1,7 @@
 //! What makes equal payments differ when they are filled in: a count for each payment, and the node's residue.
+//!
+//! Numbers up to [`SHARED`] may be any node's, and so are claimed. Higher ones are *private*: only the node
+//! with their residue gives them.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -6,6 +9,9 @@ use std::mem::take;
 
 use forewarn_types::NodeId;
 use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::claims::LIFETIME;
 
 /// A payment is remembered until at least so many others have been filled in.
 const PAYMENTS_KEPT: usize = 28_000;
@@ -13,12 +19,17 @@ const PAYMENTS_KEPT: usize = 28_000;
 pub(super) const STRIDE: u128 = 16;
 /// With this many numbers, a node keeps to its own.
 pub(super) const WIDE: u128 = 1 << 16;
+const SHARED: u128 = WIDE / 8;
+/// The most members. It is fixed, so that a cluster's growth gives no node another's numbers.
+const PRIVATE_STRIDE: u128 = 2 * STRIDE;
 
 #[derive(Default)]
 pub(crate) struct Marks {
     hasher: RandomState,
     /// The newer and the older. Two payments that share a key only make each other skip numbers.
     kept: Mutex<[HashMap<u32, Mark>; 2]>,
+    /// The private residue at the last fill, and since when it has been that.
+    tenure: Mutex<Option<(u128, Instant)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,6 +46,8 @@ pub(super) struct Mark {
 pub(super) struct Residue {
     own: u128,
     stride: u128,
+    /// In [`PRIVATE_STRIDE`]. `None` while a live fill that this node does not know of may have it.
+    private: Option<u128>,
 }
 
 impl Residue {
@@ -43,16 +56,32 @@ impl Residue {
         let stride = STRIDE.max(members.len().next_power_of_two() as u128);
         members.retain(|&member| member < node);
         members.sort_unstable();
-        let mut taken = Vec::new();
-        for id in members.into_iter().chain([node]).map(u128::from) {
-            let free = (id..id + stride).map(|at| at % stride).find(|at| !taken.contains(at));
-            taken.push(free.unwrap_or(id % stride));
-        }
-        Self { own: taken[taken.len() - 1], stride }
+        let within = |stride| {
+            let mut taken = Vec::new();
+            for id in members.iter().chain([&node]).map(|&id| u128::from(id)) {
+                let mut residues = (id..id + stride).map(|at| at % stride);
+                taken.push(residues.find(|&at| !taken.contains(&Some(at))));
+            }
+            taken.pop().flatten()
+        };
+        let own = within(stride).unwrap_or(u128::from(node) % stride);
+        Self { own, stride, private: within(PRIVATE_STRIDE) }
     }
 }
 
 impl Marks {
+    /// It has no private numbers unless the node `knows_own` fills, and no other node can lately have had them.
+    pub(super) fn residue(&self, node: NodeId, members: Vec<NodeId>, knows_own: bool) -> Residue {
+        let residue = Residue::of(node, members);
+        let is_settled = |&own: &u128| {
+            let mut tenure = self.tenure.lock();
+            tenure.take_if(|it| it.0 != own);
+            // No id is used twice, and older members choose first.
+            own == node.into() || tenure.get_or_insert((own, Instant::now())).1.elapsed() > LIFETIME
+        };
+        Residue { private: residue.private.filter(is_settled).filter(|_| knows_own), ..residue }
+    }
+
     pub(super) fn next(&self, payment: impl Hash) -> Mark {
         let key = self.hasher.hash_one(payment) as u32;
         let [newer, older] = &mut *self.kept.lock();
@@ -73,20 +102,23 @@ impl Mark {
         Self { start: None, ..self }
     }
 
-    /// Whether no other node gives its number, and another run of this one only by a rare chance.
-    pub fn is_private(self, spread: u128) -> bool {
-        self.start.is_some() && spread >= WIDE
+    /// Whether no other node gives its number.
+    pub fn is_private(self, spread: u128, residue: Residue) -> bool {
+        self.start.is_some() && spread >= WIDE && residue.private.is_some()
     }
 
     /// A number below `spread`, or else zero. A node gives all that it may before any twice.
     pub fn within(self, spread: u128, residue: Residue) -> u128 {
+        let nth = u128::from(self.start.unwrap_or(0)) + u128::from(self.count);
+        if let Some(own) = residue.private.filter(|_| self.is_private(spread, residue)) {
+            return SHARED + nth % ((spread - SHARED) / PRIVATE_STRIDE) * PRIVATE_STRIDE + own;
+        }
+        let spread = spread.min(SHARED);
         let stride = spread.clamp(1, residue.stride);
         let (strides, count) = ((spread / stride).max(1), u128::from(self.count));
-        let laps = if self.is_private(spread) { 0 } else { count / strides };
-        let residue = (residue.own + laps) % stride;
+        let residue = (residue.own + count / strides) % stride;
         // Zero comes last, since a library that gets no answer signs just that.
-        ((u128::from(self.start.unwrap_or(0)) + count) % strides * stride + residue + 1)
-            % (strides * stride)
+        (nth % strides * stride + residue + 1) % (strides * stride)
     }
 }
 
@@ -111,6 +143,22 @@ mod tests {
         assert_eq!(numbers(1_000, 1, 992), HashSet::from_iter(0..992));
         assert_eq!(numbers(8, 1, 8), HashSet::from_iter(0..8));
         assert_eq!(numbers(0, 2, 2), HashSet::from([0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_gives_no_private_number_that_it_has_forgotten_or_another_has_just_had() {
+        let numbers = |marks: &Marks, node, members: &[NodeId], knows_own| {
+            let residue = marks.residue(node, members.to_vec(), knows_own);
+            HashSet::<u128>::from_iter((0..SHARED).map(|_| marks.next("a").within(WIDE, residue)))
+        };
+        let (founder, heir) = (Marks::default(), Marks::default());
+        let given = numbers(&founder, 1, &[0, 1, 33], true);
+        assert!(given.is_disjoint(&numbers(&founder, 1, &[0, 1, 33], false)));
+        for members in [&[0, 1, 33][..], &[0, 1, 33], &[0, 33]] {
+            assert!(given.is_disjoint(&numbers(&heir, 33, members, true)));
+            tokio::time::sleep(2 * LIFETIME).await;
+        }
+        assert_eq!(numbers(&heir, 33, &[0, 33], true), given);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! A node's claims, in a file in memory that outlasts its process.
 //!
-//! The file is a ring with a slot for each claim that can be live. A slot is four little-endian words: a
-//! serial number, the milliseconds since the machine booted, the digest and the ticket. Any bytes are a valid
-//! ring, so damage only loses claims.
+//! The file has little-endian words, and its times are milliseconds since the machine booted. First is the time
+//! since which it has every claim. Then comes a ring with a slot for each claim that can be live: a serial
+//! number, the time, the digest and the ticket.
 
 use std::cmp::Reverse;
 use std::fs::File;
@@ -15,13 +15,14 @@ use forewarn_types::Moment;
 
 use super::{CLAIMS_MAX, LIFETIME};
 
+const HEADER_BYTES: u64 = 8;
 const SLOT_BYTES: u64 = 32;
 const SLOTS: u64 = CLAIMS_MAX as u64;
 
 pub(super) struct Kept {
     file: File,
     serial: u64,
-    has_warned: bool,
+    pub since_ms: u64,
 }
 
 impl Kept {
@@ -30,23 +31,26 @@ impl Kept {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = Vec::new();
-        (&file).take(SLOTS * SLOT_BYTES).read_to_end(&mut bytes)?;
-        let claims = live_claims(&bytes, Moment::now().steady_ms);
+        (&file).take(HEADER_BYTES + SLOTS * SLOT_BYTES).read_to_end(&mut bytes)?;
+        let now_ms = Moment::now().steady_ms;
+        let found =
+            bytes.split_first_chunk().map(|(since, ring)| (u64::from_le_bytes(*since), ring));
+        let (since_ms, ring) = found.filter(|it| it.0 <= now_ms).unwrap_or((now_ms, &[]));
+        file.write_all_at(&since_ms.to_le_bytes(), 0)?;
+        let claims = live_claims(ring, now_ms);
         claims.iter().for_each(|&(_, age, digest, ticket)| live(age, digest, ticket));
         let serial = claims.first().map_or(0, |it| it.0.wrapping_add(1));
-        Ok(Self { file, serial, has_warned: false })
+        Ok(Self { file, serial, since_ms })
     }
 
-    /// A failure stops no fill, since a majority still has the claim.
-    pub fn push(&mut self, digest: u64, ticket: u64) {
+    /// A failure empties the file, so that the next run does not take it for complete. Push no more then.
+    pub fn push(&mut self, digest: u64, ticket: u64) -> io::Result<()> {
         let slot = [self.serial, Moment::now().steady_ms, digest, ticket].map(u64::to_le_bytes);
-        let offset = self.serial % SLOTS * SLOT_BYTES;
-        if let Err(error) = self.file.write_all_at(slot.as_flattened(), offset)
-            && !std::mem::replace(&mut self.has_warned, true)
-        {
-            tracing::warn!("cannot keep fills for this node's next run: {error}");
-        }
+        let offset = HEADER_BYTES + self.serial % SLOTS * SLOT_BYTES;
         self.serial = self.serial.wrapping_add(1);
+        self.file
+            .write_all_at(slot.as_flattened(), offset)
+            .inspect_err(|_| _ = self.file.set_len(0))
     }
 }
 
