@@ -137,7 +137,7 @@ pub struct Report {
     pub role: Role,
     pub head: u64,
     pub term: u64,
-    /// Committed log entries that it has yet to apply.
+    /// Committed blocks that it has yet to apply.
     pub lag: u64,
     #[serde(default)]
     pub alarms: Conditions,
@@ -148,6 +148,9 @@ pub struct Report {
     /// It knows of no leader.
     #[serde(default)]
     pub leaderless: bool,
+    /// It is recovering only from a long pause or cut, and still serves.
+    #[serde(default)]
+    pub is_away: bool,
     /// From a leader: the followers that it has not heard lately.
     #[serde(default)]
     pub unheard: Vec<NodeId>,

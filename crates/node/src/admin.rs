@@ -220,7 +220,8 @@ impl Node {
     }
 
     fn report(&self) -> Report {
-        let forewarn_rpc::Status { role, head, term, lag, leader, nodes, .. } = self.status();
+        let forewarn_rpc::Status { role, head, term, lag, leader, nodes, is_away, .. } =
+            self.status();
         let alarms = self.conditions(Audience::Operator);
         let role = match role {
             forewarn_rpc::Role::Leader => Role::Leader,
@@ -243,6 +244,7 @@ impl Node {
             warning: alarms.text(|effect| !effect.refuses_payments()),
             alarms,
             leaderless: leader.is_none(),
+            is_away,
             unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),
             last_entry,

@@ -221,9 +221,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         self.replica.note_last_break();
         let began_ms = match self.head() {
             0 => Some(self.replica.timekeeper.latest_time_ms()),
-            1..SHORT_CHAIN_BLOCKS => {
-                ledger.block(1).ok().flatten().map(|it| it.timestamp_ms)
-            }
+            1..SHORT_CHAIN_BLOCKS => ledger.block(1).ok().flatten().map(|it| it.timestamp_ms),
             _ => None,
         };
         began_ms.into_iter().for_each(|it| _ = self.replica.chain_began_ms.set(it));

@@ -55,9 +55,12 @@ impl Backend for Node {
         // It serves nobody until `clear-halt`, which must find it.
         let holds_wrong_block =
             replica.auditor.wrong_block().is_some() && replica.holds_doubtful_blocks();
+        let leads = consensus.role == forewarn_replication::Role::Leader;
+        let is_serving = self.serving().is_some();
+        let is_away = is_serving && replica.timekeeper.is_away(leads);
         let role = match consensus.role {
             forewarn_replication::Role::Leader if holds_wrong_block => Role::Leader,
-            _ if self.serving().is_none() => Role::Recovering,
+            _ if !is_serving || is_away => Role::Recovering,
             forewarn_replication::Role::Leader if replica.router.leader().is_some() => Role::Leader,
             _ => Role::Follower,
         };
@@ -79,6 +82,7 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             lag: replica.replication.lag(position.block, consensus.heard_committed),
+            is_away,
             is_starved: replica.vitals.is_relieved(),
             is_unlinked: consensus
                 .leader

@@ -35,11 +35,6 @@ const SYNC_MS: u64 = 5_000;
 /// For so long a folder that came as a copy does not call itself an original. The rest of a moved cluster
 /// may not have caught up yet, and would pass for old copies beside it.
 const SETTLING_MS: u64 = 60_000;
-/// Well over the time between the first and the last machine to stop in one power cut.
-const LONG_SILENCE_MS: u64 = 5_000;
-/// A silent member that had applied more than this node had so long ago was running. One that stopped with its
-/// last word had not, even if this node lags.
-const RECENT_MS: u64 = LONG_SILENCE_MS / 2;
 /// Nodes that have long been removed give way, so that a copy fits its place in the file.
 const WITNESSED_MAX: usize = 256;
 
@@ -80,7 +75,9 @@ struct State {
     began_ms: Option<u64>,
     sync_ms: u64,
     is_named: bool,
+    /// As of the last sync that began, and of the last that ended.
     missed: BTreeSet<NodeId>,
+    durably_missed: BTreeSet<NodeId>,
     /// What this node had applied at each recent write, with its time.
     recent: VecDeque<(u64, LogId)>,
     /// The last write, until it is copied to the system's disk.
@@ -91,6 +88,11 @@ struct State {
 impl NodeRecord {
     /// Between the calls of [`Self::write`].
     pub const INTERVAL_MS: u64 = 100;
+    /// Well over the time between the first and the last machine to stop in one power cut.
+    pub const LONG_SILENCE_MS: u64 = 5_000;
+    /// A silent member that had applied more than this node had so long ago was running. One that stopped with its
+    /// last word had not, even if this node lags.
+    pub const RECENT_MS: u64 = Self::LONG_SILENCE_MS / 2;
 
     /// It does not touch `data/`, and fails only on a later version's file.
     pub fn read(disk: Disk, place: Place) -> Result<Self> {
@@ -108,7 +110,9 @@ impl NodeRecord {
         let kept = system.transpose()?.into_iter().chain(kept).max_by_key(|it| it.past.remembered);
         let later = kept.filter(|it| it.past.remembered > own.past.remembered);
         let past = later.map_or(own.past, |it| it.past);
-        let state = State { witnessed: past.witnessed.clone(), ..State::default() }.into();
+        let durably_missed = past.missed.keys().copied().collect();
+        let state =
+            State { witnessed: past.witnessed.clone(), durably_missed, ..State::default() }.into();
         Ok(Self { place, disk, past, is_unread, birth: own.birth, state })
     }
 
@@ -146,6 +150,17 @@ impl NodeRecord {
         state.witnessed.insert(node, told) != Some(told)
     }
 
+    /// Whether a power cut now could leave `node` named as long silent.
+    pub fn misses(&self, node: NodeId) -> bool {
+        let state = self.state.lock();
+        state.missed.contains(&node) || state.durably_missed.contains(&node)
+    }
+
+    /// Makes the next write sync.
+    pub fn hurry(&self) {
+        self.state.lock().sync_ms = 0;
+    }
+
     /// Only for a node that has caught up. What it remembered until then, the cluster either holds or was
     /// forced to give up. The first call syncs only the name, and must come before the node serves, so that no
     /// copy of its folder lacks the file.
@@ -181,7 +196,8 @@ impl NodeRecord {
             file.sync()?;
             file.write_all_at(text.as_bytes(), SECOND_COPY)?;
             file.sync()?;
-            self.state.lock().told.noted = applied;
+            let mut state = self.state.lock();
+            (state.told.noted, state.durably_missed) = (applied, state.missed.clone());
         }
         Ok(kept?)
     }
@@ -219,7 +235,8 @@ impl State {
         self.heard_ms.insert(id, now_ms);
         // They had long been silent when a majority was last heard, and so are a minority.
         let at = |id| self.heard_ms.get(&id).map_or(began_ms, |at| began_ms.max(*at));
-        let outlived = |id| members.ids().filter(|&it| at(it) > at(id) + LONG_SILENCE_MS).count();
+        let outlived =
+            |id| members.ids().filter(|&it| at(it) > at(id) + NodeRecord::LONG_SILENCE_MS).count();
         let missed =
             BTreeSet::from_iter(members.ids().filter(|&id| outlived(id) >= members.majority()));
         // A power cut must not bring back the absence of a member that has returned.
@@ -227,7 +244,7 @@ impl State {
         if syncs {
             (self.sync_ms, self.missed) = (now_ms + SYNC_MS, missed.clone());
         }
-        self.recent.retain(|(at_ms, _)| now_ms <= at_ms + RECENT_MS);
+        self.recent.retain(|(at_ms, _)| now_ms <= at_ms + NodeRecord::RECENT_MS);
         self.recent.push_back((now_ms, applied));
         let missed = missed.into_iter().map(|id| (id, self.recent[0].1)).collect();
         let is_settling = self.origin == Some(Origin::Copy) && now_ms < began_ms + SETTLING_MS;

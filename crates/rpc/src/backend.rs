@@ -123,6 +123,9 @@ pub struct Status {
     pub alarms: Conditions,
     /// All their details.
     pub alarm: Option<String>,
+    /// It is recovering only from a long pause or cut, and still serves.
+    #[serde(skip)]
+    pub is_away: bool,
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,

@@ -203,9 +203,11 @@ impl Cluster {
         let deadline = Instant::now() + SPREAD_PATIENCE;
         loop {
             let mut unsure = self.survey();
-            // One that is recovering catches up before it serves.
+            // One that has restarted catches up before it serves.
             unsure.0.retain(|(_, it)| {
-                !it.as_ref().is_ok_and(|it| it.last_order >= index || it.role == Role::Recovering)
+                !it.as_ref().is_ok_and(|it| {
+                    it.last_order >= index || it.role == Role::Recovering && !it.is_away
+                })
             });
             if unsure.reports().next().is_none() || Instant::now() > deadline {
                 for (host, _) in unsure.0 {

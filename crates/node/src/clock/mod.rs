@@ -7,9 +7,11 @@
 //!
 //! ```text
 //! 0 question   varint the asker's steady clock, that entry, its standing, and the report of its vitals once it has one
-//! 1 answer     varint that again, varint the Unix time, both in milliseconds
+//! 1 answer     varint that again, varint the Unix time, both in milliseconds, the entry last applied, and
+//!              1 if the record names the asker as long silent
 //! ```
 
+mod presence;
 mod survey;
 
 use std::io;
@@ -26,10 +28,11 @@ use forewarn_replication::{Replication, Witnessed};
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{AgreedClock, Members, Moment, NodeId};
+use forewarn_types::{AgreedClock, LogId, Members, Moment, NodeId};
 use metrics::gauge;
 use parking_lot::Mutex;
 
+use self::presence::Presence;
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
 use crate::vitals::{Report, Standing, Vitals};
 
@@ -49,6 +52,7 @@ pub(crate) struct Timekeeper {
     median_origin_ms: AtomicI64,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<Alarm>>,
+    presence: Mutex<Presence>,
 }
 
 struct State {
@@ -74,6 +78,7 @@ impl Timekeeper {
         let median_origin_ms = Moment::now().origin_ms().into();
         let keeper = Arc::new(Self {
             clock,
+            presence: Presence::new(peers.id()).into(),
             peers,
             replication,
             ledger,
@@ -94,6 +99,11 @@ impl Timekeeper {
         self.alarm.lock().clone()
     }
 
+    /// See [`presence`].
+    pub fn is_away(&self, leads: bool) -> bool {
+        self.presence.lock().is_away(Moment::now().steady_ms, leads)
+    }
+
     /// See [`forewarn_rpc::Backend::latest_time_ms`].
     pub fn latest_time_ms(&self) -> u64 {
         let now = Moment::now();
@@ -105,6 +115,10 @@ impl Timekeeper {
     fn run(&self) {
         loop {
             let members = self.replication.status().members;
+            let Witnessed { noted, applied } = self.remembered.told();
+            if self.presence.lock().review(Moment::now().steady_ms, &members, applied, noted) {
+                self.remembered.hurry();
+            }
             members.ids().for_each(|id| self.ask(id));
             let verdict = self.update(|state| state.members = members.clone());
             self.report(verdict, &members);
@@ -130,13 +144,20 @@ impl Timekeeper {
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
             Ok(Message::Question { asked_ms, told, standing, report }) => {
-                self.send(from, Message::Answer { asked_ms, wall_ms: now.wall_ms });
+                let is_news = self.remembered.witness(now.steady_ms, from, told);
+                let (applied, misses) =
+                    (self.remembered.told().applied, self.remembered.misses(from));
+                self.send(
+                    from,
+                    Message::Answer { asked_ms, wall_ms: now.wall_ms, applied, misses },
+                );
                 self.vitals.hear(from, standing, report);
-                if self.remembered.witness(Moment::now().steady_ms, from, told) {
+                if is_news {
                     self.replication.witness(from, told);
                 }
             }
-            Ok(Message::Answer { asked_ms, wall_ms }) => {
+            Ok(Message::Answer { asked_ms, wall_ms, applied, misses }) => {
+                self.presence.lock().hear(now.steady_ms, from, asked_ms, applied, misses);
                 self.vitals.answered(from, asked_ms);
                 self.update(|state| state.survey.hear(from, asked_ms, wall_ms, now));
             }
@@ -202,7 +223,7 @@ impl Timekeeper {
 
 enum Message {
     Question { asked_ms: u64, told: Witnessed, standing: Standing, report: Option<Report> },
-    Answer { asked_ms: u64, wall_ms: u64 },
+    Answer { asked_ms: u64, wall_ms: u64, applied: LogId, misses: bool },
 }
 
 impl Wire for Message {
@@ -215,10 +236,12 @@ impl Wire for Message {
                 standing.encode(out);
                 report.iter().for_each(|report| report.encode(out));
             }
-            Self::Answer { asked_ms, wall_ms } => {
+            Self::Answer { asked_ms, wall_ms, applied, misses } => {
                 out.push(1);
                 put_varint(out, asked_ms);
                 put_varint(out, wall_ms);
+                applied.encode(out);
+                out.push(misses.into());
             }
         }
     }
@@ -232,7 +255,11 @@ impl Wire for Message {
                     (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
                 Ok(Self::Question { asked_ms, told, standing, report })
             }
-            1 => Ok(Self::Answer { asked_ms: reader.varint()?, wall_ms: reader.varint()? }),
+            1 => {
+                let (asked_ms, wall_ms) = (reader.varint()?, reader.varint()?);
+                let (applied, misses) = (reader.read()?, reader.byte()? != 0);
+                Ok(Self::Answer { asked_ms, wall_ms, applied, misses })
+            }
             _ => Err(DecodeError("unknown kind of clock message")),
         }
     }

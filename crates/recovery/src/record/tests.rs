@@ -131,9 +131,11 @@ fn a_later_versions_record_ends_the_start() {
 #[test]
 fn only_members_that_a_majority_has_long_outlived_are_missed() {
     let missed = |last_heard: [u64; 4]| {
-        let heard_ms = (1..).zip(last_heard.map(|it| it * LONG_SILENCE_MS)).collect();
+        let heard_ms = (1..).zip(last_heard.map(|it| it * NodeRecord::LONG_SILENCE_MS)).collect();
         let mut state = State { began_ms: Some(0), heard_ms, ..State::default() };
-        Vec::from_iter(state.advance(4 * LONG_SILENCE_MS, 0, ID, &members()).0.missed.into_keys())
+        Vec::from_iter(
+            state.advance(4 * NodeRecord::LONG_SILENCE_MS, 0, ID, &members()).0.missed.into_keys(),
+        )
     };
     assert_eq!(missed([4, 4, 2, 0]), [3, 4]);
     assert_eq!(missed([4, 4, 3, 0]), [4]);

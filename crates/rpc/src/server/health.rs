@@ -44,7 +44,7 @@ impl Server {
                 format!("alarm: {alarm}")
             }
             _ if self.stopping.load(Relaxed) => "stopping".into(),
-            Status { role: Role::Recovering, .. } => "recovering".into(),
+            Status { role: Role::Recovering, is_away: false, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
             Status { is_unlinked: true, .. } => "no link to the leader".into(),
             Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} blocks behind"),
@@ -59,7 +59,8 @@ impl Server {
     /// For a balancer that closes the connections of a node which fails its check, and only drains one
     /// that answers 404. Most problems pass, and few libraries outlive their WebSocket.
     pub(super) fn status_to_drain(&self, status: &Status) -> StatusCode {
-        let is_out = status.refuses_payments() || status.role == Role::Recovering;
+        let is_out =
+            status.refuses_payments() || status.role == Role::Recovering && !status.is_away;
         match self.progress.unwell.lock().map_or(Duration::ZERO, |since| since.elapsed()) {
             age if is_out || age > FEED_SILENCE_MAX => StatusCode::SERVICE_UNAVAILABLE,
             age if age > DRAIN_DELAY || self.stopping.load(Relaxed) => StatusCode::NOT_FOUND,

@@ -100,7 +100,7 @@ impl Injector {
             return Ok(());
         }
         let count = self.tolerated();
-        self.await_room_for_blackout(count).await?;
+        self.await_room(count).await?;
         let victims = self.choose(Kind::RollBack, count);
         let held = Duration::from_millis(self.random.random_range(0..500));
         let kind = if self.random.random() { Kind::Blackout } else { Kind::RollBack };

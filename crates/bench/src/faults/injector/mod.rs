@@ -3,7 +3,6 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
-mod absence;
 mod members;
 
 use std::sync::Arc;
@@ -20,7 +19,6 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use self::absence::Absence;
 use self::members::Change;
 pub(super) use self::members::SPARE_SEATS;
 use super::COMEBACK;
@@ -91,7 +89,6 @@ enum Health {
 pub(super) struct Injector {
     pub nodes: Vec<Node>,
     health: Vec<Health>,
-    absences: Vec<Absence>,
     leader: Option<usize>,
     /// How many members there were at the start.
     founders: usize,
@@ -125,7 +122,6 @@ impl Injector {
         let health = (0..nodes.len()).map(health).collect();
         let random = SmallRng::seed_from_u64(!seed);
         let mut injector = Self {
-            absences: vec![Absence::default(); nodes.len()],
             nodes,
             health,
             leader: None,
@@ -172,10 +168,6 @@ impl Injector {
         self.tolerated().saturating_sub(self.all_but(&self.serving()).len())
     }
 
-    fn serving_after_long_absence(&self) -> usize {
-        self.serving().into_iter().filter(|&at| self.absences[at].is_long(Instant::now())).count()
-    }
-
     async fn strike(&mut self, kind: Kind) -> Result<()> {
         if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {
             self.finish_change().await?;
@@ -191,9 +183,6 @@ impl Injector {
             _ => [1, 1, 1, 2, 2, 3, 4, 4][self.random.random_range(0..8)].min(self.tolerated()),
         };
         self.await_room(count).await?;
-        if kind == Kind::Blackout {
-            self.await_room_for_blackout(count).await?;
-        }
         let victims = self.choose(kind, count);
         let held = Duration::from_millis(self.random.random_range(match kind {
             Kind::Stall => 20..600,
@@ -331,16 +320,8 @@ impl Injector {
     }
 
     async fn await_room(&mut self, count: usize) -> Result<()> {
-        self.wait_for(|it| it.room() >= count).await
-    }
-
-    async fn await_room_for_blackout(&mut self, count: usize) -> Result<()> {
-        self.wait_for(|it| it.room() >= count + it.serving_after_long_absence()).await
-    }
-
-    async fn wait_for(&mut self, are_back: impl Fn(&Self) -> bool) -> Result<()> {
         let deadline = Instant::now() + COMEBACK;
-        while !are_back(self) {
+        while self.room() < count {
             if Instant::now() > deadline {
                 let absent = self.all_but(&self.serving());
                 bail!("nodes {absent:?} did not come back within {} s", COMEBACK.as_secs());
@@ -352,10 +333,9 @@ impl Injector {
 
     /// Undoes the faults whose time is up, and sees who serves and who leads.
     async fn tend(&mut self) -> Result<()> {
-        #[derive(Clone, Copy, Deserialize)]
+        #[derive(Deserialize)]
         struct Status {
             role: Role,
-            head: u64,
         }
         self.tend_change()?;
         for (id, (node, health)) in self.nodes.iter_mut().zip(&mut self.health).enumerate() {
@@ -378,23 +358,14 @@ impl Injector {
         }
         self.apply_cuts();
         let call = [("forewarn_status", json!([]))];
-        let status = async |at: usize| {
+        let role = async |at: usize| {
             if matches!(self.health[at], Health::Struck { .. } | Health::Vacant) {
                 return None;
             }
             let status = timeout(STATUS_TIMEOUT, self.ports.results::<Status>(at, &call)).await;
-            Some(status.ok()??.1[0])
+            Some(status.ok()??.1[0].role)
         };
-        let statuses = join_all((0..self.nodes.len()).map(status)).await;
-        let best = statuses.iter().flatten().map(|it| it.head).max().unwrap_or(0);
-        for (at, absence) in self.absences.iter_mut().enumerate() {
-            match (&self.health[at], statuses[at]) {
-                (Health::Struck { .. }, _) => absence.note_fault(Instant::now()),
-                (_, Some(status)) => absence.note_head(status.head, best, Instant::now()),
-                _ => {}
-            }
-        }
-        let roles = Vec::from_iter(statuses.iter().map(|status| status.map(|it| it.role)));
+        let roles = join_all((0..self.nodes.len()).map(role)).await;
         self.leader = roles.iter().position(|&role| role == Some(Role::Leader));
         for ((health, role), node) in self.health.iter_mut().zip(roles).zip(&self.nodes) {
             match role {
