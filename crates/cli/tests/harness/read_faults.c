@@ -108,6 +108,8 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*work)(v
 static int open_unless_refused(int dir, const char *name, int flags, va_list rest) {
     char text[4096], path[8192];
     mode_t mode = va_arg(rest, mode_t);
+    while ((flags & O_ACCMODE) != O_RDONLY && rule("frozen", text) && strstr(whole(dir, name, path), text))
+        usleep(20000);
     int refusal = rule("read-only", text) ? EROFS : rule("forbidden", text) ? EACCES : 0;
     if ((flags & O_ACCMODE) == O_RDONLY || !refusal || !strstr(whole(dir, name, path), text))
         return REAL(openat64)(dir, name, flags, mode);

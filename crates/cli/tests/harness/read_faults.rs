@@ -44,6 +44,11 @@ impl ReadFaults {
         symlink(dir, self.rules.join("hang-mkdir")).unwrap();
     }
 
+    /// Opening a file under `dir` for writing hangs, as on a frozen volume.
+    pub fn freeze(&self, dir: &Path) {
+        symlink(dir, self.rules.join("frozen")).unwrap();
+    }
+
     /// No file under `dir` can be opened for writing.
     pub fn make_read_only(&self, dir: &Path) {
         symlink(dir, self.rules.join("read-only")).unwrap();

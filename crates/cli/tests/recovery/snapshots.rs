@@ -256,6 +256,28 @@ fn members_that_have_only_just_returned_do_not_count_as_away() {
 }
 
 #[test]
+fn members_that_report_follower_after_a_long_pause_do_not_count_as_away() {
+    let mut cluster = Cluster::start(5);
+    (3..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.await_missed(&[3, 4]);
+    // So that they cannot catch up yet.
+    (0..3).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    for id in 3..5 {
+        cluster.nodes.signal(id, Signal::CONT);
+        let client = cluster.nodes.client(id);
+        assert_eq!(eventually("it answers", || client.role()), "recovering");
+        assert!(client.balance(cluster.wallet.address, &json!("0x0")) > 0);
+    }
+    (0..3).for_each(|id| cluster.nodes.signal(id, Signal::CONT));
+    cluster.check();
+    (0..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
+    cluster.kill(0..5);
+    (1..3).for_each(|id| cluster.empty(id));
+    cluster.run(0..5);
+    assert!(cluster.starts_without(0, "were already away"));
+}
+
+#[test]
 fn members_that_were_away_stop_nothing_if_only_their_own_disks_are_empty() {
     let mut cluster = Cluster::start(5);
     cluster.kill(3..5);
@@ -312,6 +334,26 @@ fn snapshots_of_every_volume_wait_beside_the_systems_disks_until_one_forced_star
     cluster.kill(0..5);
     cluster.run(0..5);
     cluster.check();
+}
+
+#[test]
+fn old_disks_wait_although_the_systems_disks_had_hung() {
+    let mut cluster = Cluster::create(5);
+    let cache = cluster.nodes.scratch().join("system");
+    fs::create_dir(&cache).unwrap();
+    cluster.nodes.env.push(("CACHE_DIRECTORY", cache.display().to_string().leak()));
+    ReadFaults::new(&mut cluster.nodes).freeze(&cache);
+    cluster.run(0..5);
+    cluster.check();
+    cluster.snapshot(0..5);
+    cluster.pay(2);
+    cluster.kill(0..5);
+    (0..5).for_each(|id| cluster.roll_back_data(id));
+    cluster.run(0..5);
+    let has_started = eventually("it starts, or says why not", || {
+        ["once saw entry", "have lost"].iter().find_map(|it| cluster.has_started_without(0, it))
+    });
+    assert!(!has_started, "the cluster started without receipted blocks");
 }
 
 #[test]
