@@ -73,3 +73,27 @@ fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
         });
     }
 }
+
+#[test]
+fn a_late_repeat_gets_its_original_answer_from_a_node_that_was_held_up_since_the_commit() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::ZERO, 1));
+    let receipt = cluster.nodes.client(id).send(&raw);
+    // Out of the hold-up with which a server begins.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.nodes.signal(id, Signal::STOP);
+    std::thread::sleep(Duration::from_millis(1500));
+    let params = [alloy_primitives::hex::encode_prefixed(&raw)];
+    let call =
+        json!({"jsonrpc": "2.0", "id": 1, "method": "eth_sendRawTransaction", "params": params})
+            .to_string();
+    let head =
+        "POST / HTTP/1.1\r\nhost: node\r\ncontent-type: application/json\r\nconnection: close";
+    let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{call}", call.len());
+    let mut stream = std::net::TcpStream::connect(cluster.nodes.host(id)).unwrap();
+    std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    cluster.nodes.signal(id, Signal::CONT);
+    let reply = std::io::read_to_string(stream).unwrap();
+    assert!(reply.contains(&format!("\"result\":{}", receipt["transactionHash"])), "{reply}");
+}

@@ -2,10 +2,13 @@
 //!
 //! That decides whether equal bytes are a duplicate or a late retry. The time of reading would not do:
 //! bytes lie in a socket for as long as the node is paused, or the connection has no room for them.
+//! So bytes are dated from when their socket was last known to be empty. The kernel knows only when the
+//! last of them came, which dates a request that they end.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::{Duration, Instant};
@@ -25,6 +28,9 @@ const CATCHING_UP: Duration = Duration::from_millis(150);
 /// A server begins as after a hold-up this long, since a restart leaves connections waiting in its socket.
 const UNATTENDED: Duration = Duration::from_secs(60);
 
+/// The kernel's times are this coarse, at worst.
+const JIFFY: Duration = Duration::from_millis(10);
+
 /// Whether the server has been watching its sockets.
 #[derive(Clone)]
 pub(super) struct Vigil(Arc<Mutex<Beats>>);
@@ -35,9 +41,27 @@ struct Beats {
     looked: Instant,
     /// When the last hold-up began, and when the server will have caught up with it.
     lapse: (Instant, Instant),
+    /// The first beat after that hold-up began.
+    resumed: Instant,
+    /// The latest of the kernel's times that was believed.
+    kernel_ran: Instant,
 }
 
 impl Beats {
+    fn new(now: Instant, lapse: (Instant, Instant)) -> Self {
+        Self { last: now, looked: now, lapse, resumed: now, kernel_ran: lapse.0 }
+    }
+
+    /// Of bytes that the kernel `received` then. A machine that was frozen whole receives old ones as it resumes.
+    fn earliest_received(&mut self, received: Instant, now: Instant) -> Instant {
+        let is_in_doubt = self.resumed < received + LATE && received < self.lapse.1
+            || now > self.last + LATE && now < received + LATE;
+        if !is_in_doubt {
+            self.kernel_ran = self.kernel_ran.max(received);
+        }
+        received.min(self.kernel_ran)
+    }
+
     fn earliest(&self) -> Instant {
         let (began, until) = self.lapse;
         if self.last < until { began } else { self.looked }
@@ -45,6 +69,9 @@ impl Beats {
 
     fn beat(&mut self, now: Instant) {
         if now > self.last + LATE {
+            if self.last >= self.lapse.1 {
+                self.resumed = now;
+            }
             self.lapse = (self.earliest(), now + CATCHING_UP);
         }
         self.looked = std::mem::replace(&mut self.last, now);
@@ -55,7 +82,7 @@ impl Vigil {
     pub fn new() -> Self {
         let now = Instant::now();
         let lapse = (now.checked_sub(UNATTENDED).unwrap_or(now), now + CATCHING_UP);
-        Self(Arc::new(Mutex::new(Beats { last: now, looked: now, lapse })))
+        Self(Arc::new(Mutex::new(Beats::new(now, lapse))))
     }
 
     /// Runs beside the connections, for as long as the server does.
@@ -95,13 +122,20 @@ pub(super) struct Arrivals {
     unread: Option<Instant>,
     /// Of the last bytes that were read.
     pub last: Instant,
+    /// Of the very last of them.
+    pub end: Instant,
+    /// A connection, which must outlive this.
+    pub socket: Option<RawFd>,
+    /// It may have been full, so what comes next may have waited at the client.
+    was_full: bool,
 }
 
 impl Arrivals {
     pub fn new(vigil: &Vigil) -> Self {
         let (rung, task) = Default::default();
         let (bell, last) = (Arc::new(Bell { vigil: vigil.clone(), rung, task }), vigil.earliest());
-        Self { waker: bell.clone().into(), bell, unread: Some(last), last }
+        let waker = bell.clone().into();
+        Self { waker, bell, unread: Some(last), last, end: last, socket: None, was_full: false }
     }
 
     /// For a new socket whose bytes have waited with it, since `earliest`.
@@ -134,15 +168,36 @@ impl Arrivals {
         self.bell.task.register(context.waker());
         // A task that has used up its turn is refused a read, whatever the socket holds.
         let may_read = has_budget_remaining();
+        let earliest = self.unread.or(rung).unwrap_or(before);
+        let is_old = earliest.elapsed() > LATE;
+        // Before the read, so that it is not the time of bytes that come after it.
+        let received = self.socket.filter(|_| is_old && !self.was_full).and_then(last_received);
         let Poll::Ready(is_empty) = read(&mut Context::from_waker(&self.waker))? else {
             self.unread = self.unread.or(rung).filter(|_| !may_read);
             return Poll::Pending;
         };
-        self.last = self.unread.or(rung).unwrap_or(before);
+        let believe = |at| self.bell.vigil.0.lock().earliest_received(at, Instant::now());
+        let end = received.filter(|_| is_empty).map_or(earliest, believe);
+        (self.last, self.end) = (earliest, end.max(earliest));
+        self.was_full = !is_empty || self.was_full && is_old;
         // Just after a hold-up, what follows may be what a full socket had kept out.
         self.unread = Some(if is_empty { before } else { self.last });
         Poll::Ready(Ok(()))
     }
+}
+
+/// The earliest that a connection's latest bytes can have reached the kernel.
+#[expect(unsafe_code)]
+fn last_received(socket: RawFd) -> Option<Instant> {
+    let (now, mut length) = (Instant::now(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the structure has only integers, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info = std::mem::zeroed::<libc::tcp_info>();
+        let to = (&raw mut info).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut length) == 0)
+            .then_some(info)
+    }?;
+    now.checked_sub(Duration::from_millis(info.tcpi_last_data_recv.into()) + JIFFY)
 }
 
 #[cfg(test)]
@@ -150,10 +205,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_kernel_dates_bytes_within_a_hold_up_but_not_at_its_end() {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut beats = Beats::new(start, (start, start));
+        assert_eq!(beats.earliest_received(at(3990), at(4000)), start);
+        beats.beat(at(4000));
+        let dates =
+            [3990, 3000, 4010, 2000, 4500].map(|ms| beats.earliest_received(at(ms), at(5000)));
+        assert_eq!(dates, [0, 3000, 3000, 2000, 4500].map(at));
+    }
+
+    #[test]
     fn bytes_are_as_old_as_the_hold_up_in_which_they_may_have_come() {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
-        let mut beats = Beats { last: at(995), looked: at(990), lapse: (start, start) };
+        let mut beats = Beats { looked: at(990), ..Beats::new(at(995), (start, start)) };
         let earliest = [1000, 1120, 1125, 4000, 4100, 4145, 4150].map(|ms| {
             beats.beat(at(ms));
             beats.earliest()
@@ -263,7 +330,7 @@ mod tests {
             let context = &mut Context::from_waker(Waker::noop());
             // Two beats, and a slow test is no hold-up.
             let now = Instant::now();
-            *vigil.0.lock() = Beats { last: now, looked: now, lapse: (now, now) };
+            *vigil.0.lock() = Beats::new(now, (now, now));
             let _ = arrivals.poll(context, |_| result.map(Ok::<_, ()>));
             (arrivals.last, Instant::now())
         };

@@ -1,6 +1,7 @@
 //! Reads one connection's HTTP requests, until it closes or becomes a WebSocket.
 
 use std::future::poll_fn;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
@@ -52,9 +53,10 @@ impl Server {
         let has_waited = rustix::io::ioctl_fionread(&stream).is_ok_and(|bytes| bytes > 0)
             && stream.readable().await.is_ok();
         let from = stream.peer_addr().ok().map(|address| address.ip());
+        let socket = Some(stream.as_raw_fd());
         let (mut input, mut output) = stream.split();
         let mut input = Input::new(&mut input, self);
-        input.from = from;
+        (input.from, input.arrivals.socket) = (from, socket);
         if has_waited {
             input.arrivals.backdate(came);
         }
@@ -101,7 +103,7 @@ impl Server {
             let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
             let Some(mut head) = next.await? else { return Ok(Ending::Quiet) };
             // Not by its end, which the client may have had no room to send.
-            let arrived = input.arrived();
+            let arrived = input.arrived(head.length);
             let (pass, readers) = self.admit(&mut head, input.from);
             let stamp =
                 head.time_ms.map(|ms| self.clocks.note(input.from, head.target.stamped(), ms));

@@ -103,7 +103,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                 Partial {
                     intake,
                     is_text: kind == Data::Text,
-                    arrived: self.input.arrived(),
+                    arrived: self.input.arrived(header.is_final.then_some(length as usize)),
                     deadline,
                 }
             }

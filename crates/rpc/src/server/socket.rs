@@ -51,9 +51,9 @@ impl<'a> Input<'a> {
         }
     }
 
-    /// The earliest that the bytes which have just been read can have come.
-    pub fn arrived(&self) -> Instant {
-        self.arrivals.last
+    /// The earliest that the message can have come whose head has just been read, and which has `rest` more bytes.
+    pub fn arrived(&self, rest: Option<usize>) -> Instant {
+        if rest == Some(self.unread().len()) { self.arrivals.end } else { self.arrivals.last }
     }
 
     pub fn unread(&self) -> &[u8] {
