@@ -9,3 +9,26 @@ One 32-core machine carries nine nodes to about 25,000 `checkout` a second, so i
 3. Which stage binds now that the audit by whole blocks is gone?
 
 The smallest cluster that answers is the nine-machine test: nine machines of 8 vCPUs, and one for the load.
+
+## The first answer
+
+Nine shared AMD EPYC machines 2 ms apart, 10 GB of state, a 500 MB cache and `io2`. The builds, 6726f4ed and 0.4.0, ran in turn on new chains:
+`--workload checkout --fill-cache 40000 --rate 20000 --seconds 20 --then checkout:40000,checkout:60000 --budget`. No answer was wrong. The lead moved to a fitter machine in every run.
+
+| `checkout` | 0.4.0: p50 / p99 | Its mean ms from sealed to shown | Checked: p50 / p99 | The same stage |
+|---|---|---|---|---|
+| 20,000 | 27 / 93, 22 / 49 | 7, 4 | 33 / 56, 43 / 96 | 16, 22 |
+| 40,000 | 32 / 84, 37 / 90 | 7, 8 | 59 / 122, 73 / 198 | 31, 42 |
+| 60,000 | 47 / 134, 52 / 170 | 10, 10 | 89 / 183, 73 / 139 | 47, 34 |
+| 80,000, once | 60,400 a second | | 64,200 a second | |
+
+**The check added 9 to 37 ms to the mean, where 15 may be added to p99.** One machine had shown no cost at all, since there the old audit's CPU slowed everybody.
+Two machines were slower than the rest and failed `/health`, and every block waits for its slowest share. The check's threads took about 80 µs for an own payment.
+
+| One follower, at 40,000, once | The others' p99 | Just before |
+|---|---|---|
+| Starved, `checkout` | 131 | 137 |
+| Killed, `checkout` | 120 | 92, half a minute earlier |
+| Frozen for 6 s, `pay` | 202. The median did not move until it thawed, and then doubled for 3 s | 44 |
+
+The leader binds at about 64,000 in both builds, with 74-85 µs a payment beside the tunnel. Followers take 61-63 µs of each payment, where 0.4.0 took 64-69 and skipped most of its audit.
