@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! CLUSTER/periods/NNNN/NNN/DIGEST.KIND  by the period's thousands and the rest
+//! CLUSTER/seals/NNNN/DIGEST.seal        a second copy of each seal
 //! HOME/archive                          "FWARCHV", version 1, the archive's id, CRC-32
 //! HOME/checkpoints/ID/STEP-DIGEST.KIND
+//! HOME/summaries/                       see `summaries.rs`
 //! HOME/heads/                           see `head.rs`
 //! ```
 //!
@@ -40,6 +42,9 @@ pub(crate) enum Kind {
     Checkpoint,
     #[n(5)]
     Tail,
+    /// A seal leads to many periods, so it is stored twice, in different folders.
+    #[n(6)]
+    SpareSeal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +82,7 @@ impl Display for Name {
         let kind = match self.kind {
             Kind::Blocks => "blocks",
             Kind::Index => "index",
-            Kind::Seal => "seal",
+            Kind::Seal | Kind::SpareSeal => "seal",
             Kind::State => "state",
             Kind::Checkpoint => "checkpoint",
             Kind::Tail => "tail",
@@ -89,7 +94,10 @@ impl Display for Name {
 impl Name {
     /// For a period's object, within its cluster's folder.
     pub fn in_periods(&self) -> String {
-        format!("{}/{self}", folder(self.number))
+        match self.kind {
+            Kind::SpareSeal => format!("seals/{:04}/{self}", self.number / 1000),
+            _ => format!("{}/{self}", folder(self.number)),
+        }
     }
 }
 

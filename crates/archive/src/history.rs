@@ -1,32 +1,46 @@
-//! Reads blocks from archives. Every byte is checked against the seal that the cluster's log names.
+//! Reads blocks, and pages of the index, from archives.
 //!
-//! A block takes one request if its part was read lately, and otherwise one more for the part's table
-//! and up to four for seals.
+//! A block is checked against digests that lead to the seal which the cluster's log names. A page has a checksum
+//! that covers its table's header, which is in a seal or follows from the log.
+//!
+//! Either takes one request. Unless they were read lately, a block takes one more for its part's table, and a
+//! period up to four for seals.
 
 use std::collections::VecDeque;
+use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{ArchiveId, Archives, Digest, SealId};
+use forewarn_cluster::archives::{ArchiveId, Archives, Digest, Holding, SealId, Summary};
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Payload};
 use parking_lot::Mutex;
 
-use crate::archive::{Kind, from_any};
-use crate::part::{self, Row};
+use crate::archive::{Kind, digest, from_any};
+use crate::part::{self, OBJECT_BYTES, Row};
 use crate::seal::walk;
-use crate::{Archive, Result, Seal};
+use crate::{Archive, Error, Result, Seal};
 
-/// Of seals, and of tables. Either takes 64 KiB at most.
-const CACHED_MAX: usize = 64;
-const MISPLACED: DecodeError = DecodeError("a block is not where its seal says");
+/// Of each kind. A seal or a part's table takes 48 KiB at most, and most often half of that.
+const CACHED_MAX: usize = 256;
+/// Longer reads of the index are scans, and are not kept.
+const CACHED_PAGES_BYTES_MAX: u64 = 8 << 10;
+const MISPLACED: DecodeError = DecodeError("something is not where its seal says");
 
 #[derive(Default)]
 pub struct History {
     seals: Recent<Seal>,
     tables: Recent<Vec<Row>>,
+    pages: Recent<Bytes>,
     /// It is asked first, so that one which hangs costs only one read its deadline.
     last_to_answer: Mutex<Option<ArchiveId>>,
+}
+
+/// A table of the index.
+pub enum Table {
+    Piece(Arc<Seal>),
+    Shard(Summary, u64),
 }
 
 /// By digest, and the last used first.
@@ -50,37 +64,148 @@ impl<T> Recent<T> {
     }
 }
 
-impl History {
-    /// The encoded block, as the log has it, from any of `archives` that holds it.
-    pub fn block(&self, state: &Archives, archives: &[Archive], number: u64) -> Result<Bytes> {
-        let tip = |archive: &Archive| {
-            state.get(&archive.id())?.tip.filter(|tip| (1..=tip.last_block).contains(&number))
-        };
-        let mut holders = Vec::from_iter(archives.iter().filter(|it| tip(it).is_some()));
-        let first = *self.last_to_answer.lock();
-        holders.sort_by_key(|it| Some(it.id()) != first);
-        from_any(holders, format_args!("block {number}"), |archive| {
-            let block = self.read(archive, tip(archive).expect("it is a holder"), number)?;
-            *self.last_to_answer.lock() = Some(archive.id());
-            Ok(block)
+/// The archives in reach that hold something, for one request after another.
+struct Holders<'a> {
+    history: &'a History,
+    all: Vec<(&'a Archive, &'a Holding)>,
+}
+
+impl Holders<'_> {
+    fn ask<T>(&self, what: impl Display, request: impl Fn(&Archive) -> Result<T>) -> Result<T> {
+        let (mut all, first) = (self.all.clone(), *self.history.last_to_answer.lock());
+        all.sort_by_key(|it| Some(it.0.id()) != first);
+        from_any(all.into_iter().map(|it| it.0), what, |archive| {
+            request(archive).inspect(|_| *self.history.last_to_answer.lock() = Some(archive.id()))
         })
     }
 
-    fn read(&self, archive: &Archive, tip: SealId, number: u64) -> Result<Bytes> {
-        let step =
-            |id: SealId| self.seals.get(id.digest, || Seal::decode(&archive.read(&id.into())?));
-        let seal = walk(tip, |it| it.last_block >= number, step)?;
+    /// The first seal that `is_late_enough`.
+    fn seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Arc<Seal>> {
+        let seals = &self.history.seals;
+        let id = |(digest, it): &(Digest, Arc<Seal>)| SealId {
+            period: it.period,
+            last_block: it.last_block,
+            digest: *digest,
+        };
+        // One that was reached before is as good a start as the newest.
+        let cached = Vec::from_iter(seals.0.lock().iter().map(id));
+        let starts = self.all.iter().filter_map(|it| it.1.tip).chain(cached);
+        let start = starts.filter(&is_late_enough).min_by_key(|it| it.period).ok_or(MISPLACED)?;
+        walk(start, is_late_enough, |id| {
+            seals.get(id.digest, || self.ask("a seal", |it| it.seal(id)))
+        })
+    }
+}
+
+/// Each call takes the cluster's `state`, and the `archives` that the node reaches.
+impl History {
+    /// The encoded block, as the log has it.
+    pub fn block(&self, state: &Archives, archives: &[Archive], number: u64) -> Result<Bytes> {
+        let seal = self.seal_of_block(state, archives, number)?;
+        let holders = self.holders_of_period(state, archives, seal.period)?;
         let part = seal.parts.iter().find(|it| it.last_block >= number).ok_or(MISPLACED)?;
         let (name, table) = (part.object.name(seal.period, Kind::Blocks), part.table);
-        let rows = self.tables.get(table.digest, || {
-            Ok(part::blocks(&archive.read_range(&name, 0..table.bytes.into(), &table.digest)?)?)
-        })?;
+        let read = |range: Range<u64>, digest: &[u8]| {
+            holders.ask(name, |it| it.read_range(&name, range.clone(), digest))
+        };
+        let rows = || Ok(part::blocks(&read(0..table.bytes.into(), &table.digest)?)?);
+        let rows = self.tables.get(table.digest, rows)?;
         let row = rows.iter().nth_back((part.last_block - number) as usize).ok_or(MISPLACED)?;
-        let entry =
-            Entry::from_bytes(&archive.read_range(&name, row.range.clone(), &row.digest)?)?;
-        match entry.payload {
+        match Entry::from_bytes(&read(row.range.clone(), &row.digest)?)?.payload {
             Payload::Block { number: found, bytes } if found == number => Ok(bytes),
             _ => Err(MISPLACED.into()),
         }
+    }
+
+    pub fn seal_of_block(
+        &self,
+        state: &Archives,
+        archives: &[Archive],
+        number: u64,
+    ) -> Result<Arc<Seal>> {
+        let has_it = |it: &SealId| (1..=it.last_block).contains(&number);
+        let holds = |it: &Holding| it.tip.as_ref().is_some_and(has_it);
+        self.holders(state, archives, format_args!("block {number}"), holds)?.seal(has_it)
+    }
+
+    pub fn seal(&self, state: &Archives, archives: &[Archive], period: u64) -> Result<Arc<Seal>> {
+        self.holders_of_period(state, archives, period)?.seal(|it| it.period >= period)
+    }
+
+    /// Some of a table's bytes, from the first archive in which they are sound.
+    pub fn pages(
+        &self,
+        (state, archives): (&Archives, &[Archive]),
+        table: &Table,
+        bytes: Range<u64>,
+        is_sound: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<Bytes> {
+        let holders = match table {
+            Table::Piece(seal) => self.holders_of_period(state, archives, seal.period)?,
+            Table::Shard(summary, shard) => {
+                self.holders(state, archives, "that summary", |it| {
+                    it.summaries.all.iter().any(|it| it.summary == *summary && *shard < it.done)
+                })?
+            }
+        };
+        let read = |archive: &Archive| {
+            let (mut all, places) = (Vec::new(), table.places(archive, &bytes));
+            for (path, range) in &places {
+                all.extend_from_slice(
+                    &archive.objects.get(path, range.clone())?.unwrap_or_default(),
+                );
+            }
+            let path = &places.first().ok_or(MISPLACED)?.0;
+            let damaged = || Error::Damaged(format!("{}/{path}", archive.objects));
+            is_sound(&all).then(|| all.into()).ok_or_else(damaged)
+        };
+        if bytes.end - bytes.start > CACHED_PAGES_BYTES_MAX {
+            return holders.ask("the index", read);
+        }
+        let key = digest(format!("{:?}", table.places(holders.all[0].0, &bytes)).as_bytes());
+        self.pages.get(key, || holders.ask("the index", read)).map(|it| Bytes::clone(&it))
+    }
+
+    fn holders_of_period<'a>(
+        &'a self,
+        state: &'a Archives,
+        archives: &'a [Archive],
+        period: u64,
+    ) -> Result<Holders<'a>> {
+        self.holders(state, archives, format_args!("period {period}"), |it| period < it.periods())
+    }
+
+    /// At least one.
+    fn holders<'a>(
+        &'a self,
+        state: &'a Archives,
+        archives: &'a [Archive],
+        what: impl Display,
+        holds: impl Fn(&Holding) -> bool,
+    ) -> Result<Holders<'a>> {
+        let known = archives.iter().filter_map(|it| Some((it, state.get(&it.id())?)));
+        match Vec::from_iter(known.filter(|it| holds(it.1))) {
+            all if all.is_empty() => Err(Error::NotHeld(what.to_string())),
+            all => Ok(Holders { history: self, all }),
+        }
+    }
+}
+
+impl Table {
+    /// The objects that have those bytes, and where in each.
+    fn places(&self, archive: &Archive, bytes: &Range<u64>) -> Vec<(String, Range<u64>)> {
+        let seal = match self {
+            Self::Piece(seal) => seal,
+            Self::Shard(summary, shard) => {
+                return vec![(archive.shard_path(summary, *shard), bytes.clone())];
+            }
+        };
+        let objects = (0..).step_by(OBJECT_BYTES).zip(&seal.index);
+        let places = objects.filter_map(|(start, object): (u64, _)| {
+            let [from, to] = [bytes.start, bytes.end]
+                .map(|it| it.saturating_sub(start).min(object.bytes.into()));
+            (from < to).then(|| (archive.path(&object.name(seal.period, Kind::Index)), from..to))
+        });
+        places.collect()
     }
 }

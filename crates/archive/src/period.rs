@@ -10,7 +10,9 @@ use forewarn_types::{Entry, Key, LogId, Payload, Position, Value};
 use crate::archive::{Kind, Name};
 use crate::part::{OBJECT_BYTES, Writer};
 use crate::seal::Object;
-use crate::{Logged, Result, Seal, Stored};
+use crate::{Logged, Result, Seal, Stored, Summariser};
+
+const INDEX_PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bounds {
@@ -34,6 +36,11 @@ pub trait Source {
     fn is_withdrawn(&self, index: u64, number: u64) -> bool;
 
     fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Only a running node has one.
+    fn summariser(&self) -> Option<&dyn Summariser> {
+        None
+    }
 
     /// Gives `take` every entry of the state at some recent position, and stops if that fails.
     fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored>;
@@ -76,12 +83,26 @@ pub(crate) fn make(
     if last_block != *blocks.end() {
         return Err(gap().into());
     }
-    let mut index = Vec::new();
+    let (mut index, mut index_header) = (Vec::new(), Vec::new());
     for start in (0..index_bytes).step_by(OBJECT_BYTES) {
         let bytes = source.index(period, start..index_bytes.min(start + OBJECT_BYTES as u64))?;
+        if start == 0 {
+            let page = &bytes[..bytes.len().min(INDEX_PAGE_BYTES)];
+            index_header
+                .extend(&page[..page.iter().rposition(|&it| it != 0).map_or(0, |it| it + 1)]);
+        }
         let object = Object::of(&bytes);
         take(object.name(period, Kind::Index), bytes)?;
         index.push(object);
     }
-    Ok(Seal { period, last_entry, last_block, last_hash, parts, index, earlier: Vec::new() })
+    Ok(Seal {
+        period,
+        last_entry,
+        last_block,
+        last_hash,
+        parts,
+        index,
+        earlier: Vec::new(),
+        index_header,
+    })
 }

@@ -295,6 +295,9 @@ fn next_job(
         return None;
     } else if lane == Task::Add.lane() {
         return Some(job(Task::Add, holding.periods())).filter(|it| it.period < view.ready_periods);
+    } else if lane == Task::Summarise.lane() {
+        let work = holding.summaries.next(holding.periods());
+        return work.map(|_| job(Task::Summarise, holding.summaries.batches));
     } else if lane == Task::Make.lane() {
         return checkpoint_task(holding, view, timing)
             .map(|it| job(it, holding.checkpoints.periods));
@@ -337,6 +340,7 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
     let key = |&node: &NodeId| {
         let has_had_its_say = match job.task {
             Task::Add => holding.offers.contains_key(&node),
+            Task::Summarise => holding.summaries.offers.contains_key(&node),
             Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
             Task::Make | Task::Check | Task::Review => {
                 holding.checkpoints.offer.is_some_and(|it| it.1 == node)

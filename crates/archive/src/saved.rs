@@ -174,7 +174,7 @@ impl Saved {
     }
 
     fn first_seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Option<Seal>> {
-        let read = |id: SealId| Seal::decode(&self.archive.read(&id.into())?);
+        let read = |id| self.archive.seal(id);
         self.head.tip.filter(&is_late_enough).map(|tip| walk(tip, is_late_enough, read)).transpose()
     }
 

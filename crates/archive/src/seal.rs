@@ -12,8 +12,8 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{Digest, SealId};
 use forewarn_types::{LogId, tagged};
 
-use crate::Result;
 use crate::archive::{Kind, Name, digest};
+use crate::{Archive, Error, Result};
 
 const MAGIC: &[u8; 8] = b"FWSEAL\0\x01";
 const GROUP_BITS: u32 = 8;
@@ -37,6 +37,9 @@ pub struct Seal {
     /// Oldest first.
     #[n(6)]
     pub(crate) earlier: Vec<SealId>,
+    /// The piece's first page, less the zeros at its end. It seeds the other pages' checksums.
+    #[cbor(n(7), with = "minicbor::bytes")]
+    pub index_header: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -99,7 +102,23 @@ impl Seal {
     pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
         let parts = self.parts.iter().map(|it| it.object.name(self.period, Kind::Blocks));
         let index = self.index.iter().map(|it| it.name(self.period, Kind::Index));
-        parts.chain(index).chain([self.id().into()])
+        parts.chain(index).chain(copies(self.id()))
+    }
+}
+
+/// In the order in which they are written.
+pub(crate) fn copies(id: SealId) -> [Name; 2] {
+    [Name { kind: Kind::SpareSeal, ..id.into() }, id.into()]
+}
+
+impl Archive {
+    /// From either copy.
+    pub(crate) fn seal(&self, id: SealId) -> Result<Seal> {
+        let [spare, first] = copies(id);
+        Seal::decode(&match self.read(&first) {
+            Err(Error::Damaged(_)) => self.read(&spare)?,
+            read => read?,
+        })
     }
 }
 

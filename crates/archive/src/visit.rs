@@ -7,13 +7,17 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
 
 use crate::archive::{Name, from_any};
-use crate::seal::walk;
-use crate::{Archive, Error, Result, Seal, Source, checkpoint, period};
+use crate::parallel::in_parallel;
+use crate::seal::{copies, walk};
+use crate::{Archive, Error, Result, Seal, Source, checkpoint, period, summaries};
 
 /// The most periods that are made from the log to get one lost seal back. Their seals stay in memory.
 const REMADE_MAX: u64 = 4096;
 /// The most stored seals that are tried as the one before. Only a node with a wrong log stores a wrong one.
 const GUESSES_MAX: usize = 64;
+
+/// An object of this size gets a thread.
+const LARGE_BYTES: usize = 256 << 10;
 
 pub struct Visit<'a> {
     pub job: Job,
@@ -47,7 +51,14 @@ impl Visit<'_> {
         let holding = self.state.get(&target.id()).expect("it gave the job");
         let outcome = match (self.job.task, holding.checkpoints.offer) {
             (Task::Add, _) => visitor.add()?.map(left),
-            (Task::Scrub | Task::Mend, _) => visitor.mend()?.map(left),
+            (Task::Scrub | Task::Mend, _) => {
+                let mended = visitor.mend()?;
+                if mended.is_ok() && summaries::scrub(self, target, holding)? {
+                    visitor.has_written.set(true);
+                }
+                mended.map(left)
+            }
+            (Task::Summarise, _) => Ok(summaries::work(self, target, holding)?),
             (Task::Review, _) => Ok(checkpoint::review(self, target, holding)?),
             // A failure is reported too. That ends the step, so the next job deletes what this one left.
             (_, None) => checkpoint::make(self, target, holding).map(Finding::Made),
@@ -65,24 +76,32 @@ impl Visit<'_> {
     }
 }
 
+type Push<'a> = &'a mut dyn FnMut((Name, Option<Bytes>), bool) -> Result<()>;
+
 /// The inner error is why damage stays.
 type Outcome = Result<Result<SealId>>;
 
 impl Visitor<'_> {
     fn add(&self) -> Outcome {
         let Visit { job, source, .. } = *self.visit;
-        let previous = match self.tip(self.target).map(|it| self.target.read(&it.into())) {
+        let previous = match self.tip(self.target).map(|it| self.target.seal(it)) {
             Some(Err(damage @ Error::Damaged(_))) => return Ok(Err(damage)),
-            read => read.map(|it| Seal::decode(&it?)).transpose()?,
+            read => read.transpose()?,
         };
-        let seal = match period::make(source, job.period, |name, it| self.ensure(&name, || Ok(it)))
-        {
+        let made = self.ensure(|push| {
+            period::make(source, job.period, |name, it| {
+                let is_large = it.len() >= LARGE_BYTES;
+                push((name, Some(it)), is_large)
+            })
+        });
+        let seal = match made {
             Err(Error::Io(_)) if self.holders().next().is_some() => {
                 return self.copy(previous.as_ref()).map(Ok);
             }
             made => made?.after(previous.as_ref()),
         };
-        self.ensure(&seal.id().into(), || Ok(seal.encode()))?;
+        let mut both = copies(seal.id()).into_iter();
+        self.ensure(|push| both.try_for_each(|name| push((name, Some(seal.encode())), false)))?;
         Ok(Ok(seal.id()))
     }
 
@@ -93,7 +112,7 @@ impl Visitor<'_> {
         if seal.earlier.last().copied() != previous.map(Seal::id) {
             return Err(Error::Differs(period));
         }
-        seal.names().try_for_each(|name| self.ensure(&name, || self.borrow(&name)))?;
+        self.ensure(|push| seal.names().try_for_each(|it| push((it, None), seal.parts.len() > 1)))?;
         Ok(seal.id())
     }
 
@@ -110,7 +129,8 @@ impl Visitor<'_> {
         let step = |id: SealId| match self.target.read(&id.into()) {
             Err(Error::Damaged(_)) => {
                 note(&id.into());
-                let bytes = self.borrow(&id.into()).or_else(|_| self.remake(id))?;
+                let found = from_any(self.visit.archives, Name::from(id), |it| it.seal(id));
+                let bytes = found.map(|it| it.encode()).or_else(|_| self.remake(id))?;
                 self.write(&id.into(), bytes.clone())?;
                 Seal::decode(&bytes)
             }
@@ -121,7 +141,8 @@ impl Visitor<'_> {
             for name in seal.names() {
                 if !self.holds(&name)? {
                     note(&name);
-                    match self.borrow(&name) {
+                    let is_seal = copies(seal.id()).contains(&name);
+                    match if is_seal { Ok(seal.encode()) } else { self.borrow(&name) } {
                         Ok(bytes) => self.write(&name, bytes)?,
                         Err(_) => lost.push(name),
                     }
@@ -183,7 +204,11 @@ impl Visitor<'_> {
         let period = self.visit.job.period;
         from_any(self.holders(), format_args!("period {period}"), |holder| {
             let tip = self.tip(holder).expect("it holds a period");
-            walk(tip, |it| it.period >= period, |id| Seal::decode(&self.borrow(&id.into())?))
+            walk(
+                tip,
+                |it| it.period >= period,
+                |id| from_any(self.others(), Name::from(id), |it| it.seal(id)),
+            )
         })
     }
 
@@ -200,8 +225,23 @@ impl Visitor<'_> {
             .is_some())
     }
 
-    fn ensure(&self, name: &Name, bytes: impl FnOnce() -> Result<Bytes>) -> Result<()> {
-        if self.holds(name)? { Ok(()) } else { self.write(name, bytes()?) }
+    /// Reads each object that `feed` names, and writes it if it is missing or wrong. One that comes without
+    /// its bytes is taken from another archive.
+    fn ensure<R>(&self, feed: impl FnOnce(Push) -> Result<R>) -> Result<R> {
+        let (target, others) = (self.target, Vec::from_iter(self.others()));
+        let work = |(name, bytes): (Name, Option<Bytes>)| {
+            if let Some(length) = target.check(&name)? {
+                return Ok((length, false));
+            }
+            let borrow = || from_any(others.iter().copied(), name, |it| it.read(&name));
+            let bytes = bytes.map_or_else(borrow, Ok)?;
+            target.write(&name, bytes.clone()).map(|()| (bytes.len(), true))
+        };
+        let note = |(length, is_new): (usize, bool)| {
+            self.has_written.set(self.has_written.get() || is_new);
+            (self.visit.pace)(length as u64)
+        };
+        in_parallel(work, note, feed)
     }
 
     fn write(&self, name: &Name, bytes: Bytes) -> Result<()> {

@@ -3,11 +3,12 @@
 //! An archive *holds* a period once one node has stored it, and another has made the same seal from its
 //! own log and has read every object back. Seals lead to all earlier ones, so only the newest is kept.
 //!
-//! An archive has three *lanes* of work: adding periods, looking after those that it holds, and checkpoints.
+//! An archive has four *lanes* of work: adding periods, looking after those that it holds, checkpoints and summaries.
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
 
 mod checkpoints;
 mod inheritance;
+mod summaries;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
 pub use inheritance::{Ancestor, Inheritance};
+pub use summaries::{Batch, Shards, Summaries, Summary, Work, binomial_cover};
 
 use crate::{Nodes, Orderer, Stamp};
 
@@ -24,7 +26,7 @@ pub type Digest = [u8; 32];
 /// was emptied is another.
 pub type ArchiveId = Raw<[u8; 16]>;
 
-pub const LANES: usize = 3;
+pub const LANES: usize = 4;
 /// Each of 32 voters may have four of its own, as when no shared volume is mounted.
 const ARCHIVES_MAX: usize = 160;
 /// With this many, the scrub waits for some to be mended.
@@ -67,6 +69,9 @@ pub enum Task {
     /// The scrub of the checkpoints that count.
     #[n(5)]
     Review,
+    /// [`Summaries::next`].
+    #[n(6)]
+    Summarise,
 }
 
 /// How a job ended.
@@ -89,6 +94,9 @@ pub enum Finding {
     /// A review found an object of this checkpoint missing or wrong.
     #[n(5)]
     Lost(#[n(0)] CheckpointId),
+    /// With whether it wrote any shard.
+    #[n(6)]
+    Summarised(#[n(0)] Batch, #[n(1)] bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -97,7 +105,7 @@ pub struct Job {
     pub archive: ArchiveId,
     #[n(1)]
     pub task: Task,
-    /// For a checkpoint, [`Checkpoints::periods`].
+    /// For a checkpoint, [`Checkpoints::periods`]. For a summary, [`Summaries::batches`].
     #[n(2)]
     pub period: u64,
     /// Its lane's, when it began.
@@ -142,6 +150,8 @@ pub struct Holding {
     /// All its periods are those of the cluster that this one was restored from.
     #[cbor(n(8), default)]
     pub is_inherited: bool,
+    #[cbor(n(12), default)]
+    pub summaries: Summaries,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -164,6 +174,7 @@ impl Task {
             Self::Add => 0,
             Self::Scrub | Self::Mend => 1,
             Self::Make | Self::Check | Self::Review => 2,
+            Self::Summarise => 3,
         }
     }
 }
@@ -209,12 +220,14 @@ impl Holding {
             Task::Mend => self.suspects.contains_key(&job.period),
             Task::Make | Task::Review => self.checkpoints.offer.is_none(),
             Task::Check => self.checkpoints.offer.is_some(),
+            Task::Summarise => job.period == self.summaries.batches,
         };
         let fits = match (job.task, finding) {
             (Task::Add | Task::Scrub | Task::Mend, Finding::Whole(it) | Finding::Written(it)) => {
                 it.period == job.period
             }
             (Task::Make, Finding::Made(it)) => it.step == job.step,
+            (Task::Summarise, Finding::Summarised(..)) => true,
             (Task::Review, Finding::Sound | Finding::Lost(_)) => true,
             (Task::Check, Finding::Sound) | (_, Finding::Damaged) => true,
             _ => false,
@@ -318,6 +331,11 @@ impl Archives {
                     lane.done_at.remove(&maker);
                 }
                 holding.checkpoints.note(by, finding, tip, stamp.at_ms);
+            }
+            (Task::Summarise, _) => {
+                if let Finding::Summarised(batch, has_written) = finding {
+                    holding.summaries.note(by, batch, has_written, holding.periods());
+                }
             }
             _ => holding.note_held(by, job.period, finding),
         }

@@ -103,6 +103,7 @@ impl Display for Upkeep {
             all => Some(value(Vec::from_iter(all.iter().map(ToString::to_string)))),
         };
         let archive = optional("archive", archive, "\"/mnt/archive/forewarn\"");
+        let hash_span = format_duration(self.hash_span);
         let archive_is_durable =
             optional("archive_is_durable", self.archive_is_durable.then_some(true), "true");
         let key = self.archive_key_file.as_ref().map(|it| value(it.display().to_string()));
@@ -125,6 +126,9 @@ segment = "{segment}"
 {archive_key_file}
 # How much of the newest log stays out of the archive.
 archive_after = "{archive_after}"
+# How far back a hash alone finds a transaction or block that has left the node.
+# It takes about 5 bytes of disk for each transaction.
+hash_span = "{hash_span}"
 "#
         )
     }

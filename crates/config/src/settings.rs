@@ -105,6 +105,9 @@ pub struct Upkeep {
     pub archive_key_file: Option<std::path::PathBuf>,
     /// A sealed segment moves to the node's own archive once this much of the log follows it.
     pub archive_after: ByteSize,
+    /// How far back a bare hash is searched for, once the log is shorter than that.
+    #[serde(with = "humantime_serde")]
+    pub hash_span: Duration,
 }
 
 /// Switches that make a node worse on purpose.
@@ -205,6 +208,7 @@ impl Default for Upkeep {
             archive_is_durable: false,
             archive_key_file: None,
             archive_after: ByteSize::gib(16),
+            hash_span: Duration::from_hours(30 * 24),
         }
     }
 }

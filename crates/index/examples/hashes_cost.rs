@@ -43,8 +43,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let dir = std::path::PathBuf::from(args.next().ok_or("name a folder")?);
     let periods: u64 = args.next().map_or(Ok(79), |it| it.parse())?;
     let mut edge = Edge::new(0, 0);
-    let options =
-        Options { dir: dir.clone(), seed: 0, genesis: edge, memory_bytes: (1 << 30) / 12 };
+    let options = Options {
+        dir: dir.clone(),
+        seed: 0,
+        genesis: edge,
+        base: 0,
+        hash_span: std::time::Duration::MAX,
+        memory_bytes: (1 << 30) / 12,
+    };
     let index = Index::open(Disk::cached()?, options, edge, |_| None)?;
     let _workers = index.start(Arc::new(Unread))?;
     for period in 1..=periods {

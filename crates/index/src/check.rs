@@ -37,6 +37,8 @@ pub struct Check {
     /// The pieces and runs whose blocks are still to come, oldest first.
     next_period: u64,
     runs: VecDeque<Run>,
+    /// A table with earlier blocks cannot be compared.
+    first_block: Option<u64>,
     /// The one in hand, and what its blocks so far call for.
     current: Option<(Run, Sum)>,
 }
@@ -52,7 +54,13 @@ impl Check {
         let (index, findings) = Index::survey(disk, options, head, logged)?;
         findings.damage.into_iter().next().map_or(Ok(()), Err)?;
         let runs = index.view().runs.clone().into();
-        Ok(Self { index, next_period: 0, runs, current: None })
+        Ok(Self {
+            next_period: index.first_period(),
+            first_block: None,
+            index,
+            runs,
+            current: None,
+        })
     }
 
     /// What a block calls for. Any thread may work it out.
@@ -66,13 +74,13 @@ impl Check {
 
     /// Takes every block of the log, in order.
     pub fn expect(&mut self, block: u64, sum: Sum) -> Result<()> {
-        while self.current.is_none() && self.next_period < self.index.periods() {
-            let piece = self.piece(self.next_period)?;
-            self.current = piece.map(|piece| (Run::whole(piece), Sum::default()));
-            self.next_period += 1;
-        }
-        if self.current.is_none() {
-            self.current = self.runs.pop_front().map(|run| (run, Sum::default()));
+        let first = *self.first_block.get_or_insert(block);
+        loop {
+            self.take_next()?;
+            match self.current.take_if(|(run, _)| run.span.after.block + 1 < first) {
+                Some((run, _)) => run.table.verify(drop)?,
+                None => break,
+            }
         }
         if let Some((run, expected)) = &mut self.current
             && run.span.blocks().contains(&block)
@@ -83,6 +91,18 @@ impl Check {
             Some((run, expected)) => self.compare(run, expected),
             None => Ok(()),
         }
+    }
+
+    fn take_next(&mut self) -> Result<()> {
+        while self.current.is_none() && self.next_period < self.index.periods() {
+            let piece = self.piece(self.next_period)?;
+            self.current = piece.map(|piece| (Run::whole(piece), Sum::default()));
+            self.next_period += 1;
+        }
+        if self.current.is_none() {
+            self.current = self.runs.pop_front().map(|run| (run, Sum::default()));
+        }
+        Ok(())
     }
 
     /// Compares the summaries with the pieces.
@@ -123,7 +143,7 @@ impl Check {
         if held == expected {
             return Ok(());
         }
-        let (path, held, expected) = (run.table.file.path().display(), held.count, expected.count);
+        let (path, held, expected) = (run.table.path().display(), held.count, expected.count);
         let text = format!(
             "the index does not match the log: the {held} postings of {path} differ from the \
              {expected} that its blocks call for. Remove that file, and the node makes it again"

@@ -1,7 +1,11 @@
-//! Which periods share a summary. That follows from their number alone, so all nodes make the same
-//! summaries, and each new one is a merge of whole old ones and the newest pieces.
+//! Which periods share a summary. That follows from their number alone, so each new one is a
+//! merge of old ones and the newest pieces. A node that has dropped old periods leaves those out.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+
+use forewarn_cluster::archives::binomial_cover;
+
+use crate::posting::VALUE_MAX;
 
 /// Hashes are summarised this many periods at a time. Newer pieces have filters in memory.
 const HASH_STEP: u64 = 4;
@@ -25,28 +29,24 @@ impl Family {
         if crate::Kind::Hash.marks(tag) { Self::Hashes } else { Self::Tags }
     }
 
-    /// The summaries that so many frozen periods call for, oldest first.
-    pub fn cover(self, periods: u64) -> Vec<Range<u64>> {
-        let mut cover: Vec<Range<u64>> = Vec::new();
-        loop {
-            let start = cover.last().map_or(0, |it| it.end);
-            let left = periods - start;
-            let length = match (self, HASH_SUMMARIES.saturating_sub(cover.len() as u64)) {
-                // Each count is one sum of binomials C(a, 3) + C(b, 2) + C(c, 1) with a > b > c.
-                (Self::Hashes, k @ 1..) if left >= HASH_STEP => {
-                    let lengths = (k..).map(|n| HASH_STEP * binomial(n, k));
-                    lengths.take_while(|&it| it <= left).last().expect("the first is one step")
-                }
-                (Self::Tags, _) if left >= TAG_BASE => TAG_BASE.pow(left.ilog(TAG_BASE)),
-                _ => return cover,
-            };
-            cover.push(start..start + length);
-        }
+    pub fn tags(self) -> RangeInclusive<u64> {
+        if self == Self::Hashes { 0..=VALUE_MAX } else { VALUE_MAX + 1..=u64::MAX }
     }
-}
 
-fn binomial(n: u64, k: u64) -> u64 {
-    (1..=k).fold(1, |product, step| product * (n + 1 - step) / step)
+    /// The summaries that so many frozen periods call for, oldest first, on a node that needs none before `first`.
+    pub fn cover(self, first: u64, periods: u64) -> Vec<Range<u64>> {
+        if self == Self::Hashes {
+            let all = binomial_cover(periods, HASH_STEP, HASH_SUMMARIES);
+            return all.filter(|it| it.end > first).map(|it| it.start.max(first)..it.end).collect();
+        }
+        let widest = |start: u64| {
+            let lengths = (1..).map(|level| TAG_BASE.pow(level));
+            let fits = |&length: &u64| start.is_multiple_of(length) && start + length <= periods;
+            Some(start..start + lengths.take_while(fits).last()?)
+        };
+        std::iter::successors(widest(first.next_multiple_of(TAG_BASE)), |it| widest(it.end))
+            .collect()
+    }
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn thirty_days_at_full_load_leave_few_summaries_and_bounded_rewrites() {
     {
         let (mut before, mut written) = (Vec::new(), 0);
         for periods in 0..=PERIODS {
-            let cover = family.cover(periods);
+            let cover = family.cover(0, periods);
             assert!(cover.len() <= count_max);
             assert!(periods - cover.last().map_or(0, |it| it.end) <= loose_max);
             let is_nested = |old: &Range<u64>| {

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use forewarn_disk::{Disk, Priority};
+use forewarn_disk::{Disk, Priority, WriteFile};
 
-use crate::table::{Medium, Plan, Role, Table, Writer};
+use crate::table::{Medium, Plan, Role, Sink, Table, Writer};
+use crate::{Error, Result};
 
 const PERIODS: &str = "periods";
 const PIECES_PER_FOLDER: u64 = 1000;
@@ -107,13 +108,55 @@ impl Folder {
         plan: Plan,
         fill: impl FnOnce(&mut Writer) -> io::Result<()>,
     ) -> io::Result<Draft<'_>> {
-        self.make(&self.dir)?;
-        let mut draft = Draft { folder: self, path: self.new_name(DRAFT), plan };
-        let file = self.disk().create(&draft.path, Priority::Background)?;
-        let mut writer = Writer::new(&self.medium, file, plan);
+        let (mut draft, file) = self.begin(plan)?;
+        let mut writer = Writer::new(&self.medium, Sink::File(file), plan);
         fill(&mut writer)?;
         draft.plan = writer.finish()?.plan;
         Ok(draft)
+    }
+
+    /// Copies an archived table, and checks it against the digest in its header.
+    pub fn copy(&self, table: &Table, goes_on: impl Fn() -> io::Result<()>) -> Result<Draft<'_>> {
+        let (draft, file) = self.begin(*table.plan())?;
+        let copied = table.copy(|bytes, offset| {
+            // Chunks are long, and a sync of many at once would hold up the log's.
+            let write =
+                || goes_on().and(file.write_all_at(bytes, offset)).and_then(|()| file.sync());
+            write().map_err(|error| io::Error::other(Error::Io(error)))
+        });
+        copied.map_err(|error| error.downcast().unwrap_or_else(Error::Archive))?;
+        Ok(draft)
+    }
+
+    fn begin(&self, plan: Plan) -> io::Result<(Draft<'_>, WriteFile)> {
+        self.make(&self.dir)?;
+        let draft = Draft { folder: self, path: self.new_name(DRAFT), plan };
+        let file = self.disk().create(&draft.path, Priority::Background)?;
+        Ok((draft, file))
+    }
+
+    /// The first period from `start` on whose piece has a file.
+    pub fn first_piece_from(&self, start: u64) -> io::Result<Option<u64>> {
+        let folders = self.numbered(&self.dir.join(PERIODS))?.into_iter();
+        for (_, dir) in folders.filter(|(number, _)| *number >= start / PIECES_PER_FOLDER) {
+            let is_wanted = |it: &(u64, PathBuf)| it.0 >= start && it.1 == self.piece(it.0);
+            if let Some((period, _)) = self.numbered(&dir)?.into_iter().find(is_wanted) {
+                return Ok(Some(period));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Oldest first, so that a crash leaves no hole.
+    pub fn remove_pieces_before(&self, end: u64) -> io::Result<()> {
+        let folders = self.numbered(&self.dir.join(PERIODS))?.into_iter();
+        for (number, dir) in folders.filter(|(number, _)| *number <= end / PIECES_PER_FOLDER) {
+            self.numbered(&dir)?.iter().filter(|it| it.0 < end).for_each(|it| self.remove(&it.1));
+            if number < end / PIECES_PER_FOLDER {
+                let _stays_if_not_empty = self.disk().volume().remove_dir(&dir);
+            }
+        }
+        Ok(())
     }
 
     /// What cannot be removed is only in the way, and the next start tries again.
@@ -128,10 +171,10 @@ impl Folder {
         }
     }
 
-    /// A piece is never removed: the right one takes its name.
+    /// A lost piece stays, until the right one takes its name.
     pub fn retire(&self, table: &Table) {
         if table.plan().role != Role::Piece && self.is_own.load(Relaxed) {
-            self.remove(table.file.path());
+            self.remove(table.path());
         }
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, RangeInclusive};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use forewarn_disk::{Fault, Priority};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -18,7 +19,7 @@ use crate::pieces::Pieces;
 use crate::posting::Span;
 use crate::table::{PAGE_BYTES, Plan, Role, Table};
 use crate::view::{Run, View};
-use crate::{Edge, Error, Kind, Posted, Result};
+use crate::{Archive, Edge, Error, Kind, Posted, Result};
 
 /// Full buffers that may wait for the disk. With one more, the applier waits.
 const SEALED_MAX: usize = 1;
@@ -33,6 +34,10 @@ pub struct Options {
     pub genesis: Edge,
     /// Under about 4 MiB the index takes more than this, and so it does for a block larger than a buffer.
     pub memory_bytes: usize,
+    /// As [`Chain::base`](crate::Chain::base) is at first.
+    pub base: u64,
+    /// How far back a bare hash is searched for, however little else the node keeps.
+    pub hash_span: Duration,
 }
 
 /// Three buffers and the sorting of one take half of the memory, filters three eighths, and inner
@@ -72,6 +77,9 @@ pub struct Index(Arc<Shared>);
 pub struct Shared {
     pub(crate) options: Options,
     pub(crate) folder: Folder,
+    archive: OnceLock<Arc<dyn Archive>>,
+    /// Held while runs are merged or frozen, or periods are taken from an archive in their place.
+    pub(crate) freezing: Mutex<()>,
     view: RwLock<Arc<View>>,
     pub(crate) pieces: Mutex<Pieces>,
     pub(crate) head: Mutex<Head>,
@@ -111,6 +119,8 @@ impl Index {
         Self(Arc::new(Shared {
             options,
             folder,
+            archive: OnceLock::new(),
+            freezing: Mutex::default(),
             view: RwLock::new(view.into()),
             pieces: Mutex::default(),
             head: Mutex::new(Head { edge, active, after: edge, log_bytes: 0 }),
@@ -122,6 +132,22 @@ impl Index {
             changed: Condvar::new(),
             closed: false.into(),
         }))
+    }
+
+    /// Only the first call counts.
+    pub fn set_archive(&self, archive: Arc<dyn Archive>) {
+        self.archive.get_or_init(|| archive);
+        self.announce();
+    }
+
+    pub(crate) fn archive(&self) -> Result<&dyn Archive> {
+        let none = || io::Error::new(io::ErrorKind::NotFound, "this node has no archive");
+        self.archive.get().map(Arc::as_ref).ok_or_else(|| Error::Archive(none()))
+    }
+
+    /// The first period whose piece is on the node.
+    pub fn first_period(&self) -> u64 {
+        self.view().floor.0
     }
 
     /// The last block that was added.
@@ -139,14 +165,16 @@ impl Index {
         self.view().frozen.block
     }
 
-    /// `None` unless it is frozen.
+    /// `None` unless it is frozen, and the node still keeps it.
     pub fn period(&self, number: u64) -> Result<Option<Period>> {
         let view = self.view();
-        let piece = (number < view.periods).then(|| self.piece(&view, number, Priority::Query));
+        let piece = (view.floor.0..view.periods)
+            .contains(&number)
+            .then(|| self.piece(&view, number, Priority::Query));
         Ok(piece.transpose()?.map(|it| Period {
             blocks: it.span().blocks(),
             digest: it.header.digest,
-            path: it.file.path().into(),
+            path: it.path().into(),
         }))
     }
 
@@ -292,8 +320,18 @@ impl Index {
     /// Passes on the result of reading `table`, and gives the table up if the fault is its own.
     pub(crate) fn heed<T>(&self, table: &Arc<Table>, result: io::Result<T>) -> Result<T> {
         result.map_err(|error| {
-            if !is_loss(&error) {
+            if table.is_archived() {
+                return Error::Archive(error);
+            } else if !is_loss(&error) {
                 return error.into();
+            }
+            let is_summary = matches!(table.plan().role, Role::Summary(_));
+            if is_summary && Fault::of(&error) != Some(Fault::Foreign) {
+                if !table.is_damaged.swap(true, Relaxed) {
+                    tracing::error!("{error}; that part of the index will be made again");
+                    self.announce();
+                }
+                return Error::Lacking(table.span().blocks());
             }
             self.edit(|view| view.remove(table));
             match table.plan().role {

@@ -9,10 +9,14 @@
 //! the same bytes on every node, and is never rewritten. A *summary* says which of many periods have
 //! a tag, so that a search need not ask each. All three kinds of file are [tables](table).
 //!
-//! Everything here is made from the log, so nothing is ever copied from a peer and a crash loses
+//! Pieces leave the node with the log, and are then searched in an [`Archive`]. Only the hashes of the last
+//! [`Options::hash_span`] stay, so that an unknown one costs the archive nothing.
+//!
+//! Everything here is made from the log or fetched from an archive, so a crash loses
 //! nothing. Each file says what it covers, and there is no manifest. What is missing, damaged or of
 //! another chain is made again, and until then a search that needs it fails: it never says "none".
 
+mod archive;
 mod buffer;
 mod check;
 mod cover;
@@ -27,6 +31,7 @@ mod open;
 mod pieces;
 mod posting;
 mod search;
+mod shards;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -36,10 +41,12 @@ mod view;
 use std::io;
 use std::ops::RangeInclusive;
 
+pub use archive::{Archive, Pages};
 pub use check::Check;
 pub use index::{Index, Options, Period};
 pub use leave::Leave;
 pub use posting::{Edge, Kind, Order, Posted, Posting};
+pub use search::HashSpan;
 pub use upkeep::Workers;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -4,15 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use crate::cover::Family;
 use crate::folder::Draft;
-use crate::posting::Span;
+use crate::posting::{Span, VALUE_MAX};
 use crate::table::{Plan, Role, Table};
 use crate::view::Run;
-use crate::{Error, Index, Kind, Posting, Result};
+use crate::{Edge, Error, Index, Kind, Posting, Result};
 
 /// Inputs of like size in one merge.
 pub const WIDTH: usize = 16;
@@ -21,19 +21,45 @@ pub const WIDTH: usize = 16;
 pub struct Input<'a> {
     table: Arc<Table>,
     pub span: Span,
+    /// The first and the last, as in a plan.
+    periods: (u64, u64),
+    /// Of a summary whose first periods are left out.
+    hashes: Option<u64>,
     unread: Range<u64>,
     /// If it is a piece that is being summarised, its period.
     summarised: Option<u64>,
     /// Ascending, and taken from `next` on.
     chunk: Vec<Posting>,
     next: usize,
+    /// They follow the table's own.
+    tail: Vec<Posting>,
     _draft: Option<Draft<'a>>,
 }
 
 impl<'a> Input<'a> {
     pub fn run(Run { table, span }: Run) -> Self {
-        let (unread, chunk) = (1..table.header.pages, Vec::new());
-        Self { table, span, unread, summarised: None, chunk, next: 0, _draft: None }
+        let (unread, periods) = (1..table.header.pages, table.plan().periods);
+        let (hashes, summarised, chunk, next, tail, _draft) = Default::default();
+        Self { table, span, periods, hashes, unread, summarised, chunk, next, tail, _draft }
+    }
+
+    /// A summary, less its periods before `first`. Only one of hashes may have any.
+    pub fn summary_from(index: &Index, table: Arc<Table>, first: u64) -> Result<Self> {
+        let whole = Self::run(Run::whole(table.clone()));
+        if first == whole.periods.0 {
+            return Ok(whole);
+        }
+        let (mut after, mut hashes) = (Edge::default(), 0);
+        let own = Kind::Size.exact(0)..=Kind::Link.exact(u64::MAX);
+        let read = table.scan_tags(own, |Posting { tag, at }| match tag & VALUE_MAX {
+            count if Kind::Size.marks(tag) => hashes += count * u64::from(at >= first),
+            _ if at + 1 != first => {}
+            block if Kind::Bound.marks(tag) => after.block = block,
+            link => after.link = link,
+        });
+        index.heed(&table, read)?;
+        let (span, periods) = (Span { after, ..whole.span }, (first, whole.periods.1));
+        Ok(Self { span, periods, hashes: Some(hashes), ..whole })
     }
 
     pub fn draft(draft: Draft<'a>) -> io::Result<Self> {
@@ -43,14 +69,12 @@ impl<'a> Input<'a> {
 
     /// Each of a piece's tags of `family`, once, at its period.
     pub fn summary_of(piece: Arc<Table>, family: Family) -> Self {
-        let (at, last) = (piece.plan().periods.0, piece.span().last);
-        let time = Kind::Time.exact(piece.header.last_time_ms);
-        let own = [time, Kind::Bound.exact(last.block), Kind::Link.exact(last.link)];
-        let (unread, chunk) = match family {
-            Family::Hashes => (piece.hash_pages(), Vec::new()),
-            Family::Tags => (piece.tree_pages(), own.map(|tag| Posting { tag, at }).into()),
+        let (at, own) = (piece.plan().periods.0, about_period(&piece, family));
+        let (unread, chunk, tail) = match family {
+            Family::Hashes => (piece.hash_pages(), Vec::new(), own),
+            Family::Tags => (piece.tree_pages(), own, Vec::new()),
         };
-        Self { unread, chunk, summarised: Some(at), ..Self::run(Run::whole(piece)) }
+        Self { unread, chunk, tail, summarised: Some(at), ..Self::run(Run::whole(piece)) }
     }
 
     #[inline]
@@ -64,7 +88,12 @@ impl<'a> Input<'a> {
 
     #[cold]
     fn refill(&mut self, index: &Index) -> Result<()> {
-        let (mut last_tag, blocks) = (self.chunk.last().map(|it| it.tag), self.span.blocks());
+        let mut last_tag = self.chunk.last().map(|it| it.tag);
+        let kept = if self.hashes.is_some() {
+            self.periods.0..=self.periods.1
+        } else {
+            self.span.blocks()
+        };
         let (is_whole, summarised) = (self.span == self.table.span(), self.summarised);
         self.chunk.clear();
         self.next = 0;
@@ -74,7 +103,7 @@ impl<'a> Input<'a> {
                 self.table.scan(
                     &mut self.unread,
                     |posting @ Posting { tag, at }| match summarised {
-                        None if is_whole || blocks.contains(&at) => self.chunk.push(posting),
+                        None if is_whole || kept.contains(&at) => self.chunk.push(posting),
                         Some(_) if Kind::Time.marks(tag) || Kind::Size.marks(tag) => {}
                         Some(at) if last_tag.replace(tag) != Some(tag) => {
                             self.chunk.push(Posting { tag, at });
@@ -84,6 +113,9 @@ impl<'a> Input<'a> {
                 );
             index.heed(&self.table, read)?;
         }
+        if self.chunk.is_empty() {
+            self.chunk.append(&mut self.tail);
+        }
         Ok(())
     }
 
@@ -91,6 +123,8 @@ impl<'a> Input<'a> {
     fn hashes(&self, index: &Index) -> Result<u64> {
         if self.span == self.table.span() {
             return Ok(self.table.plan().hashes);
+        } else if let Some(hashes) = self.hashes {
+            return Ok(hashes);
         }
         let (mut count, mut pages, blocks) = (0, self.table.hash_pages(), self.span.blocks());
         while !pages.is_empty() {
@@ -100,6 +134,30 @@ impl<'a> Input<'a> {
         }
         Ok(count)
     }
+}
+
+/// What a summary says of a piece's period itself.
+pub fn about_period(piece: &Table, family: Family) -> Vec<Posting> {
+    let (at, last) = (piece.plan().periods.0, piece.span().last);
+    let time = [Kind::Time.exact(piece.header.last_time_ms)].into_iter();
+    let count = (family == Family::Hashes).then(|| Kind::Size.exact(piece.plan().hashes));
+    let all = time.chain(count).chain([Kind::Bound.exact(last.block), Kind::Link.exact(last.link)]);
+    all.map(|tag| Posting { tag, at }).collect()
+}
+
+/// Adds to `out` each of a piece's fingerprints among `tags`, once, at its period.
+pub fn summarise_tags(
+    piece: &Table,
+    tags: RangeInclusive<u64>,
+    out: &mut Vec<Posting>,
+) -> io::Result<()> {
+    let at = piece.plan().periods.0;
+    piece.scan_tags(tags, |Posting { tag, .. }| {
+        let is_fingerprint = !Kind::Time.marks(tag) && !Kind::Size.marks(tag);
+        if is_fingerprint && out.last() != Some(&Posting { tag, at }) {
+            out.push(Posting { tag, at });
+        }
+    })
 }
 
 /// Takes consecutive inputs, oldest first, and merges some into drafts whenever there are too many.
@@ -141,31 +199,33 @@ impl<'a> Merge<'a> {
         let (role, periods) = match (period, self.role) {
             (Some(period), _) => (Role::Piece, (period, period)),
             (None, Role::Run) => (Role::Run, (0, 0)),
-            (None, role) => (role, (first.table.plan().periods.0, last.table.plan().periods.1)),
+            (None, role) => (role, (first.periods.0, last.periods.1)),
         };
         let span = Span { after: first.span.after, last: last.span.last };
         let hashes = inputs.iter().map(|it| it.hashes(index)).sum::<Result<u64>>()?;
-        let draft = index.folder.write(Plan { role, periods, span, hashes }, |out| {
-            // Inputs are in the order of `at`, so a tag and an input's number order all postings.
-            let key = |posting: Posting, input: usize| Reverse(posting.tag << 10 | input as u64);
-            let (mut heads, mut heap) = (Vec::new(), BinaryHeap::new());
-            for (number, input) in inputs.iter_mut().enumerate() {
-                let head = input.next(index).map_err(io::Error::other)?;
-                heap.extend(head.map(|it| key(it, number)));
-                heads.push(head.unwrap_or_default());
-            }
-            while let Some(mut least) = heap.peek_mut() {
-                let number = least.0 as usize % (1 << 10);
-                let head = &mut heads[number];
-                out.push(*head)?;
-                match inputs[number].next(index).map_err(io::Error::other)? {
-                    Some(next) if next.tag == head.tag => *head = next,
-                    Some(next) => (*head, *least) = (next, key(next, number)),
-                    None => drop(PeekMut::pop(least)),
+        let draft =
+            index.folder.write(Plan { role, periods, span, hashes, ..Plan::default() }, |out| {
+                // Inputs are in the order of `at`, so a tag and an input's number order all postings.
+                let key =
+                    |posting: Posting, input: usize| Reverse(posting.tag << 10 | input as u64);
+                let (mut heads, mut heap) = (Vec::new(), BinaryHeap::new());
+                for (number, input) in inputs.iter_mut().enumerate() {
+                    let head = input.next(index).map_err(io::Error::other)?;
+                    heap.extend(head.map(|it| key(it, number)));
+                    heads.push(head.unwrap_or_default());
                 }
-            }
-            Ok(())
-        });
+                while let Some(mut least) = heap.peek_mut() {
+                    let number = least.0 as usize % (1 << 10);
+                    let head = &mut heads[number];
+                    out.push(*head)?;
+                    match inputs[number].next(index).map_err(io::Error::other)? {
+                        Some(next) if next.tag == head.tag => *head = next,
+                        Some(next) => (*head, *least) = (next, key(next, number)),
+                        None => drop(PeekMut::pop(least)),
+                    }
+                }
+                Ok(())
+            });
         draft.map_err(|error| error.downcast().unwrap_or_else(Error::Io))
     }
 }

@@ -60,6 +60,8 @@ impl Index {
         }
         index.folder.is_own.store(true, std::sync::atomic::Ordering::Relaxed);
         findings.useless.iter().for_each(|path| index.folder.remove(path));
+        // If that needs an archive, the upkeep does it.
+        let _ = index.find_span();
         Ok(index)
     }
 
@@ -86,6 +88,8 @@ impl Index {
             genesis: options.genesis,
             periods: 0,
             frozen: options.genesis,
+            floor: (0, options.genesis),
+            span_start: None,
             summaries: Default::default(),
             runs: Vec::new(),
             sealed: Vec::new(),
@@ -93,6 +97,9 @@ impl Index {
             active: Buffer::new(head.block, options.buffer_postings()).into(),
         };
         walk_back(&mut view, &folder, &tables, &mut findings, logged)?;
+        if options.base > 0 {
+            find_floor(&mut view, &folder, &mut findings)?;
+        }
         for table in &tables {
             let (first, last) = table.plan().periods;
             if let Role::Summary(family) = table.plan().role
@@ -111,11 +118,24 @@ impl Index {
                 view = others;
             }
         }
-        let is_used = |path: &PathBuf| view.tables().any(|it| it.file.path() == path);
+        let is_used = |path: &PathBuf| view.tables().any(|it| it.path() == path);
         findings.useless = files.into_iter().filter(|path| !is_used(path)).collect();
         index.begin_with(view);
         Ok((index, findings))
     }
+}
+
+/// The upkeep moves it from there to where it should be.
+fn find_floor(view: &mut View, folder: &Folder, findings: &mut Findings) -> io::Result<()> {
+    let mut start = 0;
+    while let Some(period) = folder.first_piece_from(start)?.filter(|&it| it < view.periods) {
+        if let Some(piece) = findings.unless_lost(open_piece(folder, period, Priority::Query))? {
+            view.floor = (period, piece.span().after);
+            break;
+        }
+        start = period + 1;
+    }
+    Ok(())
 }
 
 /// Finds the runs, and the last period.

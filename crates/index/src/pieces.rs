@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use forewarn_disk::{Fault, Priority};
 
 use crate::cover::Family;
 use crate::index::is_loss;
 use crate::posting::Span;
-use crate::table::{Role, Table};
+use crate::table::{PAGE_BYTES, Role, Table};
 use crate::view::View;
 use crate::{Edge, Error, Index, Kind, Posting, Result};
 
@@ -43,6 +44,10 @@ impl Pieces {
         self.open.values().map(|(table, _)| table.clone()).collect()
     }
 
+    pub fn forget_before(&mut self, period: u64) {
+        (self.open, self.lost) = (self.open.split_off(&period), self.lost.split_off(&period));
+    }
+
     pub fn insert(&mut self, table: Arc<Table>) {
         // The newest have the filters, and stay.
         let older = self.open.iter().rev().skip(LOOSE_MAX as usize);
@@ -57,6 +62,9 @@ impl Pieces {
 
 impl Index {
     pub(crate) fn piece(&self, view: &View, period: u64, priority: Priority) -> Result<Arc<Table>> {
+        if period < view.floor.0 {
+            return self.archived_piece(period);
+        }
         let lacking = || Error::Lacking(self.bounds(view, period).blocks());
         let mut pieces = self.pieces.lock();
         let (open, is_lost) = (pieces.get(period), pieces.lost.contains(&period));
@@ -72,11 +80,37 @@ impl Index {
                 return Ok(table);
             }
             Ok(table) => foreign(&table),
+            // It has left the node since the view was taken.
+            Err(_) if period < self.first_period() => return self.archived_piece(period),
             Err(error) if is_loss(&error) => error,
             Err(error) => return Err(error.into()),
         };
         self.lose(period, &error);
         Err(lacking())
+    }
+
+    /// The same, or the archive's while the node's own is lost.
+    pub(crate) fn any_piece(
+        &self,
+        view: &View,
+        period: u64,
+        priority: Priority,
+    ) -> Result<Arc<Table>> {
+        match self.piece(view, period, priority) {
+            Err(Error::Lacking(_)) if self.is_archived(period) => self.archived_piece(period),
+            piece => piece,
+        }
+    }
+
+    pub(crate) fn is_archived(&self, period: u64) -> bool {
+        self.archive().is_ok_and(|it| it.tip().is_some_and(|tip| period <= tip.period))
+    }
+
+    pub(crate) fn archived_piece(&self, period: u64) -> Result<Arc<Table>> {
+        let (mut first, pages) = self.archive()?.piece(period).map_err(Error::Archive)?;
+        first.resize(PAGE_BYTES, 0);
+        let first = Arc::new(Bytes::from(first));
+        Table::open_archived(&self.folder.medium, first, pages).map_err(Error::Archive)
     }
 
     fn unvouched(&self, period: u64, priority: Priority) -> io::Result<Arc<Table>> {
@@ -85,6 +119,12 @@ impl Index {
 
     /// False if something newer says that the period does not end at `last`.
     pub(crate) fn vouches(&self, view: &View, period: u64, last: Edge, priority: Priority) -> bool {
+        let mut all = view.summaries.iter().flatten();
+        if let Some(next) =
+            all.find(|it| period < view.floor.0 && it.plan().periods.0 == period + 1)
+        {
+            return next.span().after == last;
+        }
         let summaries = &view.summaries[Family::Tags as usize];
         let (end, edge) = match summaries.iter().find(|it| it.plan().periods.1 >= period) {
             Some(table) if table.plan().periods.0 <= period => {
@@ -112,23 +152,31 @@ impl Index {
         let before = period.checked_sub(1).and_then(span);
         let next = Some(period + 1).filter(|&it| it < view.periods).and_then(span);
         Span {
-            after: before.map_or(view.genesis, |it| it.last),
+            after: before.map_or(view.floor.1, |it| it.last),
             last: next.map_or(view.frozen, |it| it.after),
         }
     }
 
+    pub(crate) fn regain(&self, piece: Arc<Table>) {
+        let mut pieces = self.pieces.lock();
+        pieces.lost.remove(&piece.plan().periods.0);
+        pieces.insert(piece);
+        drop(pieces);
+        self.announce();
+    }
+
     pub(crate) fn lose(&self, period: u64, error: &io::Error) {
-        let is_frozen = period < self.periods();
+        let is_kept = (self.first_period()..self.periods()).contains(&period);
         let mut pieces = self.pieces.lock();
         let _closed_later = pieces.open.remove(&period);
-        let is_news = is_frozen && pieces.lost.insert(period);
+        let is_news = is_kept && pieces.lost.insert(period);
         if pieces.lost.len() > LOST_MAX {
             pieces.lost.pop_last();
         }
         drop(pieces);
         if is_news {
             tracing::error!(
-                "{error}; the index of period {period} will be made again from the log"
+                "{error}; the index of period {period} will be fetched, or made again from the log"
             );
             self.announce();
         }
@@ -146,5 +194,5 @@ pub fn open_piece(
 }
 
 pub fn foreign(table: &Table) -> io::Error {
-    Fault::Foreign.error(format!("{} is of another period or chain", table.file.path().display()))
+    Fault::Foreign.error(format!("{} is of another period or chain", table.path().display()))
 }

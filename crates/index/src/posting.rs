@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 pub(crate) const VALUE_BITS: u32 = 50;
 pub(crate) const VALUE_MAX: u64 = (1 << VALUE_BITS) - 1;
-/// Of a fingerprint that is not a hash's. A search of a year at full load meets a false one in four.
+/// Of a fingerprint that is not a hash's or a nonce's. A search of a year at full load meets a false one in four.
 const SHORT_BITS: u32 = 44;
 
 /// In the order of a table. Written keys are last, so that a period without write sets loses only its end.
@@ -18,7 +18,7 @@ pub enum Kind {
     Hash,
     /// A block's time in milliseconds. A summary has that of each period's last block.
     Time,
-    /// The length of a block's encoding.
+    /// The length of a block's encoding. In a summary of hashes, how many a period has.
     Size,
     /// In a summary, the number of a period's last block.
     Bound,
@@ -42,8 +42,14 @@ impl Kind {
     pub fn tag(self, hash: u64) -> u64 {
         match self {
             Self::Hash => hash >> (64 - VALUE_BITS) & !1,
-            _ => self.exact(hash >> (64 - SHORT_BITS)),
+            _ => self.exact(hash >> (64 - self.width())),
         }
+    }
+
+    /// Of its fingerprints. A false nonce would cost several requests to an archive.
+    #[inline]
+    pub(crate) fn width(self) -> u32 {
+        width(self.exact(0))
     }
 
     #[inline]
@@ -68,9 +74,18 @@ impl Kind {
 /// Rises with the tag, and spreads fingerprints evenly over `2^bits` numbers for each kind.
 #[inline]
 pub(crate) fn pile(tag: u64, bits: u32) -> usize {
-    let width = if Kind::Hash.marks(tag) { VALUE_BITS } else { SHORT_BITS };
-    let within = ((tag & VALUE_MAX) >> (width - bits)).min((1 << bits) - 1);
-    (tag >> VALUE_BITS << bits | within) as usize
+    (tag >> VALUE_BITS << bits | top(tag, bits)) as usize
+}
+
+/// The top `bits` of a tag's fingerprint.
+#[inline]
+pub(crate) fn top(tag: u64, bits: u32) -> u64 {
+    ((tag & VALUE_MAX) >> (width(tag) - bits)).min((1 << bits) - 1)
+}
+
+#[inline]
+fn width(tag: u64) -> u32 {
+    if Kind::Hash.marks(tag) || Kind::Nonce.marks(tag) { VALUE_BITS } else { SHORT_BITS }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -30,6 +30,10 @@ pub struct View {
     /// How many are frozen, and where the last one ends.
     pub periods: u64,
     pub frozen: Edge,
+    /// The first period whose piece the node keeps, and the block before it. An archive has the others.
+    pub floor: (u64, Edge),
+    /// The first period in which a bare hash must be searched for, once that is known.
+    pub span_start: Option<u64>,
     /// By [`Family`], oldest first. Some may be missing.
     pub summaries: [Vec<Arc<Table>>; 2],
     /// Oldest first. There may be gaps.
@@ -44,6 +48,8 @@ pub enum Stretch<'a> {
     Summary(&'a Arc<Table>),
     /// Periods that are in no summary.
     Pieces(Range<u64>),
+    /// The same, before the floor.
+    Archived(Range<u64>),
     Run(&'a Arc<Table>),
     Gap,
     Buffer(&'a Buffer),
@@ -57,12 +63,20 @@ impl View {
             let after = std::mem::replace(&mut end, last);
             all.extend((after.block < last.block).then_some((Span { after, last }, stretch)));
         };
-        for table in &self.summaries[family as usize] {
-            reach(table.span().after, Stretch::Pieces(period..table.plan().periods.0));
-            reach(table.span().last, Stretch::Summary(table));
-            period = table.plan().periods.1 + 1;
+        let (floor, before_floor) = self.floor;
+        for table in self.summaries[family as usize].iter().map(Some).chain([None]) {
+            let start = |it: &Arc<Table>| (it.plan().periods.0, it.span().after);
+            let (next, edge) = table.map_or((self.periods, self.frozen), start);
+            if period < floor {
+                let last = if next < floor { edge } else { before_floor };
+                reach(last, Stretch::Archived(period..next.min(floor)));
+            }
+            reach(edge, Stretch::Pieces(period.max(floor)..next));
+            if let Some(table) = table {
+                reach(table.span().last, Stretch::Summary(table));
+                period = table.plan().periods.1 + 1;
+            }
         }
-        reach(self.frozen, Stretch::Pieces(period..self.periods));
         let runs = self.runs.iter().map(|run| (run.span, Stretch::Run(&run.table)));
         let sealed = self.sealed.iter().map(|(buffer, span)| (*span, Stretch::Buffer(buffer)));
         let endless = Span { after: self.before_active, last: Edge { block: u64::MAX, link: 0 } };
@@ -72,6 +86,16 @@ impl View {
             reach(span.last, stretch);
         }
         all
+    }
+
+    /// The first period whose hashes the node must have: those of its span, and of all its pieces.
+    pub fn hashes_from(&self) -> Option<u64> {
+        if self.floor.0 == 0 { Some(0) } else { self.span_start.map(|it| it.min(self.floor.0)) }
+    }
+
+    /// Whether a bare hash may be called unknown without a look at these periods.
+    pub fn is_before_span(&self, periods: &Range<u64>) -> bool {
+        self.hashes_from().is_some_and(|first| periods.end <= first)
     }
 
     pub fn gaps(&self) -> impl Iterator<Item = Span> {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 use std::{io, thread};
 
 use forewarn_block::Genesis;
@@ -93,11 +94,12 @@ pub(crate) fn options(
     data_dir: &Path,
     genesis: &Genesis,
     tagger: Tagger,
-    memory_bytes: usize,
+    log: &LogReader,
+    (memory_bytes, hash_span): (usize, Duration),
 ) -> forewarn_index::Options {
     let (dir, seed) = (Folders::new(data_dir).index, tagger.hash(b"index") as u32);
     let genesis = tagger.edge(0, &genesis.block().hash);
-    forewarn_index::Options { dir, seed, genesis, memory_bytes }
+    forewarn_index::Options { dir, seed, genesis, memory_bytes, base: log.base().block, hash_span }
 }
 
 pub(crate) fn logged_edge(
@@ -119,7 +121,7 @@ pub fn check_index(
 ) -> Result<Check> {
     let tagger = Tagger(store.salt());
     let edge = |number| logged_edge(genesis, log, tagger, number).ok();
-    let options = options(data_dir, genesis, tagger, CHECK_MEMORY_BYTES);
+    let options = options(data_dir, genesis, tagger, log, (CHECK_MEMORY_BYTES, Duration::MAX));
     // If the log is at fault, its own check says how.
     let head = edge(store.position().block).unwrap_or(options.genesis);
     Ok(Check::new(disk, options, head, edge)?)

@@ -48,6 +48,8 @@ pub struct Options {
     pub blocks_bytes: usize,
     /// Serve state only this many blocks back.
     pub history_blocks: Option<u64>,
+    /// How far back a bare hash is searched for, even if the log is shorter.
+    pub hash_span: Duration,
 }
 
 impl Default for Options {
@@ -57,6 +59,7 @@ impl Default for Options {
             sums_bytes_max: 0,
             blocks_bytes: 192 << 20,
             history_blocks: None,
+            hash_span: Duration::MAX,
         }
     }
 }
@@ -125,8 +128,8 @@ impl Ledger {
         let tie = store.tie().unwrap_or(Tie { hash: genesis_block.hash, corrected: 0 });
         doubt.note_correction(tie.corrected);
 
-        let for_index =
-            indexing::options(data_dir, &genesis, tagger, options.cache_bytes / INDEX_SHARE);
+        let sizes = (options.cache_bytes / INDEX_SHARE, options.hash_span);
+        let for_index = indexing::options(data_dir, &genesis, tagger, &log, sizes);
         let logged = |number| logged_edge(&genesis, &log, tagger, number).ok();
         let index =
             Index::open(disk.clone(), for_index, tagger.edge(position.block, &tie.hash), logged)

@@ -33,7 +33,9 @@ mod tie;
 
 pub use error::{Error, Result};
 pub use folder::{Folders, create, read_genesis};
-pub use forewarn_index::{Check as IndexCheck, Leave, Order, Period};
+pub use forewarn_index::{
+    Archive as IndexArchive, Check as IndexCheck, HashSpan, Leave, Order, Pages, Period,
+};
 pub use history::View;
 pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};

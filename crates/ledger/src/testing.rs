@@ -188,6 +188,7 @@ impl TestChain {
         sums_bytes_max: 0,
         blocks_bytes: 16 << 20,
         history_blocks: None,
+        hash_span: std::time::Duration::MAX,
     };
 
     /// A chain of [`SPEC`] whose genesis holds the wallets, [`REGISTER`] and `state`.

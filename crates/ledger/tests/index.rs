@@ -177,6 +177,6 @@ fn the_tags_are_pinned() {
     let tags = std::collections::BTreeSet::from_iter(tags);
     assert_eq!(
         (tags.len(), tags.into_iter().fold(0, |all, tag| all ^ tag)),
-        (145, 8878134463806051)
+        (145, 8_367_713_704_114_278)
     );
 }

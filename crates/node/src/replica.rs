@@ -65,6 +65,7 @@ impl Replica {
             cache_bytes: config.cache_bytes(),
             sums_bytes_max: config.sums_bytes_max(),
             history_blocks: config.history_blocks,
+            hash_span: config.upkeep.hash_span,
             ..Default::default()
         };
         node.prepare_folder()?;

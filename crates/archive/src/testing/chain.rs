@@ -6,11 +6,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forewarn_block::Lattice;
-use forewarn_cluster::archives::SealId;
+use forewarn_cluster::archives::{ArchiveId, SealId, Summary};
 use forewarn_types::{Entry, Key, LogId, Payload, Position, Value};
 
 use crate::archive::digest;
-use crate::{Bounds, Logged, Result, Seal, Source, Stored, period};
+use crate::seal::copies;
+use crate::{Bounds, Logged, Result, Seal, Source, Stored, Summariser, period};
 
 #[derive(Clone, Default)]
 pub struct Chain {
@@ -93,7 +94,7 @@ impl Chain {
                 Ok(())
             });
             let seal = made.expect("the chain is whole").after(previous.as_ref());
-            all.push((seal.id().into(), seal.encode()));
+            all.extend(copies(seal.id()).map(|name| (name, seal.encode())));
             let named = all
                 .into_iter()
                 .map(|(name, bytes)| (format!("{cluster}/{}", name.in_periods()), bytes));
@@ -103,7 +104,31 @@ impl Chain {
     }
 }
 
+/// A shard is only its own description.
+impl Summariser for Chain {
+    fn describe(&self, Range { start, end }: Range<u64>) -> io::Result<Summary> {
+        let link = self.bounds(end - 1)?.last_hash[0].into();
+        Ok(Summary { periods: (start, end - 1), link, pages: 1, ..Summary::default() })
+    }
+
+    fn make(&self, summary: &Summary, shard: u64, _: &[(Summary, Bytes)]) -> io::Result<Bytes> {
+        Ok(format!("{summary:?} {shard}").into())
+    }
+
+    fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool {
+        self.make(summary, shard, &[]).is_ok_and(|it| it == bytes)
+    }
+
+    fn is_kept(&self, _: ArchiveId, _: &Summary) -> bool {
+        true
+    }
+}
+
 impl Source for Chain {
+    fn summariser(&self) -> Option<&dyn Summariser> {
+        Some(self)
+    }
+
     fn bounds(&self, period: u64) -> io::Result<Bounds> {
         Ok(self.periods.get(period as usize).ok_or(io::ErrorKind::NotFound)?.0.clone())
     }

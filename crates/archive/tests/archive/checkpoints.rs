@@ -34,8 +34,15 @@ fn kept(world: &World) -> Checkpoints {
 
 /// How many checkpoints have any object there.
 fn stored(store: &Memory) -> usize {
-    BTreeSet::from_iter(store.shelf().objects.keys().filter_map(|it| Some(it.split_once('-')?.0)))
-        .len()
+    BTreeSet::from_iter(
+        store
+            .shelf()
+            .objects
+            .keys()
+            .filter(|it| it.contains("/checkpoints/"))
+            .filter_map(|it| Some(it.split_once('-')?.0)),
+    )
+    .len()
 }
 
 #[test]

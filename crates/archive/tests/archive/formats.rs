@@ -12,7 +12,7 @@ use crate::world::{CLUSTER, World};
 #[test]
 fn the_format_is_pinned() {
     let (seal, objects) = Chain::new(3, 10, 100).objects(CLUSTER).pop().unwrap();
-    let name = "cluster/periods/0000/002/b1edbbc51d5a89f3dbdfde313994af41b1fc2b15f881bfd2b02eb62bf761f036.seal";
+    let name = "cluster/periods/0000/002/f2ffe77e8d3bd5f73fde970600de5d9cb8aa7a5bae6e9e3ee1c724b9c7ac1ca9.seal";
     assert!(objects.contains_key(name) && seal.last_block == 30, "{:?}", objects.keys());
     for object in objects.values() {
         (0..object.len()).for_each(|end| decode(&object[8.min(end)..end]));
@@ -66,7 +66,7 @@ fn no_changed_byte_gives_a_wrong_block_and_a_second_archive_gives_the_right_one(
 
 fn holds_periods_of_many_objects(place: impl Fn(&str) -> Arc<dyn Objects>) {
     for (name, chain, objects) in
-        [("large", Chain::new(2, 20, 1 << 20), 5), ("small", Chain::new(1, 3000, 5), 5)]
+        [("large", Chain::new(2, 20, 1 << 20), 6), ("small", Chain::new(1, 3000, 5), 6)]
     {
         let mut world = World::new(1, 4, (vec![place(name)], true), chain);
         assert_eq!(world.truth[0].1.len(), objects);

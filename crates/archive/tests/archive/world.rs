@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{
-    Archive, Bounds, Error, History, Logged, Objects, Result, Retention, Source, Stored, Timing,
-    View, Visit,
+    Archive, Bounds, Error, History, Logged, Objects, Result, Retention, Source, Stored,
+    Summariser, Timing, View, Visit,
 };
 use forewarn_cluster::archives::{ArchiveId, Finding, Job, LANES, SealId, Task};
 use forewarn_cluster::{ClusterState, Nodes, Order, Orderer};
@@ -94,6 +94,10 @@ pub struct Log {
 }
 
 impl Source for Log {
+    fn summariser(&self) -> Option<&dyn Summariser> {
+        self.chain.summariser()
+    }
+
     fn bounds(&self, period: u64) -> io::Result<Bounds> {
         period.checked_sub(self.first_period).ok_or(io::ErrorKind::NotFound)?;
         self.chain.bounds(period)

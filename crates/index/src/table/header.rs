@@ -1,8 +1,8 @@
 //! A table's first page, which says what it covers and where to search it.
 //!
 //! ```text
-//! header   "FWINDEX" | version u8 | 14 numbers, u64 | digest, 32 bytes | the root's fences
-//! numbers  role | first period | last period | the block before, and its link | the last block, and
+//! header   "FWINDEX" | version u8 | 15 numbers, u64 | digest, 32 bytes | the root's fences
+//! numbers  role | slice | first period | last period | the block before, and its link | the last block, and
 //!          its link | hashes | bytes of blocks | last time | buckets | pages of hashes | pages | depth
 //! ```
 
@@ -17,7 +17,7 @@ use crate::cover::Family;
 use crate::posting::{Span, VALUE_BITS, VALUE_MAX};
 
 const MAGIC: [u8; 8] = *b"FWINDEX\x01";
-const NUMBERS: usize = 14;
+const NUMBERS: usize = 15;
 pub const ROOT_FENCES_MAX: usize = (PAYLOAD_BYTES - 8 - 8 * NUMBERS - 32) / FENCE_BYTES;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,7 +42,7 @@ impl Role {
 }
 
 /// What is known of a table before it is written.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     pub role: Role,
     /// The first and the last. A run has zeros.
@@ -51,6 +51,14 @@ pub struct Plan {
     pub span: Span,
     /// How many postings of hashes its blocks have.
     pub hashes: u64,
+    pub slice: Slice,
+}
+
+/// Which fingerprints a table has: those whose top `bits` are `number`. Only a shard lacks any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slice {
+    pub bits: u32,
+    pub number: u64,
 }
 
 impl Plan {
@@ -65,9 +73,10 @@ impl Plan {
         }
     }
 
-    fn identity(&self) -> [u64; 6] {
+    fn identity(&self) -> [u64; 7] {
         let Self { role, periods, span: Span { after, last }, .. } = *self;
-        [role.number(), periods.0, periods.1, after.block, after.link, last.block]
+        let slice = 1 << self.slice.bits | self.slice.number;
+        [role.number(), slice, periods.0, periods.1, after.block, after.link, last.block]
     }
 
     /// Seeds the checksums of its other pages, so that no page passes in another table.
@@ -80,6 +89,7 @@ impl Plan {
     /// Enough that each is about nine tenths full, so that none overflows past the next page.
     pub fn buckets(&self) -> u64 {
         let Some(step) = VALUE_MAX.checked_div(self.hashes) else { return 0 };
+        let step = (step >> self.slice.bits).max(1);
         // In eighths of a bit. Integers, because every machine must come to the same number.
         let length = 8 * step.ilog2() + ((step << 3 >> step.ilog2()) & 7) as u32;
         let eighths = length + 8 * (3 + self.domain().width);
@@ -108,6 +118,7 @@ impl Header {
     /// The first page that may have this tag of a hash.
     #[inline]
     pub fn bucket(&self, tag: u64) -> u64 {
+        let tag = tag << self.plan.slice.bits & VALUE_MAX;
         1 + ((u128::from(tag) * u128::from(self.buckets)) >> VALUE_BITS) as u64
     }
 
@@ -129,11 +140,14 @@ impl Header {
             _ => Err(DecodeError("a number is too big")),
         };
         let role = *Role::ALL.get(number()? as usize).ok_or(DecodeError("unknown role"))?;
+        let marked = number()?;
+        let bits = marked.checked_ilog2().ok_or(DecodeError("unknown slice"))?;
+        let slice = Slice { bits, number: marked ^ 1 << bits };
         let periods = (number()?, number()?);
         let mut edge = || Ok(Edge { block: number()?, link: number()? });
         let span = Span { after: edge()?, last: edge()? };
         let header = Self {
-            plan: Plan { role, periods, span, hashes: number()? },
+            plan: Plan { role, periods, span, hashes: number()?, slice },
             log_bytes: number()?,
             last_time_ms: number()?,
             buckets: number()?,

@@ -18,21 +18,27 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
+use bytes::Bytes;
 use forewarn_disk::{Disk, Fault, Priority, ReadFile};
 use forewarn_types::wire::DecodeError;
-pub use header::{Header, Plan, Role};
+pub use header::{Header, Plan, Role, Slice};
 use metrics::Counter;
 use parking_lot::{Mutex, RwLock};
-pub use write::Writer;
+pub use write::{Sink, Writer};
 
 use crate::filter::Filter;
 use crate::posting::Span;
-use crate::{Edge, Kind, Order, Posting};
+use crate::{Edge, Kind, Order, Pages, Posting};
 
 pub const PAGE_BYTES: usize = 4096;
 const PAYLOAD_BYTES: usize = PAGE_BYTES - 7;
 const FENCE_BYTES: usize = 20;
+
+/// Of a sequential read from an archive, where each request takes tens of milliseconds.
+const ARCHIVED_CHUNK_PAGES: u64 = 512;
+const CUT_SHORT: DecodeError = DecodeError("its length is wrong");
 
 const HEADER: u8 = 0;
 const HASHES: u8 = 1;
@@ -86,22 +92,66 @@ impl Medium {
         Arc::new(Self { disk, seed, chunk_pages: chunk_pages as u64, inner, reads })
     }
 
-    fn read(&self, file: &ReadFile, pages: &Range<u64>, priority: Priority) -> io::Result<Vec<u8>> {
-        self.reads.increment(u64::from(priority != Priority::Background));
+    /// `id` seeds those pages' checksums.
+    fn read(
+        &self,
+        source: &Source,
+        id: u32,
+        pages: &Range<u64>,
+        priority: Priority,
+    ) -> io::Result<Bytes> {
+        let start = pages.start * PAGE_BYTES as u64;
         let length = (pages.end - pages.start) as usize * PAGE_BYTES;
-        let read =
-            || self.disk.read_blocking(file, pages.start * PAGE_BYTES as u64, length, priority);
-        // A table that fails is made again, which costs far more than a second try.
-        read().or_else(|_| read())
+        match source {
+            Source::File(file) => {
+                self.reads.increment(u64::from(priority != Priority::Background));
+                let read = || self.disk.read_blocking(file, start, length, priority);
+                // A table that fails is made again, which costs far more than a second try.
+                read().or_else(|_| read()).map(Bytes::from)
+            }
+            Source::Archived(copies) => {
+                let is_sound = |bytes: &[u8]| {
+                    let mut numbered = pages.clone().zip(bytes.chunks(PAGE_BYTES));
+                    bytes.len() == length && numbered.all(|it| Page::parse(id, it.0, it.1).is_ok())
+                };
+                match copies.read(start..start + length as u64, &is_sound)? {
+                    bytes if bytes.len() == length => Ok(bytes),
+                    _ => Err(damaged(source.path(), pages.start)(CUT_SHORT)),
+                }
+            }
+        }
+    }
+
+    fn header(&self, source: &Source, priority: Priority) -> io::Result<Header> {
+        let bytes = self.read(source, self.seed, &(0..1), priority)?;
+        Page::parse(self.seed, 0, &bytes)
+            .and_then(|page| Header::decode(page.payload, page.count))
+            .map_err(damaged(source.path(), 0))
+    }
+}
+
+enum Source {
+    File(ReadFile),
+    Archived(Arc<dyn Pages>),
+}
+
+impl Source {
+    fn path(&self) -> &Path {
+        match self {
+            Self::File(file) => file.path(),
+            Self::Archived(_) => Path::new("a table of the archive"),
+        }
     }
 }
 
 pub struct Table {
     medium: Arc<Medium>,
-    pub file: ReadFile,
+    source: Source,
     pub header: Header,
     id: u32,
     pub filter: RwLock<Option<Filter>>,
+    /// Some of a summary's pages are lost. It serves with the others until it has been mended.
+    pub is_damaged: AtomicBool,
 }
 
 /// The leaf in which a posting would be.
@@ -122,17 +172,40 @@ pub fn damaged(path: &Path, page: u64) -> impl Fn(DecodeError) -> io::Error {
 impl Table {
     pub fn open(medium: &Arc<Medium>, path: &Path, priority: Priority) -> io::Result<Arc<Self>> {
         let file = medium.disk.open(path)?;
-        let (size, cut_short) = (file.size()?, DecodeError("its length is wrong"));
-        if size < PAGE_BYTES as u64 {
-            return Err(damaged(path, 0)(cut_short));
-        }
-        let bytes = medium.read(&file, &(0..1), priority)?;
-        let header = Page::parse(medium.seed, 0, &bytes)
-            .and_then(|page| Header::decode(page.payload, page.count))
-            .and_then(|it| (it.pages * PAGE_BYTES as u64 == size).then_some(it).ok_or(cut_short))
-            .map_err(damaged(path, 0))?;
-        let (id, filter) = (header.plan.id(medium.seed), RwLock::default());
-        Ok(Arc::new(Self { medium: medium.clone(), file, header, id, filter }))
+        let (size, source) = (file.size()?, Source::File(file));
+        let header = (size >= PAGE_BYTES as u64).then(|| medium.header(&source, priority));
+        let header = header.transpose()?.filter(|it| it.pages * PAGE_BYTES as u64 == size);
+        Ok(Self::new(medium, source, header.ok_or(CUT_SHORT).map_err(damaged(path, 0))?))
+    }
+
+    /// The header is read from `first`, which may be the table itself.
+    pub fn open_archived(
+        medium: &Arc<Medium>,
+        first: Arc<dyn Pages>,
+        pages: Arc<dyn Pages>,
+    ) -> io::Result<Arc<Self>> {
+        let header = medium.header(&Source::Archived(first), Priority::Query)?;
+        Ok(Self::new(medium, Source::Archived(pages), header))
+    }
+
+    /// Only the buckets of an archived table, whose places follow from its plan. It reads nothing.
+    pub fn buckets_of(medium: &Arc<Medium>, plan: Plan, pages: Arc<dyn Pages>) -> Arc<Self> {
+        let (buckets, hash_pages) = (plan.buckets(), u32::MAX.into());
+        let header = Header { plan, buckets, hash_pages, pages: 1 + buckets, ..Header::default() };
+        Self::new(medium, Source::Archived(pages), header)
+    }
+
+    fn new(medium: &Arc<Medium>, source: Source, header: Header) -> Arc<Self> {
+        let (id, (filter, is_damaged)) = (header.plan.id(medium.seed), Default::default());
+        Arc::new(Self { medium: medium.clone(), source, header, id, filter, is_damaged })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.source.path()
+    }
+
+    pub fn is_archived(&self) -> bool {
+        matches!(self.source, Source::Archived(_))
     }
 
     pub fn plan(&self) -> &Plan {
@@ -186,20 +259,23 @@ impl Table {
         Ok(found)
     }
 
+    /// From the bucket of the range's end on.
     fn find_hash(
         &self,
         range: &RangeInclusive<Posting>,
         priority: Priority,
     ) -> io::Result<Vec<Posting>> {
         let (mut found, mut goes_on, end) = (Vec::new(), true, self.hash_pages().end);
-        let mut next = self.header.bucket(range.start().tag);
+        let mut next = self.header.bucket(range.end().tag);
         while goes_on && next < end {
-            self.read(next..end.min(next + 2), priority, |page| {
+            // With the next page, if there is known to be one.
+            let pages = next..(next + 2).min(end.min(self.header.pages)).max(next + 1);
+            next = pages.end;
+            self.read(pages, priority, |page| {
                 goes_on =
                     goes_on && self.gather(page, range, &mut found)? && page.kind == OVERFLOWING;
                 Ok(())
             })?;
-            next += 2;
         }
         Ok(found)
     }
@@ -261,7 +337,7 @@ impl Table {
             let fence = fences.get(after - 1).map(read_fence);
             let (first, page) = (fence.filter(|(_, page)| self.tree_pages().contains(page)))
                 .ok_or(DecodeError("a fence leads nowhere"))
-                .map_err(damaged(self.file.path(), leaf.page))?;
+                .map_err(damaged(self.path(), leaf.page))?;
             let next = fences.get(after).map(|fence| read_fence(fence).0).or(leaf.next);
             leaf = Leaf { page, first, next };
         }
@@ -294,11 +370,11 @@ impl Table {
         pages: Range<u64>,
         priority: Priority,
         mut visit: impl FnMut(&Page) -> Result<(), DecodeError>,
-    ) -> io::Result<Vec<u8>> {
-        let bytes = self.medium.read(&self.file, &pages, priority)?;
+    ) -> io::Result<Bytes> {
+        let bytes = self.medium.read(&self.source, self.id, &pages, priority)?;
         for (number, bytes) in pages.zip(bytes.chunks(PAGE_BYTES)) {
             let visited = Page::parse(self.id, number, bytes).and_then(|page| visit(&page));
-            visited.map_err(damaged(self.file.path(), number))?;
+            visited.map_err(damaged(self.path(), number))?;
         }
         Ok(bytes)
     }
@@ -313,26 +389,73 @@ impl Table {
         self.read(self.take_chunk(pages), Priority::Background, unpack).map(drop)
     }
 
+    /// Gives `visit` all postings of `tags`, in order, by long reads.
+    pub fn scan_tags(
+        &self,
+        tags: RangeInclusive<u64>,
+        mut visit: impl FnMut(Posting),
+    ) -> io::Result<()> {
+        let (low, high, priority) = (*tags.start(), *tags.end(), Priority::Background);
+        let ends = |high| Posting { tag: low, at: 0 }..=Posting { tag: high, at: u64::MAX };
+        let mut visit = |it: Posting| {
+            if tags.contains(&it.tag) {
+                visit(it);
+            }
+        };
+        if Kind::Hash.marks(low) {
+            let high = high.min(Kind::Hash.exact(u64::MAX));
+            let mut pages = self.header.bucket(low)..self.header.bucket(high);
+            while !pages.is_empty() {
+                self.scan(&mut pages, &mut visit)?;
+            }
+            self.find_hash(&ends(high), priority)?.into_iter().for_each(&mut visit);
+        }
+        if !Kind::Hash.marks(high) && !self.header.root.is_empty() {
+            let (first, last) = ends(high).into_inner();
+            let mut pages =
+                self.descend(first, priority)?.page..self.descend(last, priority)?.page + 1;
+            while !pages.is_empty() {
+                self.scan(&mut pages, &mut visit)?;
+            }
+        }
+        Ok(())
+    }
+
     fn take_chunk(&self, pages: &mut Range<u64>) -> Range<u64> {
-        let chunk = pages.start..pages.end.min(pages.start + self.medium.chunk_pages);
+        let length =
+            if self.is_archived() { ARCHIVED_CHUNK_PAGES } else { self.medium.chunk_pages };
+        let chunk = pages.start..pages.end.min(pages.start + length);
         pages.start = chunk.end;
         chunk
     }
 
     /// Checks every page, and the digest. `pace` is told each read's length.
     pub fn verify(&self, mut pace: impl FnMut(u64)) -> io::Result<()> {
-        let (path, mut digest) = (self.file.path(), blake3::Hasher::new());
-        let header = self.medium.read(&self.file, &(0..1), Priority::Background)?;
-        Page::parse(self.medium.seed, 0, &header).map_err(damaged(path, 0))?;
+        self.copy(|bytes, _| {
+            pace(bytes.len() as u64);
+            Ok(())
+        })
+    }
+
+    /// The same, and gives `take` all the bytes, with their offsets.
+    pub fn copy(&self, mut take: impl FnMut(&[u8], u64) -> io::Result<()>) -> io::Result<()> {
+        let (path, seed, mut digest) = (self.path(), self.medium.seed, blake3::Hasher::new());
+        let header = self.medium.read(&self.source, seed, &(0..1), Priority::Background)?;
+        Page::parse(seed, 0, &header).map_err(damaged(path, 0))?;
+        take(&header, 0)?;
         let mut pages = 1..self.header.pages;
         while !pages.is_empty() {
+            let offset = pages.start * PAGE_BYTES as u64;
             let bytes = self.read(self.take_chunk(&mut pages), Priority::Background, |_| Ok(()))?;
             digest.update(&bytes);
-            pace(bytes.len() as u64);
+            take(&bytes, offset)?;
         }
         match *digest.finalize().as_bytes() == self.header.digest {
             true => Ok(()),
-            false => Err(damaged(path, 0)(DecodeError("wrong digest"))),
+            // Its pages pass, so none of them can be believed.
+            false => {
+                Err(Fault::Foreign.error(damaged(path, 0)(DecodeError("wrong digest")).to_string()))
+            }
         }
     }
 

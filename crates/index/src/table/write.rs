@@ -16,8 +16,30 @@ use crate::{Edge, Kind, Posting};
 /// A sync of much more at once would hold up the log's.
 const UNSYNCED_PAGES_MAX: u64 = 2048;
 
-pub struct Writer {
-    file: WriteFile,
+pub enum Sink<'a> {
+    File(WriteFile),
+    Memory(&'a mut Vec<u8>),
+}
+
+impl Sink<'_> {
+    fn write_all_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        match self {
+            Self::File(file) => file.write_all_at(bytes, offset)?,
+            Self::Memory(all) => {
+                all.resize(all.len().max(offset as usize + bytes.len()), 0);
+                all[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if let Self::File(file) = self { file.sync() } else { Ok(()) }
+    }
+}
+
+pub struct Writer<'a> {
+    file: Sink<'a>,
     seed: u32,
     id: u32,
     header: Header,
@@ -33,8 +55,8 @@ pub struct Writer {
     levels: Vec<Vec<u8>>,
 }
 
-impl Writer {
-    pub fn new(medium: &Medium, file: WriteFile, plan: Plan) -> Self {
+impl<'a> Writer<'a> {
+    pub fn new(medium: &Medium, file: Sink<'a>, plan: Plan) -> Self {
         Self {
             file,
             seed: medium.seed,

@@ -68,7 +68,7 @@ fn the_format_is_pinned() {
     let mut node = Node::new(&model, 1 << 20);
     node.follow(&model, 100).unwrap();
     assert_eq!(node.index.period(1).unwrap().unwrap().blocks, 401..=800);
-    assert_eq!(&blake3::hash(&node.frozen().concat()).to_hex()[..16], "9f1853906619ecd9");
+    assert_eq!(&blake3::hash(&node.frozen().concat()).to_hex()[..16], "614bf02a2fdaca0a");
 }
 
 #[test]

@@ -149,7 +149,7 @@ fn one_file_from_another_history_is_never_believed() {
         let (frozen, view) = (node.frozen(), node.index.view());
         let path = match number.checked_sub(view.periods as usize) {
             None => node.index.folder.piece(number as u64),
-            Some(at) => view.summaries.iter().flatten().nth(at).unwrap().file.path().into(),
+            Some(at) => view.summaries.iter().flatten().nth(at).unwrap().path().into(),
         };
         node.memory.disk().replace(path, &bytes).unwrap();
         let mut node = node.reopen(&model, model.head());

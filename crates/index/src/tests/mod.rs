@@ -1,6 +1,7 @@
 //! An index on a simulated volume, driven step by step, beside a made-up chain that says what it must answer.
 
 mod answers;
+mod archived;
 mod costs;
 mod losses;
 
@@ -8,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 use std::{io, iter};
 
 use forewarn_disk::simulated::Memory;
@@ -26,12 +28,22 @@ struct Model {
     random: SmallRng,
     blocks_read: AtomicU64,
     is_away: AtomicBool,
+    base: u64,
+    hash_span: Duration,
 }
 
 impl Model {
     fn new(seed: u64, period_bytes: u64) -> Self {
-        let (blocks, blocks_read, is_away) = Default::default();
-        Self { blocks, period_bytes, random: SmallRng::seed_from_u64(seed), blocks_read, is_away }
+        let (blocks, blocks_read, is_away, base, hash_span) = Default::default();
+        Self {
+            blocks,
+            period_bytes,
+            random: SmallRng::seed_from_u64(seed),
+            blocks_read,
+            is_away,
+            base,
+            hash_span,
+        }
     }
 
     fn edge(&self, block: u64) -> Edge {
@@ -62,13 +74,14 @@ impl Model {
 
 impl Chain for Model {
     fn base(&self) -> u64 {
-        0
+        self.base
     }
 
     fn read(&self, blocks: RangeInclusive<u64>) -> io::Result<Vec<Posted>> {
         if self.is_away.load(Relaxed) {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        assert!(*blocks.start() > self.base);
         self.blocks_read.fetch_add(1, Relaxed);
         Ok(vec![self.blocks[*blocks.start() as usize - 1].clone()])
     }
@@ -94,7 +107,9 @@ impl Node {
     }
 
     fn open(memory: Memory, model: &Model, head: u64, memory_bytes: usize) -> io::Result<Self> {
-        let options = Options { dir: DIR.into(), seed: 7, genesis: GENESIS, memory_bytes };
+        let Model { base, hash_span, .. } = *model;
+        let options =
+            Options { dir: DIR.into(), seed: 7, genesis: GENESIS, memory_bytes, base, hash_span };
         let index =
             Index::open(memory.disk(), options, model.edge(head), |it| Some(model.edge(it)));
         Ok(Self { memory, index: index?, cutter: Cutter::default() })
@@ -108,6 +123,9 @@ impl Node {
     fn settle(&mut self, model: &Model) -> Result<()> {
         loop {
             self.index.flush_sealed(u64::MAX)?;
+            if self.index.follow_base(model, &mut None)? {
+                continue;
+            }
             let worked = match self.index.summaries_wanted().first() {
                 Some(job) => self.index.summarise(job).map(|()| true),
                 None => self.index.step(model, &mut self.cutter),
@@ -138,7 +156,7 @@ impl Node {
     fn frozen(&self) -> Vec<Vec<u8>> {
         let (view, disk) = (self.index.view(), self.memory.disk());
         let pieces = (0..view.periods).map(|period| self.index.folder.piece(period));
-        let summaries = view.summaries.iter().flatten().map(|it| it.file.path().into());
+        let summaries = view.summaries.iter().flatten().map(|it| it.path().into());
         pieces.chain(summaries).map(|path| disk.volume().read(&path).unwrap()).collect()
     }
 
@@ -161,7 +179,9 @@ impl Node {
             let tag = tags[random.random_range(0..tags.len())];
             let all = blocks.iter().filter(|it| it.tags.contains(&tag)).map(|it| it.edge.block);
             let all = Vec::from_iter(all);
-            let mut reach = || random.random_range(0..=2 * head) >> random.random_range(0..8);
+            // An archive has no summaries of hashes.
+            let far = if Kind::Hash.marks(tag) && model.base > 0 { 300 } else { 2 * head };
+            let mut reach = || random.random_range(0..=far) >> random.random_range(0..8);
             let range = block.edge.block.saturating_sub(reach())..=block.edge.block + reach();
             let order = if random.random() { Order::Ascending } else { Order::Descending };
             let limit = [1, 5, usize::MAX][random.random_range(0..3)];
@@ -172,17 +192,25 @@ impl Node {
             let time_ms = block.time_ms + random.random_range(0..3);
             let first = blocks.partition_point(|it| it.time_ms < time_ms) as u64 + 1;
             let other = Edge::new(block.edge.block, random.random());
+            let span = index.hash_span();
+            let is_before_span = |block: &u64| {
+                let age_ms =
+                    blocks[head as usize - 1].time_ms - blocks[*block as usize - 1].time_ms;
+                let is_old = u128::from(age_ms) > span.at_least.as_millis() && *block <= model.base;
+                Kind::Hash.marks(tag) && span.is_complete && *block < span.first_block && is_old
+            };
+            let may_be_unknown = all.iter().all(is_before_span);
             let outcomes = [
                 index.find(tag, range, order, limit).map(|it| assert_eq!(it, expected)),
                 (index.find_any(tag, 1..=head, |it| Ok(Some(it))))
-                    .map(|it| assert!(it.map_or(all.is_empty(), |it| all.contains(&it)))),
+                    .map(|it| assert!(it.map_or(may_be_unknown, |it| all.contains(&it)))),
                 index.holds(block.edge).map(|holds| assert!(holds)),
                 index.holds(other).map(|holds| assert!(!holds)),
                 (index.around(time_ms).map(RangeInclusive::into_inner))
                     .map(|(low, high)| assert!(low == first || low < first && high == head)),
             ];
             refusals += outcomes.iter().filter(|it| it.is_err()).count();
-            assert!(all.is_empty() || !Kind::Hash.marks(tag) || index.may_have(tag));
+            assert!(may_be_unknown || !Kind::Hash.marks(tag) || index.may_have(tag));
         }
         refusals
     }

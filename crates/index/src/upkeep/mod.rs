@@ -1,7 +1,9 @@
 //! The work behind the applier: flushing, freezing, merging, summarising, and making again what is
 //! lost. Each step looks at the view and does what it calls for, so a failure or a crash only delays it.
 
+mod fetch;
 mod freeze;
+mod mend;
 mod remake;
 mod summarise;
 mod watch;
@@ -17,10 +19,14 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 pub(crate) use self::freeze::Cutter;
-use crate::{Chain, Error, Index, Result};
+use crate::cover::Family;
+use crate::posting::Span;
+use crate::view::Stretch;
+use crate::{Chain, Error, Index, Leave, Result};
 
 /// Between looks for work that nobody announces, and after a failure.
 const PAUSE: Duration = Duration::from_millis(250);
+const RETRIES_MAX: usize = 20;
 /// Summaries that are made at once. A large one takes hours, and must not hold up the small ones.
 const SUMMARISERS_MAX: usize = 6;
 
@@ -46,21 +52,34 @@ impl Index {
         workers.threads.push(named("index-flush").spawn(move || {
             flusher.repeat("writing it", || flusher.flush_sealed(u64::MAX).map(|()| false));
         })?);
+        let (fetcher, log, mut settled) = (self.clone(), chain.clone(), None);
+        workers.threads.push(named("index-fetch").spawn(move || {
+            Niceness::LargeMerge.set();
+            let follow = || Leave::Always.during(|| fetcher.follow_base(&*log, &mut settled));
+            fetcher.repeat("fetching it", follow);
+        })?);
         workers.threads.push(named("index-upkeep").spawn(move || keeper.keep_up(&*chain))?);
         Ok(workers)
     }
 
     /// How many blocks cannot be searched until their index is made again, as far as is known.
     pub fn lacking(&self) -> u64 {
-        self.lacking_after(0)
-    }
-
-    fn lacking_after(&self, base: u64) -> u64 {
         let view = self.view();
-        let lengths = view.gaps().map(|it| it.last.block.saturating_sub(it.after.block.max(base)));
+        let is_lacking = |(_, stretch): &(_, _)| match stretch {
+            Stretch::Archived(periods) => !view.is_before_span(periods),
+            _ => matches!(stretch, Stretch::Gap),
+        };
+        let gaps = view.stretches(Family::Hashes).into_iter().filter(is_lacking);
+        let lengths = gaps.map(|(it, _)| it.length());
         let in_gaps: u64 = lengths.sum();
         let lost = self.pieces.lock().lost.len() as u64;
         in_gaps + lost * view.frozen.block / view.periods.max(1)
+    }
+
+    /// The same, of those that the log alone can give.
+    fn lacking_after(&self, base: u64) -> u64 {
+        let after = |gap: Span| gap.last.block.saturating_sub(gap.after.block.max(base));
+        if base == 0 { self.lacking() } else { self.view().gaps().map(after).sum() }
     }
 
     /// It does no I/O.
@@ -95,6 +114,8 @@ impl Index {
     /// One step of all but flushing and summarising. False if there was nothing to do.
     pub(crate) fn step(&self, chain: &dyn Chain, cutter: &mut Cutter) -> Result<bool> {
         // One kind of work may fail for long, as while the log's archive is away. The others go on.
+        let _turn = self.freezing.lock();
+        self.drop_old_summaries();
         let mut outcome = self.fit_filters().map(|()| false);
         let works: [&mut dyn FnMut() -> Result<bool>; 4] = [
             &mut || self.freeze(chain, cutter),
@@ -124,13 +145,15 @@ impl Index {
                         let running = &running;
                         start_thread(scope, "index-summary", move || {
                             Niceness::LargeMerge.set();
-                            self.note("summarising it", self.summarise(&job).map(|()| true));
+                            let outcome = Leave::Always.during(|| self.summarise(&job));
+                            self.note("summarising it", outcome.map(|()| true));
                             running.lock().retain(|it| *it != job);
                             self.announce();
                         });
                     }
                 }
                 gauge!("forewarn_index_periods").set(self.periods() as f64);
+                gauge!("forewarn_index_first_period").set(self.first_period() as f64);
                 gauge!("forewarn_index_runs").set(self.view().runs.len() as f64);
                 gauge!("forewarn_history_lacking_blocks").set(self.lacking() as f64);
                 self.patrol(&mut patrol);
@@ -158,6 +181,11 @@ impl Index {
             }
             // An input has turned out to be lost, and will be made first.
             Err(Error::Lacking(_)) => None,
+            // An archive has alarms of its own.
+            Err(Error::Archive(cause)) => {
+                tracing::debug!("the index: {work} waits for an archive: {cause}");
+                None
+            }
             Err(error) => Some(error.to_string()).filter(|_| !self.is_closed()),
         };
         if let Some(cause) = cause
@@ -168,6 +196,17 @@ impl Index {
         }
         self.pause(None);
         true
+    }
+
+    /// For one step of a long job, which a failed request to an archive must not send back to its start.
+    pub(crate) fn persist<T>(&self, mut step: impl FnMut() -> Result<T>) -> Result<T> {
+        for _ in 0..RETRIES_MAX {
+            match step() {
+                Err(Error::Archive(_)) if !self.is_closed() => self.pause(None),
+                outcome => return outcome,
+            }
+        }
+        step()
     }
 
     /// It ends early if the index closes, or the count of changes is no longer `seen`.

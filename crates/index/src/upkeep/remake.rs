@@ -1,5 +1,7 @@
 //! Making from the log what is lacking: the runs of a gap, or one piece. It reads only their blocks.
 
+use std::io;
+
 use forewarn_disk::Priority;
 
 use super::Cutter;
@@ -53,8 +55,8 @@ impl Index {
         let (view, priority) = (self.view(), Priority::Background);
         first_success(lost.into_iter(), |period| {
             // A period begins where the one before ends, so of several in a row the first comes first.
-            let (mut period, mut edge) = (period, view.genesis);
-            while period > 0 {
+            let (mut period, mut edge) = (period, view.floor.1);
+            while period > view.floor.0 {
                 match self.piece(&view, period - 1, priority) {
                     Err(Error::Lacking(_)) => period -= 1,
                     before => {
@@ -62,6 +64,9 @@ impl Index {
                         break;
                     }
                 }
+            }
+            if edge.block < chain.base() || period < view.floor.0 {
+                return Err(Error::Archive(io::Error::other("only an archive has that period")));
             }
             let next = (period + 1 < view.periods).then(|| self.piece(&view, period + 1, priority));
             let last = next.and_then(Result::ok).map_or(view.frozen, |it| it.span().after).block;
@@ -80,11 +85,7 @@ impl Index {
             }
             let piece = merge.finish(Some(period))?.publish()?;
             tracing::info!(period, "the period's index has been made again from the log");
-            let mut pieces = self.pieces.lock();
-            pieces.insert(piece);
-            pieces.lost.remove(&period);
-            drop(pieces);
-            self.announce();
+            self.regain(piece);
             Ok(())
         })
     }
@@ -124,7 +125,7 @@ impl Index {
 }
 
 /// Tries `work` on each until it succeeds. False if there are none, and else the first error.
-fn first_success<T>(
+pub(super) fn first_success<T>(
     all: impl Iterator<Item = T>,
     mut work: impl FnMut(T) -> Result<()>,
 ) -> Result<bool> {

@@ -1,19 +1,23 @@
 //! Making the summaries that [the cover](crate::cover) calls for, from smaller ones and from pieces.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_disk::Priority;
 
 use crate::cover::Family;
 use crate::merge::{Input, Merge};
 use crate::pieces::foreign;
-use crate::table::Role;
-use crate::view::Run;
+use crate::table::{Role, Table};
 use crate::{Error, Index, Result};
 
 /// While a long gap is filled, periods come in a rush. The newest hashes then wait until they are this
 /// share of all, since no unknown hash can be answered anyway.
 const RUSH_SHARE: u64 = 2;
+
+/// A summary of hashes is written again without those before the span, once they are this share of all.
+const STALE_SHARE: u64 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -38,18 +42,56 @@ impl Index {
             let is_rush = family == Family::Hashes
                 && view.gaps().next().is_some()
                 && (view.periods - covered) * RUSH_SHARE < view.periods;
-            let is_held =
-                |it: &Range<u64>| held.iter().any(|of| of.plan().periods == (it.start, it.end - 1));
-            let wanted = family.cover(view.periods).into_iter();
+            let periods = |it: &Arc<Table>| it.plan().periods.0..it.plan().periods.1 + 1;
+            let damaged = held.iter().filter(|it| it.is_damaged.load(Relaxed));
+            let mends = Vec::from_iter(damaged.map(|it| Job { family, periods: periods(it) }));
+            jobs.extend(mends.clone());
+            let first = match family {
+                Family::Hashes => view.hashes_from(),
+                // One that reaches before the floor is merged whole.
+                Family::Tags => held.iter().map(|it| periods(it).start).chain([view.floor.0]).min(),
+            };
+            let Some(first) = first else { continue };
+            let is_held = |it: &Range<u64>| {
+                held.iter().map(periods).any(|of| {
+                    let stale = it.start.checked_sub(of.start);
+                    of.end == it.end
+                        && stale.is_some_and(|stale| stale * STALE_SHARE <= view.periods - first)
+                })
+            };
+            let wanted = family.cover(first, view.periods).into_iter();
             let is_ready = |it: &Range<u64>| {
                 let pieces = self.pieces.lock();
                 pieces.lost.range(it.clone()).all(|&lost| view.summary(family, lost).is_some())
             };
             let wanted = wanted.filter(|it| !is_rush && !is_held(it) && is_ready(it));
-            jobs.extend(wanted.map(|periods| Job { family, periods }));
+            let wanted = wanted.map(|periods| Job { family, periods });
+            jobs.extend(wanted.filter(|job| !mends.iter().any(|it| it.overlaps(job))));
         }
         jobs.sort_by_key(|job| job.periods.end - job.periods.start);
         jobs
+    }
+
+    pub(super) fn drop_old_summaries(&self) {
+        let view = self.view();
+        let firsts = [view.hashes_from().unwrap_or(0), view.floor.0];
+        for (held, first) in view.summaries.iter().zip(firsts) {
+            for table in held.iter().filter(|it| it.plan().periods.1 < first) {
+                self.edit(|view| view.remove(table));
+            }
+        }
+    }
+
+    /// An archived piece's part is first copied, by long reads, so that the merge does not depend on the archive.
+    fn input_of(&self, period: u64, family: Family) -> Result<(Arc<Table>, Input<'_>)> {
+        let piece = self.piece(&self.view(), period, Priority::Background)?;
+        let mut input = Input::summary_of(piece.clone(), family);
+        if piece.is_archived() {
+            let mut copy = Merge::new(self, Role::Summary(family));
+            copy.push(input)?;
+            input = Input::draft(copy.finish(None)?)?;
+        }
+        Ok((piece, input))
     }
 
     pub(crate) fn summarise(&self, &Job { family, ref periods }: &Job) -> Result<()> {
@@ -58,13 +100,11 @@ impl Index {
         while period < periods.end {
             let (table, input) = match view.summary(family, period) {
                 Some(table) if table.plan().periods == (periods.start, periods.end - 1) => {
-                    return Ok(());
+                    let is_damaged = table.is_damaged.load(Relaxed);
+                    return if is_damaged { self.mend(family, table) } else { Ok(()) };
                 }
-                Some(table) => (table.clone(), Input::run(Run::whole(table.clone()))),
-                None => {
-                    let piece = self.piece(&view, period, Priority::Background)?;
-                    (piece.clone(), Input::summary_of(piece, family))
-                }
+                Some(table) => (table.clone(), Input::summary_from(self, table.clone(), period)?),
+                None => self.persist(|| self.input_of(period, family))?,
             };
             match (merge.push(input), previous.replace(table.clone())) {
                 // Nothing says which of the two is of another chain.

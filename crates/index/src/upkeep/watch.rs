@@ -14,7 +14,7 @@ use crate::{Index, Result};
 
 const PATROL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each round, so that a year's are all seen in a few hours.
-const PATROL_PIECES: u64 = 32;
+const PATROL_PIECES: usize = 32;
 
 #[derive(Default)]
 pub struct Patrol {
@@ -36,14 +36,16 @@ impl Index {
         let view = self.view();
         for table in view.tables() {
             // In this order, since a file is removed only once it has left the view.
-            if let missing @ Err(_) = check(table.file.path())
+            if let missing @ Err(_) = check(table.path())
                 && self.view().tables().any(|it| Arc::ptr_eq(it, table))
             {
                 let _ = self.heed(table, missing);
             }
         }
-        for _ in 0..PATROL_PIECES.min(view.periods) {
-            let period = patrol.next_piece % view.periods;
+        let kept = view.floor.0..view.periods;
+        for _ in kept.clone().take(PATROL_PIECES) {
+            let period =
+                Some(patrol.next_piece).filter(|it| kept.contains(it)).unwrap_or(kept.start);
             check(&self.folder.piece(period)).unwrap_or_else(|error| self.lose(period, &error));
             patrol.next_piece = period + 1;
         }
@@ -54,8 +56,9 @@ impl Index {
     pub fn scrub(&self, start: u64, mut pace: impl FnMut(u64)) {
         // A pass may take days, and must not keep a view's buffers, or the files that leave it.
         let tables = Vec::from_iter(self.view().tables().map(Arc::downgrade));
-        let count = self.periods();
-        let periods = (0..count).map(|step| (start % count + step) % count);
+        let first = self.first_period();
+        let count = self.periods() - first;
+        let periods = (0..count).map(|step| first + (start % count + step) % count);
         let pieces = periods.map(|it| self.piece(&self.view(), it, Priority::Background).ok());
         for table in tables.iter().map(std::sync::Weak::upgrade).chain(pieces).flatten() {
             let _ = self.heed(&table, table.verify(&mut pace));
@@ -72,7 +75,7 @@ impl Index {
                     let newest = periods.rev().take_while(|it| it + LOOSE_MAX >= view.periods);
                     asked.extend(newest.flat_map(|it| self.piece(&view, it, Priority::Background)));
                 }
-                Stretch::Gap | Stretch::Buffer(_) => {}
+                Stretch::Archived(_) | Stretch::Gap | Stretch::Buffer(_) => {}
             }
         }
         let mut room = self.options.filter_bytes();

@@ -174,7 +174,8 @@ impl Archiver {
     fn take_stock(&self) {
         let (state, checked) = (self.own.ledger.cluster(), self.auditor.checked().unwrap_or(0));
         let frozen = self.own.ledger.index().periods();
-        let mut unsure = self.ready_periods.load(Relaxed)..frozen;
+        let dropped = self.own.ledger.index().first_period();
+        let mut unsure = self.ready_periods.load(Relaxed).max(dropped)..frozen;
         while !unsure.is_empty() {
             let middle = unsure.start.midpoint(unsure.end);
             match self.own.period(middle).is_ok_and(|it| *it.blocks.end() <= checked) {
@@ -193,6 +194,8 @@ impl Archiver {
             let (labels, checkpoint) =
                 ([("archive", format!("{number}"))], held.checkpoints.newest);
             gauge!("forewarn_archive_periods", &labels).set(held.sound_periods() as f64);
+            gauge!("forewarn_archive_summarised_periods", &labels)
+                .set(held.summaries.periods() as f64);
             gauge!("forewarn_archive_last_block", &labels)
                 .set(held.tip.map_or(0, |it| it.last_block) as f64);
             gauge!("forewarn_archive_checkpoint_block", &labels)

@@ -6,27 +6,112 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_archive::{Error, History, Objects};
-use forewarn_ledger::Leave;
+use forewarn_archive::{Archive, Error, History, Objects, Summariser, Table};
+use forewarn_cluster::archives::{ArchiveId, Archives, SealId, Shards, Summary};
+use forewarn_ledger::{IndexArchive, Leave, Pages};
 use metrics::counter;
 
-use super::Archiver;
+use super::{Archiver, Own};
+
+#[derive(Clone)]
+struct Reads(Arc<Archiver>, Arc<History>);
 
 pub fn serve(archiver: &Arc<Archiver>) {
-    let (own, history) = (archiver.clone(), History::default());
-    archiver.own.ledger.read_archive_with(move |number| {
-        let archives = Vec::from_iter(own.reached.lock().iter().flatten().map(|it| it.1.clone()));
-        let block = history.block(own.own.ledger.cluster().archives(), &archives, number);
+    let (ledger, reads) = (&archiver.own.ledger, Reads(archiver.clone(), Arc::default()));
+    ledger.index().set_archive(Arc::new(reads.clone()));
+    ledger.read_archive_with(move |number| {
+        let block = reads.ask(|history, state, archives| history.block(state, archives, number));
         if Leave::current() != Leave::None {
             let outcome = if block.is_ok() { "read" } else { "failed" };
             counter!("forewarn_archive_blocks_total", "outcome" => outcome).increment(1);
         }
-        block.map_err(|error| match error {
+        block
+    });
+}
+
+impl Reads {
+    fn reached(&self) -> Vec<Archive> {
+        self.0.reached.lock().iter().flatten().map(|it| it.1.clone()).collect()
+    }
+
+    fn ask<T>(
+        &self,
+        question: impl FnOnce(&History, &Archives, &[Archive]) -> forewarn_archive::Result<T>,
+    ) -> io::Result<T> {
+        let state = self.0.own.ledger.cluster();
+        question(&self.1, state.archives(), &self.reached()).map_err(|error| match error {
             Error::Io(error) => error,
             Error::NotHeld(_) => io::Error::new(ErrorKind::NotFound, error),
             _ => io::Error::other(error),
         })
-    });
+    }
+}
+
+impl IndexArchive for Reads {
+    fn tip(&self) -> Option<SealId> {
+        let state = self.0.own.ledger.cluster();
+        let counted = state.archives().iter().filter(|it| it.1.counts(state.nodes()));
+        counted.filter_map(|it| it.1.tip).max_by_key(|it| it.period)
+    }
+
+    fn period_of(&self, block: u64) -> io::Result<u64> {
+        self.ask(|history, state, archives| {
+            Ok(history.seal_of_block(state, archives, block)?.period)
+        })
+    }
+
+    fn piece(&self, period: u64) -> io::Result<(Vec<u8>, Arc<dyn Pages>)> {
+        let seal = self.ask(|history, state, archives| history.seal(state, archives, period))?;
+        Ok((seal.index_header.clone(), Arc::new(Archived(self.clone(), Table::Piece(seal)))))
+    }
+
+    fn summaries(&self) -> Vec<Shards> {
+        let state = self.0.own.ledger.cluster();
+        let holdings = self.reached().into_iter().filter_map(|it| state.archives().get(&it.id()));
+        holdings.flat_map(|it| it.summaries.all.clone()).collect()
+    }
+
+    fn shard(&self, summary: &Summary, number: u64) -> Arc<dyn Pages> {
+        Arc::new(Archived(self.clone(), Table::Shard(*summary, number)))
+    }
+}
+
+struct Archived(Reads, Table);
+
+impl Pages for Archived {
+    fn read(&self, bytes: Range<u64>, is_sound: &dyn Fn(&[u8]) -> bool) -> io::Result<Bytes> {
+        self.0.ask(|history, state, archives| {
+            history.pages((state, archives), &self.1, bytes, is_sound)
+        })
+    }
+}
+
+impl Summariser for Own {
+    fn describe(&self, periods: Range<u64>) -> io::Result<Summary> {
+        Leave::Always.during(|| self.ledger.index().describe(periods)).map_err(io::Error::other)
+    }
+
+    fn make(
+        &self,
+        summary: &Summary,
+        shard: u64,
+        inputs: &[(Summary, Bytes)],
+    ) -> io::Result<Bytes> {
+        let make = || self.ledger.index().make_shard(summary, shard, inputs);
+        Leave::Always.during(make).map_err(io::Error::other)
+    }
+
+    fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool {
+        self.ledger.index().is_shard(summary, shard, bytes)
+    }
+
+    fn is_kept(&self, archive: ArchiveId, summary: &Summary) -> bool {
+        let state = self.ledger.cluster();
+        state
+            .archives()
+            .get(&archive)
+            .is_some_and(|it| it.summaries.all.iter().any(|it| it.summary == *summary))
+    }
 }
 
 /// Storage that can only be read, and only by a thread that has [`Leave`].

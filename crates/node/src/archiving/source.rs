@@ -39,6 +39,10 @@ impl Own {
 }
 
 impl Source for Own {
+    fn summariser(&self) -> Option<&dyn forewarn_archive::Summariser> {
+        Some(self)
+    }
+
     fn bounds(&self, period: u64) -> io::Result<Bounds> {
         let Period { blocks, path, .. } = self.period(period)?;
         Ok(Bounds {

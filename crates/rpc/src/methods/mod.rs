@@ -96,7 +96,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         false => params.required(0).map(BlockId::Number),
     };
     match method {
-        "forewarn_status" => constant(Json::of(request.api.backend.status())),
+        "forewarn_status" => constant(node::status(request)),
         "forewarn_report" => node::report(request, params).await,
         "forewarn_transactionStatus" => Box::pin(fate::status(request, params)).await,
         "web3_clientVersion" => constant(Json::of(CLIENT_VERSION)),

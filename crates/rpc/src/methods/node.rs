@@ -2,18 +2,35 @@
 
 use std::time::Duration;
 
+use forewarn_ledger::HashSpan;
 use forewarn_types::NodeId;
+use serde::Serialize;
 use serde_json::json;
 
 use crate::args::Plain;
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::prometheus;
 use crate::protocol::Params;
 use crate::request::Request;
+use crate::{Status, prometheus};
 
 /// Short, so that one paused node does not hold up a page that asks about all of them.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
+
+pub(super) fn status(request: &Request<'_>) -> Json {
+    #[derive(Serialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Shown {
+        #[serde(flatten)]
+        status: Status,
+        hash_span: Option<serde_json::Value>,
+    }
+    let hash_span = request.ledger().ok().map(|ledger| {
+        let HashSpan { at_least, first_block, is_complete } = ledger.index().hash_span();
+        json!({"fromBlock": first_block, "seconds": at_least.as_secs(), "complete": is_complete})
+    });
+    Json::of(Shown { status: request.api.backend.status(), hash_span })
+}
 
 /// Any node's status and metrics, through this one, for the status page.
 pub(super) async fn report(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {

@@ -1,13 +1,17 @@
 //! Searches. Each covers every block that was added before it began, or fails. They wait for the disk.
 
+mod archived;
+
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use forewarn_disk::Priority::{self, Query};
 
 use crate::cover::Family;
 use crate::pieces::LOOSE_MAX;
+use crate::posting::Span;
 use crate::table::Table;
 use crate::view::{Stretch, View};
 use crate::{Edge, Error, Index, Kind, Order, Posting, Result};
@@ -16,6 +20,14 @@ use crate::{Edge, Error, Index, Kind, Order, Posting, Result};
 const PIECES_ASKED_MAX: u64 = 512;
 /// Taken from a summary at a time.
 const PERIODS_AT_ONCE: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HashSpan {
+    pub at_least: Duration,
+    pub first_block: u64,
+    /// Whether that block is far enough back. Until it is, an unknown hash is an error.
+    pub is_complete: bool,
+}
 
 /// One pass over all that may have a tag.
 struct Walk<'a, V> {
@@ -26,6 +38,8 @@ struct Walk<'a, V> {
     /// For each table.
     limit: usize,
     priority: Priority,
+    /// Any block that has the tag will do.
+    is_unordered: bool,
     /// Gets each table's blocks, or why they are not known.
     visit: V,
 }
@@ -40,7 +54,7 @@ impl Index {
         limit: usize,
     ) -> Result<Vec<u64>> {
         let (mut found, mut outcome) = (Vec::new(), Ok(()));
-        self.walk(tag, &blocks, order, limit, |more| {
+        self.walk(tag, Some(blocks), order, limit, |more| {
             outcome = more.map(|more| found.extend(more));
             if outcome.is_ok() && found.len() < limit { Continue(()) } else { Break(()) }
         });
@@ -49,7 +63,8 @@ impl Index {
     }
 
     /// What `check` makes of some block that has `tag`. For things that are in one block at most: a
-    /// part of the index that is lacking matters only if no other has the answer.
+    /// part of the index that is lacking matters only if no other has the answer. A hash is
+    /// searched for only in [the span](Self::hash_span).
     pub fn find_any<T, E: From<Error>>(
         &self,
         tag: u64,
@@ -58,7 +73,7 @@ impl Index {
     ) -> Result<Option<T>, E> {
         let mut outcome = Ok(None);
         // A range that ended inside a summary would cost a read more.
-        self.walk(tag, &(1..=u64::MAX), Order::Descending, usize::MAX, |found| {
+        self.walk(tag, None, Order::Descending, usize::MAX, |found| {
             // A candidate's failure counts for more, since the caller may be able to read it after all.
             let found = found.unwrap_or_else(|error| {
                 if outcome.is_ok() {
@@ -87,8 +102,9 @@ impl Index {
 
     /// False if memory alone shows that no block has this tag of a hash. It never waits for the disk.
     pub fn may_have(&self, tag: u64) -> bool {
-        let piece = |period| self.pieces.lock().get(period);
+        let (view, piece) = (self.view(), |period| self.pieces.lock().get(period));
         let may_have = |(_, stretch)| match stretch {
+            Stretch::Archived(periods) => !view.is_before_span(&periods),
             Stretch::Summary(table) | Stretch::Run(table) => table.may_hold(tag),
             Stretch::Pieces(mut periods) => {
                 periods.end - periods.start > LOOSE_MAX
@@ -97,7 +113,20 @@ impl Index {
             Stretch::Gap => true,
             Stretch::Buffer(buffer) => buffer.blocks(tag).next().is_some(),
         };
-        self.doubt(1).is_some() || self.view().stretches(Family::Hashes).into_iter().any(may_have)
+        self.doubt(1).is_some() || view.stretches(Family::Hashes).into_iter().any(may_have)
+    }
+
+    /// Where bare hashes are searched for. It does no I/O.
+    pub fn hash_span(&self) -> HashSpan {
+        let view = self.view();
+        let end = |(span, stretch): (Span, _)| match stretch {
+            Stretch::Archived(periods) => Some((span.last.block, view.is_before_span(&periods))),
+            Stretch::Gap => Some((span.last.block, false)),
+            _ => None,
+        };
+        let mut stretches = view.stretches(Family::Hashes).into_iter().rev();
+        let (before, is_complete) = stretches.find_map(end).unwrap_or((0, true));
+        HashSpan { at_least: self.options.hash_span, first_block: before + 1, is_complete }
     }
 
     /// Some blocks such that all before them are older than `time_ms`, and none after them is. It is
@@ -111,23 +140,38 @@ impl Index {
         };
         for (span, stretch) in view.stretches(Family::Tags) {
             let periods = match stretch {
-                Stretch::Summary(table) => first(table)?.map_or(0..0, |it| it.at..it.at + 1),
-                Stretch::Pieces(all) if all.end - all.start <= PIECES_ASKED_MAX => all,
+                Stretch::Summary(table) => match first(table) {
+                    Ok(found) => found.map_or(0..0, |it| it.at..it.at + 1),
+                    Err(_) => table.plan().periods.0..table.plan().periods.1 + 1,
+                },
+                Stretch::Pieces(all) => all,
+                Stretch::Archived(_) if self.begins_before(&view, time_ms) => continue,
+                Stretch::Archived(all) => self.archived_around(all, time_ms)?,
                 Stretch::Run(table) => match first(table)? {
                     Some(Posting { at, .. }) if at <= span.last.block => return Ok(at..=at),
                     _ => continue,
                 },
-                Stretch::Pieces(_) | Stretch::Gap => return Err(Error::Lacking(span.blocks())),
+                Stretch::Gap => return Err(Error::Lacking(span.blocks())),
                 Stretch::Buffer(_) => return Ok(span.after.block + 1..=head),
             };
+            if periods.end - periods.start > PIECES_ASKED_MAX {
+                return Err(Error::Lacking(span.blocks()));
+            }
             for period in periods {
-                let found: Result<_> = first(&self.piece(&view, period, Query)?);
+                let found: Result<_> = first(&self.any_piece(&view, period, Query)?);
                 if let Some(Posting { at, .. }) = found? {
                     return Ok(at..=at);
                 }
             }
         }
         unreachable!("the last stretch is a buffer")
+    }
+
+    /// Whether the node's own first piece shows that all which it has dropped is older than `time_ms`.
+    fn begins_before(&self, view: &View, time_ms: u64) -> bool {
+        let first = |piece: Arc<Table>| piece.first(Kind::Time.from(0), Query).ok()?;
+        let first = self.piece(view, view.floor.0, Query).ok().and_then(first);
+        first.is_some_and(|it| it.tag < Kind::Time.exact(time_ms))
     }
 
     /// Why nothing can be said of the blocks from `first` on, whatever the tables hold.
@@ -139,12 +183,13 @@ impl Index {
     fn walk(
         &self,
         tag: u64,
-        blocks: &RangeInclusive<u64>,
+        blocks: Option<RangeInclusive<u64>>,
         order: Order,
         limit: usize,
         mut visit: impl FnMut(Result<Vec<u64>>) -> ControlFlow<()>,
     ) {
-        let mut blocks = blocks.clone();
+        let is_unordered = blocks.is_none();
+        let mut blocks = blocks.unwrap_or(1..=u64::MAX);
         if let Some(error) = self.doubt(*blocks.start()) {
             let next = if let Error::Seam(seam) = error { seam } else { u64::MAX };
             if visit(Err(error)).is_break() {
@@ -153,7 +198,8 @@ impl Index {
             blocks = next..=*blocks.end();
         }
         let view = &*self.view();
-        let mut walk = Walk { index: self, view, tag, order, limit, priority: Query, visit };
+        let mut walk =
+            Walk { index: self, view, tag, order, limit, priority: Query, is_unordered, visit };
         let stretches = order.arrange(view.stretches(Family::of(tag))).into_iter();
         let mut wanted = stretches.filter_map(|(span, it)| Some((span.within(&blocks)?, it)));
         let _ = wanted.try_for_each(|(blocks, stretch)| walk.stretch(stretch, &blocks));
@@ -161,10 +207,16 @@ impl Index {
 }
 
 impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
+    /// A search for a bare hash ends with the span, and asks no archive where to look.
+    fn is_bare(&self) -> bool {
+        self.is_unordered && Kind::Hash.marks(self.tag)
+    }
+
     fn stretch(&mut self, stretch: Stretch, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
         match stretch {
             Stretch::Summary(table) => self.summary(table, blocks),
             Stretch::Pieces(periods) => self.pieces(periods, blocks),
+            Stretch::Archived(periods) => self.archived(periods, blocks),
             Stretch::Run(table) => self.table(table, blocks),
             Stretch::Gap => (self.visit)(Err(Error::Lacking(blocks.clone()))),
             Stretch::Buffer(buffer) => {
@@ -188,10 +240,16 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
     }
 
     fn piece(&mut self, period: u64, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
-        match self.index.piece(self.view, period, self.priority) {
+        let piece = match self.index.piece(self.view, period, self.priority) {
+            Err(Error::Lacking(_)) if self.is_outside(period, blocks) => return Continue(()),
+            Err(Error::Lacking(_)) if !self.is_bare() && self.index.is_archived(period) => {
+                self.index.archived_piece(period)
+            }
+            piece => piece,
+        };
+        match piece {
             Ok(table) if table.span().within(blocks).is_some() => self.table(&table, blocks),
             Ok(_) => Continue(()),
-            Err(_) if self.is_outside(period, blocks) => Continue(()),
             Err(error) => (self.visit)(Err(error)),
         }
     }
@@ -206,7 +264,16 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
 
     fn pieces(&mut self, periods: Range<u64>, blocks: &RangeInclusive<u64>) -> ControlFlow<()> {
         let periods = self.narrow(periods, blocks);
-        if periods.end.saturating_sub(periods.start) > PIECES_ASKED_MAX {
+        let floor = self.view.floor.0.min(periods.end);
+        if periods.start < floor {
+            let both =
+                vec![Stretch::Archived(periods.start..floor), Stretch::Pieces(floor..periods.end)];
+            return self
+                .order
+                .arrange(both)
+                .into_iter()
+                .try_for_each(|it| self.stretch(it, blocks));
+        } else if periods.end.saturating_sub(periods.start) > PIECES_ASKED_MAX {
             return (self.visit)(Err(Error::Lacking(blocks.clone())));
         }
         self.order.arrange(periods.collect()).into_iter().try_for_each(|it| self.piece(it, blocks))
@@ -219,7 +286,7 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
             periods = self.narrow(periods, blocks);
         }
         // One piece is as cheap to ask as the summary, and all of them stand in for one that fails.
-        while periods.start + 1 < periods.end
+        while periods.start + u64::from(periods.start >= self.view.floor.0) < periods.end
             && let Ok(found) = self.find(table, &(periods.start..=periods.end - 1), PERIODS_AT_ONCE)
         {
             found.iter().try_for_each(|&period| self.piece(period, blocks))?;
@@ -230,7 +297,7 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
             }
         }
         match periods.end.saturating_sub(periods.start) {
-            1 => self.piece(periods.start, blocks),
+            1 if periods.start >= self.view.floor.0 => self.piece(periods.start, blocks),
             _ => self.pieces(periods, blocks),
         }
     }
@@ -251,6 +318,8 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         };
         let first = period_of(*blocks.start());
         let last = if blocks.start() == blocks.end() { first } else { period_of(*blocks.end()) };
-        first.unwrap_or(0).max(periods.start)..last.map_or(u64::MAX, |it| it + 1).min(periods.end)
+        let (floor, before_floor) = self.view.floor;
+        let first = first.unwrap_or(if *blocks.start() > before_floor.block { floor } else { 0 });
+        first.max(periods.start)..last.map_or(u64::MAX, |it| it + 1).min(periods.end)
     }
 }

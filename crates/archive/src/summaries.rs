@@ -1,0 +1,167 @@
+//! Makes, scrubs and deletes the shards of [an archive's summaries](forewarn_cluster::archives::Summaries).
+//!
+//! ```text
+//! HOME/summaries/NNN/FIRST-LAST-LINK-SHARD.shard   4,096 shards of each summary to a folder
+//! ```
+//!
+//! A reader must find a shard among millions with no list, so it is named by what it holds. It has checksums
+//! of its own, which cover that name.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use forewarn_cluster::archives::{ArchiveId, Batch, Finding, Holding, Shards, Summary, Work};
+use metrics::counter;
+use parking_lot::Mutex;
+
+use crate::archive::OBJECT_BYTES_MAX;
+use crate::parallel::in_parallel;
+use crate::{Archive, Error, Result, Visit};
+
+/// What a node's index does for the archives. Every node gives the same results.
+pub trait Summariser: Sync {
+    fn describe(&self, periods: Range<u64>) -> io::Result<Summary>;
+
+    /// `inputs` are smaller summaries, each with its shard that has those tags. Other periods' pieces are read.
+    fn make(&self, summary: &Summary, shard: u64, inputs: &[(Summary, Bytes)])
+    -> io::Result<Bytes>;
+
+    fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool;
+
+    /// Whether the archive should still have it. A job's own state may be from before it was merged.
+    fn is_kept(&self, archive: ArchiveId, summary: &Summary) -> bool;
+}
+
+impl Archive {
+    pub(crate) fn shard_path(&self, summary: &Summary, shard: u64) -> String {
+        let Summary { periods: (first, last), link, .. } = summary;
+        format!("{}/summaries/{:03}/{first}-{last}-{link:x}-{shard}.shard", self.home, shard >> 12)
+    }
+
+    fn shard(&self, summary: &Summary, shard: u64) -> Result<Option<Bytes>> {
+        let bytes = self.objects.get(&self.shard_path(summary, shard), 0..OBJECT_BYTES_MAX)?;
+        counter!("forewarn_archive_read_bytes_total")
+            .increment(bytes.as_ref().map_or(0, Bytes::len) as u64);
+        Ok(bytes)
+    }
+
+    fn put_shard(&self, summary: &Summary, shard: u64, bytes: Bytes) -> Result<()> {
+        counter!("forewarn_archive_written_bytes_total").increment(bytes.len() as u64);
+        Ok(self.objects.replace(&self.shard_path(summary, shard), bytes)?)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Workshop<'a> {
+    target: &'a Archive,
+    archives: &'a [Archive],
+    index: &'a dyn Summariser,
+}
+
+impl<'a> Workshop<'a> {
+    fn new(visit: &Visit<'a>, target: &'a Archive) -> Result<Self> {
+        let index = visit.source.summariser().ok_or(io::Error::from(io::ErrorKind::Unsupported))?;
+        Ok(Self { target, archives: visit.archives, index })
+    }
+
+    fn sound(&self, archive: &Archive, summary: &Summary, shard: u64) -> Result<Option<Bytes>> {
+        Ok(archive.shard(summary, shard)?.filter(|it| self.index.is_sound(summary, shard, it)))
+    }
+
+    /// A shard that the target should have, and whether it had to be mended: from another archive, or else
+    /// from its part of each of its periods' pieces.
+    fn mended(&self, summary: &Summary, shard: u64) -> Result<(Bytes, bool)> {
+        let check_kept =
+            || self.index.is_kept(self.target.id(), summary).then_some(()).ok_or(Error::Overtaken);
+        if let Some(bytes) = self.sound(self.target, summary, shard)? {
+            return Ok((bytes, false));
+        }
+        check_kept()?;
+        tracing::warn!(
+            "an archive's {} is missing or damaged",
+            self.target.shard_path(summary, shard)
+        );
+        counter!("forewarn_archive_damaged_objects_total").increment(1);
+        let mut others = self.archives.iter().filter(|it| it.id() != self.target.id());
+        let bytes = match others.find_map(|it| self.sound(it, summary, shard).ok()?) {
+            Some(bytes) => bytes,
+            None => self.index.make(summary, shard, &[])?,
+        };
+        check_kept()?;
+        self.target.put_shard(summary, shard, bytes.clone()).map(|()| (bytes, true))
+    }
+}
+
+/// Does the next batch.
+pub(crate) fn work(visit: &Visit, target: &Archive, holding: &Holding) -> Result<Finding> {
+    let shop = Workshop::new(visit, target)?;
+    let (summary, shards) = match holding
+        .summaries
+        .next(holding.periods())
+        .ok_or(Error::Overtaken)?
+    {
+        Work::Begin(periods) => shop.index.describe(periods).map(|it| (it, it.batch_from(0)))?,
+        Work::Make(summary, shards) => (summary, shards),
+        Work::Delete(summary, shards) => {
+            let delete = |shard| Ok(target.objects.delete(&target.shard_path(&summary, shard))?);
+            for_each(&summary, shards.clone(), delete, |()| (visit.pace)(0))?;
+            let batch = Batch { shards: Shards { summary, done: shards.end }, digest: [0; 32] };
+            return Ok(Finding::Summarised(batch, false));
+        }
+    };
+    // Each with its last shard, since that of a small input serves many.
+    let inputs = holding.summaries.inputs(&summary.range()).into_iter();
+    let inputs = Vec::from_iter(inputs.map(|it| (it, Mutex::new(None::<(u64, Bytes)>))));
+    let make = |shard: u64| {
+        let read = |(input, last): &(Summary, Mutex<Option<(u64, Bytes)>>)| {
+            let shard = shard >> (summary.bits() - input.bits());
+            let cached = last.lock().clone().filter(|it| it.0 == shard);
+            let bytes =
+                cached.map_or_else(|| shop.mended(input, shard).map(|it| it.0), |it| Ok(it.1))?;
+            *last.lock() = Some((shard, bytes.clone()));
+            Ok((*input, bytes))
+        };
+        let inputs = inputs.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let bytes = shop.index.make(&summary, shard, &inputs)?;
+        let is_there = target.shard(&summary, shard)?.as_ref() == Some(&bytes);
+        if !is_there {
+            target.put_shard(&summary, shard, bytes.clone())?;
+        }
+        Ok((blake3::hash(&bytes), bytes.len() as u64, is_there))
+    };
+    let (mut all, mut has_written) = (blake3::Hasher::new(), false);
+    for_each(&summary, shards.clone(), make, |(digest, bytes, was_there)| {
+        all.update(digest.as_bytes());
+        has_written |= !was_there;
+        (visit.pace)(bytes)
+    })?;
+    let shards = Shards { summary, done: shards.end };
+    Ok(Finding::Summarised(Batch { shards, digest: all.finalize().into() }, has_written))
+}
+
+/// Scrubs the job's period's share of the shards of each summary that covers it. True if it wrote any.
+pub(crate) fn scrub(visit: &Visit, target: &Archive, holding: &Holding) -> Result<bool> {
+    let (period, mut has_written) = (visit.job.period, false);
+    let covers = |it: &&Shards| it.summary.range().contains(&period);
+    for Shards { summary, done } in holding.summaries.all.iter().filter(covers) {
+        let shop = Workshop::new(visit, target)?;
+        let [start, end] = [period, period + 1]
+            .map(|it| ((it - summary.periods.0) * summary.shards() / summary.length()).min(*done));
+        for shard in start..end {
+            let (bytes, is_new) = shop.mended(summary, shard)?;
+            has_written |= is_new;
+            (visit.pace)(bytes.len() as u64)?;
+        }
+    }
+    Ok(has_written)
+}
+
+fn for_each<U: Send>(
+    summary: &Summary,
+    mut shards: Range<u64>,
+    work: impl Fn(u64) -> Result<U> + Sync,
+    take: impl FnMut(U) -> Result<()>,
+) -> Result<()> {
+    in_parallel(work, take, |push| shards.try_for_each(|shard| push(shard, summary.shards() > 1)))
+}

@@ -1,0 +1,177 @@
+//! Following the log's base: old pieces leave the node, and those that it lacks come from an archive.
+//!
+//! It has a thread of its own, since it waits for the archive. While that is away, nothing moves.
+
+use std::sync::Arc;
+
+use forewarn_disk::Priority::Background;
+
+use super::remake::first_success;
+use crate::cover::Family;
+use crate::pieces::LOOSE_MAX;
+use crate::table::Table;
+use crate::{Chain, Error, Index, Kind, Order, Posting, Result};
+
+/// The node keeps so many pieces, however short its log is. Older ones are in summaries by then: the hashes
+/// in its own, and the rest in the archive's.
+const KEPT_MIN: u64 = LOOSE_MAX;
+
+/// The base, the frozen periods and the archived ones, when all was last as they call for.
+pub type Settled = Option<(u64, u64, u64)>;
+
+impl Index {
+    /// False if there was nothing to do.
+    pub(crate) fn follow_base(&self, chain: &dyn Chain, settled: &mut Settled) -> Result<bool> {
+        let tip = self.archive().ok().and_then(|it| it.tip());
+        let now = (chain.base(), self.periods(), tip.map_or(0, |it| it.period + 1));
+        let mut follow = || {
+            if self.adopt(chain)? {
+                return Ok(true);
+            } else if *settled == Some(now) {
+                return Ok(false);
+            }
+            let floor = self.floor_for(now)?;
+            // Before the pieces, of which there may be a day's: until then no hash can be called unknown.
+            self.find_span_before(floor)?;
+            let has_moved = self.move_floor(floor, now.0)?;
+            *settled = (!has_moved).then_some(now);
+            Ok(has_moved)
+        };
+        match (follow(), self.fetch_lost()) {
+            (Ok(true), _) | (_, Ok(true)) => Ok(true),
+            (followed, fetched) => followed.and(fetched),
+        }
+    }
+
+    /// Takes the archive's periods for frozen, if the log cannot give the blocks that would lead to them.
+    fn adopt(&self, chain: &dyn Chain) -> Result<bool> {
+        let (view, head) = (self.view(), self.head());
+        let is_cut_off = view.gaps().any(|gap| gap.after.block < chain.base());
+        let archive = self.archive().ok().filter(|_| is_cut_off);
+        let Some((archive, tip)) = archive.and_then(|it| Some((it, it.tip()?))) else {
+            return Ok(false);
+        };
+        let periods = match tip.last_block <= head {
+            true => tip.period + 1,
+            false => archive.period_of(head + 1).map_err(Error::Archive)?,
+        };
+        if periods <= view.periods {
+            return Ok(false);
+        }
+        let archived = self.archived_piece(periods - 1)?;
+        let span = archived.span();
+        if !chain.keep(span.last.block)? {
+            return Ok(false);
+        }
+        self.flush_through(span.last.block)?;
+        let draft = self.folder.copy(&archived, || self.check_open())?;
+        let _turn = self.freezing.lock();
+        if self.periods() < periods {
+            self.pieces.lock().forget_before(periods);
+            let piece = draft.publish()?;
+            self.pieces.lock().insert(piece);
+            self.edit(|view| {
+                (view.periods, view.floor, view.span_start) =
+                    (periods - 1, (periods - 1, span.after), None);
+                view.freeze(span.last);
+            });
+            self.folder.remove_pieces_before(periods - 1)?;
+            tracing::info!(periods, "the index goes on from the archive's periods");
+        }
+        Ok(true)
+    }
+
+    /// The first period whose piece the node should keep.
+    fn floor_for(&self, (base, frozen, archived): (u64, u64, u64)) -> Result<u64> {
+        let most = archived.min(frozen.saturating_sub(KEPT_MIN));
+        if base == 0 || most == 0 {
+            return Ok(0);
+        }
+        let (view, archive) = (self.view(), self.archive()?);
+        let own =
+            (most >= view.floor.0).then(|| self.piece(&view, most, Background).ok()).flatten();
+        let is_past_all = own.is_some_and(|it| it.span().after.block <= base)
+            || archive.tip().is_some_and(|tip| tip.last_block <= base);
+        if is_past_all {
+            return Ok(most);
+        }
+        Ok(most.min(archive.period_of(base + 1).map_err(Error::Archive)?))
+    }
+
+    fn move_floor(&self, target: u64, base: u64) -> Result<bool> {
+        let view = self.view();
+        let floor = match view.floor.0 {
+            floor if floor == target => return Ok(false),
+            floor if floor < target => {
+                (target, self.any_piece(&view, target, Background)?.span().after)
+            }
+            // They count as lost, and so come from the log if no archive gives them.
+            _ if base == 0 => (0, view.genesis),
+            floor => (floor - 1, self.fetch(floor - 1)?.span().after),
+        };
+        self.edit(|view| view.floor = floor);
+        self.pieces.lock().forget_before(floor.0);
+        self.folder.remove_pieces_before(floor.0)?;
+        Ok(true)
+    }
+
+    fn fetch_lost(&self) -> Result<bool> {
+        let lost = self.pieces.lock().lost.clone();
+        first_success(lost.into_iter().filter(|&it| self.is_archived(it)), |period| {
+            self.regain(self.fetch(period)?);
+            tracing::info!(period, "the period's index has been fetched from an archive");
+            Ok(())
+        })
+    }
+
+    fn fetch(&self, period: u64) -> Result<Arc<Table>> {
+        let draft = self.folder.copy(&*self.archived_piece(period)?, || self.check_open())?;
+        metrics::counter!("forewarn_index_fetched_pieces_total").increment(1);
+        Ok(draft.publish()?)
+    }
+
+    pub(crate) fn find_span(&self) -> Result<()> {
+        self.find_span_before(self.first_period())
+    }
+
+    /// The span starts with the last period that ends before it, so that the node's own summaries show it to
+    /// be long enough. But it starts no later than period `floor`.
+    fn find_span_before(&self, floor: u64) -> Result<()> {
+        let view = self.view();
+        let end_ms =
+            |period| self.any_piece(&view, period, Background).map(|it| it.header.last_time_ms);
+        let mut unsure = 0..floor;
+        if floor > 0 {
+            let span_ms = u64::try_from(self.options.hash_span.as_millis()).unwrap_or(u64::MAX);
+            let start_ms = end_ms(view.periods - 1)?.saturating_sub(span_ms);
+            let [first, start] =
+                [0, start_ms].map(|ms| Posting { tag: Kind::Time.exact(ms), at: 0 });
+            for table in &view.summaries[Family::Hashes as usize] {
+                let older = table.find(first..=start, Order::Descending, 1, Background);
+                let (first, last) = table.plan().periods;
+                match self.heed(table, older).as_deref() {
+                    Ok([]) => unsure.end = unsure.end.min(first.saturating_sub(1)),
+                    Ok([older]) if older.at < last => unsure = older.at..older.at,
+                    Ok([older]) => unsure.start = older.at,
+                    _ => {}
+                }
+            }
+            // From the floor back by doubling, since most often it is near. Both ends are included.
+            let mut reach = 0;
+            while !unsure.is_empty() {
+                let probe = unsure.end - reach.min((unsure.end - unsure.start) / 2);
+                unsure = if end_ms(probe)? < start_ms {
+                    probe..unsure.end
+                } else {
+                    unsure.start..probe - 1
+                };
+                reach = 2 * reach + 1;
+            }
+        }
+        let start = Some(unsure.start.min(floor));
+        if view.span_start != start {
+            self.edit(|view| view.span_start = start);
+        }
+        Ok(())
+    }
+}
