@@ -32,6 +32,7 @@ const SUITES = {
   reports: node("reports.test.mjs"),
   page: node("page.test.mjs"),
   haproxy: node("haproxy.test.mjs"),
+  statements: node("statements.test.mjs"),
   keys: node("keys.test.mjs"),
   faults: node("faults.test.mjs"),
 };

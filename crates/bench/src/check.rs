@@ -320,7 +320,7 @@ pub fn ask<T: DeserializeOwned + Send>(
     ask_in_batches(node, calls, BATCH_CALLS)
 }
 
-fn ask_in_batches<T: DeserializeOwned + Send>(
+pub(crate) fn ask_in_batches<T: DeserializeOwned + Send>(
     node: &Endpoint,
     calls: &[(&str, Value)],
     batch_calls: usize,

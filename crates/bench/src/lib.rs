@@ -30,6 +30,7 @@ mod run;
 mod scenario;
 pub mod scratch;
 mod system;
+mod transfers;
 mod tunnel;
 mod url;
 pub mod wallets;

@@ -12,6 +12,7 @@ use crate::costs::Costs;
 use crate::hardship::Response;
 use crate::latency::{Failover, Outcomes};
 use crate::reads::Tally;
+use crate::transfers::Pages;
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
@@ -72,6 +73,8 @@ pub(crate) struct Span {
     pub beside: Option<Outcomes>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Tally>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statements: Option<Pages>,
     pub costs: Option<Costs>,
     #[serde(flatten)]
     pub response: Response,
@@ -123,6 +126,9 @@ impl fmt::Display for Span {
         if let Some(Tally { answered, refused, bytes }) = self.reads {
             let bytes = ByteSize(bytes);
             writeln!(out, "    heavy reads: {answered} answered, {refused} refused, {bytes}")?;
+        }
+        if let Some(pages) = &self.statements {
+            writeln!(out, "    statements: {pages}")?;
         }
         if let Some(second) = self.response.new_leader_second {
             writeln!(out, "    another node led from second {second}")?;

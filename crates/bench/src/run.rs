@@ -22,6 +22,7 @@ use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
 use crate::scratch::Scratch;
 use crate::system::Stutter;
+use crate::transfers::Statements;
 use crate::world::World;
 use crate::{plan, system};
 
@@ -149,6 +150,7 @@ struct Run<'a> {
     rejoin: Option<Rejoin>,
     outage: Option<Outage>,
     outage_ms: Option<f64>,
+    statements: Option<Statements>,
     /// The leader too.
     nodes: Vec<Endpoint>,
 }
@@ -175,9 +177,18 @@ impl<'a> Run<'a> {
         if let Some(rejoin) = &rejoin {
             endpoints.remove(rejoin.place);
         }
+        let is_leader = |endpoint: &Endpoint| Client::new(endpoint).role() == Some(Role::Leader);
         if endpoints.len() > 1 {
-            endpoints.retain(|endpoint| Client::new(endpoint).role() != Some(Role::Leader));
+            endpoints.retain(|endpoint| !is_leader(endpoint));
         }
+        let read = match options.reads_at {
+            Target::Follower => vec![endpoints[0].clone()],
+            Target::Leader => {
+                vec![nodes.iter().find(|it| is_leader(it)).context("no node leads")?.clone()]
+            }
+            Target::All => nodes.clone(),
+        };
+        let statements = options.statements.map(|rate| Statements::new(read, rate)).transpose()?;
         let (settings, saved) = plan::settings(options, &world, endpoints)?;
         let load = Load::new(world.clone(), settings)?;
         let (phases, series) = Default::default();
@@ -194,6 +205,7 @@ impl<'a> Run<'a> {
             rejoin,
             outage,
             outage_ms: None,
+            statements,
             nodes,
         })
     }
@@ -253,7 +265,7 @@ impl<'a> Run<'a> {
             Some(cluster) => follower_and_leader(cluster)?.map(|node| node.endpoint).into(),
             None => options.endpoints.iter().take(2).cloned().collect::<Vec<_>>(),
         };
-        let checked = check(
+        let mut checked = check(
             &self.world,
             &mut self.load,
             &nodes,
@@ -262,6 +274,9 @@ impl<'a> Run<'a> {
             self.saved.as_ref(),
         )?;
         let last = self.probe.sample();
+        if let Some(statements) = &self.statements {
+            statements.check(&nodes[0], checked.block, &mut checked.wrong)?;
+        }
         let handovers = |at| last.moved(&first, at, "forewarn_unfit_handovers_total", "\"work\"");
         let fitter_handovers = last.answering().map(handovers).sum::<f64>().max(0.0);
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);
@@ -374,6 +389,7 @@ impl<'a> Run<'a> {
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
         let (mut stutter, mut starved) = (None, None);
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
+        self.statements.iter_mut().for_each(Statements::start);
         let start_us = self.load.run(&phases, |second| {
             if let Some((outage, cluster)) = self.outage.as_ref().zip(self.cluster.as_mut()) {
                 if second == steady_end {
@@ -410,6 +426,7 @@ impl<'a> Run<'a> {
         })?;
         let away = watch.and_then(Watch::finish);
         drop(stutter);
+        self.statements.iter_mut().for_each(Statements::stop);
         killed?;
         let tallies = readers.finish();
 
@@ -470,6 +487,8 @@ impl<'a> Run<'a> {
         };
         let parts = phase.workload.parts().into_iter().filter(|&kind| kind != phase.workload);
         let (main, first, last) = (of(&Stream::is_main), &samples[0], &samples[seconds as usize]);
+        let [start, end] =
+            [span_us.start, span_us.end].map(|us| self.load.epoch() + Duration::from_micros(us));
         Span {
             name,
             workload: phase.workload,
@@ -480,6 +499,7 @@ impl<'a> Run<'a> {
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             reads: None,
+            statements: self.statements.as_ref().map(|it| it.pages(start..end)),
             response: Response::of(samples),
             costs: Costs::between(first, last, receipts, operations),
         }

@@ -37,6 +37,15 @@ fn pay_is_right_in_every_mode_and_replays() {
 }
 
 #[test]
+fn statements_of_ether_and_tokens_agree_with_the_receipts() {
+    let report = report(
+        "--workload transfer --beside checkout:200 --statements 50 --reads-at all --seconds 3",
+    );
+    assert_checked(&report);
+    assert!(report["phases"][0]["statements"]["mean_rows"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn a_budget_times_every_stage_of_a_hinted_payment_and_names_the_threads() {
     let report = report("--budget --starve");
     assert_checked(&report);

@@ -102,18 +102,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ledger.transaction_by_nonce(sender, nonce).iter().flatten().count()
     });
     reads("a time", &|block| ledger.block_at_time(block.timestamp_ms).iter().count());
-    let page = |account| {
-        use forewarn_ledger::{Asset, Direction, Order};
-        let of = (account, &[Direction::In, Direction::Out][..], Asset::Any);
-        let blocks =
-            ledger.blocks_with_transfers(of, 1..=ledger.head_number(), Order::Descending, 50);
-        blocks.map_or(0, |blocks| blocks.len())
+    let page = |account: alloy_primitives::B256| {
+        use forewarn_ledger::{Asset, Order, Selection};
+        let of =
+            Selection::Transfers { accounts: vec![account], direction: None, asset: Asset::Any };
+        let blocks = ledger.candidates(&of, 1..=ledger.head_number(), Order::Descending, 50);
+        blocks.map_or(0, |blocks| blocks.take(50).count())
     };
-    reads("a payer's page", &|block| page(block.transactions[0].sender));
+    reads("a payer's page", &|block| page(block.transactions[0].sender.into_word()));
     reads("a payee's page", &|block| {
         let mut logs = block.transactions.iter().flat_map(|it| it.outcome.logs.iter());
         let transfer = logs.find(|log| log.topics[0] == forewarn_ledger::TRANSFER);
-        transfer.map_or(0, |log| page(alloy_primitives::Address::from_word(log.topics[2])))
+        transfer.map_or(0, |log| page(log.topics[2]))
     });
 
     drop(ledger);

@@ -10,7 +10,7 @@ use forewarn_index::Order;
 use forewarn_types::Outline;
 
 use crate::tags::Subject;
-use crate::{Asset, Direction, Ledger, Result};
+use crate::{Ledger, Result};
 
 impl Ledger {
     pub fn block_by_hash(&self, hash: B256) -> Result<Option<Arc<Block>>> {
@@ -75,30 +75,6 @@ impl Ledger {
             let block = self.committed_block(number)?;
             Ok(block.transactions.iter().position(&is_it).map(|index| (block, index)))
         })
-    }
-
-    /// The first `limit` blocks of `range`, in `order`, in which `account` has a transfer in one of
-    /// `directions`. Very few of them may have none.
-    pub fn blocks_with_transfers(
-        &self,
-        (account, directions, asset): (Address, &[Direction], Asset),
-        range: RangeInclusive<u64>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<u64>> {
-        self.check_committed(*range.end())?;
-        let (mut blocks, (mut first, mut last)) = (Vec::new(), range.into_inner());
-        for &direction in directions {
-            let tag = self.0.tagger.tag(Subject::Transfer(&account.into_word(), direction, asset));
-            blocks.extend(self.index().find(tag, first..=last, order, limit)?);
-            blocks.sort_unstable_by_key(|&it| if order == Order::Ascending { it } else { !it });
-            blocks.dedup();
-            blocks.truncate(limit);
-            if let Some(&end) = blocks.last().filter(|_| blocks.len() == limit) {
-                *(if order == Order::Ascending { &mut last } else { &mut first }) = end;
-            }
-        }
-        Ok(blocks)
     }
 
     /// The number of the last block that is no later than `time_ms`, or 0 if there is none.

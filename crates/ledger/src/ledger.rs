@@ -20,6 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::doubt::Doubt;
+use crate::extracts::Extracts;
 use crate::indexing::{self, Logged, logged_edge};
 use crate::old::OldBlocks;
 use crate::recent::{Kept, Recent};
@@ -79,6 +80,7 @@ pub(crate) struct Shared {
     pub history_blocks: Option<u64>,
     pub doubt: Doubt,
     pub confirming: crate::confirm::Confirming,
+    pub extracts: Extracts,
     pub recent: RwLock<Recent>,
     old: Mutex<OldBlocks>,
     pub archive: std::sync::OnceLock<crate::archived::ArchiveReader>,
@@ -127,6 +129,7 @@ impl Ledger {
             (store.position(), Tagger(store.salt()), Arc::new(genesis.block()));
         let tie = store.tie().unwrap_or(Tie { hash: genesis_block.hash, corrected: 0 });
         doubt.note_correction(tie.corrected);
+        let extracts = Extracts::new(disk.clone(), data_dir, options.cache_bytes, tagger);
 
         let sizes = (options.cache_bytes / INDEX_SHARE, options.hash_span);
         let for_index = indexing::options(data_dir, &genesis, tagger, &log, sizes);
@@ -161,6 +164,7 @@ impl Ledger {
             history_blocks: options.history_blocks,
             doubt,
             confirming: Default::default(),
+            extracts,
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),
             archive: Default::default(),

@@ -15,6 +15,8 @@ mod cluster;
 mod confirm;
 mod doubt;
 mod error;
+mod events;
+mod extracts;
 mod find;
 mod folder;
 mod history;
@@ -26,12 +28,16 @@ mod overlay;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod recent;
+mod statement;
 mod tags;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tie;
 
 pub use error::{Error, Result};
+pub use events::{Event, EventRef, Offset, Selection, Stamp, for_each_event, log_matches};
+#[cfg(feature = "testing")]
+pub use extracts::bucket::read_bucket;
 pub use folder::{Folders, create, read_genesis};
 pub use forewarn_index::{
     Archive as IndexArchive, Check as IndexCheck, HashSpan, Leave, Order, Pages, Period,
@@ -39,7 +45,8 @@ pub use forewarn_index::{
 pub use history::View;
 pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};
-pub use logs::BlocksWithLogs;
+pub use logs::Candidates;
 pub use overlay::Overlay;
+pub use statement::{Found, Statement};
 pub use tags::{Asset, Direction, TRANSFER, Tagger};
 pub use tie::{check_seam_past, check_tie};

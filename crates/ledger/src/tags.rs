@@ -139,7 +139,7 @@ fn for_each_subject(block: &Block, mut visit: impl FnMut(Subject)) {
         visit(Subject::Transaction(&included.hash));
         if let Some(outline) = Outline::of(&included.raw) {
             visit(Subject::Nonce(&included.sender, outline.nonce));
-            if included.outcome.success && outline.has_value {
+            if included.outcome.success && !outline.value.is_zero() {
                 let payee = outline.to.unwrap_or_else(|| included.sender.create(outline.nonce));
                 for (account, way) in [(included.sender, Direction::Out), (payee, Direction::In)] {
                     visit(Subject::Transfer(&account.into_word(), way, Asset::Any));

@@ -8,7 +8,9 @@ use forewarn_block::Block;
 use forewarn_cluster::{Command, Order as ClusterOrder, Orderer};
 use forewarn_ledger::Direction::{In, Out};
 use forewarn_ledger::testing::{TestChain, Wallet, contract};
-use forewarn_ledger::{Asset, Direction, Folders, Ledger, Options, Order, TRANSFER, Tagger};
+use forewarn_ledger::{
+    Asset, Direction, Folders, Ledger, Options, Order, Selection, TRANSFER, Tagger,
+};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Payload};
 
@@ -76,6 +78,13 @@ fn eventually(holds: impl Fn() -> bool) {
 
 fn check_transfers(ledger: &Ledger, made: &[Made], of: (Address, &[Direction], Asset)) {
     let (account, ways, asset) = of;
+    let direction = (ways.len() == 1).then_some(ways[0]);
+    let selection = Selection::Transfers { accounts: vec![account.into_word()], direction, asset };
+    let find = |range, order| {
+        Vec::from_iter(
+            ledger.candidates(&selection, range, order, 2).unwrap().take(7).map(Result::unwrap),
+        )
+    };
     let matches = |made: &&Made| {
         made.transfer.is_some_and(|(payee, paid)| {
             let is_out = ways.contains(&Out) && made.block.transactions[0].sender == account;
@@ -87,13 +96,13 @@ fn check_transfers(ledger: &Ledger, made: &[Made], of: (Address, &[Direction], A
     for order in [Order::Ascending, Order::Descending] {
         let (mut first, mut last) = (1, ledger.head_number());
         for page in expected.chunks(7) {
-            assert_eq!(ledger.blocks_with_transfers(of, first..=last, order, 7).unwrap(), page);
+            assert_eq!(find(first..=last, order), page);
             match order {
                 Order::Ascending => first = page[page.len() - 1] + 1,
                 Order::Descending => last = page[page.len() - 1] - 1,
             }
         }
-        assert!(ledger.blocks_with_transfers(of, first..=last, order, 7).unwrap().is_empty());
+        assert!(find(first..=last, order).is_empty());
         expected.reverse();
     }
 }

@@ -62,6 +62,13 @@ pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
 /// it then takes none.
 pub(crate) const POLL_BYTES_MAX: usize = 8 << 20;
 pub(crate) const POLL_OVERRUN_BYTES: usize = 512 << 10;
+/// Logs or transfers in a page, unless its client says otherwise, and the most that it may say.
+pub(crate) const PAGE_EVENTS: usize = 100;
+pub(crate) const PAGE_EVENTS_MAX: usize = 10_000;
+/// A longer page is a scan, even if it is one account's.
+pub(crate) const STATEMENT_EVENTS_MAX: usize = 1_000;
+/// How long a search by time waits for a block past that time. An idle chain makes one each second.
+pub(crate) const TIME_WAIT: Duration = Duration::from_secs(3);
 /// Slots in one `eth_getStorageValues`, as in geth.
 pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 

@@ -5,10 +5,13 @@
 use alloy_consensus::transaction::Recovered;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
+use alloy_primitives::{Address, B256, U256};
 use alloy_rlp::{Encodable, length_of_length};
 use forewarn_block::{Block, Included, LogRef};
+use forewarn_ledger::{EventRef, Offset, Selection, Stamp};
 use forewarn_types::{Outline, Transaction};
 
+use crate::args::Cursor;
 use crate::bloom::bloom_of;
 use crate::json::Json;
 
@@ -23,7 +26,7 @@ pub(crate) fn decode(included: &Included) -> Transaction {
 
 /// A little more than the length of a receipt's JSON.
 pub(crate) fn receipt_bytes(included: &Included) -> usize {
-    let log_bytes = |log: LogRef| 700 + 2 * log.data.len();
+    let log_bytes = |log: LogRef| EVENT_BYTES + 2 * log.data.len();
     1_100 + included.outcome.logs.iter().map(log_bytes).sum::<usize>()
 }
 
@@ -40,17 +43,19 @@ pub(crate) fn block_bytes(block: &Block, full: bool) -> usize {
 }
 
 pub(crate) const HEADER_BYTES: usize = 1_800;
+/// A little more than a transfer's JSON, or a log's without its data.
+pub(crate) const EVENT_BYTES: usize = 700;
 
 impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
-        let Included { raw, sender, outcome, .. } = &block.transactions[index];
+        let Included { raw, hash, sender, outcome } = &block.transactions[index];
         let tx = Outline::of(raw).expect("a committed transaction decodes");
         let (created, before) =
             (tx.to.is_none().then(|| sender.create(tx.nonce)), block.preceding(index));
         let price = tx.price(block.header.base_fee_per_gas.unwrap_or(0));
         self.raw(r#"{"type":"#).quantity(tx.kind);
         self.raw(r#","status":"#).quantity(outcome.success);
-        self.place(block, index);
+        self.place(&block.into(), index, hash);
         self.raw(r#","from":"#).data(sender);
         self.raw(r#","to":"#).data_or_null(tx.to);
         self.raw(r#","contractAddress":"#).data_or_null(created);
@@ -65,19 +70,58 @@ impl Json {
 
     /// A log of transaction `index`, which is number `log_index` in its block.
     pub fn log(&mut self, block: &Block, index: usize, log_index: usize, log: LogRef) -> &mut Self {
-        self.raw(r#"{"address":"#).data(log.address);
-        self.raw(r#","topics":"#).array(log.topics, |json, topic| json.data(topic));
-        self.raw(r#","data":"#).data(log.data);
-        self.place(block, index);
-        self.raw(r#","blockTimestamp":"#).quantity(block.header.timestamp);
-        self.raw(r#","logIndex":"#).quantity(log_index as u64).raw(r#","removed":false}"#)
+        let event = EventRef {
+            offset: Offset::of_log(log_index as u32),
+            transaction_index: index,
+            transaction_hash: block.transactions[index].hash,
+            log,
+        };
+        self.logged(&block.into(), &event)
     }
 
-    fn place(&mut self, block: &Block, index: usize) -> &mut Self {
-        self.raw(r#","transactionHash":"#).data(block.transactions[index].hash);
+    /// As a log or as a transfer, whichever `selection` wants.
+    pub fn event(&mut self, selection: &Selection, stamp: &Stamp, event: &EventRef) -> &mut Self {
+        match selection {
+            Selection::Logs { .. } => self.logged(stamp, event),
+            Selection::Transfers { .. } => self.transfer(stamp, event),
+        }
+    }
+
+    fn logged(&mut self, stamp: &Stamp, event: &EventRef) -> &mut Self {
+        self.raw(r#"{"address":"#).data(event.log.address);
+        self.raw(r#","topics":"#).array(event.log.topics, |json, topic| json.data(topic));
+        self.raw(r#","data":"#).data(event.log.data);
+        self.event_place(stamp, event).raw(r#","removed":false}"#)
+    }
+
+    fn transfer(&mut self, stamp: &Stamp, event: &EventRef) -> &mut Self {
+        let LogRef { address, topics, data } = event.log;
+        self.raw(r#"{"token":"#).data_or_null(event.offset.log_index().map(|_| address));
+        self.raw(r#","from":"#).data(Address::from_word(topics[1]));
+        self.raw(r#","to":"#).data(Address::from_word(topics[2]));
+        match topics.get(3) {
+            Some(id) => self.raw(r#","value":"0x1","tokenId":"#).value(U256::from_be_bytes(id.0)),
+            None => self.raw(r#","value":"#).value(U256::from_be_slice(data)),
+        };
+        self.event_place(stamp, event);
+        self.raw(r#","blockTimestampMillis":"#).quantity(stamp.timestamp_ms);
+        self.raw(r#","cursor":"#).data(Cursor::new(stamp, event.offset).token()).raw("}")
+    }
+
+    fn event_place(&mut self, stamp: &Stamp, event: &EventRef) -> &mut Self {
+        self.place(stamp, event.transaction_index, &event.transaction_hash);
+        self.raw(r#","blockTimestamp":"#).quantity(stamp.timestamp).raw(r#","logIndex":"#);
+        match event.offset.log_index() {
+            Some(index) => self.quantity(index),
+            None => self.raw("null"),
+        }
+    }
+
+    fn place(&mut self, stamp: &Stamp, index: usize, hash: &B256) -> &mut Self {
+        self.raw(r#","transactionHash":"#).data(hash);
         self.raw(r#","transactionIndex":"#).quantity(index as u64);
-        self.raw(r#","blockHash":"#).data(block.hash);
-        self.raw(r#","blockNumber":"#).quantity(block.number())
+        self.raw(r#","blockHash":"#).data(stamp.hash);
+        self.raw(r#","blockNumber":"#).quantity(stamp.number)
     }
 
     pub fn transaction(&mut self, block: &Block, index: usize) -> &mut Self {

@@ -46,6 +46,8 @@ pub(crate) struct Pools {
     pub calls: Pool,
     /// Logs, traces and whole blocks, which mostly burn CPU.
     pub scans: Pool,
+    /// Pages of one account's events, which mostly wait for the index. At 10 ms each, 6,400 a second.
+    pub statements: Pool,
 }
 
 impl Pools {
@@ -54,9 +56,11 @@ impl Pools {
             lookups: Pool::start("lookups", 32, 8_192, 256)?,
             calls: Pool::start("calls", 16, 2_048, 32)?,
             scans: Pool::start("scans", 4, 1_024, 8)?,
+            statements: Pool::start("statements", 64, 8_192, 128)?,
         };
         let archive = Arc::new(Pool::start("archive-reads", 8, 1_024, 16)?);
-        for pool in [&mut pools.lookups, &mut pools.calls, &mut pools.scans] {
+        for pool in [&mut pools.lookups, &mut pools.calls, &mut pools.scans, &mut pools.statements]
+        {
             pool.archive = Some(archive.clone());
         }
         Ok(pools)

@@ -1,7 +1,7 @@
 //! The fields of a signed transaction that the payment path needs, read in place. A whole decode
 //! copies the input and the access list, and parses the signature.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U256};
 use alloy_rlp::{Decodable, EMPTY_LIST_CODE, Header};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub struct Outline {
     /// `None` in a transaction that names one price.
     pub tip_max: Option<u128>,
     pub to: Option<Address>,
-    pub has_value: bool,
+    pub value: U256,
 }
 
 impl Outline {
@@ -32,8 +32,8 @@ impl Outline {
         let tip_max = if kind > 1 { Some(u128::decode(fields).ok()?) } else { None };
         let (price_max, gas_limit) = (u128::decode(fields).ok()?, u64::decode(fields).ok()?);
         let to = Address::try_from(Header::decode_bytes(fields, false).ok()?).ok();
-        let has_value = !Header::decode_bytes(fields, false).ok()?.is_empty();
-        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to, has_value })
+        let value = U256::try_from_be_slice(Header::decode_bytes(fields, false).ok()?)?;
+        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to, value })
     }
 
     /// What it pays for each unit of gas.
@@ -61,7 +61,7 @@ mod tests {
             kind in 0..4, nonce: u64, gas_limit: u64, prices: [u128; 2], shift in 0..128u32,
             to: Option<[u8; 20]>, base_fee: u64, wei in 0..3u64,
         ) {
-            let value = alloy_primitives::U256::from(127 * wei);
+            let value = U256::from(127 * wei);
             let [gas_price, tip] = prices.map(|price| price >> shift);
             let (to, signature) = (to.map(Address::from), Signature::test_signature());
             macro_rules! signed {
@@ -85,7 +85,7 @@ mod tests {
             let outline = Outline::of(&tx.encoded_2718()).unwrap();
             prop_assert_eq!(outline.price(base_fee), tx.effective_gas_price(Some(base_fee)));
             let (kind, price_max, tip_max) = (tx.ty(), gas_price, tx.max_priority_fee_per_gas());
-            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to: tx.to(), has_value: wei > 0 };
+            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to: tx.to(), value };
             prop_assert_eq!(outline, expected);
         }
     }

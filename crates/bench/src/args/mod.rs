@@ -118,7 +118,10 @@ pub(crate) struct Options {
     /// Follow the steady phase with one as long for each of these heavy reads, sent back to back.
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, conflicts_with_all = ["search", "sweep", "burst", "endpoints", "kill_at", "rejoin_at"], value_name = "KINDS", help_heading = "Load")]
     pub reads: Vec<Read>,
-    /// The nodes that get --reads.
+    /// Pages of 50 transfers a second, at each node of --reads-at. They are timed and checked.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=20_000), value_name = "RATE", help_heading = "Load")]
+    pub statements: Option<u32>,
+    /// The nodes that get --reads and --statements.
     #[arg(long, default_value = "follower", help_heading = "Load")]
     pub reads_at: Target,
     /// Connections that send --reads, to each of those nodes.

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, B256};
 use forewarn_block::LogRef;
+use forewarn_ledger::{Selection, log_matches};
 use serde::{Deserialize, Serialize};
 
 use super::{Arg, Fields, Read, Unread};
@@ -35,6 +36,15 @@ impl Default for Blocks {
 }
 
 impl Blocks {
+    /// `first` is the default for `fromBlock`.
+    pub(super) fn take(fields: &mut Fields, first: BlockNumberOrTag) -> Read<Self> {
+        match (fields.take("blockHash")?, fields.take("fromBlock")?, fields.take("toBlock")?) {
+            (None, from, to) => Ok(Self::Range(from.unwrap_or(first), to.unwrap_or_default())),
+            (Some(hash), None, None) => Ok(Self::Hash(hash)),
+            _ => Err("cannot specify both blockHash and fromBlock/toBlock".into()),
+        }
+    }
+
     /// The first block, unless that depends on the head.
     pub fn start(self) -> Option<u64> {
         let Self::Range(from, _) = self else { return None };
@@ -57,44 +67,38 @@ impl Filter {
         self.addresses.len() + self.topics.iter().map(Vec::len).sum::<usize>()
     }
 
-    /// As in geth, a position that allows any topic still needs one.
     pub fn matches(&self, log: LogRef) -> bool {
-        fn allows<T: Ord>(any: &[T], it: &T) -> bool {
-            any.is_empty() || any.binary_search(it).is_ok()
-        }
-        allows(&self.addresses, log.address)
-            && self.topics.len() <= log.topics.len()
-            && self.topics.iter().zip(log.topics).all(|(any, topic)| allows(any, topic))
+        log_matches(log, &self.addresses, &self.topics)
+    }
+
+    pub fn selection(&self) -> Selection {
+        Selection::Logs { addresses: self.addresses.clone(), topics: self.topics.clone() }
+    }
+
+    /// `from` is the default for `fromBlock`.
+    pub(super) fn take(fields: &mut Fields, from: BlockNumberOrTag) -> Read<Self> {
+        let blocks = Blocks::take(fields, from)?;
+        let addresses = fields.take("address")?.map(|OneOrMany(all)| all).unwrap_or_default();
+        let mut topics = Vec::new();
+        each_element(fields.take("topics")?.map_or("[]", |Unread(list)| list), |position| {
+            if topics.len() == TOPICS_MAX {
+                return Err(format!("exceed max topics: limit {TOPICS_MAX}"));
+            }
+            let OneOrMany::<Option<B256>>(any) =
+                Arg::read(position).map_err(|cause| format!("topics: {cause}"))?;
+            // A null among the alternatives allows any topic.
+            topics.push(any.into_iter().collect::<Option<_>>().unwrap_or_default());
+            Ok(())
+        })?;
+        Some(Self { blocks, addresses, topics })
+            .filter(|filter| filter.terms() <= FILTER_TERMS_MAX)
+            .ok_or_else(too_many_terms)
     }
 }
 
 impl Arg<'_> for Filter {
     fn read(json: &str) -> Read<Self> {
-        Fields::read_all(json, |fields| {
-            let range = (fields.take("fromBlock")?, fields.take("toBlock")?);
-            let blocks = match (fields.take("blockHash")?, range) {
-                (None, (from, to)) => {
-                    Blocks::Range(from.unwrap_or_default(), to.unwrap_or_default())
-                }
-                (Some(hash), (None, None)) => Blocks::Hash(hash),
-                _ => return Err("cannot specify both blockHash and fromBlock/toBlock".into()),
-            };
-            let addresses = fields.take("address")?.map(|OneOrMany(all)| all).unwrap_or_default();
-            let mut topics = Vec::new();
-            each_element(fields.take("topics")?.map_or("[]", |Unread(list)| list), |position| {
-                if topics.len() == TOPICS_MAX {
-                    return Err(format!("exceed max topics: limit {TOPICS_MAX}"));
-                }
-                let OneOrMany::<Option<B256>>(any) =
-                    Arg::read(position).map_err(|cause| format!("topics: {cause}"))?;
-                // A null among the alternatives allows any topic.
-                topics.push(any.into_iter().collect::<Option<_>>().unwrap_or_default());
-                Ok(())
-            })?;
-            Some(Self { blocks, addresses, topics })
-                .filter(|filter| filter.terms() <= FILTER_TERMS_MAX)
-                .ok_or_else(too_many_terms)
-        })
+        Fields::read_all(json, |fields| Self::take(fields, BlockNumberOrTag::Latest))
     }
 }
 
@@ -120,7 +124,7 @@ fn too_many_terms() -> String {
 }
 
 /// Sorted, without repeats.
-struct OneOrMany<T>(Vec<T>);
+pub(super) struct OneOrMany<T>(pub Vec<T>);
 
 impl<'a, T: Arg<'a> + Ord> Arg<'a> for OneOrMany<T> {
     fn read(json: &'a str) -> Read<Self> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
+use super::pace::Pace;
 use super::quota::{Kind, Quota};
 use crate::budget::Budget;
 use crate::error::{Error, Result};
@@ -34,6 +35,7 @@ pub(crate) struct Client {
     pub id: ClientId,
     roles: BTreeSet<ClientRole>,
     quotas: [Quota; 2],
+    pub pace: Pace,
     pub budget: Budget,
     pub lanes: Arc<Lanes>,
     /// Room for its filters and subscriptions.
@@ -56,6 +58,7 @@ impl Client {
             id,
             roles: terms.roles.clone(),
             quotas: Default::default(),
+            pace: Pace::default(),
             budget: if id == ClientId::default() { budget.clone() } else { budget.share() },
             lanes: Arc::default(),
             watches: Arc::new(Semaphore::new(WATCHES_MAX)),

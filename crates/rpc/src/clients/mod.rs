@@ -4,11 +4,13 @@
 //! node that is not serving goes by what it last knew, and shows nothing of the chain.
 
 mod client;
+pub(crate) mod pace;
 mod quota;
 pub(crate) mod usage;
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use alloy_primitives::map::{HashMap, HashSet};
@@ -30,6 +32,8 @@ pub(crate) struct Clients {
     roll: RwLock<Arc<Roll>>,
     /// Other nodes' calls run as this one.
     pub peer: Arc<Client>,
+    /// See [`pace`].
+    pub level: AtomicU32,
 }
 
 /// One version of the access.
@@ -45,7 +49,7 @@ pub(crate) struct Roll {
 impl Clients {
     pub fn new(remembered: &Access, budget: &Budget) -> Self {
         let roll = RwLock::new(Roll::new(remembered, None, budget).into());
-        Self { roll, peer: unlimited(budget) }
+        Self { roll, peer: unlimited(budget), level: AtomicU32::new(0) }
     }
 }
 

@@ -1,14 +1,18 @@
 //! Blocks, transactions and receipts. What does not exist is `null`.
 
+use std::ops::Range;
+
 use alloy_eips::BlockId;
 use alloy_primitives::U64;
 use forewarn_block::Block;
 use forewarn_cluster::ClientRole::Read;
+use tokio::time::timeout;
 
+use crate::args::Count;
 use crate::budget::{Claim, Pinned};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::SMALL_BYTES_MAX;
+use crate::limits::{SMALL_BYTES_MAX, TIME_WAIT};
 use crate::objects::{HEADER_BYTES, block_bytes, receipt_bytes, transaction_bytes};
 use crate::protocol::Params;
 use crate::request::Request;
@@ -28,6 +32,34 @@ pub(super) async fn block(request: &Request<'_>, id: BlockId, params: &Params<'_
         return request.render(HEADER_BYTES, move |json| json.withheld_block(&block)).await;
     }
     request.render(block_bytes(&block, full), move |json| json.block(&block, full)).await
+}
+
+/// The last block that is no later than a time. It is given only once a later one exists, so it never changes.
+pub(super) async fn at_time(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    /// As milliseconds these are before 1974.
+    const SECONDS: Range<u64> = 1_000_000_000..100_000_000_000;
+    let (Count(time_ms), ledger) = (params.at_most(2)?.required(0)?, request.ledger()?.clone());
+    if SECONDS.contains(&time_ms) {
+        return Err(Error::invalid_params("invalid argument 0: want milliseconds, not seconds"));
+    }
+    let mut heads = ledger.heads();
+    let passing =
+        async { while ledger.head().timestamp_ms <= time_ms && heads.changed().await.is_ok() {} };
+    let _ = timeout(TIME_WAIT, passing).await;
+    if ledger.head().timestamp_ms <= time_ms {
+        request.current().await?;
+        return Err(Error::failed(format_args!(
+            "no block is past the time {time_ms} yet, in Unix milliseconds; ask again after it"
+        )));
+    }
+    let search = move || match ledger.block_at_time(time_ms)? {
+        0 if ledger.committed_block(0)?.timestamp_ms > time_ms => Ok(None),
+        number => Ok(Some(number)),
+    };
+    let found = request.api.pools.lookups.run(request.client.id, search).await?;
+    let Some(number) = found else { return Ok(Json::null()) };
+    request.api.vouch(number + 1)?;
+    block(request, number.into(), params).await
 }
 
 pub(super) async fn receipts(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -67,6 +99,11 @@ pub(super) async fn raw_transaction(request: &Request<'_>, params: &Params<'_>) 
 
 pub(super) async fn transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     render_transaction(request, by_hash(request, params).await?).await
+}
+
+pub(super) async fn by_nonce(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+    let (sender, Count(nonce)) = (params.at_most(2)?.required(0)?, params.required(1)?);
+    render_transaction(request, request.find_by_nonce(sender, nonce).await?).await
 }
 
 pub(super) async fn transaction_at(

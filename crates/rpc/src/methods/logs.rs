@@ -59,7 +59,7 @@ pub(super) async fn whole(request: &Request<'_>, filter: Arc<Filter>) -> Result<
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
 
-async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u64>> {
+pub(super) async fn range(request: &Request<'_>, blocks: Blocks) -> Result<RangeInclusive<u64>> {
     let (from, to) = match blocks {
         Blocks::Hash(hash) => {
             let number = request.find_height(hash.into()).await?;

@@ -17,6 +17,7 @@ mod prefetch;
 mod seams;
 mod sleepers;
 mod state;
+mod statements;
 mod submit;
 mod subscribe;
 pub(crate) mod table;
@@ -35,6 +36,7 @@ pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Subscriber, Subscriptions};
 pub(crate) use self::unapplied::Unapplied;
+use crate::args::{LogsQuery, TransfersQuery};
 use crate::clients::usage;
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -126,6 +128,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_getBlockByNumber" | "eth_getBlockByHash" => {
             blocks::block(request, id()?, params).await
         }
+        "forewarn_getBlockByTime" => Box::pin(blocks::at_time(request, params)).await,
         "eth_getBlockReceipts" => blocks::receipts(request, params).await,
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
             blocks::count(request, id()?, params, |block| block.transactions.len()).await
@@ -137,6 +140,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
             id().and(params.at_most(2)?.required::<u64>(1)).map(|_| Json::null())
         }
         "eth_getTransactionByHash" => blocks::transaction(request, params).await,
+        "eth_getTransactionBySenderAndNonce" => blocks::by_nonce(request, params).await,
         "eth_getRawTransactionByHash" => blocks::raw_transaction(request, params).await,
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
             blocks::transaction_at(request, id()?, params).await
@@ -153,6 +157,14 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         }
 
         "eth_getLogs" => logs::get(request, params.at_most(1)?.required(0)?).await,
+        "forewarn_getLogs" => {
+            let LogsQuery(query) = params.at_most(1)?.required(0)?;
+            Box::pin(statements::page(request, query)).await
+        }
+        "forewarn_getTransfers" => {
+            let TransfersQuery(query) = params.at_most(1)?.required(0)?;
+            Box::pin(statements::page(request, query)).await
+        }
         "eth_newFilter" => filters::new_logs(request, params).await,
         "eth_newBlockFilter" => filters::new_blocks(request, params).await,
         "eth_newPendingTransactionFilter" => filters::new_transactions(request, params).await,

@@ -4,8 +4,9 @@ use std::fmt::{self, Display, Formatter};
 use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_eips::{BlockId, BlockNumHash, BlockNumberOrTag, RpcBlockHash};
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 use forewarn_ledger::Ledger;
+use forewarn_types::Key;
 use tokio::time::{timeout, timeout_at};
 
 use super::Request;
@@ -215,11 +216,35 @@ impl Request<'_> {
         found.map(|place| self.api.vouch(place.0.number()).map(|()| place)).transpose()
     }
 
+    /// The same by its sender and nonce.
+    pub async fn find_by_nonce(
+        &self,
+        sender: Address,
+        nonce: u64,
+    ) -> Result<Option<(Pinned, usize)>> {
+        let ledger = self.ledger()?;
+        let search = || {
+            let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
+            self.api.pools.lookups.run(self.client.id, move || {
+                // One read of the state spares a search of all history.
+                let state = ledger.at(ledger.head_number())?;
+                if state.value(&Key::Account(sender))?.account().nonce <= nonce {
+                    return Ok(None);
+                }
+                let found = ledger.transaction_by_nonce(sender, nonce)?;
+                found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
+            })
+        };
+        let found = self.find(search, format!("nonce {nonce} of {sender}")).await?;
+        let basis = found.as_ref().map_or(ledger.head_number(), |(block, _)| block.number());
+        self.api.vouch(basis).map(|()| found)
+    }
+
     /// What is found is final, so only "none" has to wait for the leader.
     async fn find<T, F: Future<Output = Result<Option<T>>>>(
         &self,
         search: impl Fn() -> F,
-        what: Unknown,
+        what: impl Display,
     ) -> Result<Option<T>> {
         let searched = self.ledger()?.head_number();
         match search().await? {

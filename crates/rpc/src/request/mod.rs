@@ -138,6 +138,7 @@ impl<'a> Request<'a> {
         if let Err(error) = self.take_on(&body).await {
             return Reply::refusal_of(&body, &error, self.client.budget.hold());
         }
+        self.take_turn(calls).await;
         let is_only = |method| matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == method));
         // web3.py asks for the chain's id after each payment, and reports the payment as failed if five
         // tries fail. So each waits for a recovery to end, unless a balancer will try another node.

@@ -11,6 +11,7 @@ use crate::clients::{Kind, Verdict};
 use crate::error::{Error, Result};
 use crate::methods::table::{Class, Method};
 use crate::methods::{self, FILL};
+use crate::protocol::Call;
 
 /// A refusal costs about as much as a cheap answer, so a client that asks again at once must be slowed.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
@@ -61,6 +62,16 @@ impl Request<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Waits for the client's [turn](crate::clients::pace). With a payment among the `calls`, its later reads do.
+    pub(super) async fn take_turn(&mut self, calls: &[Call<'_>]) {
+        let reads = calls.iter().filter(|call| !call.pays()).count();
+        let wait = self.client.pace.turn(reads as u32, self.api.clients.level.load(Relaxed));
+        if !wait.is_zero() && reads == calls.len() && !matches!(self.origin, Origin::Peer) {
+            Box::pin(sleep(wait)).await;
+            self.deadline += wait;
+        }
     }
 
     /// Holds back the reply to so many `calls`, if all were reads past their quota.

@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use metrics::gauge;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -39,7 +40,7 @@ use self::clocks::Clocks;
 use self::files::Share;
 use self::health::Progress;
 use crate::api::Api;
-use crate::clients::usage;
+use crate::clients::{pace, usage};
 use crate::limits::DRAIN_TIMEOUT;
 use crate::methods::{Filters, handover};
 use crate::pool::Background;
@@ -161,6 +162,7 @@ async fn serve_clients(
         () = server.vigil.keep() => {}
         () = server.watch_progress() => {}
         () = server.api.watch_clients() => {}
+        () = pace::keep_level(&server.api, [Handle::current(), server.bulk.handle().clone()]) => {}
         () = usage::tell(&server.api) => {}
         () = server.api.filters.expire() => {}
     }

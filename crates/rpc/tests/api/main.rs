@@ -23,6 +23,7 @@ mod pages;
 mod polls;
 mod server;
 mod stale;
+mod statements;
 mod submit;
 mod subscriptions;
 mod traces;

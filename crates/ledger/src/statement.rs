@@ -1,0 +1,162 @@
+//! Reads a selection's events from any stretch of the chain, in either order, at about the cost of those events.
+//!
+//! The index names the blocks. Each is then found in memory, or else in its [extract](crate::extracts), or else
+//! is decoded whole. Blocks are read in waves, each as long as should give the events that are still wanted.
+
+use std::collections::VecDeque;
+use std::iter::Peekable;
+use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use alloy_primitives::B256;
+use forewarn_block::Block;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{Candidates, Event, Leave, Ledger, Order, Result, Selection, Stamp};
+
+/// The first wave is short, since one block may hold a busy account's whole page.
+const WAVE_BLOCKS: RangeInclusive<usize> = 2..=64;
+/// A wave ends early once it has read, or found, about this much.
+const WAVE_BYTES_MAX: usize = 1 << 20;
+/// Threads that help one wave to read whole blocks, which may come from an archive, and those for all waves.
+const HELPERS_MAX: usize = 15;
+static HELPERS: Semaphore = Semaphore::const_new(64);
+
+/// A block's wanted events, of which there may be none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub stamp: Stamp,
+    pub events: Vec<Event>,
+}
+
+/// Iterating may wait for the disk. Nothing after an error counts.
+pub struct Statement<'a> {
+    ledger: &'a Ledger,
+    selection: &'a Selection,
+    order: Order,
+    candidates: Peekable<Candidates>,
+    /// Those taken from the candidates, of which the first have been read.
+    blocks: VecDeque<u64>,
+    ready: VecDeque<Result<Found>>,
+    wanted: usize,
+    blocks_given: usize,
+    events_given: usize,
+}
+
+impl Ledger {
+    /// Whether block `number`, which must be committed, has this `hash`.
+    pub fn holds(&self, number: u64, hash: B256) -> Result<bool> {
+        match number {
+            0 => Ok(hash == self.0.genesis_block.hash),
+            _ => Ok(self.index().holds(self.0.tagger.edge(number, &hash))?),
+        }
+    }
+
+    /// The events of `selection` in `range`. It reads ahead as far as the `wanted` number of them seem to go.
+    pub fn statement<'a>(
+        &'a self,
+        selection: &'a Selection,
+        range: RangeInclusive<u64>,
+        order: Order,
+        wanted: usize,
+    ) -> Result<Statement<'a>> {
+        let candidates = self.candidates(selection, range, order, wanted)?.peekable();
+        let (blocks, ready, blocks_given, events_given) = Default::default();
+        Ok(Statement {
+            ledger: self,
+            selection,
+            order,
+            candidates,
+            blocks,
+            ready,
+            wanted,
+            blocks_given,
+            events_given,
+        })
+    }
+}
+
+impl Statement<'_> {
+    fn pick(&self, block: &Block) -> Found {
+        Found {
+            stamp: block.into(),
+            events: self.selection.pick(block, 0..block.transactions.len()),
+        }
+    }
+
+    /// Reads at least the first of `self.blocks`.
+    fn read_wave(&mut self) {
+        let Self { ledger, selection, .. } = *self;
+        if let Some(block) = ledger.recent_block(self.blocks[0]) {
+            return self.ready.push_back(Ok(self.pick(&block)));
+        }
+        let lacking = self.wanted.saturating_sub(self.events_given);
+        let length = lacking.saturating_mul(self.blocks_given).div_ceil(self.events_given.max(1));
+        while self.blocks.len() < length.clamp(*WAVE_BLOCKS.start(), *WAVE_BLOCKS.end())
+            && let Some(Ok(number)) = self.candidates.next_if(Result::is_ok)
+        {
+            self.blocks.push_back(number);
+        }
+        let kept = ledger.0.extracts.read(selection, self.blocks.make_contiguous(), WAVE_BYTES_MAX);
+        let mut wave = Vec::from_iter(kept.into_iter().map(|found| found.map(Ok)));
+        self.decode_missing(&mut wave);
+        self.ready.extend(wave.into_iter().map_while(|found| found));
+    }
+
+    /// In order, until one fails or the wave is large enough.
+    fn decode_missing(&self, wave: &mut [Option<Result<Found>>]) {
+        let helpers = wave.iter().filter(|it| it.is_none()).skip(1).take(HELPERS_MAX).count();
+        let missing = Mutex::new(wave.iter_mut().zip(&self.blocks).filter(|(it, _)| it.is_none()));
+        let (bytes, leave) = (AtomicUsize::new(0), Leave::current());
+        let take = || missing.lock().next().filter(|_| bytes.load(Relaxed) < WAVE_BYTES_MAX);
+        let work = || {
+            while let Some((place, &number)) = take() {
+                let size = |it: &Event| size_of::<Event>() + it.log.data.data.len();
+                let found = place.insert(self.decode(number)).as_ref();
+                let more = found.map_or(WAVE_BYTES_MAX, |it| it.events.iter().map(size).sum());
+                bytes.fetch_add(more, Relaxed);
+            }
+        };
+        thread::scope(|scope| {
+            for permit in (0..helpers).map_while(|_| HELPERS.try_acquire().ok()) {
+                let help = move || (leave.during(work), drop(permit));
+                let _ = thread::Builder::new().spawn_scoped(scope, help);
+            }
+            work();
+        });
+    }
+
+    fn decode(&self, number: u64) -> Result<Found> {
+        let block = self.ledger.committed_block(number)?;
+        self.ledger.0.extracts.keep(self.selection, &block);
+        Ok(self.pick(&block))
+    }
+}
+
+impl Iterator for Statement<'_> {
+    type Item = Result<Found>;
+
+    fn next(&mut self) -> Option<Result<Found>> {
+        if self.blocks.is_empty() {
+            match self.candidates.next()? {
+                Ok(number) => self.blocks.push_back(number),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        if self.ready.is_empty() {
+            self.read_wave();
+        }
+        self.blocks.pop_front();
+        Some(self.ready.pop_front().expect("a wave has a block").map(|mut found| {
+            self.blocks_given += 1;
+            self.events_given += found.events.len();
+            if self.order == Order::Descending {
+                found.events.reverse();
+            }
+            found
+        }))
+    }
+}
