@@ -19,7 +19,7 @@ const PAGE_POSTINGS_MAX: usize = 512;
 /// Each tag costs several disk reads in turn, so many tags are shared among threads.
 const THREADS_MAX: usize = 32;
 const TAGS_PER_THREAD_MIN: usize = 4;
-/// A range this short is cheaper to look through than to look up.
+/// A range this short is cheaper to look through than to look a log filter's conditions up in.
 const SHORT_RANGE_BLOCKS: u64 = 4;
 
 /// Block numbers, in some order. Every block with a wanted event is among them, but the caller must
@@ -63,7 +63,11 @@ impl Ledger {
         self.check_committed(*range.end())?;
         let tagger = self.0.tagger;
         let conditions = match *selection {
-            _ if range.end().saturating_sub(*range.start()) < SHORT_RANGE_BLOCKS => Vec::new(),
+            Selection::Logs { .. }
+                if range.end().saturating_sub(*range.start()) < SHORT_RANGE_BLOCKS =>
+            {
+                Vec::new()
+            }
             Selection::Logs { ref addresses, ref topics } => conditions(tagger, addresses, topics),
             Selection::Transfers { ref accounts, direction, asset } => {
                 let ways = direction.map_or(vec![Direction::Out, Direction::In], |it| vec![it]);
