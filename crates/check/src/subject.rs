@@ -7,7 +7,7 @@ use alloy_primitives::{Address, B256};
 use forewarn_block::{Block, Included, Trail};
 use forewarn_evm::differences::{check_outcome, check_writes};
 use forewarn_evm::{Checks, Executed, Machine, Rehearsal, StateView, Unavailable};
-use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, prefetch};
+use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, planted, prefetch};
 
 use crate::claims::Hashed;
 use crate::{Difference, Finding, Lineage, check_old};
@@ -169,6 +169,10 @@ impl Subject {
         let included = &block.transactions[index];
         self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
         let mut view = self.at_its_turn(lineage, (applied, state))?;
+        assert!(
+            !(planted("fatal-check") && included.raw.windows(20).any(|it| it == [0x77; 20])),
+            "a planted bug"
+        );
         let env = block.env();
         let executed = match self.rehearsal.take().and_then(|mut it| it.confirm(&mut view, &env)) {
             Some(executed) => Ok(executed),

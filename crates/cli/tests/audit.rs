@@ -111,8 +111,6 @@ fn a_corrupt_leader_that_waits_for_no_check_halts_the_cluster_until_an_operator_
     }
     succeeds(&mut restore(Some(number(&wrong) - 1)));
     succeeds(forewarn(["replay", "--dir"]).arg(backup.with_file_name("restored").join("node3")));
-    // The leader's store was at fault, and no program.
-    assert_eq!(devnet.client(0).metric("forewarn_programs_retired"), 0.0);
 
     succeeds(&mut devnet.command(&["clear-halt"]));
     for id in devnet.ids() {

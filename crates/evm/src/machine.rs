@@ -22,6 +22,7 @@ use revm::interpreter::{Host, Instruction, InstructionResult};
 use crate::digests::{self, Digests, Precompiles};
 use crate::environment::{Context, MachineEvm as Evm, new_evm, transaction_env};
 use crate::refusal::refusal;
+use crate::repeats::{self, Hashes};
 use crate::stretch::Stretches;
 use crate::supervision;
 use crate::view::{StateView, Unavailable};
@@ -90,11 +91,17 @@ impl Machine {
         Self { evm: Box::new(evm), handler: Watchful::default() }
     }
 
-    /// revm, but a precompile call that a transaction repeats is computed once.
+    /// revm, but a precompile call or a hash that a transaction repeats is computed once.
     pub fn for_checks(spec: &ChainSpec) -> Self {
         let mut machine = Self::new(spec);
         machine.evm.precompiles.repeats = Some(Default::default());
+        machine.replace(KECCAK256, Instruction::new(repeats::keccak));
         machine
+    }
+
+    /// The rounds of Keccak that the last transaction took a machine [for checks](Self::for_checks).
+    pub fn rounds_hashed(&self) -> usize {
+        self.evm.ctx.journaled_state.database.0.hashes.rounds
     }
 
     /// A machine that gives the same results sooner, once it has run a contract a few times.
@@ -177,7 +184,7 @@ impl Machine {
         // read, and is followed only within this call, during which `view` stays borrowed.
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
         let lent = &mut context.journaled_state.database.0;
-        lent.view = Some(view);
+        (lent.view, lent.hashes) = (Some(view), Hashes::default());
         lent.digests().into_iter().for_each(Digests::begin);
 
         let result = self.transact(checks);
@@ -259,9 +266,11 @@ impl Handler for Watchful {
 /// The caller's view, for the length of one execution. revm's context owns its database, so a
 /// plain borrow would mean building a new EVM for every transaction.
 #[derive(Default)]
-struct LentView {
+pub(crate) struct LentView {
     view: Option<NonNull<dyn StateView>>,
     lends_digests: bool,
+    /// Used only by a checker's machine.
+    pub hashes: Hashes,
 }
 
 impl LentView {

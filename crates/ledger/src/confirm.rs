@@ -68,7 +68,8 @@ impl Ledger {
         match self.newest_resident(key, priority) {
             Some(value) => Ok(value),
             None if priority == Priority::Query && self.confirms_reads() => {
-                self.confirm(*key, priority)()
+                let stored = self.state().stored_confirmed(key, priority);
+                stored.map_or_else(|| self.confirm(*key, priority)(), Ok)
             }
             None => Ok(self.store().get_blocking(key, priority)?),
         }

@@ -244,6 +244,7 @@ fn lead(node: &Node, replica: &Replica, term: u64, tip: Tip) -> io::Result<()> {
         workers: workers(&node.config),
         capacity: router.gateway().leaders_capacity(),
         lessons: router.gateway().lessons().clone(),
+        barred: auditor.barred(),
     };
     let clock = replica.timekeeper.clock.clone();
     let cluster = Arc::new(Term {

@@ -114,6 +114,7 @@ pub(crate) fn start(
             let alarm = alarms.borrow_and_update().clone();
             router.halt(alarm.is_some());
             if let Some(Alarm::Damaged(_)) = alarm {
+                router.gateway().close();
                 return replication.stop();
             }
             if futures::executor::block_on(alarms.changed()).is_err() {

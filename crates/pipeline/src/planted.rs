@@ -47,13 +47,18 @@ thread_local! {
     pub static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
 
-/// With `flipped-bit`, spoils the gas of every 300th transaction that this process seals.
+/// With `flipped-bit`, spoils the gas of every 300th transaction that this process seals. With
+/// `wrong-call`, that of every one to the address of twenty bytes 0x77.
 #[cfg(feature = "planted-bugs")]
 pub(crate) fn flip_bit(mut all: Vec<forewarn_block::Unsealed>) -> Vec<forewarn_block::Unsealed> {
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
     static SEALED: AtomicU64 = AtomicU64::new(1);
     if forewarn_types::planted("flipped-bit") {
         let hit = all.iter_mut().filter(|_| SEALED.fetch_add(1, Relaxed).is_multiple_of(300));
+        hit.for_each(|it| it.outcome.gas_used ^= 1);
+    }
+    if forewarn_types::planted("wrong-call") {
+        let hit = all.iter_mut().filter(|it| it.raw.windows(20).any(|it| it == [0x77; 20]));
         hit.for_each(|it| it.outcome.gas_used ^= 1);
     }
     all

@@ -188,20 +188,15 @@ impl<B: Backing> State<B> {
     }
 
     /// The first of a block's writes whose old value is not what the cache holds, and what it holds.
-    /// `uncached` gets those before it of which the cache holds nothing.
     /// For the thread that applies, before it applies them. Never starts or waits for a read.
-    pub fn contradiction<'a>(
-        &self,
-        writes: &'a [Write],
-        mut uncached: impl FnMut(&Write),
-    ) -> Option<(&'a Write, Value)> {
+    pub fn contradiction<'a>(&self, writes: &'a [Write]) -> Option<(&'a Write, Value)> {
         let (cache, mut names) = (&self.0.cache, Vec::new());
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
         writes.chunks(GROUP).zip(names.chunks(GROUP)).find_map(|(writes, names)| {
             cache.prefetch(names, false);
             writes.iter().zip(names).find_map(|(write, name)| {
                 let held = cache.get(*name, Use::Speculative, &mut Usage::default(), None);
-                let held = held.inspect_err(|_| uncached(write)).ok()?;
+                let held = held.ok()?;
                 (held != write.old).then_some((write, held))
             })
         })

@@ -147,8 +147,7 @@ impl Dispute {
             | Message::Orders(_)
             | Message::Votes(_)
             | Message::StandIn(_)
-            | Message::Inquiry { .. }
-            | Message::Account { .. } => None,
+            | Message::Blame(_) => None,
         }
     }
 

@@ -11,7 +11,6 @@ use forewarn_ledger::{Ledger, Overlay};
 use forewarn_types::{Key, Niceness, NodeId, Value, Write};
 
 use super::dispute::Event;
-use super::inquiry::Inquiry;
 use super::makers::Makers;
 use super::message::Question;
 use super::recall::Recall;
@@ -21,26 +20,13 @@ use crate::{Difference, Error, Result};
 
 const ERRANDS_MAX: usize = 8;
 
-pub(super) enum Errand {
-    Answer {
-        asker: NodeId,
-        question: Question,
-    },
-    /// The leader's own state held another value than its block replaced. So it is not its store
-    /// that is at fault, but the way in which it ran the calls.
-    Misread {
-        block: Arc<Block>,
-        key: Key,
-        held: Value,
-        difference: Difference,
-    },
-}
+/// Who asks, and what.
+pub(super) type Errand = (NodeId, Question);
 
 pub(super) struct Examiner {
     ledger: Ledger,
     recall: Arc<Recall>,
     makers: Arc<Makers>,
-    inquiry: Inquiry,
     errands: Receiver<Errand>,
     events: Sender<Event>,
 }
@@ -50,11 +36,10 @@ impl Examiner {
         ledger: Ledger,
         recall: Arc<Recall>,
         makers: Arc<Makers>,
-        inquiry: Inquiry,
         events: Sender<Event>,
     ) -> (Self, Sender<Errand>) {
         let (send, errands) = bounded(ERRANDS_MAX);
-        (Self { ledger, recall, makers, inquiry, errands, events }, send)
+        (Self { ledger, recall, makers, errands, events }, send)
     }
 
     pub fn run_errands(self, stopped: &Receiver<()>) {
@@ -64,13 +49,8 @@ impl Examiner {
                 recv(stopped) -> _ => return,
                 recv(self.errands) -> errand => errand,
             };
-            match errand {
-                Ok(Errand::Answer { asker, question }) => self.report(self.answer(asker, question)),
-                Ok(Errand::Misread { block, key, held, difference }) => {
-                    self.retire_suspects(&block, vec![truth(key, held)], &difference);
-                }
-                Err(_) => return,
-            }
+            let Ok((asker, question)) = errand else { return };
+            self.report(self.answer(asker, question));
         }
     }
 
@@ -106,9 +86,7 @@ impl Examiner {
         if verdict.is_ok() && self.makers.is_own(&self.ledger, &block).ok()? {
             return None;
         }
-        if let Err(difference) = &verdict
-            && (truths.is_empty() || !self.inquiry.blames_state(block.number()))
-        {
+        if let Err(difference) = &verdict {
             // Two followers have now found it. This comes before the halt, which may be cleared.
             self.retire_suspects(&block, truths, difference);
         }

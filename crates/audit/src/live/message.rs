@@ -5,8 +5,7 @@
 //! 1 sound   varint block
 //! 2 halt    varint accepted block, list of at most two: varint wrong block, text
 //! 4 report  as in `forewarn_check`
-//! 5 inquiry varint block
-//! 6 account varint block, flag agreed
+//! 5 blame   32 a block's hash, 32 a transaction's, flag fatal
 //! 7 orders  varint the schedule's name, checked, list of tasks
 //! 8 votes   a report, on blocks that have yet to pass
 //! 9 stand in  list of tasks, likewise
@@ -18,6 +17,7 @@ use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
+use super::culprits::Blame;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -32,15 +32,7 @@ pub enum Message {
     Orders(Orders),
     Votes(Report),
     StandIn(Vec<Task>),
-    /// To the leader, about a block with a wrong old value.
-    Inquiry {
-        block: u64,
-    },
-    /// Whether the leader found every old value of that block in its own state.
-    Account {
-        block: u64,
-        agreed: bool,
-    },
+    Blame(Blame),
 }
 
 /// From the leader to a follower.
@@ -94,14 +86,11 @@ impl Wire for Message {
                 out.push(9);
                 tasks.encode(out);
             }
-            Self::Inquiry { block } => {
+            Self::Blame(Blame { block, transaction, is_fatal }) => {
                 out.push(5);
-                put_varint(out, *block);
-            }
-            Self::Account { block, agreed } => {
-                out.push(6);
-                put_varint(out, *block);
-                out.push((*agreed).into());
+                out.extend_from_slice(block.as_slice());
+                out.extend_from_slice(transaction.as_slice());
+                out.push((*is_fatal).into());
             }
             Self::Orders(Orders { schedule, checked, tasks }) => {
                 out.push(7);
@@ -123,8 +112,11 @@ impl Wire for Message {
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
             4 => Self::Report(reader.read()?),
-            5 => Self::Inquiry { block: reader.varint()? },
-            6 => Self::Account { block: reader.varint()?, agreed: reader.flag()? },
+            5 => Self::Blame(Blame {
+                block: reader.array()?.into(),
+                transaction: reader.array()?.into(),
+                is_fatal: reader.flag()?,
+            }),
             7 => Self::Orders(Orders {
                 schedule: reader.varint()?,
                 checked: reader.read()?,

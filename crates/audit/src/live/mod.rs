@@ -18,11 +18,11 @@
 
 mod alarm;
 mod before;
+mod culprits;
 mod dispute;
 mod examiner;
 mod file;
 mod findings;
-mod inquiry;
 mod lookout;
 mod makers;
 mod message;
@@ -37,10 +37,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 pub use alarm::Alarm;
+use alloy_primitives::B256;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 pub use findings::{read_wrong_block, write_wrong_block};
@@ -60,8 +61,6 @@ use tokio::sync::watch;
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Errand, Examiner};
-use self::inquiry::{Account, Inquiry};
-use self::lookout::Lookout;
 use self::makers::Makers;
 use self::recall::Recall;
 use self::shares::{Courier, Desk, Lane, Note, Teller, Worker};
@@ -117,7 +116,7 @@ pub struct Auditor {
     votes: Sender<(NodeId, Message)>,
     notes: Sender<Note>,
     withdrawals: Withdrawals,
-    lookout: Arc<Lookout>,
+    contradictions: Sender<Event>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
     is_informed: Arc<AtomicBool>,
@@ -154,12 +153,11 @@ impl Auditor {
             events.clone(),
         );
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs.clone()));
-        let (inquiry, accounts) = Inquiry::new(cluster.clone());
         let (examiner, errands) =
-            Examiner::new(ledger.clone(), recall.clone(), makers.clone(), inquiry, events.clone());
-        let lookout = Lookout::new(errands.clone(), contradictions);
-        let teller = Teller::new(desk.clone(), cluster.clone(), events.clone());
+            Examiner::new(ledger.clone(), recall.clone(), makers.clone(), events.clone());
         let withdrawals = Withdrawals::new(id, ledger.clone(), recall.clone(), events.clone());
+        let culprits = withdrawals.culprits.clone();
+        let teller = Teller::new(desk.clone(), cluster.clone(), events.clone(), culprits);
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
@@ -177,8 +175,6 @@ impl Auditor {
             file,
             cluster: peers,
             errands,
-            lookout: lookout.clone(),
-            accounts,
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
@@ -220,7 +216,7 @@ impl Auditor {
             votes,
             notes,
             withdrawals,
-            lookout,
+            contradictions,
             events,
             alarm,
             is_informed,
@@ -283,6 +279,11 @@ impl Auditor {
         self.withdrawals.take(void, is_news)
     }
 
+    /// The transactions that a new leader must drop, each with for how long.
+    pub fn barred(&self) -> Vec<(B256, Duration)> {
+        self.withdrawals.culprits.lock().barred(Instant::now())
+    }
+
     /// The block up to which the cluster has no share left to check, if this node has heard. It is applied.
     pub fn checked(&self) -> Option<u64> {
         self.desk.news.read().checked.map(|checked| checked.through.number)
@@ -298,10 +299,8 @@ impl Auditor {
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        // The leader even in a halt, which a follower may raise before the leader has applied the block.
-        let is_leader = self.cluster.leader() == Some(self.id);
-        if self.desk.is_on() && (is_leader || self.alarm.borrow().is_none()) {
-            self.lookout.check(&self.ledger, block, is_leader);
+        if self.desk.is_on() && self.alarm.borrow().is_none() {
+            lookout::check(&self.ledger, block, &self.contradictions);
         }
     }
 
@@ -314,6 +313,7 @@ impl Auditor {
             Ok(message @ (Message::Votes(_) | Message::StandIn(_))) => {
                 drop(self.votes.try_send((from, message)))
             }
+            Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),
         }
@@ -423,8 +423,6 @@ struct Driver {
     file: AlarmFile,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
-    lookout: Arc<Lookout>,
-    accounts: Sender<Account>,
     ledger: Ledger,
     /// Each peer's last halt, while it is too far ahead.
     distant: BTreeMap<NodeId, Halt>,
@@ -452,22 +450,11 @@ impl Driver {
                 recv(stopped) -> _ => break,
             };
             let members = self.cluster.members();
-            match event {
-                // It has found the cause itself, and the repair needs no operator.
-                Event::Message { message: Message::Sound { .. }, .. }
-                    if self.ledger.is_unsound() =>
-                {
-                    continue;
-                }
-                Event::Message { from, message: Message::Inquiry { block } } => {
-                    if let Some(agreed) = self.lookout.has_agreed(&self.ledger, block) {
-                        self.cluster.send(from, Message::Account { block, agreed }.to_bytes());
-                    }
-                }
-                Event::Message { message: Message::Account { block, agreed }, .. } => {
-                    let _ = self.accounts.try_send((block, agreed));
-                }
-                _ => {}
+            // It has found the cause itself, and the repair needs no operator.
+            if let Event::Message { message: Message::Sound { .. }, .. } = event
+                && self.ledger.is_unsound()
+            {
+                continue;
             }
             let (events, followers) = (self.defer_distant_halts(event), self.cluster.followers());
             let handle = |event| self.dispute.handle(event, &members, &followers);
@@ -479,7 +466,7 @@ impl Driver {
                 match output {
                     Output::Send { to, message } => self.cluster.send(to, message.to_bytes()),
                     Output::Examine { asker, question } => {
-                        let _ = self.errands.try_send(Errand::Answer { asker, question });
+                        let _ = self.errands.try_send((asker, question));
                     }
                 }
             }

@@ -26,6 +26,7 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
 use super::before::Before;
+use super::culprits::Culprits;
 use super::dispute::Event;
 use super::recall::Recall;
 use super::whole::StateRoots;
@@ -42,6 +43,7 @@ pub(super) struct Withdrawals {
     events: Sender<Event>,
     /// The last term in which this process made a block.
     pub made_in: AtomicU64,
+    pub culprits: Arc<Mutex<Culprits>>,
     /// When each was raised.
     alarms: Mutex<BTreeMap<Code, (Instant, Alarm)>>,
     count: Counter,
@@ -49,8 +51,9 @@ pub(super) struct Withdrawals {
 
 impl Withdrawals {
     pub fn new(id: NodeId, ledger: Ledger, recall: Arc<Recall>, events: Sender<Event>) -> Self {
-        let ((made_in, alarms), count) = (<_>::default(), counter!("forewarn_withdrawals_total"));
-        Self { id, ledger, recall, events, made_in, alarms, count }
+        let ((made_in, culprits, alarms), count) =
+            (<_>::default(), counter!("forewarn_withdrawals_total"));
+        Self { id, ledger, recall, events, made_in, culprits, alarms, count }
     }
 
     /// The ledger has just applied the withdrawal of these entries, and applies nothing during the call. One
@@ -60,21 +63,27 @@ impl Withdrawals {
             Payload::Block { number, bytes } => Some(self.ledger.decode(*number, bytes).ok()),
             _ => None,
         };
-        let mut blocks = void.iter().filter_map(decode).peekable();
+        let blocks = Vec::from_iter(void.iter().filter_map(decode));
         // All are of one term, since a leader makes no block while any other's is held.
         let is_this_runs = void.first().is_some_and(|it| it.id.term == self.made_in.load(Relaxed));
-        let named = blocks.peek().and_then(|it| Some(it.as_ref()?.shares.as_ref()?.maker));
+        let named = blocks.first().and_then(|it| Some(it.as_ref()?.shares.as_ref()?.maker));
         let maker = is_this_runs.then_some(self.id).or(named);
+        let mut hashes = blocks.iter().flatten().map(|block| block.hash);
         if is_news {
             self.announce(maker);
+            for (hash, maker) in hashes.clone().zip(maker.into_iter().cycle()) {
+                self.culprits.lock().withdraw(hash, maker, Instant::now());
+            }
         }
-        if maker != Some(self.id) {
+        if maker != Some(self.id) || hashes.any(|hash| self.culprits.lock().is_fatal(hash)) {
             return;
         }
-        let Some(made) = blocks.collect::<Option<Vec<_>>>() else {
+        let Some(made) = blocks.into_iter().collect::<Option<Vec<_>>>() else {
             tracing::error!("this node sealed a block that does not decode");
             return;
         };
+        // Or a check that ends the process would end every later run too.
+        let _ = self.ledger.store().flush();
         self.examine(&made, is_this_runs)
     }
 

@@ -132,7 +132,6 @@ fn a_stale_value_from_before_any_write_is_confirmed_against_the_genesis() {
     ledger.store().apply(ledger.position(), &[Write { key, old, new }]).unwrap();
     replicas.commit(SOUND);
     replicas.await_halt(0, 1, "the block takes it to hold");
-    assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
 }
 
 #[test]

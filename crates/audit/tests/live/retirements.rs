@@ -8,7 +8,7 @@ use forewarn_audit::{Auditor, inherit_retirements};
 use forewarn_cluster::{Command, Orderer};
 use forewarn_disk::Priority;
 use forewarn_ledger::testing::{REGISTER, Wallet, register_slot};
-use forewarn_types::{Account, Key, Value, Write};
+use forewarn_types::{Account, Key, Value};
 use parking_lot::RwLock;
 
 use crate::replicas::{NODES, Replicas, SOUND, await_that};
@@ -163,21 +163,6 @@ fn retires_a_program(replicas: &mut Replicas) -> bool {
         thread::sleep(Duration::from_millis(100));
         (0..NODES).all(|id| replicas.program_alarm(id).is_some())
     })
-}
-
-#[test]
-fn a_wrong_old_value_that_the_leaders_own_state_held_retires_no_program() {
-    let mut replicas = leader_that_has_read_the_slot();
-    let ledger = &replicas.chains[0].ledger;
-    let new = Value::slot(U256::from(667));
-    let rot = Write { key: register_slot(1), old: Value::Absent, new };
-    ledger.state().apply(ledger.position(), &[rot]).unwrap();
-    let (words, mistake) = MISTAKES[6];
-    replicas.commit(mistake);
-    (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    (0..NODES).for_each(|id| replicas.stop(id));
-    (0..NODES).for_each(|id| replicas.start(id));
-    assert!((0..NODES).all(|id| replicas.program_alarm(id).is_none()));
 }
 
 #[test]

@@ -375,6 +375,11 @@ impl GatewayDriver {
         self.shared.gateway.lock().link_broke(peer);
     }
 
+    /// See [`Gateway::close`].
+    pub fn close(&self) {
+        self.shared.with_gateway(|gateway, _, out| gateway.close(out));
+    }
+
     /// See [`Gateway::leader_lost`].
     pub fn leader_lost(&self) {
         self.shared.gateway.lock().leader_lost();

@@ -69,6 +69,8 @@ pub struct LeaderOptions {
     /// The last leader's.
     pub capacity: u32,
     pub lessons: Lessons,
+    /// See [`Leader::bar`]. Times are from now.
+    pub barred: Vec<(B256, Duration)>,
 }
 
 /// A key that a lane waits for, and the block that was applied when it was asked for.
@@ -124,7 +126,7 @@ impl LeaderDriver {
         disk: Disk,
         cluster: Arc<dyn Cluster>,
     ) -> io::Result<Self> {
-        let LeaderOptions { term, warming, workers, capacity, lessons } = options;
+        let LeaderOptions { term, warming, workers, capacity, lessons, barred } = options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
         let (sealed, arrivals_bytes, is_stopped, cues) = Default::default();
@@ -155,7 +157,8 @@ impl LeaderDriver {
                 head,
                 head_timestamp_ms,
             };
-            let leader = Leader::new(options, shared.ledger.spec(), &lessons, Duration::ZERO);
+            let mut leader = Leader::new(options, shared.ledger.spec(), &lessons, Duration::ZERO);
+            leader.bar(barred);
             let host = Machinery {
                 fetcher,
                 voucher,

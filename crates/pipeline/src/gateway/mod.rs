@@ -126,6 +126,7 @@ pub struct Gateway<C> {
     /// Consensus knows of no leader. One is then taken to be there only until `heard_until`.
     is_leader_lost: bool,
     heard_until: Duration,
+    is_closed: bool,
     /// Since a leader was last heard from: when the first call came that found none, and the tickets of all such.
     unled_since: Option<Duration>,
     unsent: Vec<u64>,
@@ -160,6 +161,7 @@ impl<C: Client> Gateway<C> {
             leader: None,
             is_leader_lost: false,
             heard_until: now,
+            is_closed: false,
             unled_since: None,
             unsent: Vec::new(),
             wishes: Wishes::default(),
@@ -212,7 +214,9 @@ impl<C: Client> Gateway<C> {
     /// Takes a call whose transaction is valid in some state.
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
         let is_led = self.is_led(call.at);
-        if !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX {
+        if self.is_closed
+            || !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX
+        {
             return out.fail(call.client, SubmitError::Unavailable);
         }
         let (bytes, ticket) = (size(&checked.transaction), self.next_ticket);
@@ -259,6 +263,16 @@ impl<C: Client> Gateway<C> {
                     out.fail(self.forget(ticket).call.client, SubmitError::Unavailable);
                 }
             }
+        }
+    }
+
+    /// Its node will hear of no more blocks. So every call ends now, and its client can try another node.
+    pub fn close(&mut self, out: &mut Effects<C>) {
+        self.is_closed = true;
+        for ticket in Vec::from_iter(self.kept.keys().copied()) {
+            let Kept { call, copies, .. } = *self.forget(ticket);
+            let error = if copies == 0 { SubmitError::Unavailable } else { SubmitError::Unknown };
+            out.fail(call.client, error);
         }
     }
 

@@ -42,12 +42,23 @@ pub(super) enum Cause {
     Halted,
     /// See [`super::overdue`].
     Overdue,
+    /// See [`Leader::bar`].
+    Barred,
 }
 
 impl Cause {
     /// Their labels in the metrics, in order.
-    pub const NAMES: [&str; 8] =
-        ["backlog", "memory", "earlier_nonce", "lane", "slow", "too_long", "halted", "overdue"];
+    pub const NAMES: [&str; 9] = [
+        "backlog",
+        "memory",
+        "earlier_nonce",
+        "lane",
+        "slow",
+        "too_long",
+        "halted",
+        "overdue",
+        "barred",
+    ];
 
     pub fn refusal(self) -> Refusal {
         match self {

@@ -167,6 +167,8 @@ impl Leader {
         let seat = job.label.seat;
         if self.windows.place(seat).is_none() {
             return self.free(&mut job);
+        } else if self.barred.iter().any(|(hash, _)| *hash == job.transaction.hash) {
+            return self.shed(job, Cause::Barred);
         }
         if !self.pending.has_room(&job.transaction) {
             self.cut(host);

@@ -183,6 +183,7 @@ pub struct Leader {
     confirming: Option<Vec<Verdict>>,
     unvouched: Unvouched,
     unapplied: VecDeque<Unapplied>,
+    barred: Vec<(B256, Duration)>,
     wishes: Wishes,
     cut_at: Duration,
     replied_at: Duration,
@@ -220,6 +221,7 @@ impl Leader {
             confirming: None,
             unvouched: Unvouched::default(),
             unapplied: VecDeque::new(),
+            barred: Vec::new(),
             wishes: Wishes { hints, ..Wishes::default() },
             cut_at: now,
             replied_at: now,
@@ -233,6 +235,11 @@ impl Leader {
     /// For test suites that dictate what our chains keep constant.
     pub fn machine_mut(&mut self) -> &mut Machine {
         &mut self.machine
+    }
+
+    /// It drops each of these transactions until that time, since earlier blocks were withdrawn for them.
+    pub fn bar(&mut self, barred: Vec<(B256, Duration)>) {
+        self.barred = barred;
     }
 
     /// How many results it has taken from preparers.
@@ -261,6 +268,7 @@ impl Leader {
     /// Does what is due, for a few hundred microseconds. Returns whether it executed anything.
     pub fn turn(&mut self, host: &mut impl Host) -> bool {
         self.now = host.now();
+        self.barred.retain(|(_, until)| self.now < *until);
         self.review_holds();
         self.give_up_stuck();
         self.end_overdue();

@@ -66,6 +66,14 @@ impl<B: Buckets> State<B> {
         (checksums.get(name).checksum == Some(checksums.of(&value))).then_some(value)
     }
 
+    /// The store's value, if it has a checksum. That takes one plain read, on this thread.
+    pub fn stored_confirmed(&self, key: &Key, priority: Priority) -> Option<Value> {
+        let checksum = self.0.checksums.get(self.0.cache.namer.name(key)).checksum?;
+        let (value, _) = self.store().get_blocking(key, priority).ok()?;
+        let is_cache_right = self.resident(key, Use::Speculative).is_none_or(|it| it == value);
+        (is_cache_right && checksum == self.0.checksums.of(&value)).then_some(value)
+    }
+
     /// Starts to compare all records of a key. The result waits for the disk. It leaves the cache as it is.
     pub fn confirm(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
         self.0.sums.as_ref().map(|sums| sums.read().clone()).inspect(|sums| sums.await_if_due());
@@ -94,11 +102,10 @@ impl<B: Buckets> State<B> {
                     Confirmation::Disputed(value)
                 }
                 Some(cached) if cached != value => Confirmation::StaleCache(value),
-                Some(_) => {
+                _ => {
                     checksums.offer(known, &value);
                     Confirmation::Agreed(value)
                 }
-                None => Confirmation::Agreed(value),
             })
         }
     }

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use super::lane::{Lane, Queue};
 use super::teller::Note;
 use super::worker::Outcome;
+use crate::live::culprits::Blame;
 
 /// About a millisecond of work. A larger share is checked by several threads.
 const PIECE_TRANSACTIONS_MAX: usize = 32;
@@ -118,6 +119,22 @@ impl Outcome {
 }
 
 impl Job {
+    /// Tells every node that the transaction at `index` is what is wrong with the block.
+    pub fn blame(&self, index: usize, is_fatal: bool) {
+        let (block, transaction) =
+            (self.task.block.hash, self.lineage.block().transactions[index].hash);
+        let _ = self.books.notes.send(Note::Blamed(Blame { block, transaction, is_fatal }));
+    }
+
+    /// Votes against the block at once, for a piece that will never end.
+    pub fn reject(&self, index: Option<usize>) {
+        index.inspect(|index| self.blame(*index, true));
+        let _ = self
+            .books
+            .notes
+            .send(Note::Voted(Vote { task: self.task, verdict: Verdict::Differed }));
+    }
+
     pub fn end_piece(&self, outcome: Outcome) {
         self.outcome.lock().join(outcome);
         self.pieces_left.fetch_sub(1, Relaxed);

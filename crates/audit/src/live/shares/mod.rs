@@ -17,6 +17,7 @@ mod courier;
 mod desk;
 mod forecast;
 mod lane;
+mod last_words;
 mod position;
 mod teller;
 mod worker;

@@ -12,8 +12,10 @@ use forewarn_check::{Difference, Mark, Report, Ruling, Tally, Task, Vote};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, NodeId};
 use metrics::counter;
+use parking_lot::Mutex;
 
 use super::desk::Desk;
+use crate::live::culprits::{Blame, Culprits};
 use crate::live::dispute::Event;
 use crate::live::{Cluster, Message};
 
@@ -22,10 +24,11 @@ const TICK: Duration = Duration::from_millis(4);
 /// A block that holds up all others for this long raises an alarm.
 const STALL: Duration = Duration::from_secs(5);
 
-/// From this node itself. None is lost. There is one for each job, block and change of role, which are
+/// From this node itself. None is lost. There is one for each piece, job, block and change of role, which are
 /// bounded where they are made.
 pub(in crate::live) enum Note {
     Voted(Vote),
+    Blamed(Blame),
     Elected { term: u64, head: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool },
     Proposed { term: u64, block: Arc<Block> },
     Following,
@@ -37,6 +40,7 @@ pub(in crate::live) struct Teller {
     desk: Arc<Desk>,
     cluster: Arc<dyn Cluster>,
     events: Sender<Event>,
+    culprits: Arc<Mutex<Culprits>>,
     tally: Tally,
     votes: Vec<Vote>,
     started: Instant,
@@ -46,9 +50,24 @@ pub(in crate::live) struct Teller {
 }
 
 impl Teller {
-    pub fn new(desk: Arc<Desk>, cluster: Arc<dyn Cluster>, events: Sender<Event>) -> Self {
+    pub fn new(
+        desk: Arc<Desk>,
+        cluster: Arc<dyn Cluster>,
+        events: Sender<Event>,
+        culprits: Arc<Mutex<Culprits>>,
+    ) -> Self {
         let (tally, votes, report_at, awaited) = Default::default();
-        Self { desk, cluster, events, tally, votes, started: Instant::now(), report_at, awaited }
+        Self {
+            desk,
+            cluster,
+            events,
+            culprits,
+            tally,
+            votes,
+            started: Instant::now(),
+            report_at,
+            awaited,
+        }
     }
 
     /// `letters` has [`Message::Votes`] and [`Message::StandIn`].
@@ -89,6 +108,11 @@ impl Teller {
     fn take(&mut self, note: Note, now: Duration) {
         match note {
             Note::Voted(vote) => self.votes.push(vote),
+            Note::Blamed(blame) => {
+                self.culprits.lock().blame(blame);
+                let others = self.cluster.members().into_iter().filter(|id| *id != self.desk.id);
+                others.for_each(|to| self.cluster.send(to, Message::Blame(blame).to_bytes()));
+            }
             Note::Elected { term, head, held, are_doubtful } => {
                 let held = held.iter().map(|it| it.as_deref().and_then(Tally::shares_of));
                 self.tally.take_office((term, head), held, are_doubtful, now);

@@ -10,6 +10,7 @@ use metrics::{Counter, counter};
 use super::desk::{Desk, Job, Piece, Work};
 use super::forecast::read_ahead;
 use super::lane::Lane;
+use super::last_words;
 use crate::Error;
 use crate::live::before::Before;
 use crate::live::makers::Makers;
@@ -79,6 +80,7 @@ impl Worker {
         let mut worker =
             Self { desk, makers, lane, programs, machines: None, reader, roots, checked };
         while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
+            last_words::begin(&job);
             let outcome = worker.check(&job, work);
             job.end_piece(
                 outcome.unwrap_or_else(|error| Outcome::failed(job.task.block.number, error)),
@@ -143,6 +145,7 @@ impl Worker {
                 if before.has_given_up || is_moot() {
                     return Ok(Outcome::Declined);
                 }
+                last_words::reach(subject.index());
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
                     (_, false) => subjects.push(subject),
@@ -156,7 +159,10 @@ impl Worker {
                         runner.learn(&mut view, &block.env(), subject.transaction(), sender);
                     }
                     (Ok(()), true) => {}
-                    (Err(finding), true) => return Ok(Outcome::Differed(finding.into())),
+                    (Err(finding), true) => {
+                        job.blame(subject.index(), false);
+                        return Ok(Outcome::Differed(finding.into()));
+                    }
                 }
             }
             if subjects.is_empty() {
