@@ -2,7 +2,7 @@
 //!
 //! A connection carries one request and one reply, each a frame of JSON. `forewarn-peers` has
 //! authenticated both ends by then. After the reply to [`Request::Backup`], the connection goes on
-//! in the protocol of `forewarn-rejoin`.
+//! in the protocol of `forewarn_archive::backup`.
 
 #![forbid(unsafe_code)]
 

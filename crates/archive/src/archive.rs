@@ -118,8 +118,9 @@ impl Archive {
         let mut archive = Self::at(objects, cluster, cluster, state.ancestors(), fresh);
         if state.iter().any(|it| it.1.is_inherited) {
             for home in archive.objects.folders("")?.into_iter().filter(|it| is_home(it)) {
-                let found = Self { home: home.into(), ..archive.clone() }.read_id()?;
-                let inherited = found.filter(|id| state.get(id).is_some_and(|it| it.is_inherited));
+                let heads = crate::head::list(&*archive.objects, &home)?.into_values();
+                let mut found = heads.filter_map(|it| Some(it.head?.id));
+                let inherited = found.find(|id| state.get(id).is_some_and(|it| it.is_inherited));
                 archive.id = inherited.unwrap_or(archive.id);
             }
         }

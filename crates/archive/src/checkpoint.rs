@@ -202,7 +202,7 @@ pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Resul
     let mut checkpoint = Checkpoint { logged: source.logged(at)?, stored, parts, tail };
     checkpoint.check_root(&lattice.borrow())?;
 
-    let tip = holding.tip.map(|it| Seal::decode(&archive.read(&it.into())?)).transpose()?;
+    let tip = holding.tip.map(|it| archive.seal(it)).transpose()?;
     let (after, mut bytes) = (tip.as_ref().map(Seal::end).unwrap_or_default(), 0);
     // The node may have dropped what another archive holds.
     let is_behind = visit.state.iter().any(|it| it.1.periods() > holding.periods());

@@ -16,8 +16,8 @@ use forewarn_cluster::archives::{Ancestor, ArchiveId, CheckpointId, Holding, Sea
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
 
-use crate::archive::OBJECT_BYTES_MAX;
-use crate::tail::Piece;
+use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
+use crate::tail::{self, Piece};
 use crate::{Archive, Checkpoint, Error, Mark, Objects, Result, Saved, Source, cipher};
 
 pub(crate) const MAGIC: &[u8; 8] = b"FWHEAD\0\x01";
@@ -50,6 +50,9 @@ pub(crate) struct Head {
     /// In a backup: where the scrub goes on, among the periods and among the other objects.
     #[n(9)]
     pub scrub_next: [(u64, usize); 2],
+    /// In a backup: the bytes of the entries that it has gained since its last checkpoint.
+    #[n(10)]
+    pub grown: u64,
 }
 
 /// What is kept beside the chain.
@@ -193,7 +196,9 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
                 && (newest(it).is_none() || newest(&own).is_some())
         };
         match head {
-            Some(head) if !is_behind(head) || !saved.or_node_has(source, &head.marks)? => {}
+            Some(head)
+                if !is_behind(head)
+                    || !tail::has(source, std::slice::from_ref(&saved), &head.marks)? => {}
             _ => delete(archive, other)?,
         }
     }
@@ -218,7 +223,9 @@ pub(crate) fn collect(
         unnamed.extend(files.map(|file| format!("{folder}/{file}")));
     }
     // An archive that has since taken this one's place may be making its first checkpoint.
-    if unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints())) {
+    if &*archive.home != BACKUP_HOME
+        && unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints()))
+    {
         archive.confirm()?;
     }
     let own = Head { checkpoints: kept.into_iter().collect(), ..Head::empty(archive) };
@@ -227,11 +234,11 @@ pub(crate) fn collect(
         head.tail.iter().for_each(|it| _ = unnamed.remove(&archive.path(&it.name())));
         for id in head.checkpoints {
             match Checkpoint::open(&archive, id) {
-                Err(Error::Damaged(_)) => {
+                Err(_) => {
                     let of_its_step = format!("{}/{}-", archive.checkpoints(), id.step);
                     unnamed.retain(|it| !it.starts_with(&of_its_step));
                 }
-                it => it?.names(id).iter().for_each(|it| _ = unnamed.remove(&archive.path(it))),
+                Ok(it) => it.names(id).iter().for_each(|it| _ = unnamed.remove(&archive.path(it))),
             }
         }
     }

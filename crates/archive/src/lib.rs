@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+pub mod backup;
 mod checkpoint;
 mod cipher;
 mod head;
@@ -70,6 +71,18 @@ pub enum Error {
     WrongState(u64),
     #[error("another run is writing to {0}")]
     Contended(String),
+    #[error("it has no checkpoint yet")]
+    NoCheckpoint,
+    #[error("{0} is a backup of another cluster; choose a new folder")]
+    OtherCluster(String),
+    #[error(
+        "it does not have this backup's block {0}. Unless it is merely behind, the cluster has gone back, and \
+         the backup may be the only copy. It is unchanged: keep it, and choose a new folder"
+    )]
+    GoneBack(u64),
+    /// The node that a backup is copied from has failed, or the call to it.
+    #[error("{0}")]
+    Donor(String),
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,

@@ -10,7 +10,7 @@ use forewarn_types::{Entry, Position};
 use crate::archive::{BACKUP_HOME, Kind, Name, is_home};
 use crate::head::{self, Found, Head};
 use crate::seal::{Part, walk};
-use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, Source, part};
+use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
 
 const GAP: DecodeError = DecodeError("its entries are not those that its head says");
 
@@ -40,8 +40,16 @@ impl Saved {
     /// Every history in a place, less those that another of the same cluster continues. An error stands for
     /// a head that is lost, and that may have reached further than any.
     pub fn find(objects: &Arc<dyn Objects>) -> Result<Vec<Result<Self>>> {
+        Self::find_in(objects, objects.folders("")?.iter().map(|it| &**it).filter(|it| is_home(it)))
+    }
+
+    /// The same for some of the folders at its top.
+    pub fn find_in<'a>(
+        objects: &Arc<dyn Objects>,
+        homes: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Result<Self>>> {
         let (mut sound, mut lost) = (Vec::new(), Vec::new());
-        for home in objects.folders("")?.iter().filter(|it| is_home(it)) {
+        for home in homes {
             let wanted = if home == BACKUP_HOME { 1 } else { usize::MAX };
             for Found { head, damaged } in
                 head::list(&**objects, home)?.into_values().rev().take(wanted)
@@ -206,16 +214,6 @@ impl Saved {
             return Ok(false);
         }
         Ok(true)
-    }
-
-    /// The same for a node's own chain, whose older entries may be only in these periods.
-    pub(crate) fn or_node_has(&self, source: &dyn Source, marks: &[Mark]) -> Result<bool> {
-        marks.iter().try_fold(true, |has, mark| match source.entries(mark.at.index) {
-            Err(_) if self.head.tip.is_some_and(|it| mark.at.block <= it.last_block) => {
-                Ok(has && self.has(&[*mark])?)
-            }
-            read => Ok(has && read?.first().map(|it| Mark::of(it, mark.at.block)) == Some(*mark)),
-        })
     }
 
     /// From the start of the part that has `block`.

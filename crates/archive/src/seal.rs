@@ -98,11 +98,15 @@ impl Seal {
         Self { earlier, ..self }
     }
 
-    /// Its period's objects, and last itself.
-    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
+    pub(crate) fn objects(&self) -> impl Iterator<Item = Name> {
         let parts = self.parts.iter().map(|it| it.object.name(self.period, Kind::Blocks));
         let index = self.index.iter().map(|it| it.name(self.period, Kind::Index));
-        parts.chain(index).chain(copies(self.id()))
+        parts.chain(index)
+    }
+
+    /// Its period's objects, and last itself.
+    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
+        self.objects().chain(copies(self.id()))
     }
 }
 

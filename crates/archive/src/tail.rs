@@ -11,7 +11,7 @@ use forewarn_types::{Entry, Position, tagged};
 use crate::archive::{Kind, Name, digest};
 use crate::part::Writer;
 use crate::seal::Part;
-use crate::{Result, Seal, Source};
+use crate::{Error, Result, Saved, Seal, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub(crate) struct Piece {
@@ -56,6 +56,19 @@ impl Seal {
     pub fn end(&self) -> Position {
         Position { index: self.last_entry.index, block: self.last_block }
     }
+}
+
+/// Whether a node's chain has those entries. Its older ones may be only in the periods of `archives`.
+pub(crate) fn has(source: &dyn Source, archives: &[Saved], marks: &[Mark]) -> Result<bool> {
+    marks.iter().try_fold(true, |has_all, mark| {
+        let is_first =
+            |it: Vec<Entry>| it.first().map(|it| Mark::of(it, mark.at.block)) == Some(*mark);
+        let own = source.entries(mark.at.index).map(is_first).map_err(Error::from);
+        let holders = archives
+            .iter()
+            .filter(|it| it.head.tip.is_some_and(|it| mark.at.block <= it.last_block));
+        Ok(has_all && holders.fold(own, |has, it| has.or_else(|_| it.has(&[*mark])))?)
+    })
 }
 
 /// The entries that follow `after`, up to entry `last`. The same range always gives the same bytes.

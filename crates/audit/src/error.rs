@@ -32,6 +32,8 @@ pub enum Error {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(transparent)]
+    Archive(#[from] forewarn_archive::Error),
+    #[error(transparent)]
     Config(#[from] forewarn_config::ConfigError),
     #[error(transparent)]
     Ledger(#[from] forewarn_ledger::Error),

@@ -20,5 +20,8 @@ pub use live::{
     Alarm, Arrival, Auditor, Cluster, Message, inherit_retirements, read_wrong_block,
     write_wrong_block,
 };
-pub use offline::{Report, check_store, replay, scan_state, verify};
+pub use offline::{
+    Archived, Record, Report, Start, Stopped, check_store, is_genesis_state, replay, scan_state,
+    verify,
+};
 pub use progress::Progress;

@@ -83,7 +83,7 @@ fn a_sound_node_passes_and_is_left_as_it_was() {
     let before = files(node.node_dir());
     for check in CHECKS {
         let report = check(node.node_dir(), &Progress::default()).unwrap();
-        assert_eq!((report.blocks, report.transactions, report.store_block), (8, 32, 6));
+        assert_eq!((report.blocks, report.transactions, report.store.unwrap().0), (8, 32, 6));
     }
     assert!(before == files(node.node_dir()));
 }
@@ -98,7 +98,10 @@ fn a_node_with_no_blocks_or_a_store_at_a_blank_entry_passes() {
     chain.commit_entries(&[Entry { id: LogId { term: 1, index: 3 }, payload: Payload::Blank }]);
     chain.ledger.store().flush().unwrap();
     assert_eq!(chain.ledger.position(), Position { index: 3, block: 1 });
-    assert_eq!(replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap().store_block, 1);
+    assert_eq!(
+        replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap().store.unwrap().0,
+        1
+    );
 }
 
 #[test]
@@ -125,7 +128,7 @@ fn a_store_without_postings_of_corrections_passes_and_serves_true_history() {
     forewarn_store::rewrite_as_legacy(&folders.store, &[(&head.hash[..], 3)]).unwrap();
     std::fs::remove_dir_all(folders.index).unwrap();
 
-    assert_eq!(verify(node.node_dir(), &Progress::default()).unwrap().store_block, 3);
+    assert_eq!(verify(node.node_dir(), &Progress::default()).unwrap().store.unwrap().0, 3);
     let chain = node.start(TestChain::OPTIONS);
     assert_eq!(chain.ledger.at(1).unwrap().value(&key).unwrap(), write(0, 6).new);
 }
@@ -261,8 +264,13 @@ fn replay_names_a_wrong_value_that_a_later_transaction_of_its_block_overwrote() 
     let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
     let ((words, mistake), calls) = (support::MISTAKES[3], [1, 2].map(|it| wallet.register(1, it)));
     let entry = support::seal(&mut chain, 0, calls, mistake);
+    let id = LogId { index: entry.id.index + 1, ..entry.id };
     chain.commit_entries(&[entry]);
-    let error = replay(chain.stop().node_dir(), 1, &Progress::default()).unwrap_err().to_string();
+    let node = chain.stop();
+    let unpassed = replay(node.node_dir(), 1, &Progress::default()).unwrap();
+    assert_eq!((unpassed.blocks, unpassed.unpassed), (0, 1));
+    rewrite_log(&node, |it| it.push(Entry { id, payload: Payload::Pass { through: 1 } }));
+    let error = replay(node.node_dir(), 1, &Progress::default()).unwrap_err().to_string();
     assert!(error.contains("transaction 0") && error.contains(words), "{error}");
 }
 

@@ -19,7 +19,7 @@ fn refusing_urls(command: Command) -> Command {
     command.mut_args(guard).mut_subcommands(refusing_urls)
 }
 
-fn local(path: PathBuf) -> Result<PathBuf, &'static str> {
+pub fn local(path: PathBuf) -> Result<PathBuf, &'static str> {
     match path.to_string_lossy().split_once("://") {
         Some((scheme, _)) if !scheme.contains('/') => {
             Err("this is a URL, and the flag takes a path on this machine")

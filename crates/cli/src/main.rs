@@ -16,8 +16,6 @@ mod setup;
 mod spares;
 mod threads;
 
-use std::path::PathBuf;
-
 use clap::Parser;
 
 use crate::operate::{backup, clients, halt, init, members, orders, restart, resume, status};
@@ -73,27 +71,14 @@ enum Command {
     RemoveNode(members::RemoveArgs),
     /// Copy the chain from a running node. Later runs copy only what is new.
     Backup(backup::BackupArgs),
-    /// Make the folders of a new cluster from a backup.
+    /// Make the folders of a new cluster from a backup or an archive.
     Restore(backup::RestoreArgs),
     /// Print blocks with their transactions and receipts, as JSON Lines.
     Export(export::Args),
-    /// Execute a stopped node's chain again from genesis, with no hints, and compare every block.
-    Replay {
-        #[command(flatten)]
-        stopped: StoppedDir,
-        /// Execute only from this block on, to look past a wrong block that was accepted
-        #[arg(long, value_name = "BLOCK", default_value_t = 1)]
-        from: u64,
-    },
-    /// Scan a stopped node's whole state and log against their commitments.
-    Verify(StoppedDir),
-}
-
-#[derive(clap::Args)]
-struct StoppedDir {
-    /// A stopped node's folder, or a backup
-    #[arg(long, value_name = "NODE_DIR")]
-    dir: PathBuf,
+    /// Execute the chain of a stopped node, a backup or an archive again, with no hints, and compare every block.
+    Replay(check::Args),
+    /// Scan the whole state and log of a stopped node, a backup or an archive against their commitments.
+    Verify(check::Args),
 }
 
 fn main() {
@@ -128,10 +113,8 @@ fn main() {
         Command::Backup(args) => backup::backup(&args),
         Command::Restore(args) => backup::restore(&args),
         Command::Export(args) => export::run(&args),
-        Command::Replay { stopped: StoppedDir { dir }, from } => {
-            check::command(|dir, progress| forewarn_audit::replay(dir, from, progress), &dir)
-        }
-        Command::Verify(StoppedDir { dir }) => check::command(forewarn_audit::verify, &dir),
+        Command::Replay(args) => check::command(&args, true),
+        Command::Verify(args) => check::command(&args, false),
     };
     let result = if is_offline { result.map_err(threads::name_shortage) } else { result };
     if let Err(error) = &result {

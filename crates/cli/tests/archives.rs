@@ -1,5 +1,6 @@
 //! Shared archives, on a running cluster.
 
+mod disasters;
 mod harness;
 
 use std::collections::BTreeMap;

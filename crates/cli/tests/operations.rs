@@ -204,11 +204,7 @@ fn a_backup_is_brought_up_to_date_and_restored_as_a_new_cluster() {
     new.stop();
     succeeds(&mut new.node_command(4, &["replay"]));
 
-    let segment = fs::read_dir(backup.join("data/log"))
-        .unwrap()
-        .map(|file| file.unwrap().path())
-        .min()
-        .unwrap();
+    let segment = harness::objects(&backup, "tail").remove(0);
     let mut bytes = fs::read(&segment).unwrap();
     bytes[40] ^= 1;
     fs::write(&segment, bytes).unwrap();

@@ -10,6 +10,7 @@
 //! ```
 
 mod harness;
+mod old_backups;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -56,6 +57,12 @@ fn contract() -> Address {
     Wallet::new(1).address.create(0)
 }
 
+fn unpack(sample: &Path) -> Devnet {
+    let cluster = Devnet::unstarted();
+    succeeds(Command::new("tar").arg("-xzof").arg(sample).arg("-C").arg(cluster.scratch()));
+    cluster
+}
+
 /// Unpacks each release's sample in turn.
 fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
@@ -67,9 +74,7 @@ fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     }
     for sample in samples {
         eprintln!("opening {}", sample.display());
-        let cluster = Devnet::unstarted();
-        let mut unpack = Command::new("tar");
-        succeeds(unpack.arg("-xzof").arg(sample).arg("-C").arg(cluster.scratch()));
+        let cluster = unpack(&sample);
         let answers = fs::read(cluster.scratch().join("answers.json")).unwrap();
         check(cluster, &serde_json::from_slice::<Vec<_>>(&answers).unwrap());
     }

@@ -51,7 +51,12 @@ fn a_program_that_0_4_0_retired_on_one_node_or_in_a_backup_stays_retired() {
     // With `next-version`, `status` would otherwise list its reminder as a problem.
     succeeds(&mut devnet.command(&["finalize-upgrade"]));
     let (backup, file) = (devnet.scratch().join("backup"), devnet.node_dir(2).join("data/retired"));
-    succeeds(devnet.command(&["backup", "--no-verify"]).arg("--to").arg(&backup));
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.4.0.tar.gz");
+    succeeds(
+        std::process::Command::new("tar")
+            .args(["-xzof", sample, "backup"])
+            .current_dir(devnet.scratch()),
+    );
     devnet.end_node(2, Signal::TERM);
     fs::write(&file, RETIRED).unwrap();
     devnet.start_node(2);

@@ -354,6 +354,7 @@ impl Archives {
         for holding in self.holdings.values_mut() {
             holding.nodes.retain(|id, _| stays(id));
             holding.offers.retain(|id, _| stays(id));
+            holding.checkpoints.offer.take_if(|(_, maker)| !stays(maker));
             holding.lanes.iter_mut().for_each(|lane| lane.done_at.retain(|id, _| stays(id)));
         }
         // One that nobody reaches may only be away. If it is forgotten, it is read back from its start.

@@ -59,7 +59,7 @@ impl Node {
         match (granted?, self.replica.get()) {
             (Some(Request::Restart { .. }), _) => self.restart_asked.notify_one(),
             (Some(Request::Backup), Some(replica)) => {
-                replica.donor.serve(self.config.id, &mut call)?
+                replica.archiver.serve_backup(self.folder.data(), &mut call)?
             }
             _ => {}
         }
@@ -67,7 +67,8 @@ impl Node {
     }
 
     fn grant(&self, request: &Request) -> Result<Value, Declined> {
-        if !matches!(request, Request::Status | Request::Register | Request::Silenced(_)) {
+        use Request::{Backup, BackupNotes, Head, Register, Silenced, Status};
+        if !matches!(request, Status | Register | Silenced(_) | Head | Backup | BackupNotes) {
             tracing::info!(?request, "an operator asks");
         }
         let replica = || {

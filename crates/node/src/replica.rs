@@ -9,7 +9,6 @@ use forewarn_ledger::Ledger;
 use forewarn_log::{Log, LogReader};
 use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_recovery::{Opened, Standing};
-use forewarn_rejoin::Server;
 use forewarn_replication::{Events, Replication, Role, Shown, StartingNode};
 use forewarn_types::alarm::Alarm;
 use parking_lot::Mutex;
@@ -31,7 +30,6 @@ pub(crate) struct Replica {
     pub archiver: Arc<Archiver>,
     pub timekeeper: Arc<Timekeeper>,
     pub vitals: Arc<Vitals>,
-    pub donor: Arc<Server>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
     /// Nor until it has this entry. Blocks that are held before it may have been shown, and lost their pass.
@@ -119,7 +117,7 @@ impl Replica {
             node.remembered.clone(),
         )?;
         let consensus = replication.clone();
-        let donor = site.serve(ledger.clone(), &reader, move || {
+        site.serve(ledger.clone(), &reader, move || {
             let status = consensus.status();
             match status.role {
                 Role::Leader => Standing::Leader,
@@ -144,7 +142,6 @@ impl Replica {
                 archiver,
                 timekeeper,
                 vitals,
-                donor,
                 caught_up: false.into(),
                 serves_from: 0.into(),
                 chain_began_ms: Default::default(),

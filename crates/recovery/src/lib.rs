@@ -36,4 +36,4 @@ pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings};
 pub use record::{NodeRecord, Note, Place};
 pub use runner::{Opened, Setup, start};
 pub use shared::Shared;
-pub use source::{CHUNK_BYTES, Source};
+pub use source::{CHUNK_BYTES, Source, last_released};

@@ -72,7 +72,7 @@ pub(crate) fn marked(log: &LogReader) -> Option<LogId> {
 }
 
 /// The last entry that a node at `applied` could apply, by the commit mark.
-fn last_released(log: &LogReader, applied: u64) -> Result<u64> {
+pub fn last_released(log: &LogReader, applied: u64) -> Result<u64> {
     let (mut last, mut passed) = (marked(log).map_or(applied, |mark| mark.index), None);
     for index in (applied + 1..=last).rev() {
         let Some(entry) = log.entries(index, 1)?.pop() else { continue };

@@ -11,7 +11,7 @@ use forewarn_recovery::{
     CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
 };
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Members, NodeId, Position};
+use forewarn_types::{Entry, LogId, Members, NodeId};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 
@@ -189,27 +189,6 @@ impl Donor {
 
     pub fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
         self.ask(&Request::Entries { first, committed })
-    }
-
-    /// The entry of a recent block, if it had applied that when it last described itself.
-    pub fn block(&mut self, wanted: u64) -> Result<Option<Entry>> {
-        let number = Entry::block_number;
-        let Position { index, block } = self.description.position;
-        let Some(later) = block.checked_sub(wanted) else { return Ok(None) };
-        // Any number of the later entries may be no blocks.
-        let (mut first, mut step) = (index.saturating_sub(later).max(1), 1);
-        let mut entries = self.entries(first, true)?;
-        while first > 1 && entries.iter().find_map(number).is_none_or(|it| it > wanted) {
-            (first, step) = (first.saturating_sub(step).max(1), 2 * step);
-            entries = self.entries(first, true)?;
-        }
-        // Of several with that number, all but the last were withdrawn.
-        let mut found = None;
-        while let Some(last) = entries.last().map(|entry| entry.id.index) {
-            found = entries.into_iter().rfind(|it| number(it) == Some(wanted)).or(found);
-            entries = if last < index { self.entries(last + 1, true)? } else { Vec::new() };
-        }
-        Ok(found)
     }
 
     pub fn pieces(&mut self) -> Result<Vec<Piece>> {

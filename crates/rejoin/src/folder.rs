@@ -23,11 +23,6 @@ pub fn listing(dir: &Path) -> Result<Listing> {
     Ok(Listing { manifest: fs::read(dir.join(MANIFEST))?.into(), parts })
 }
 
-/// If `dir` has a file of the right length for each part.
-pub fn whole_listing(dir: &Path) -> Option<Listing> {
-    listing(dir).ok().filter(|it| lacking(dir, &it.parts).is_empty())
-}
-
 pub fn holds(dir: &Path, part: &Part) -> bool {
     fs::metadata(dir.join(&part.name)).is_ok_and(|file| file.len() == part.bytes)
 }

@@ -25,7 +25,6 @@
 
 mod alarms;
 mod archive;
-mod backup;
 mod donor;
 mod failures;
 mod folder;
@@ -35,6 +34,7 @@ mod open;
 mod pace;
 mod pool;
 mod protocol;
+mod restore;
 mod serve;
 mod unreadable;
 mod upkeep;
@@ -48,7 +48,6 @@ use std::time::{Duration, Instant};
 
 pub use crate::pace::Pace;
 use alloy_primitives::B256;
-pub use backup::{back_up, read_backup_log, restore};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
@@ -59,6 +58,7 @@ use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
 use parking_lot::Mutex;
+pub use restore::Restore;
 pub use serve::Server;
 
 /// One node's data folder, and the means to fill it.

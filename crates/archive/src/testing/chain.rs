@@ -134,7 +134,7 @@ impl Source for Chain {
     }
 
     fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {
-        Ok(self.entries[first as usize - 1..].iter().take(9).cloned().collect())
+        Ok(self.entries.iter().skip(first as usize - 1).take(9).cloned().collect())
     }
 
     fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {

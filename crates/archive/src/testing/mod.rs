@@ -10,6 +10,7 @@ pub use chain::Chain;
 pub use memory::{Memory, Shelf};
 pub use server::S3Server;
 
+use crate::backup::protocol::{Gift, Question};
 use crate::head::Head;
 use crate::{Checkpoint, Seal, SecretKey, checkpoint, encrypted, part};
 
@@ -21,6 +22,7 @@ pub fn decode(input: &[u8]) {
     }
     let _ = (Seal::decode(input), minicbor::decode::<Checkpoint>(input));
     let _ = minicbor::decode::<Head>(input);
+    let _ = (minicbor::decode::<Question>(input), minicbor::decode::<Gift>(input));
     let _ = checkpoint::entries(&[b"FWSTATE\x02", input].concat(), |_, _| ());
     let _ = checkpoint::entries(&checkpoint::compressed(input).expect("it fits"), |_, _| ());
     let plain = Arc::<Memory>::default();

@@ -1,5 +1,7 @@
+mod backups;
 mod checkpoints;
 mod formats;
+mod heads;
 mod objects;
 mod retention;
 mod storms;

@@ -12,7 +12,7 @@ use crate::world::{TICK_MS, TIMING, World};
 
 const PERIODS: u64 = 24;
 
-fn storm(seed: u64) {
+fn storm(seed: u64, pins: bool) {
     println!("seed {seed}");
     let (nodes, places) = ([4, 5, 9][seed as usize % 3], 1 + seed as usize / 3 % 3);
     let chain = Chain::new(PERIODS, 3, 20);
@@ -21,7 +21,7 @@ fn storm(seed: u64) {
     let trims = places > 1 && world.rng.random_bool(0.5);
     let wrong = world.rng.random_range(0..world.nodes.len());
     world.nodes[wrong].log.chain = Rc::new(Chain::new(PERIODS, 3, 21));
-    (world.is_lossy, world.ready_periods) = (true, 0);
+    (world.is_lossy, world.ready_periods, world.pins) = (true, 0, pins);
     for round in 0..PERIODS * 8 {
         world.ready_periods = round / 8 + 1;
         strike(&mut world, &stores, trims);
@@ -44,6 +44,9 @@ fn storm(seed: u64) {
     assert_eq!(world.safe_periods(), PERIODS);
     for (number, block) in (1..).zip(&world.chain.blocks) {
         assert_eq!(world.nodes[0].block(number).unwrap(), block);
+    }
+    if pins {
+        world.run_until(|it| (0..places).all(|store| crate::heads::gives_all(it, store)));
     }
 }
 
@@ -106,5 +109,6 @@ fn harm(World { rng, .. }: &mut World, store: &Memory) {
 fn nothing_wrong_is_recorded_or_read_and_every_archive_ends_whole() {
     let seeds = std::env::var("FOREWARN_ARCHIVE_SEEDS").unwrap_or("0..90".into());
     let (first, end) = seeds.split_once("..").expect("a range");
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(storm);
+    (first.parse().unwrap()..end.parse().unwrap())
+        .for_each(|seed| [false, true].into_iter().for_each(|pins| storm(seed, pins)));
 }

@@ -49,6 +49,8 @@ pub struct World {
     /// The longest that each half of a piece of work takes in each store.
     pub latency_ms: Vec<u64>,
     pub is_lossy: bool,
+    /// Nodes write heads.
+    pub pins: bool,
     is_durable: bool,
     in_flight: Vec<(u64, Order)>,
     /// The digests of the checkpoints that nodes with the true chain have made.
@@ -90,7 +92,7 @@ pub struct Log {
     pub chain: Rc<Chain>,
     /// It has dropped those before.
     pub first_period: u64,
-    head: u64,
+    pub head: u64,
 }
 
 impl Source for Log {
@@ -178,6 +180,7 @@ impl World {
             latency_ms: vec![TICK_MS; stores.len()],
             stores,
             is_lossy: false,
+            pins: false,
             is_durable,
             in_flight: Vec::new(),
             homes: BTreeMap::new(),
@@ -315,6 +318,17 @@ impl World {
             (place.archive, place.look_ms) = (found.as_ref().ok().cloned(), None);
             self.homes.extend(found.iter().map(|it| (it.id(), place.store)));
             machine.looked(nth, found.map(|it| it.id()), self.now_ms);
+            if self.pins {
+                self.pin(at, nth);
+            }
+        }
+    }
+
+    pub fn pin(&mut self, at: usize, place: usize) {
+        let Node { machine, places, state, log, .. } = &mut self.nodes[at];
+        let Some(archive) = &places[place].archive else { return };
+        if let Some(holding) = state.archives().get(&archive.id()) {
+            machine.pinned(place, forewarn_archive::pin(archive, holding, log, Default::default()));
         }
     }
 

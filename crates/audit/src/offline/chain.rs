@@ -1,4 +1,4 @@
-//! Walks the log from the genesis, checking what needs no state: each block's bytes, roots and
+//! Walks the log from any block, checking what needs no state: each block's bytes, roots and
 //! parent, and that its write set leads from its parent's state root to its own.
 
 use std::sync::Arc;
@@ -23,27 +23,24 @@ const BLOCK_BYTES: usize = 4096;
 pub(super) struct Chain {
     spec: ChainSpec,
     position: Position,
-    last: Arc<Block>,
-    lattice: Lattice,
-    transactions: u64,
+    /// After the genesis, neither is known until a block has shown it.
+    last: Option<Arc<Block>>,
+    lattice: Option<Lattice>,
 }
 
 #[derive(Default)]
 pub(super) struct Batch {
     pub blocks: Vec<Arc<Block>>,
-    /// After each entry.
-    pub state_roots: Vec<(Position, B256)>,
     memory_bytes: usize,
 }
 
 impl Chain {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn after(genesis: &Genesis, block: u64) -> Self {
         Self {
             spec: genesis.spec.clone(),
-            position: Position::default(),
-            last: Arc::new(genesis.block()),
-            lattice: genesis.lattice.clone(),
-            transactions: 0,
+            position: Position { index: 0, block },
+            last: (block == 0).then(|| Arc::new(genesis.block())),
+            lattice: (block == 0).then(|| genesis.lattice.clone()),
         }
     }
 
@@ -52,11 +49,7 @@ impl Chain {
     }
 
     pub fn state_root(&self) -> B256 {
-        self.last.header.state_root
-    }
-
-    pub fn transactions(&self) -> u64 {
-        self.transactions
+        self.last.as_ref().map(|it| it.header.state_root).unwrap_or_default()
     }
 
     /// Takes and checks as many of the next entries as fit in a batch.
@@ -94,8 +87,7 @@ impl Chain {
                 batch.memory_bytes += block.memory_bytes();
                 batch.blocks.push(block);
             }
-            self.position = Position { index: entry.id.index, block: self.last.number() };
-            batch.state_roots.push((self.position, self.state_root()));
+            self.position.index = entry.id.index;
         }
         Ok(())
     }
@@ -111,18 +103,19 @@ impl Chain {
     }
 
     fn link(&mut self, block: &Arc<Block>, change: &Lattice) -> Result<()> {
-        check_parent(&self.last, block)?;
-        if block.header.timestamp < self.last.header.timestamp {
-            return Err(Difference::of(block, "its timestamp is before its parent's").into());
+        if let Some(last) = &self.last {
+            check_parent(last, block)?;
+            if block.header.timestamp < last.header.timestamp {
+                return Err(Difference::of(block, "its timestamp is before its parent's").into());
+            }
         }
-        match block.correction() {
-            // The scan of the newest state judges it.
-            Some(lattice) => self.lattice.clone_from(lattice),
-            None => self.lattice.merge(change),
+        match (&mut self.lattice, block.correction()) {
+            (Some(lattice), None) => lattice.merge(change),
+            // The scan of the newest state judges a correction.
+            _ => self.lattice = block.lattice.as_deref().cloned(),
         }
-        check_state_root(block, &self.lattice)?;
-        self.transactions += block.transactions.len() as u64;
-        self.last = block.clone();
+        self.lattice.iter().try_for_each(|it| check_state_root(block, it))?;
+        (self.last, self.position.block) = (Some(block.clone()), block.number());
         Ok(())
     }
 }
@@ -153,13 +146,13 @@ mod tests {
                 payload: Payload::Block { number, bytes },
             }
         });
-        let (mut unchecked, mut chain) = (entries.collect::<Vec<_>>(), Chain::new(&genesis));
+        let (mut unchecked, mut chain) = (entries.collect::<Vec<_>>(), Chain::after(&genesis, 0));
         while !unchecked.is_empty() {
             let blocks = chain.take_batch(&mut unchecked, BYTES).unwrap().blocks;
             let memory: usize = blocks.iter().map(|block| block.memory_bytes()).sum();
             assert!(memory >= blocks.len() * 2000 * 4 * size_of::<B256>(), "the logs are counted");
             assert!(memory <= 3 * BYTES, "{} blocks take {memory} bytes", blocks.len());
         }
-        assert_eq!(chain.transactions(), 100);
+        assert_eq!(chain.position().block, 100);
     }
 }

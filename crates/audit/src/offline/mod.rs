@@ -2,16 +2,20 @@
 //! only to `scratch-*` folders in it, which they delete. If that volume is read-only, or fills,
 //! they begin again with a copy of the state in the temporary folder.
 //!
-//! After a crash the log runs ahead of the store, and may end in blocks that were never committed.
-//! Those are checked too: a leader sealed them all on one chain.
+//! After a crash the log runs ahead of the store, and may end in blocks that no entry in it passes.
+//! Those are left out: this node has shown them to nobody, and they may yet be withdrawn.
 
+mod archived;
 mod chain;
+mod record;
 mod rerun;
 mod scan;
+mod stopped;
+mod walk;
 
 use std::fmt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::Genesis;
@@ -20,21 +24,20 @@ use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, IndexCheck, Tagger, check_index, read_genesis};
 use forewarn_log::Log;
 use forewarn_store::Scratch;
-use forewarn_types::Position;
 use rayon::prelude::*;
 pub use scan::{check_store, scan_state};
 
-use self::chain::Chain;
-use self::rerun::Rerun;
+pub use self::archived::Archived;
+pub use self::record::{Record, Start};
+pub use self::stopped::{Stopped, is_genesis_state};
+use self::walk::{Depth, Walk};
 use crate::{Error, Progress, Result};
-
-/// The log is read in pieces of this size, which for payments is about one batch.
-const READ_BYTES: usize = 16 << 20;
 
 /// What a check that found no difference covered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The log's last block, and its state root.
+    pub first_block: u64,
+    /// The last block, and its state root.
     pub blocks: u64,
     pub state_root: B256,
     pub transactions: u64,
@@ -42,9 +45,10 @@ pub struct Report {
     pub executed_from: Option<u64>,
     /// The time spent on the log, without the scans.
     pub log_time: Duration,
-    /// The block that the store holds, and its accounts, slots and code.
-    pub store_block: u64,
-    pub store_entries: u64,
+    /// The block of the newest state that was scanned, and the number of its accounts, slots and code.
+    pub store: Option<(u64, u64)>,
+    /// Blocks after the last that nothing has passed, and that were left out.
+    pub unpassed: u64,
 }
 
 /// Checks every checksum, hash and root in the log, the genesis state and the newest state against
@@ -95,74 +99,71 @@ fn check_in(
     let log = Log::read_only(&node.place_of(&folders.log)?, disk.clone())?;
     let [for_store, for_genesis] = NodeFolder::SCRATCH.map(|name| scratch.join(name));
     let newest = Scratch::copy(&node.place_of(&folders.store)?, for_store, &disk)?;
-    let oldest = Scratch::copy(&folders.genesis, for_genesis, &disk)?;
     let stored = newest.store.position();
+    let mut record = Stopped::new(node, log.clone())?;
+    record.end_before_unpassed(stored)?;
 
-    progress.start("scanning the genesis state", None);
-    check_store(&oldest.store, genesis.lattice.digest(), threads, progress)?;
-
-    let stage = if executed_from.is_some() { "replaying blocks" } else { "checking blocks" };
-    progress.start(stage, Some(log.end().block));
-    let started = Instant::now();
-    let mut chain = Chain::new(genesis);
-    let mut rerun = executed_from.map(|from| Rerun::new(genesis, &oldest.store, from));
+    // A replay that begins there scans it anyway.
+    let first = record.first_block();
+    let is_start = first == 0 && executed_from.is_some_and(|it| it <= stored.block);
+    if is_genesis_state(&folders.genesis) {
+        let oldest = Scratch::copy(&folders.genesis, for_genesis.clone(), &disk)?;
+        progress.start("scanning the genesis state", None);
+        if !is_start {
+            check_store(&oldest.store, genesis.lattice.digest(), threads, progress)?;
+        }
+    }
+    if !(log.base().index..=log.end().index).contains(&stored.index) {
+        return Err(Error::Position(stored));
+    }
+    let mut walk = match executed_from {
+        Some(from) => Walk::new(&record, first, Depth::Execute(from), for_genesis, progress)?,
+        None => Walk::of_chain(&record, first, progress),
+    };
     let mut index = check_index(&node.data(), disk, genesis, &newest.store, &log)?;
     let tagger = Tagger(newest.store.salt());
-    let mut stored_root = (stored == Position::default()).then(|| genesis.lattice.digest());
-    let mut unchecked = Vec::new();
-    while chain.position().index < log.end().index {
-        if unchecked.is_empty() {
-            unchecked = log.chain_entries(chain.position().index + 1, READ_BYTES)?;
-        }
-        let batch = chain.extend(&mut unchecked)?;
-        if let Some(rerun) = &mut rerun {
-            rerun.run(&batch.blocks, chain.position())?;
-        }
-        let sums =
-            batch.blocks.par_iter().map(|it| (it.number(), IndexCheck::sum(&tagger.posted(it))));
+    let report = walk.run(|blocks| {
+        let sums = blocks.par_iter().map(|it| (it.number(), IndexCheck::sum(&tagger.posted(it))));
         for (number, sum) in sums.collect::<Vec<_>>() {
             index.expect(number, sum).map_err(forewarn_ledger::Error::from)?;
         }
-        let at_store = batch.state_roots.iter().find(|(position, _)| *position == stored);
-        stored_root = stored_root.or(at_store.map(|&(_, root)| root));
-        progress.advance(batch.blocks.len() as u64);
-    }
+        Ok(())
+    })?;
     log.verify()?;
-    let log_time = started.elapsed();
 
     progress.start("scanning the newest state", None);
-    let stored_root = stored_root.ok_or(Error::Position(stored))?;
-    let store_entries = check_store(&newest.store, stored_root, threads, progress)?;
+    let stored_root = (&record as &dyn Record).state_root(stored.block)?;
+    let entries = check_store(&newest.store, stored_root, threads, progress)?;
     forewarn_ledger::check_tie(&genesis.spec, &newest.store, &log)?;
     progress.start("checking the index", None);
     index.finish().map_err(forewarn_ledger::Error::from)?;
-
-    Ok(Report {
-        blocks: chain.position().block,
-        state_root: chain.state_root(),
-        transactions: chain.transactions(),
-        executed_from,
-        log_time,
-        store_block: stored.block,
-        store_entries,
-    })
+    let unpassed = log.end().block - report.blocks;
+    Ok(Report { store: Some((stored.block, entries)), unpassed, ..report })
 }
 
 impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { blocks, state_root, transactions, store_block, store_entries, .. } = self;
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { first_block, blocks, state_root, transactions, log_time, unpassed, .. } = *self;
         let verb = match self.executed_from {
             None => "verified".into(),
-            Some(1) => "replayed".into(),
+            Some(from) if from == first_block => "replayed".into(),
             Some(from) => format!("replayed from block {from} on, and verified"),
         };
+        let count = blocks + 1 - first_block;
         write!(
-            formatter,
-            "no difference: {verb} {blocks} blocks and {transactions} transactions in {:.1?}, to \
-             the state root {state_root}; the store's {store_entries} entries match block \
-             {store_block}",
-            self.log_time,
-        )
+            out,
+            "no difference: {verb} {count} blocks and {transactions} transactions in {log_time:.1?}, "
+        )?;
+        if first_block > 1 {
+            write!(out, "from block {first_block} ")?;
+        }
+        write!(out, "to the state root {state_root}")?;
+        if unpassed > 0 {
+            write!(out, "; {unpassed} later blocks have no pass here, and were left out")?;
+        }
+        let matched =
+            |(block, entries)| write!(out, "; the store's {entries} entries match block {block}");
+        self.store.map_or(Ok(()), matched)
     }
 }
 

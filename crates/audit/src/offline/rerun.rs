@@ -20,7 +20,7 @@ use rayon::prelude::*;
 use crate::Result;
 use crate::execute::check_execution;
 
-const BLOCKHASH_REACH: usize = 256;
+pub(super) const BLOCKHASH_REACH: usize = 256;
 /// Values that one thread remembers from the store, so that hot code and slots are read once.
 const REMEMBERED_MAX: usize = 16_384;
 
@@ -31,6 +31,8 @@ pub(super) struct Rerun<'a> {
     /// Of the blocks from `first_hashed` on.
     hashes: VecDeque<B256>,
     first_hashed: u64,
+    /// The store began with the state after this block.
+    stored: u64,
     /// The blocks before this are applied but not executed.
     from: u64,
 }
@@ -39,10 +41,16 @@ pub(super) struct Rerun<'a> {
 type Versions<'a> = HashMap<&'a Key, Vec<(u64, &'a Write)>>;
 
 impl<'a> Rerun<'a> {
-    /// `store` holds the genesis state, and will be written to.
-    pub fn new(genesis: &'a Genesis, store: &'a Store, from: u64) -> Self {
-        let hashes = [genesis.block().hash].into();
-        Self { spec: &genesis.spec, store, hashes, first_hashed: 0, from }
+    /// It will be given the blocks after `first`. The store holds a later block's state, and will be written to.
+    pub fn new(
+        genesis: &'a Genesis,
+        first: u64,
+        (store, stored): (&'a Store, u64),
+        from: u64,
+    ) -> Self {
+        let hashes = VecDeque::from_iter((first == 0).then(|| genesis.block().hash));
+        let first_hashed = first + 1 - hashes.len() as u64;
+        Self { spec: &genesis.spec, store, hashes, first_hashed, stored, from }
     }
 
     /// Checks the next blocks, which take the log to `end`.
@@ -51,6 +59,10 @@ impl<'a> Rerun<'a> {
         self.hashes.drain(..expired);
         self.first_hashed += expired as u64;
         self.hashes.extend(blocks.iter().map(|block| block.hash));
+        let blocks = &blocks[blocks.partition_point(|block| block.number() <= self.stored)..];
+        if blocks.is_empty() {
+            return Ok(());
+        }
 
         let mut versions = Versions::default();
         versions.reserve(blocks.iter().map(|block| block.writes.len()).sum());
@@ -111,6 +123,7 @@ impl StateView for Before<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        Ok(self.rerun.hashes[(number - self.rerun.first_hashed) as usize])
+        let nth = number.checked_sub(self.rerun.first_hashed).ok_or(Unavailable)?;
+        Ok(self.rerun.hashes[nth as usize])
     }
 }

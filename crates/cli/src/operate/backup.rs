@@ -1,35 +1,37 @@
-//! `forewarn backup` and `forewarn restore`.
-//!
-//! ```text
-//! BACKUP/data/          as in a node's folder, so `forewarn verify` and `replay` work on it
-//! BACKUP/cluster.pem    the certificate of the cluster that it is a backup of; no key
-//! BACKUP/notes.json     its last block, its node's settings, the retired programs, and any wrong block
-//! ```
+//! `forewarn backup`: chooses the nodes to copy from, and tells the cluster of each run that succeeds.
 
+mod attempt;
+mod earlier;
 mod notes;
+mod place;
 mod restore;
-mod source;
 
-use std::fs;
-use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
-use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
-use forewarn_config::{ByteSize, FolderLock, Host, Logging, NodeFolder, make_folder, replace_file};
-use forewarn_recovery::{Cause, Failure};
-use forewarn_types::alarm::Code;
-use forewarn_types::{NodeId, Versions};
+use forewarn_admin::{Declined, Encoded, Report, Request, Role};
+use forewarn_archive::{Error, Objects, Saved};
+use forewarn_cluster::Command;
+use forewarn_config::{ByteSize, FolderLock, Host, Location, Logging, NodeFolder, make_folder};
+use forewarn_types::wire::Wire;
+use forewarn_types::{NodeId, Version, Versions};
+use humantime_serde::re::humantime;
 
-use self::notes::Notes;
+use self::earlier::Outdated;
+pub use self::earlier::check_if_backup;
+use self::place::KeyFile;
+pub use self::place::{Choice, holds_nothing, location};
 pub use self::restore::{Restoration, RestoreArgs, restore};
-pub use self::source::check_if_backup;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
-use crate::check;
 use crate::process::{print, say, start_logging};
 
-const CLUSTER_FILE: &str = "cluster.pem";
+/// How much of its old objects a run reads, at least.
+const SCRUB_BYTES: u64 = 64 << 20;
+/// While it follows the chain, it scrubs, and tells the cluster, no more often than this.
+const NOTE_INTERVAL: Duration = Duration::from_secs(15);
 /// For the best donor to apply what the leader has. After it, any node that has done so will do.
 const DONOR_PATIENCE: Duration = Duration::from_secs(2);
 const OR_INCOMPLETE: &str = "nothing shows how far the chain reaches. To copy what one node knows \
@@ -39,68 +41,154 @@ const OR_INCOMPLETE: &str = "nothing shows how far the chain reaches. To copy wh
 pub struct BackupArgs {
     #[command(flatten)]
     cluster: ClusterDir,
-    /// A new folder, or an earlier backup of this cluster to bring up to date
-    #[arg(long, value_name = "BACKUP_DIR")]
-    to: PathBuf,
+    /// A new folder or s3://bucket/prefix, or an earlier backup of this cluster to bring up to date
+    #[arg(long, value_name = "DIR|URL", value_parser = location())]
+    to: Location,
     /// The node to copy from [default: the follower that is furthest ahead]
     #[arg(long, value_name = "ID")]
     node: Option<NodeId>,
     /// The most to copy in a second
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_rate)]
     rate: ByteSize,
-    /// Trust the checksums, and skip the scan against the state root
+    /// Trust the checksums, and leave the check of what is new to the next run
     #[arg(long)]
     no_verify: bool,
     /// If no node leads, copy the blocks that one node knows to be committed. Receipted ones may be missing
     #[arg(long)]
     incomplete: bool,
+    /// Read all that the backup holds, and copy again what is damaged [default: a share in each run]
+    #[arg(long)]
+    scrub: bool,
+    /// Go on until stopped, with this long between runs
+    #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "1s", value_parser = humantime::parse_duration, conflicts_with = "incomplete")]
+    follow: Option<Duration>,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+struct Backup<'a> {
+    args: &'a BackupArgs,
+    cluster: Cluster,
+    objects: Arc<dyn Objects>,
+    /// What 0.4.0 or earlier left in the folder.
+    earlier: Option<Outdated>,
+    scrub_bytes: u64,
+    /// Of the runs that follow the chain, only the first says what it does.
+    is_first: bool,
 }
 
 pub fn backup(args: &BackupArgs) -> Result<()> {
-    let cluster = Cluster::open(&args.cluster)?;
+    let (cluster, began) = (Cluster::open(&args.cluster)?, Instant::now());
     args.node.map(|id| cluster.host(id)).transpose()?;
-    // Every block that has a receipt is this one or an earlier one.
-    let head = match args.incomplete && cluster.find_leader().is_err() {
-        true => Err(anyhow::anyhow!("no node leads")),
-        false => cluster.ask_leader::<(u64, B256)>("asking for the newest block", &Request::Head),
-    };
-    let head = if args.incomplete { head.ok() } else { Some(head.context(OR_INCOMPLETE)?) };
-    let choose = |failed: &[NodeId]| cluster.choose_donor(args.node, head.map(|it| it.0), failed);
-    let mut donor = choose(&[])?;
-    let _lock = cluster.claim_folder(args)?;
-    // The copy reports its progress to the log.
+    let head = cluster.newest_block(args)?;
+    cluster.choose_donor(args.node, head.map(|it| it.0), &[])?;
+    let (_lock, earlier) = cluster.claim_folder(&args.to)?.unzip();
     start_logging(&Logging::default());
-    let (mut failed, mut mends) = (Vec::new(), false);
-    let end = loop {
-        say(format_args!("copying from node {}", donor.id));
-        match cluster.update(args, &donor, head, mends) {
-            Err(error) if !mends && is_unsound(&error) => {
-                say(format_args!(
-                    "{error:#}; trying again, with all that the backup holds in doubt"
-                ));
-                mends = true;
+    let objects = args.key.open(&args.to)?;
+    // The key must also be that of any archive there, whose periods a backup shares.
+    Saved::find(&objects).with_context(|| args.to.to_string())?;
+    let (earlier, scrub_bytes) =
+        (earlier.flatten(), if args.scrub { u64::MAX } else { SCRUB_BYTES });
+    let mut backup = Backup { args, cluster, objects, earlier, scrub_bytes, is_first: true };
+    let end = backup.run(head)?;
+    backup.tell(end, head.map(|_| began));
+    args.follow.map_or(Ok(()), |interval| backup.follow(interval))
+}
+
+impl Backup<'_> {
+    /// Returns the backup's last block.
+    fn run(&mut self, head: Option<(u64, B256)>) -> Result<u64> {
+        let (wanted, block, mut failed) = (self.args.node, head.map(|it| it.0), Vec::new());
+        let (mut donor, mut doubts) = (self.cluster.choose_donor(wanted, block, &failed)?, false);
+        let end = loop {
+            if self.is_first {
+                say(format_args!("copying from node {}", donor.id));
             }
-            // With no leader, another node may have less than this one.
-            Err(error) if (is_donors(&error) || is_unsound(&error)) && head.is_some() => {
-                failed.push(donor.id);
-                let Ok(next) = choose(&failed) else { return Err(error) };
-                say(format_args!("{error:#}"));
-                donor = next;
+            match self
+                .attempt(&donor, head, doubts)
+                .context(format!("cannot copy from node {}", donor.id))
+            {
+                Err(error) if !doubts && is_unsound(&error) => {
+                    say(format_args!(
+                        "{error:#}; trying again, with what the backup holds in doubt"
+                    ));
+                    doubts = true;
+                }
+                // With no leader, another node may have less than this one.
+                Err(error) if (is_donors(&error) || is_unsound(&error)) && head.is_some() => {
+                    failed.push(donor.id);
+                    let Ok(next) = self.cluster.choose_donor(wanted, block, &failed) else {
+                        return Err(error);
+                    };
+                    say(format_args!("{error:#}"));
+                    donor = next;
+                }
+                end => break end?,
             }
-            end => break end?,
+        };
+        if head.is_none() {
+            say(format_args!(
+                "node {} knows of no committed block after {end}, but later ones may have receipts",
+                donor.id
+            ));
         }
-    };
-    if head.is_none() {
-        say(format_args!(
-            "node {} knows of no committed block after {end}, but later ones may have receipts",
-            donor.id
-        ));
+        Ok(end)
     }
-    print(format_args!("{} holds the chain up to block {end}", args.to.display()));
-    Ok(())
+
+    /// A run that fails is made again. The backup's age shows if none succeeds.
+    fn follow(mut self, interval: Duration) -> ! {
+        let (mut told, mut last_error) = (Instant::now(), None);
+        self.is_first = false;
+        loop {
+            thread::sleep(interval);
+            let (began, is_due) = (Instant::now(), told.elapsed() >= NOTE_INTERVAL);
+            self.scrub_bytes = if is_due && last_error.is_none() { SCRUB_BYTES } else { 0 };
+            // Nodes may have been replaced.
+            let reopened = Cluster::open(&self.args.cluster).map(|it| self.cluster = it);
+            let end = reopened.and_then(|()| self.run(self.cluster.newest_block(self.args)?));
+            let error = end.as_ref().err().map(|it| format!("{it:#}"));
+            error.iter().filter(|_| error != last_error).for_each(say);
+            if let (Ok(end), true) = (end, is_due) {
+                self.tell(end, Some(began));
+                told = began;
+            }
+            last_error = error;
+        }
+    }
+
+    /// With when the run `began`, if it has every block that had a receipt by then.
+    fn tell(&self, end: u64, began: Option<Instant>) {
+        let note = |began: Instant| {
+            let (leader, _) = self.cluster.find_leader()?;
+            let command = Command::NoteBackup(end, began.elapsed().as_millis() as u64);
+            self.cluster.ask::<bool>(&leader, &Request::Order(Encoded(command.to_bytes().into())))
+        };
+        if let Some(Err(error)) = began.map(note) {
+            say(format_args!("the cluster has not noted this backup's time: {error}"));
+        }
+        print(format_args!("{} holds the chain up to block {end}", self.args.to));
+    }
+
+    /// Keeps out the programs that are too old for the cluster, and returns its version.
+    fn raise_version(&self) -> Result<Version> {
+        let version = self.cluster.version()?;
+        if let Location::Folder(dir) = &self.args.to {
+            NodeFolder::new(dir).raise_version(version)?;
+        }
+        Ok(version)
+    }
 }
 
 impl Cluster {
+    /// Every block that has a receipt is this one or an earlier one.
+    fn newest_block(&self, args: &BackupArgs) -> Result<Option<(u64, B256)>> {
+        if args.incomplete && self.find_leader().is_err() {
+            return Ok(None);
+        }
+        let head = self.ask_leader("asking for the newest block", &Request::Head);
+        if args.incomplete { Ok(head.ok()) } else { head.map(Some).context(OR_INCOMPLETE) }
+    }
+
     /// A node that has applied block `head`. With none, the one whose log is the newest.
     fn choose_donor(
         &self,
@@ -147,9 +235,7 @@ impl Cluster {
         })
     }
 
-    /// Locks the folder, which must be new or this cluster's backup. Every migration comes after this.
-    fn claim_folder(&self, BackupArgs { to, .. }: &BackupArgs) -> Result<FolderLock> {
-        let (dir, own) = (to.display(), self.authority.certificate());
+    fn version(&self) -> Result<Version> {
         let version = self.survey().reports().map(|(_, it)| it.cluster_version).max();
         let (version, supported) = (version.unwrap_or(Versions::FIRST), Versions::SUPPORTED);
         if version < Versions::FIRST {
@@ -158,115 +244,32 @@ impl Cluster {
         } else if version > supported.newest {
             bail!("the cluster is at version {version}, and this program supports {supported}");
         }
-        make_folder(to).with_context(|| format!("cannot make {dir}"))?;
-        let lock = FolderLock::take(to)?;
-        NodeFolder::new(to).clear_scratch();
-        // Two clusters may share a genesis, and blocks too. Only their keys tell them apart.
-        let is_noted = || Notes::read(to).ok()??.is_of(own.as_bytes());
-        match fs::read_to_string(to.join(CLUSTER_FILE)) {
-            Ok(found) if found == own && is_noted() != Some(false) => {}
-            _ if is_noted() == Some(true) => replace_file(&to.join(CLUSTER_FILE), own)?,
-            Ok(_) => bail!("{dir} is a backup of another cluster; choose a new folder"),
-            Err(_) if NodeFolder::new(to).data().exists() => {
-                bail!("{dir} has a data folder, and is not a backup; choose a new folder")
-            }
-            Err(_) => replace_file(&to.join(CLUSTER_FILE), own)?,
-        }
-        NodeFolder::new(to).raise_version(version)?;
-        Ok(lock.shut_out_old_releases(to)?)
+        Ok(version)
     }
 
-    /// One attempt to bring the backup up to `head`. Returns its last block.
-    fn update(
-        &self,
-        args: &BackupArgs,
-        donor: &Host,
-        head: Option<(u64, B256)>,
-        mends: bool,
-    ) -> Result<u64> {
-        let (data, rate) = (NodeFolder::new(&args.to).data(), args.rate.as_u64());
-        let old = Notes::read(&args.to).context("choose a new folder")?;
-        let (noted, certificate) =
-            (old.as_ref().and_then(Notes::tip), self.authority.certificate());
-        let call = || {
-            let call = self.call::<()>(donor, &Request::Backup);
-            Ok(call.context(donor_failed(donor.id))?.1)
-        };
-        let mut update = forewarn_rejoin::back_up(donor.id, call, &data, noted, head, mends, rate)?;
-        let old_halt = Notes::wrong_block(&args.to, old.as_ref())?;
-        // Only a leader's word shows that a halt is over.
-        let ask_notes = |is_finished: bool| {
-            let mut notes = self.ask_notes(donor)?;
-            let old = old_halt.filter(|_| !is_finished || head.is_none());
-            notes.wrong_block = notes.wrong_block.or(old);
-            anyhow::Ok(notes)
-        };
-        // If this run ends early, the blocks that it adds stay unnoted. A halt may be for an older one.
-        let is_old = noted.is_none() && forewarn_ledger::Folders::new(&data).store.exists();
-        let held = if is_old { Some(update.tip()?) } else { noted };
-        Notes::new(ask_notes(false)?, held, certificate).save(&args.to)?;
-
-        let candidate = update.copy()?;
-        // A halted cluster's newest state may not match its root. `restore` checks what it takes.
-        let checks = !args.no_verify && ask_notes(true)?.wrong_block.is_none();
-        let checked = checks.then(|| check::run(forewarn_audit::verify, &candidate));
-        // The audit comes after the commit, so this is asked as late as can be.
-        let (notes, tip) = (ask_notes(true)?, update.tip()?);
-        match (notes.wrong_block, checked) {
-            (Some(wrong), _) => {
-                say(format_args!("block {wrong} is wrong, so restore it with --to-block"))
-            }
-            (None, Some(report)) => say(report?),
-            (None, None) => {}
-        }
-        Notes::new(notes, Some(tip), certificate).save(&args.to)?;
-        update.keep()?;
-        Ok(tip.0.block)
-    }
-
-    /// The donor's notes, with a halt that any node knows of.
-    fn ask_notes(&self, donor: &Host) -> Result<BackupNotes> {
-        let notes = self.ask::<BackupNotes>(donor, &Request::BackupNotes);
-        let mut notes = notes.context(donor_failed(donor.id))?;
-        let survey = self.survey();
-        // One that is cut off may not know that its halt is over.
-        let alarmed = survey
-            .reports()
-            .filter(|(_, it)| it.alarms.get(Code::Halted).is_some() && !it.leaderless);
-        let known = alarmed.filter_map(|(host, _)| self.wrong_block(host));
-        notes.wrong_block = known.chain(notes.wrong_block).min();
-        Ok(notes)
-    }
-
-    fn wrong_block(&self, host: &Host) -> Option<u64> {
-        self.ask::<BackupNotes>(host, &Request::BackupNotes).ok()?.wrong_block
+    /// Locks a folder, and finds any earlier release's backup in it. Every migration comes after this.
+    fn claim_folder(&self, to: &Location) -> Result<Option<(FolderLock, Option<Outdated>)>> {
+        self.version()?;
+        let Location::Folder(dir) = to else { return Ok(None) };
+        make_folder(dir).with_context(|| format!("cannot make {to}"))?;
+        let lock = FolderLock::take(dir)?;
+        NodeFolder::new(dir).clear_scratch();
+        let earlier = Outdated::find(dir, self.authority.certificate())?;
+        Ok(Some((lock.shut_out_old_releases(dir)?, earlier)))
     }
 }
 
-/// Whether `error` came of reading or checking files, the backup's or the donor's, and not of the call.
+/// Whether `error` came of reading or checking what was copied, and not of the call.
 fn is_unsound(error: &anyhow::Error) -> bool {
     error.is::<forewarn_audit::Error>()
-        || error.is::<forewarn_ledger::Error>()
-        || matches!(error.downcast_ref(), Some(forewarn_store::Error::Damaged { .. }))
-        || error.downcast_ref().is_some_and(forewarn_log::Error::needs_repair)
         || matches!(
-            cause(error),
-            Some(
-                Cause::LogEntry(_) | Cause::Part(_) | Cause::Disk(forewarn_disk::Fault::Unreadable)
-            )
+            error.downcast_ref(),
+            Some(Error::Damaged(_) | Error::Differs(_) | Error::Format(_))
         )
 }
 
-fn donor_failed(id: NodeId) -> Failure {
-    Failure::new(Cause::Peer(id), format_args!("cannot copy from node {id}"))
-}
-
 fn is_donors(error: &anyhow::Error) -> bool {
-    matches!(cause(error), Some(Cause::Peer(_) | Cause::PeerGone(_)))
-}
-
-fn cause(error: &anyhow::Error) -> Option<&Cause> {
-    error.downcast_ref().map(|it: &Failure| &it.cause)
+    matches!(error.downcast_ref(), Some(Error::Donor(_)))
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {

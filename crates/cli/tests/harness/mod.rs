@@ -429,3 +429,12 @@ impl Client {
         serde_json::from_value(self.call("eth_getBalance", json!([address, block]))).unwrap()
     }
 }
+
+/// The files of that kind anywhere under a backup's or an archive's folder, in order.
+pub fn objects(dir: &Path, kind: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let mut all = Vec::from_iter(paths.flat_map(|it| objects(&it, kind).into_iter().chain([it])));
+    all.retain(|it| it.extension().is_some_and(|it| it == kind));
+    all.sort();
+    all
+}

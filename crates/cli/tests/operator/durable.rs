@@ -112,9 +112,16 @@ fn a_replaced_file_is_synced_with_its_name_and_its_new_folders() {
     succeeds(&mut traced(devnet.command(&["backup"]).arg("--to").arg(&backup), &trace));
 
     let calls = fs::read_to_string(trace).unwrap();
-    let (before, after) = calls.split_once("cluster.pem\")").expect(&calls);
+    let (before, after) = calls.split_once(".spare\")").expect(&calls);
     assert!(syncs(before, devnet.scratch()) && syncs(before, &top), "{calls}");
-    assert!(syncs(after.lines().find(|call| call.contains("sync")).unwrap(), &backup), "{calls}");
+    assert!(syncs(before, &backup) && syncs(before, &backup.join("backup")), "{calls}");
+    assert!(
+        syncs(
+            after.lines().find(|call| call.contains("sync")).unwrap(),
+            &backup.join("backup/heads")
+        ),
+        "{calls}"
+    );
 }
 
 #[test]

@@ -168,11 +168,9 @@ fn a_backup_keeps_its_halt_without_its_notes_until_the_halt_is_cleared() {
         assert!(said.contains(&format!("the audit found block {wrong} wrong")), "{said}");
     };
     succeeds(&mut backup(&devnet, &[]));
-    // As 0.4.0 left it.
-    findings(&backup_dir(&devnet)).iter().for_each(|path| fs::remove_file(path).unwrap());
     refuses();
     succeeds(&mut backup(&devnet, &[]));
-    fs::remove_file(backup_dir(&devnet).join("notes.json")).unwrap();
+    fs::remove_file(&objects(&devnet, "head")[0]).unwrap();
     refuses();
 
     succeeds(&mut devnet.command(&["clear-halt"]));

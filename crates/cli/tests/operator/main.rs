@@ -21,7 +21,6 @@ use std::process::Command;
 
 use alloy_primitives::{Address, U256};
 use forewarn_config::NodeFolder;
-use forewarn_disk::Disk;
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use serde_json::{Value, json};
 
@@ -44,6 +43,10 @@ fn alarm(devnet: &Devnet, id: u8) -> Option<String> {
 
 fn backup_dir(devnet: &Devnet) -> PathBuf {
     devnet.scratch().join("backup")
+}
+
+fn objects(devnet: &Devnet, kind: &str) -> Vec<PathBuf> {
+    harness::objects(&backup_dir(devnet), kind)
 }
 
 fn backup(devnet: &Devnet, flags: &[&str]) -> Command {
@@ -107,11 +110,6 @@ fn files(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<PathBuf> {
     paths.retain(|path| is_wanted(path));
     paths.sort();
     paths
-}
-
-fn last_segment(folder: &Path) -> PathBuf {
-    let is_segment = |path: &Path| path.extension().is_some_and(|it| it == "log");
-    files(&folder.join("data/log"), is_segment).pop().unwrap()
 }
 
 /// Copies what `from` holds into `to`, and leaves whatever else is there.

@@ -16,7 +16,7 @@ fn a_bad_record_costs_only_the_blocks_from_it_on() {
     let early = pay(&devnet, &mut wallet, 3).to_string();
     pay(&devnet, &mut wallet, 30);
     succeeds(&mut backup(&devnet, &[]));
-    flip(&last_segment(&backup_dir(&devnet)), |length| length * 3 / 4);
+    flip(&objects(&devnet, "tail")[0], |length| length * 3 / 4);
 
     for flags in [&[][..], &["--no-verify"]] {
         let error = fails(&mut restore(&devnet, &Devnet::unstarted(), flags));

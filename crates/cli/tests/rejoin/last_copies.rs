@@ -22,7 +22,9 @@ fn start_with_one_unreadable_copy(sign: Sign, emptied: bool) -> (Cluster, ReadFa
     succeeds(&mut cluster.devnet.command(&["move-leader", "--to", "0"]));
     let flush = |cluster: &Cluster| {
         let to = cluster.devnet.scratch().join("backup");
-        succeeds(cluster.devnet.command(&["backup", "--node", "0"]).arg("--to").arg(to));
+        succeeds(cluster.devnet.command(&["backup", "--node", "0"]).arg("--to").arg(&to));
+        // Only a first run asks for the state.
+        fs::remove_dir_all(to).unwrap();
     };
     // So that none is due during the last payments.
     flush(&cluster);

@@ -57,15 +57,15 @@ impl Checkpoints {
             (Finding::Lost(id), None) => {
                 let mut sound = self.kept().filter(|it| *it != id);
                 (self.newest, self.older) = (sound.next(), sound.next());
-                // So that another is due at once.
-                (self.periods, self.at_ms) = (0, 0);
+                // So that another is due at once, and then a review of the one that is left.
+                (self.periods, self.at_ms, self.read_ms) = (0, 0, 0);
             }
             (Finding::Sound, Some((_, maker))) if maker == by => {}
             (Finding::Sound, Some((id, _))) => {
                 let stays = |it: &CheckpointId| self.older.is_none() || it.block <= last_block;
                 let older = self.newest.filter(stays).or(self.older);
-                *self =
-                    Self { newest: Some(id), older, offer: None, periods, at_ms, read_ms: at_ms };
+                let read_ms = if older.is_some() && self.read_ms == 0 { 0 } else { at_ms };
+                *self = Self { newest: Some(id), older, offer: None, periods, at_ms, read_ms };
             }
             _ => self.offer = None,
         }

@@ -3,6 +3,7 @@
 //! Each place has a thread for each lane, one that looks at which archive is there, and one for its head.
 //! Nothing else waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod giving;
 mod pins;
 mod reads;
 mod source;

@@ -1,4 +1,4 @@
-//! `notes.json`: what a backup keeps besides the chain. A halt is also in a file's name, `halted-N`,
+//! `notes.json`: what a backup of 0.4.0 or earlier keeps besides the chain. A halt is also in a file's name, `halted-N`,
 //! which outlasts the notes.
 
 use std::fs;
@@ -6,16 +6,13 @@ use std::path::Path;
 
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, Result, ensure};
-use forewarn_admin::BackupNotes;
-use forewarn_audit::{read_wrong_block, write_wrong_block};
-use forewarn_config::replace_file;
+use forewarn_audit::read_wrong_block;
 use forewarn_disk::Disk;
-use forewarn_types::Position;
 use serde::{Deserialize, Serialize};
 
 pub const NOTES_FILE: &str = "notes.json";
 
-/// The first three are those of [`BackupNotes`]. Versions before 0.4.0 wrote no others.
+/// Versions before 0.4.0 wrote only the first three.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Notes {
@@ -40,20 +37,13 @@ struct Head {
 }
 
 impl Notes {
-    pub fn new(notes: BackupNotes, tip: Option<(Position, B256)>, certificate: &str) -> Self {
-        let BackupNotes { settings, retirements, wrong_block } = notes;
-        let head = tip.map(|(Position { index, block }, hash)| Head { index, block, hash });
-        let cluster = Some(keccak256(certificate));
-        Self { settings, retirements, wrong_block, head, cluster, digest: None }
-    }
-
     /// Whether these are of the cluster with that certificate, if they say.
     pub fn is_of(&self, certificate: &[u8]) -> Option<bool> {
         self.cluster.map(|noted| noted == keccak256(certificate))
     }
 
-    pub fn tip(&self) -> Option<(Position, B256)> {
-        self.head.map(|Head { index, block, hash }| (Position { index, block }, hash))
+    pub fn tip(&self) -> Option<(u64, B256)> {
+        self.head.map(|it| (it.block, it.hash))
     }
 
     /// `None` for a backup that 0.1.0 made, or a new one.
@@ -74,13 +64,6 @@ impl Notes {
         let named = read_wrong_block(&Disk::cached()?, backup)
             .with_context(|| format!("cannot list {}", backup.display()))?;
         Ok(named.into_iter().chain(notes.and_then(|it| it.wrong_block)).min())
-    }
-
-    pub fn save(&self, backup: &Path) -> Result<()> {
-        write_wrong_block(&Disk::cached()?, backup, self.wrong_block)
-            .with_context(|| format!("cannot note the halt in {}", backup.display()))?;
-        let sealed = Self { digest: Some(self.digest()), ..self.clone() };
-        Ok(replace_file(&backup.join(NOTES_FILE), &serde_json::to_string(&sealed)?)?)
     }
 
     fn digest(&self) -> B256 {

@@ -1,13 +1,17 @@
-//! `forewarn restore`. It writes nothing to the backup, whose volume may be full or read-only.
+//! `forewarn restore`. It writes nothing to the backup or the archive, which may be full or read-only.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use forewarn_archive::Saved;
+use forewarn_audit::{Archived, Record, Stopped};
 use forewarn_block::Genesis;
-use forewarn_config::{Logging, NodeConfig, NodeFolder};
+use forewarn_cluster::archives::Archives;
+use forewarn_config::{FolderLock, Location, Logging, NodeConfig, NodeFolder, Upkeep};
+use forewarn_rejoin::Restore;
 use forewarn_types::Members;
 
-use super::source::Source;
+use super::place::{Choice, absolute, holds_nothing, location};
 use crate::check;
 use crate::operate::init::NewCluster;
 use crate::process::{print, say, start_logging};
@@ -15,9 +19,9 @@ use crate::setup::Origin;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A folder that `forewarn backup` made
-    #[arg(long, value_name = "BACKUP_DIR")]
-    from: PathBuf,
+    /// A backup, or a shared archive: a folder, or s3://bucket/prefix
+    #[arg(long, value_name = "DIR|URL", value_parser = location())]
+    from: Location,
     /// The new cluster's last block, such as the one before a wrong block [default: the backup's last]
     #[arg(long, value_name = "NUMBER")]
     to_block: Option<u64>,
@@ -27,13 +31,61 @@ pub struct RestoreArgs {
     /// Skip the scan of the restored chain against its state root
     #[arg(long)]
     no_verify: bool,
+    /// Make the backup an archive of the new cluster, and leave its old blocks there. From an archive, they always stay
+    #[arg(long)]
+    as_archive: bool,
+    #[command(flatten)]
+    choice: Choice,
     #[command(flatten)]
     cluster: NewCluster,
 }
 
+/// What is open to be restored.
+pub struct Source {
+    pub kept: Kept,
+    pub settings: Option<NodeConfig>,
+    pub retirements: Option<Vec<u8>>,
+    /// The block to restore to.
+    pub head: u64,
+    /// Its last block, as far as anything shows.
+    pub last: u64,
+    pub wrong_block: Option<u64>,
+    pub _lock: Option<FolderLock>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "there is only one")]
+pub enum Kept {
+    Archived(Archived),
+    Earlier(Stopped),
+}
+
+impl Source {
+    fn open(RestoreArgs { from, to_block, choice, .. }: &RestoreArgs) -> Result<Self> {
+        let archived = match (choice.open(from)?, from) {
+            (Some(archived), _) => archived,
+            (None, Location::Folder(dir)) => return Self::earlier(dir, *to_block),
+            (None, _) => bail!(holds_nothing(from)),
+        };
+        let (notes, last) = (archived.saved.notes().clone(), archived.end().block);
+        let head = to_block.unwrap_or(last);
+        ensure!(head <= last, "the backup ends at block {last}, before block {head}");
+        let settings = NodeConfig::parse(&notes.settings, false);
+        Ok(Self {
+            kept: Kept::Archived(archived),
+            settings: Some(
+                settings.map_err(|mistake| anyhow!("the settings in {from}, {mistake}"))?,
+            ),
+            retirements: Some(notes.retirements).filter(|it| !it.is_empty()),
+            head,
+            last,
+            wrong_block: notes.wrong_block,
+            _lock: None,
+        })
+    }
+}
+
 pub fn restore(args: &RestoreArgs) -> Result<()> {
-    let (dir, data) = (args.from.display(), NodeFolder::new(&args.from).data());
-    let mut source = Source::open(&args.from, args.to_block)?;
+    let (dir, mut source) = (&args.from, Source::open(args)?);
     let Source { head, last, .. } = source;
     if let Some(wrong) = source.wrong_block {
         ensure!(
@@ -48,30 +100,63 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
          {head}, and gives their block numbers to other blocks. If any node of the old cluster has its data, recover \
          from that instead. Otherwise stop the old cluster for good, and run again with --lose-later-blocks"
     );
+    let (record, stays): (&dyn Record, _) = match &source.kept {
+        Kept::Archived(it) => (it, Some(&it.saved).filter(|it| args.as_archive || !it.is_backup())),
+        Kept::Earlier(_) if args.as_archive => {
+            bail!("a backup of 0.4.0 or earlier cannot be an archive")
+        }
+        Kept::Earlier(it) => (it, None),
+    };
     let mut settings = source.settings.take();
-    // The old cluster's files there have the names that the new one's would.
-    for archive in settings.iter_mut().flat_map(|it| it.upkeep.take_archives()) {
-        say(format_args!("upkeep.archive was {archive}: give the new nodes another"));
+    match settings.as_mut().map(|it| &mut it.upkeep) {
+        Some(upkeep) if stays.is_some() => {
+            read_from(upkeep, dir, args.choice.key.key_file.as_deref())?
+        }
+        // A separate copy of the ledger must not write to them unasked.
+        upkeep => upkeep.into_iter().flat_map(Upkeep::take_archives).for_each(|archive| {
+            say(format_args!("upkeep.archive was {archive}: give the new nodes another"))
+        }),
     }
-    args.cluster.create(Origin::Backup(&Restoration {
-        data: &data,
-        head,
-        verifies: !args.no_verify,
-        retirements: source.notes.take().map(|notes| notes.retirements),
-        settings,
-    }))?;
+    let (verifies, retirements) = (!args.no_verify, source.retirements.as_deref());
+    let restoration = Restoration { record, stays, head, verifies, retirements, settings };
+    args.cluster.create(Origin::Backup(&restoration))?;
     print(format_args!(
         "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
     ));
     Ok(())
 }
 
+/// Makes `from` one of the old cluster's archives, if it is not.
+fn read_from(upkeep: &mut Upkeep, from: &Location, key_file: Option<&Path>) -> Result<()> {
+    let (from, mut all) = (absolute(from)?, upkeep.shared_archives().to_vec());
+    if !all.iter().any(|it| absolute(it).is_ok_and(|it| it == from)) {
+        // Archives that have another key cannot be listed with it.
+        all.retain(|_| key_file.is_some() == upkeep.archive_key_file.is_some());
+        all.truncate(Archives::PER_NODE_MAX - 1);
+        all.insert(0, from);
+        // Alone, it is the only copy whatever the setting says.
+        (upkeep.archive_is_durable, upkeep.archive, upkeep.archive_key_file) =
+            (all.len() == 1, all, None);
+    }
+    let given = key_file.map(std::path::absolute).transpose()?;
+    upkeep.archive_key_file =
+        upkeep.archive_key_file.take().filter(|it| it.is_absolute()).or(given);
+    let places = Vec::from_iter(upkeep.archive.iter().map(Location::to_string)).join(", ");
+    let key = upkeep.archive_key_file.iter().map(|it| format!(", and the key in {}", it.display()));
+    say(format_args!(
+        "old blocks stay in upkeep.archive, so each new node needs {places}{}",
+        String::from_iter(key)
+    ));
+    Ok(())
+}
+
 /// What a new cluster takes from a backup.
 pub struct Restoration<'a> {
-    data: &'a Path,
+    record: &'a dyn Record,
+    stays: Option<&'a Saved>,
     head: u64,
     verifies: bool,
-    retirements: Option<Vec<u8>>,
+    retirements: Option<&'a [u8]>,
     pub settings: Option<NodeConfig>,
 }
 
@@ -81,22 +166,14 @@ impl Restoration<'_> {
         let data: Vec<_> = nodes.iter().map(NodeFolder::data).collect();
         // The copy reports its progress to the log.
         start_logging(&Logging::default());
-        let noted =
-            self.retirements.as_deref().map_or(Ok(None), forewarn_audit::inherit_retirements)?;
-        let access = forewarn_rejoin::restore(
-            self.data,
-            self.head,
-            &data,
-            members,
-            noted.as_slice(),
-            || {
-                if self.verifies {
-                    say(check::run(forewarn_audit::verify, nodes[0].dir())?);
-                }
-                Ok(())
-            },
-        )?;
+        let noted = self.retirements.map_or(Ok(None), forewarn_audit::inherit_retirements)?;
+        let Self { record, stays, head, verifies, .. } = *self;
+        let check =
+            &|| check::run(|progress| forewarn_audit::verify(nodes[0].dir(), progress)).map(say);
+        let restore =
+            Restore { record, stays, head, members, commands: noted.as_slice(), verifies, check };
+        let access = restore.into_folders(&data)?;
         nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
-        Ok(forewarn_ledger::read_genesis(self.data)?)
+        Ok(record.genesis().clone())
     }
 }

@@ -2,36 +2,29 @@
 //! not bring back what an operator has ended since.
 
 use anyhow::{Context, Result};
+use forewarn_audit::Record;
 use forewarn_block::Escrow;
 use forewarn_cluster::{Command, Order, Orderer};
-use forewarn_log::LogReader;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Moment, Payload};
+use forewarn_types::{Entry, Moment, Payload, Position};
 
-const READ_BYTES: usize = 16 << 20;
-
-/// The entries of `term` that follow `index` in place of those of `source`. They include its lists of
-/// nodes, so that each order meets the state that it met then. The operator's `added` commands come last.
+/// What follows `end` in place of the record's entries, and the last of their terms. It includes their lists
+/// of nodes, so that each order meets the state that it met then. The operator's `added` commands come last.
 pub fn carried_over(
-    source: &LogReader,
-    index: u64,
-    term: u64,
+    record: &dyn Record,
+    end: Position,
     added: &[Command],
-) -> Result<Vec<Entry>> {
+) -> Result<(Vec<Payload>, u64)> {
     // A list that opened the term would pass for a founding.
-    let (mut kept, mut next) = (vec![Payload::Blank], index + 1);
+    let (mut kept, mut last_term) = (vec![Payload::Blank], 0);
     // Each block that has yet to pass, with how many entries were kept before it.
     let mut held = Vec::<(u64, usize)>::new();
-    while next <= source.end().index {
-        let entries = match source.entries(next, READ_BYTES).or_else(|_| source.entries(next, 1)) {
-            Err(error) if error.needs_repair() => {
-                tracing::warn!("{error}. Any orders from there on are lost: see `forewarn orders`");
-                break;
-            }
-            entries => entries?,
-        };
-        next += entries.len() as u64;
-        for entry in entries {
+    let warn = |error: &_| {
+        tracing::warn!("{error}. Any orders from there on are lost: see `forewarn orders`")
+    };
+    for entries in record.entries_after(end.block).map_while(|it| it.inspect_err(warn).ok()) {
+        for entry in entries.into_iter().map(|it| it.entry).filter(|it| it.id.index > end.index) {
+            last_term = entry.id.term;
             let passed = Escrow::passed_by(&entry);
             held.retain(|(number, _)| Some(*number) > passed);
             let Entry { id, payload } = entry;
@@ -53,10 +46,14 @@ pub fn carried_over(
             }
         }
     }
-    let order = |command| Order { by: Orderer::Operator, at_ms: Moment::now().wall_ms, command };
-    kept.extend(added.iter().cloned().map(|it| Payload::Command(order(it).to_bytes())));
+    kept.extend(added.iter().cloned().map(ordered));
     let last = kept.iter().rposition(|it| matches!(it, Payload::Command(_)));
     kept.truncate(last.map_or(0, |last| last + 1));
-    let entry = |(index, payload)| Entry { id: LogId { term, index }, payload };
-    Ok((index + 1..).zip(kept).map(entry).collect())
+    Ok((kept, last_term))
+}
+
+pub fn ordered(command: Command) -> Payload {
+    Payload::Command(
+        Order { by: Orderer::Operator, at_ms: Moment::now().wall_ms, command }.to_bytes(),
+    )
 }

@@ -1,0 +1,167 @@
+//! What a run of `backup` asks of a node, its *donor*. A call has one question, and any number of gifts.
+//! So the asker may take as long as it likes between two calls, and the donor keeps nothing for it.
+
+use std::io;
+
+use bytes::Bytes;
+use forewarn_cluster::archives::Ancestor;
+use forewarn_types::tagged::{self, Raw};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Key, Position, Value, tagged_wire};
+
+use crate::archive::Kind;
+use crate::tail::{self, Piece};
+use crate::{Error, Logged, Mark, Result, Saved, Seal, Source, Stored, checkpoint, period};
+
+#[derive(minicbor::Encode, minicbor::Decode)]
+pub(crate) enum Question {
+    /// With a backup's marks, and whether no node leads.
+    #[n(0)]
+    Describe(#[n(0)] Vec<Mark>, #[n(1)] bool),
+    #[n(1)]
+    Hash(#[n(0)] u64),
+    /// Its objects, and then its seal.
+    #[n(2)]
+    Period(#[n(0)] u64),
+    /// The pieces from a position up to an entry.
+    #[n(3)]
+    Tail(#[n(0)] Position, #[n(1)] u64),
+    /// The parts of the genesis state, or else of a recent one, and then the rest of its checkpoint.
+    #[n(4)]
+    State(#[n(0)] bool),
+}
+
+#[derive(minicbor::Encode, minicbor::Decode)]
+pub(crate) enum Gift {
+    #[n(0)]
+    End,
+    #[n(1)]
+    Failure(#[n(0)] String),
+    /// With whether it has those marks.
+    #[n(2)]
+    Description(#[n(0)] Description, #[n(1)] bool),
+    #[n(3)]
+    Hash(#[n(0)] Raw<[u8; 32]>),
+    #[n(4)]
+    Object(#[n(0)] Kind, #[cbor(n(1), with = "tagged::bytes")] Bytes),
+    #[n(5)]
+    Seal(#[n(0)] Box<Seal>),
+    #[n(6)]
+    Piece(#[n(0)] Piece, #[cbor(n(1), with = "tagged::bytes")] Bytes),
+    #[n(7)]
+    Checkpoint(#[n(0)] Stored, #[n(1)] Box<Logged>),
+}
+
+tagged_wire!(Question, Gift);
+
+#[derive(Clone, Debug, Default, minicbor::Encode, minicbor::Decode)]
+pub struct Description {
+    /// The last entry that it knows to be committed, and that holds up no unchecked block.
+    #[n(0)]
+    pub last_index: u64,
+    /// How many periods it can give.
+    #[n(1)]
+    pub periods: u64,
+    #[n(2)]
+    pub has_genesis: bool,
+    #[n(3)]
+    pub ancestors: Vec<Ancestor>,
+}
+
+pub trait Donor {
+    fn source(&self) -> &dyn Source;
+
+    /// They have the periods that it has dropped.
+    fn archives(&self) -> Vec<Saved>;
+
+    fn describe(&self, is_leaderless: bool) -> io::Result<Description>;
+
+    /// `None` if it has no such block.
+    fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>>;
+
+    fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored>;
+}
+
+/// The donor's side of one call.
+pub fn give(
+    donor: &dyn Donor,
+    question: &Bytes,
+    mut send: impl FnMut(Bytes) -> io::Result<()>,
+) -> io::Result<()> {
+    let given = answer(donor, question, &mut |gift| Ok(send(gift.to_bytes())?));
+    send(given.map_or_else(|why| Gift::Failure(why.to_string()), |()| Gift::End).to_bytes())
+}
+
+fn answer(
+    donor: &dyn Donor,
+    question: &Bytes,
+    send: &mut dyn FnMut(Gift) -> Result<()>,
+) -> Result<()> {
+    let source = donor.source();
+    match Question::from_bytes(question)? {
+        Question::Describe(marks, is_leaderless) => {
+            let has = tail::has(source, &donor.archives(), &marks)?;
+            send(Gift::Description(donor.describe(is_leaderless)?, has))
+        }
+        Question::Hash(block) => donor.hash(block)?.map_or(Ok(()), |it| send(Gift::Hash(Raw(it)))),
+        Question::Period(period) => {
+            let mut seal =
+                period::make(source, period, |name, it| send(Gift::Object(name.kind, it)));
+            for saved in donor.archives().iter().filter(|it| period < it.periods()) {
+                seal = seal.or_else(|_| {
+                    let seal = saved.seal(period)?;
+                    for name in seal.objects() {
+                        send(Gift::Object(name.kind, saved.archive.read(&name)?))?;
+                    }
+                    Ok(seal)
+                });
+            }
+            send(Gift::Seal(seal?.into()))
+        }
+        Question::Tail(after, last) => tail::cut(source, after, last, 0)
+            .try_for_each(|it| it.and_then(|(piece, bytes)| send(Gift::Piece(piece, bytes)))),
+        Question::State(is_genesis) => {
+            let scan: crate::Scan =
+                &|take| if is_genesis { donor.scan_genesis(take) } else { source.scan(take) };
+            let stored = checkpoint::cut(scan, |it| send(Gift::Object(Kind::State, it)))?;
+            let logged = source.logged(stored.position)?;
+            send(Gift::Checkpoint(stored, logged.into()))
+        }
+    }
+}
+
+/// Gives a call's next message.
+pub type Replies<'a> = Box<dyn FnMut() -> io::Result<Bytes> + 'a>;
+
+/// The asker's side. It makes a call that begins with the given message.
+#[derive(Clone, Copy)]
+pub struct Line<'a>(pub &'a dyn Fn(Bytes) -> io::Result<Replies<'a>>);
+
+impl Line<'_> {
+    pub fn hash(self, block: u64) -> Result<Option<[u8; 32]>> {
+        Ok(match self.ask(&Question::Hash(block), |_| Ok(()))? {
+            Some(Gift::Hash(hash)) => Some(hash.0),
+            _ => None,
+        })
+    }
+
+    /// Shows `take` every gift, and returns the last.
+    pub(crate) fn ask(
+        self,
+        question: &Question,
+        mut take: impl FnMut(&Gift) -> Result<()>,
+    ) -> Result<Option<Gift>> {
+        let (mut next, mut last) = (self.0(question.to_bytes()).map_err(failed)?, None);
+        loop {
+            match Gift::from_bytes(&next().map_err(failed)?).map_err(failed)? {
+                Gift::End => return Ok(last),
+                Gift::Failure(why) => return Err(failed(why)),
+                gift => take(last.insert(gift))?,
+            }
+        }
+    }
+}
+
+pub(crate) fn failed(why: impl ToString) -> Error {
+    Error::Donor(why.to_string())
+}

@@ -1,0 +1,143 @@
+//! One attempt to bring a backup up to date, from one node.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use anyhow::{Result, ensure};
+use forewarn_admin::{BackupNotes, Request};
+use forewarn_archive::backup::{Line, Replies, Run, Update};
+use forewarn_archive::{Error, Notes};
+use forewarn_audit::Archived;
+use forewarn_config::Host;
+use forewarn_rejoin::Pace;
+use forewarn_types::alarm::Code;
+use forewarn_types::tagged::Raw;
+use forewarn_types::{Moment, certificate_stamp};
+use indicatif::HumanBytes;
+
+use super::{Backup, Cluster};
+use crate::check;
+use crate::process::say;
+use crate::progress::ProgressLine;
+
+/// For a donor to save its store, and then make one object at its lowest priority.
+const DONOR_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Backup<'_> {
+    /// Returns the backup's last block, which is no earlier than the leader's `head`.
+    pub(super) fn attempt(
+        &mut self,
+        donor: &Host,
+        head: Option<(u64, B256)>,
+        doubts: bool,
+    ) -> Result<u64> {
+        let cluster = &self.cluster;
+        let (pace, shown) =
+            (RefCell::new(Pace::new(self.args.rate.as_u64())), RefCell::new(ProgressLine::new()));
+        let copied = Cell::new(0);
+        let count = |bytes: usize| {
+            copied.set(copied.get() + bytes as u64);
+            shown.borrow_mut().show(&format!("copying: {}", HumanBytes(copied.get())));
+            pace.borrow_mut().pay(bytes as u64);
+        };
+        let call = |question| {
+            let (_, mut call) =
+                cluster.call::<()>(donor, &Request::Backup).map_err(io::Error::other)?;
+            call.set_timeout(DONOR_TIMEOUT).and_then(|()| call.send(&[question]))?;
+            let count = &count;
+            Ok(Box::new(move || call.receive().inspect(|it| count(it.len()))) as Replies)
+        };
+        let line = Line(&call);
+        if let Some((number, hash)) = head {
+            ensure!(
+                line.hash(number)? == Some(hash.0),
+                "it and the leader differ at block {number}"
+            );
+        }
+        let mut wrong_block = cluster.ask_notes(donor)?.wrong_block;
+        if let Some(earlier) = &self.earlier {
+            for &(number, hash) in &earlier.tips {
+                ensure!(line.hash(number)? == Some(hash.0), Error::GoneBack(number));
+            }
+            wrong_block = earlier.note_halt(wrong_block)?;
+        }
+        let run = Run {
+            objects: &self.objects,
+            cluster: &certificate_stamp(cluster.authority.certificate().as_bytes()),
+            fresh: Raw(rand::random()),
+            donor: line,
+            is_leaderless: head.is_none(),
+            scrub_bytes: self.scrub_bytes,
+            doubts,
+        };
+        let mut update = run.begin(wrong_block)?;
+        let fetched = update.copy();
+        drop(shown.replace(ProgressLine::new()));
+        let (notes, is_checked) =
+            match fetched.map_err(Into::into).and_then(|()| self.judge(&update, donor, head)) {
+                Ok(judged) => judged,
+                Err(error) => return update.abandon().or(Ok(())).and(Err(error)),
+            };
+        let end = update.keep(notes, is_checked)?.end().block;
+        let is_replaced =
+            |it: &mut super::earlier::Outdated| is_checked && it.tips.iter().all(|it| it.0 <= end);
+        self.earlier.take_if(is_replaced).map_or(Ok(()), |it| it.delete()).map(|()| end)
+    }
+
+    /// Checks what is new, unless it may not. Returns the notes to keep, and whether it did.
+    fn judge(
+        &self,
+        update: &Update,
+        donor: &Host,
+        head: Option<(u64, B256)>,
+    ) -> Result<(Notes, bool)> {
+        let (cluster, saved, (block, checkpoints)) =
+            (&self.cluster, update.saved(), update.unchecked());
+        let short = format!("it gave only the blocks up to {}", saved.end().block);
+        ensure!(head.is_none_or(|it| it.0 <= saved.end().block), Error::Donor(short));
+        // Only a leader's word shows that a halt is over.
+        let old_halt = saved.notes().wrong_block.filter(|_| head.is_none());
+        // A halted cluster's newest state may not match its root. `restore` checks what it takes.
+        let checks =
+            !self.args.no_verify && cluster.ask_notes(donor)?.wrong_block.or(old_halt).is_none();
+        let check =
+            |progress: &_| Archived::new(saved.clone())?.check_new(block, &checkpoints, progress);
+        let checked = checks.then(|| check::run(check));
+        // A block may be found wrong long after it was made, so this is asked as late as can be.
+        let BackupNotes { settings, retirements, wrong_block } = cluster.ask_notes(donor)?;
+        let wrong_block = wrong_block.or(old_halt);
+        match (wrong_block, checked.transpose()) {
+            (Some(wrong), _) => {
+                say(format_args!("block {wrong} is wrong, so restore it with --to-block"))
+            }
+            (None, report) => report?.into_iter().filter(|_| self.is_first).for_each(say),
+        }
+        let (version, at_ms) = (self.raise_version()?, Moment::now().wall_ms);
+        Ok((
+            Notes { settings, retirements, wrong_block, version, at_ms },
+            checks && wrong_block.is_none(),
+        ))
+    }
+}
+
+impl Cluster {
+    /// The donor's notes, with a halt that any node knows of.
+    fn ask_notes(&self, donor: &Host) -> Result<BackupNotes> {
+        let notes = self.ask::<BackupNotes>(donor, &Request::BackupNotes);
+        let mut notes = notes.map_err(|why| Error::Donor(why.to_string()))?;
+        let survey = self.survey();
+        // One that is cut off may not know that its halt is over.
+        let alarmed = survey
+            .reports()
+            .filter(|(_, it)| it.alarms.get(Code::Halted).is_some() && !it.leaderless);
+        let known = alarmed.filter_map(|(host, _)| self.wrong_block(host));
+        notes.wrong_block = known.chain(notes.wrong_block).min();
+        Ok(notes)
+    }
+
+    pub(super) fn wrong_block(&self, host: &Host) -> Option<u64> {
+        self.ask::<BackupNotes>(host, &Request::BackupNotes).ok()?.wrong_block
+    }
+}

@@ -1,0 +1,88 @@
+//! This node as a backup's donor. The asker sets the pace, and reads queue behind the node's own work.
+
+use std::io::{self, Error};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use forewarn_archive::backup::{Description, Donor, give};
+use forewarn_archive::{Result, Saved, Source, Stored};
+use forewarn_ledger::Folders;
+use forewarn_peers::Connection;
+use forewarn_store::Scratch;
+use forewarn_types::{Key, Niceness, Value};
+
+use super::Archiver;
+
+/// For the asker to take one object, at its rate and onto its volume.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+struct Giver<'a> {
+    archiver: &'a Archiver,
+    data: PathBuf,
+}
+
+impl Archiver {
+    pub fn serve_backup(&self, data: PathBuf, call: &mut Connection) -> io::Result<()> {
+        Niceness::LargeMerge.set();
+        let question = call.receive()?;
+        call.set_timeout(PATIENCE)?;
+        give(&Giver { archiver: self, data }, &question, |gift| call.send(&[gift]))
+    }
+}
+
+impl Donor for Giver<'_> {
+    fn source(&self) -> &dyn Source {
+        &self.archiver.own
+    }
+
+    fn archives(&self) -> Vec<Saved> {
+        let (state, reached) = (self.archiver.own.ledger.cluster(), self.archiver.reached.lock());
+        let held = |(it, _): &(forewarn_archive::Archive, _)| {
+            Some(Saved::periods_of(it, state.archives().get(&it.id())?.tip))
+        };
+        reached.iter().flatten().filter_map(held).collect()
+    }
+
+    fn describe(&self, is_leaderless: bool) -> io::Result<Description> {
+        let (ledger, log) = (&self.archiver.own.ledger, &self.archiver.own.log);
+        let archived = self.archives().iter().map(Saved::periods).max().unwrap_or(0);
+        let (periods, applied) = (archived.max(ledger.index().periods()), ledger.position().index);
+        // A node that is still starting has applied less than it knows to be committed. But if others
+        // lead without it, a forced start may have given that up.
+        let released = is_leaderless.then(|| forewarn_recovery::last_released(log, applied));
+        Ok(Description {
+            last_index: released.transpose().map_err(Error::other)?.unwrap_or(0).max(applied),
+            periods,
+            has_genesis: forewarn_audit::is_genesis_state(&Folders::new(&self.data).genesis),
+            ancestors: ledger.cluster().archives().ancestors().into(),
+        })
+    }
+
+    fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>> {
+        let (own, Some(before)) = (&self.archiver.own, block.checked_sub(1)) else {
+            return Ok(Some(self.archiver.own.ledger.genesis().block().hash.0));
+        };
+        let archived = |saved: &Saved| {
+            let mut entries = saved.entries_after(before).map_while(Result::ok).flatten();
+            match entries.find(|it| it.block().is_some())?.entry.payload {
+                forewarn_types::Payload::Block { bytes, .. } => Some(bytes),
+                _ => None,
+            }
+        };
+        let bytes = match own.log.block(block) {
+            Err(forewarn_log::Error::NoBlock(_)) => return Ok(None),
+            read => read.or_else(|why| {
+                self.archives().iter().find_map(archived).ok_or(Error::other(why))
+            })?,
+        };
+        Ok(Some(own.ledger.decode(block, &bytes).map_err(Error::other)?.hash.0))
+    }
+
+    fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        let links = self.data.join(format!("offers/genesis-{:08x}", rand::random::<u32>()));
+        let copy =
+            Scratch::small(&Folders::new(&self.data).genesis, links, &self.archiver.own.disk);
+        let scanned = copy.and_then(|it| it.store.snapshot()?.try_for_each(take));
+        scanned.map_err(Error::other)?.map(|()| Stored::default())
+    }
+}

@@ -1,0 +1,197 @@
+//! A new cluster's data, from a backup or an archive. That is only read, and no further than is needed.
+
+mod orders;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use forewarn_archive::{Recorded, Saved};
+use forewarn_audit::{Progress, Record, Start};
+use forewarn_block::Escrow;
+use forewarn_cluster::{Access, ClusterState, Command};
+use forewarn_config::Upkeep;
+use forewarn_consensus::LogShape;
+use forewarn_disk::Disk;
+use forewarn_ledger::{Folders, Ledger};
+use forewarn_log::{Log, LogReader, LogWriter};
+use forewarn_store::Checkpoint;
+use forewarn_types::wire::{Reader, Wire};
+use forewarn_types::{Entry, LogId, Members, Payload, Position, tagged};
+
+use crate::{Report, folder};
+
+/// Of the log at a time.
+const READ_BYTES: usize = 16 << 20;
+/// A start reads this many before its store's at most.
+const BLOCKS_BEFORE: u64 = 512;
+
+pub struct Restore<'a> {
+    pub record: &'a dyn Record,
+    /// The same, if the new cluster is to read its old blocks from there.
+    pub stays: Option<&'a Saved>,
+    /// The block that the new cluster goes on from.
+    pub head: u64,
+    pub members: &'a Members,
+    /// The operator's, which hold from the start.
+    pub commands: &'a [Command],
+    /// Without it, only a state that is not the first choice is checked.
+    pub verifies: bool,
+    /// Of the first node's folder.
+    pub check: &'a dyn Fn() -> Result<()>,
+}
+
+impl Restore<'_> {
+    /// Makes each of `targets` a node's `data/`. They share what never changes by hard links. Returns who
+    /// may use the new cluster.
+    pub fn into_folders(self, targets: &[PathBuf]) -> Result<Access> {
+        let (first, others) = targets.split_first().context("a cluster needs nodes")?;
+        let (to, mut made) = (Folders::new(first), Err(anyhow!("the backup has no sound state")));
+        for (nth, start) in self.record.starts(self.head, 0).into_iter().enumerate() {
+            let Err(error) = &made else { break };
+            if nth > 0 {
+                tracing::warn!("{error:#}; making the state again from block {}", start.block);
+            }
+            folder::remove_all(&Disk::plain(), first)?;
+            let (writer, log) = self.copy_log(&to.log, start)?;
+            let found = self.found(first, start, writer, &log);
+            let checked = found.and_then(|it| {
+                if self.verifies || nth > 0 { (self.check)().map(|()| it) } else { Ok(it) }
+            });
+            made = if nth == 0 { checked } else { checked.or(made) };
+        }
+        let access = made?;
+        others.iter().try_for_each(|other| share(&to, &Folders::new(other))).map(|()| access)
+    }
+
+    /// Where the new log begins: at the start of a period, so that the nodes hold the last one whole.
+    fn base(&self, start: Start) -> Result<(Position, LogShape)> {
+        let Some(saved) = self.stays else { return Ok(Default::default()) };
+        let last = saved.periods_through(self.head)?.saturating_sub(1);
+        let base = saved.start_of(
+            saved.periods_through(start.block.saturating_sub(BLOCKS_BEFORE))?.min(last),
+        )?;
+        let later = saved.checkpoints().iter().filter(|it| it.block > base.block);
+        let opened =
+            later.flat_map(|id| forewarn_archive::Checkpoint::open(saved.archive(), *id)).next();
+        let Some(checkpoint) = opened else { return Ok(Default::default()) };
+        let mut shape: LogShape = tagged::read(&mut Reader::new(&checkpoint.logged.shape))?;
+        shape.truncate_after(base.index);
+        Ok((base, shape))
+    }
+
+    /// Makes a log of the entries before block `head + 1`.
+    fn copy_log(&self, to: &Path, start: Start) -> Result<(LogWriter, LogReader)> {
+        let (disk, (base, shape), head) = (Disk::cached()?, self.base(start)?, self.head);
+        match base.index {
+            0 => Log::create_empty(to)?,
+            _ => Log::create_after(to, &disk, shape, base.block)?,
+        }
+        let (mut writer, log) = Log::open(to, disk)?;
+        writer.set_segment_bytes(Upkeep::default().segment.as_u64());
+        let (mut report, mut reached) =
+            (Report::new("copying the log", "blocks", head), base.block);
+        for entries in self.record.entries_after(base.block) {
+            let entries = match entries {
+                Err(_) if reached == head && log.end().index > 0 => break,
+                entries => entries.map_err(|error| anyhow!(
+                    "{error}. The backup can be restored only up to block {reached}. With --to-block {reached} \
+                     the rest is left out"
+                ))?,
+            };
+            let wanted = entries.iter().take_while(|it| it.block() <= Some(head));
+            reached = wanted.clone().filter_map(Recorded::block).last().unwrap_or(reached);
+            let wanted = Vec::from_iter(wanted.map(|it| it.entry.clone()));
+            writer.append(&wanted)?;
+            report.show(reached);
+            if wanted.len() < entries.len() {
+                break;
+            }
+        }
+        ensure!(reached == head, "the backup's log ends before block {head}");
+        Ok((writer, log))
+    }
+
+    /// Makes the state, and ends the log with the entry that names the new members.
+    fn found(
+        &self,
+        data: &Path,
+        start: Start,
+        mut writer: LogWriter,
+        log: &LogReader,
+    ) -> Result<Access> {
+        let (record, to, progress) = (self.record, Folders::new(data), &Progress::default());
+        tracing::info!("reading the state at block {}", start.block);
+        record.copy_start(start, &to.store, progress)?;
+        let has_genesis = log.base().index == 0 && record.states().first() == Some(&0);
+        let warn =
+            |error: &_| tracing::warn!("{error}; the new nodes do without the genesis state");
+        if !has_genesis || record.copy_state(0, &to.genesis, progress).inspect_err(warn).is_err() {
+            folder::remove_all(&Disk::plain(), &to.genesis)?;
+            fs::create_dir(&to.genesis)?;
+            Checkpoint::hollow(&to.genesis)?;
+        }
+        fs::write(to.genesis_record(), record.genesis().to_bytes())?;
+
+        let (mut payloads, last_term) = orders::carried_over(record, log.end(), self.commands)?;
+        let term = last_term.max(log.shape().last().term) + 1;
+        let entries = |term, payloads: &mut Vec<Payload>| {
+            let entry = |(index, payload)| Entry { id: LogId { term, index }, payload };
+            Vec::from_iter((log.end().index + 1..).zip(payloads.drain(..)).map(entry))
+        };
+        writer.append(&entries(term, &mut payloads))?;
+        // Up to the new members' entry, so that a check of the store covers every block.
+        let state = apply_log(data, log)?;
+        if let Some(saved) = self.stays {
+            let bequest = Command::Bequeath(saved.inheritance(self.head, state.archives())?);
+            writer.append(&entries(term, &mut vec![orders::ordered(bequest)]))?;
+            apply_log(data, log)?;
+        }
+        let term = term.max(log.shape().last().term + 1);
+        writer.set_term(term)?;
+        writer.append(&entries(term, &mut vec![Payload::Members(self.members.clone())]))?;
+        Ok(state.access().clone())
+    }
+}
+
+/// Brings the store in `data` up to the log's end.
+fn apply_log(data: &Path, log: &LogReader) -> Result<ClusterState> {
+    let last = log.end().index;
+    let ledger = Ledger::open_to_apply(data, log.clone())?;
+    let mut report = Report::new("applying", "blocks", log.end().block);
+    let (mut escrow, mut read) = (Escrow::default(), ledger.position().index);
+    while read < last {
+        let mut released = Vec::new();
+        for entry in log.entries(read + 1, READ_BYTES)?.into_iter().take((last - read) as usize) {
+            read = entry.id.index;
+            escrow.push(entry, &mut released);
+        }
+        // A backup has only blocks that have passed, though it may end before the entry that says so.
+        for entry in released.iter().chain(escrow.held().filter(|_| read == last)) {
+            ledger.apply(entry, None)?;
+        }
+        report.show(ledger.head_number());
+    }
+    ledger.store().flush()?;
+    Ok(ClusterState::clone(&ledger.cluster()))
+}
+
+fn share(from: &Folders, to: &Folders) -> Result<()> {
+    Checkpoint::link(&from.genesis, &to.genesis)?;
+    copy(&from.genesis_record(), &to.genesis, false)?;
+    Checkpoint::link(&from.store, &to.store)?;
+    fs::create_dir_all(&to.log)?;
+    let paths = fs::read_dir(&from.log)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
+    let is_segment = |path: &&PathBuf| path.extension().is_some_and(|extension| extension == "log");
+    let open_segment = paths.iter().filter(is_segment).max();
+    paths.iter().try_for_each(|it| copy(it, &to.log, is_segment(&it) && Some(it) != open_segment))
+}
+
+fn copy(file: &Path, dir: &Path, may_link: bool) -> Result<()> {
+    let to = dir.join(file.file_name().unwrap_or_default());
+    if !may_link || fs::hard_link(file, &to).is_err() {
+        fs::copy(file, &to)
+            .with_context(|| format!("cannot copy {} to {}", file.display(), dir.display()))?;
+    }
+    Ok(())
+}
