@@ -46,6 +46,30 @@ A majority that restarted within 10 s gave a transaction again, as the [independ
 It costs one write of 32 bytes to a tmpfs for each fill that a node notes, under the table's lock, and up to 14 MiB. That CPU was not measured. Fills with random limits are kept too, so they no longer match after a restart.
 A balancer's name for the request is not kept, so its second try counts as an equal fill at a node that has restarted since the first.
 
-What is left needs a majority of the *machines* to reboot and serve within 10 s, or nodes with no `$RUNTIME_DIRECTORY`. Refusing claims for 10 s after a boot would end the former, but would fail payments on machines that boot quickly.
-
 **Test:** `a_cluster_that_was_killed_fills_in_new_transactions_at_once_and_no_recent_one_again`, on five real nodes, fails without the file.
+
+## A node that has forgotten waits
+
+A second tester killed five nodes just after a fill with fixed terms, and timed how soon the cluster gave it again:
+
+| The runtime folder | Before | Now |
+|---|---|---|
+| Kept | 10.0 s | 10.0 s |
+| Emptied, as by a reboot | 1.4 s | 10.2 s |
+| Full | 1.2 s | 10.2 s |
+| Its files overwritten with random bytes | 1.0 s | 10.3 s |
+
+The ring now begins with the time since which it is complete, and a failed write empties it. The node answers no claim until that time is 10 s ago, unless it is before the first block.
+So a new cluster does not wait. With no runtime folder the ring is a `memfd`, which outlasts `forewarn restart`.
+
+Random limits no longer match by chance. The lowest 8,192 numbers are always claimed, and the rest belong to one node each, in a fixed stride of 32. A node uses the claimed ones while it may have forgotten its own,
+and for 10 s after it takes a residue that is not its id, which a removed member may have had.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Take private numbers from the clock | No wait, but a clock that is set back repeats them |
+| Wait only while the machine's uptime is under 10 s | A container loses its runtime folder with no reboot |
+| A ring in the node's folder | An old copy would pass for complete, and a frozen volume would stall the API |
+| A ring in `/dev/shm` | Nothing would ever delete it |
+
+**Cost.** After a majority or the leader has rebooted, viem's payments can wait or fail with `not filled in` until 10 s after those nodes started. Signed bytes, and other libraries, do not wait.

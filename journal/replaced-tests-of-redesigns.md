@@ -92,3 +92,5 @@ It fits the promise as that now stands, and changes no seed, limit or judge. **I
 
 - It also leaves out two cases that are still promised. An absent member that then loses its own disk is one fault, and counts as two. And one that was cut off from only some nodes counts as absent, though it kept up.
 - `bring_old_disks` drew a blackout without the wait. It now waits, also when it goes on to draw a plain roll-back.
+
+That wait has since been deleted. The node now reports its own absence, and the injector is 0.4.0's again.

@@ -6,7 +6,7 @@ and ran the reproductions of earlier bugs, which are kept outside the project.
 ## Reproductions that no longer run as they are
 
 On f8d0a2be, 130 of 135 exit 0 and five cannot tell. Five of the 130 prove nothing, since the new handshake turns them away before their keys are judged. Each of those ten was adapted as little as possible, and then exited 0.
-So did those that later changes stopped. The ten controls of the bugs that were open in 0.4.0 exit 0. The other controls were not run.
+So did those that later changes stopped. The ten controls of the bugs that were open in 0.4.0 exit 0. [The other controls](#the-controls) were run later.
 
 | Script | Why it does not run | The adapted run | The project's own test |
 |---|---|---|---|
@@ -74,8 +74,8 @@ All four are still known issues. The tests of being unsure of a halt, and of the
 | [L21](bugs/L21-failed-sync-is-believed.md): another program is told first | No. It was reproduced, and is fixed |
 | [L23](bugs/L23-halt-is-forgotten.md): the file is deleted on every node | Yes, unless the audit finds the block again |
 | [W2](bugs/W2-ten-receipts-for-one-payment.md): viem asks for no fill, or reaches no node | Yes. The node gets only the same bytes twice |
-| W2: a majority restarts between two fills | **No.** A node could refuse claims for its first 10 s, at the price of such payments after each cold start. The first payment must also stay unsent through that start. Claims have since been made to outlast a restart |
-| W2: random limits match after a restart | No. Claiming every fill would end it, and [was judged too costly](claimed-fills.md) |
+| W2: a majority restarts between two fills | **No.** A node could refuse claims for its first 10 s, at the price of such payments after each cold start. The first payment must also stay unsent through that start. Claims have since been made to outlast a restart, and a node that has lost them waits |
+| W2: random limits match after a restart | No. Claiming every fill would end it, and was judged too costly. It has since been [fixed another way](claimed-fills.md#a-node-that-has-forgotten-waits) |
 | [W13](bugs/W13-halted-node-serves-a-wrong-balance.md): what was served before the halt | No, and a block is now checked before it is served |
 | [W14](bugs/W14-listener-from-a-past-block.md): viem's filter ends within a block | Yes: viem's next filter names the block after. It reports the end |
 | [W16](bugs/W16-estimate-steps-over-the-limits-that-work.md): a contract refuses much gas | Short of trying every limit, yes |

@@ -20,11 +20,21 @@ Status: partly fixed
 | Go by the member's log, which is synced | A node that is copying moves its log, and witnesses nothing |
 | A longer silence | It widens the loss, and two faults in a row pass any limit |
 
-**What is left.** A member that was paused or cut off for over 5 s reports `follower` before it has caught up. If the power fails in that moment, it really has been away, and the disks are those of L18. The start waits, and loses nothing.
-Reporting `recovering` until it has caught up would show that, but would also end the reads of named blocks that a cut-off node gives.
+**A member reported `follower` too soon.** After a pause or a cut of over 5 s it really has been away, and the disks are those of L18. The fault run drew this three times with seed 1, and its injector was first taught to count
+such a member as a fault. That narrowed the promise. Now the node reports `recovering`, and the injector is 0.4.0's again.
 
-**The fault run drew this** three times with seed 1, on a busy machine: a node was cut off for 4.2 s and then muted for 2 s, and never followed a leader in between. A blackout then lost two other disks of five.
-That is three faults by the new rule, where the injector counted two, since it took any answer but `recovering` for a return. Before a blackout it now also counts a member that has had no new block through faults of over 4 s.
-Seeds, limits, the judge and the other kinds of fault are unchanged, and a blackout may still come while a member lags after a shorter fault. **This is narrower than in 0.4.0,** which started by itself in that case. The wait is deliberate, and `snapshots.rs` tests that it loses nothing.
+Each answer to a clock question says whether the answerer's record names the asker as silent. One that does not is a lease of 4 s, counted from the question, so a node knows of its absence as it wakes.
+While a lease has lapsed, a node that has lost the majority or is 1.5 s behind is away. It is back once every lease holds, or it has synced an entry later than any that the members had on its return.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Stop serving meanwhile, or fail `/health` | A cut-off node's reads of named blocks are right, and a balancer would close its WebSockets 6 s sooner |
+| Away whenever a lease has lapsed | One dead member would make all the others `recovering` |
+| Away whenever there has been no leader for 4 s | Members that hear each other through a long election are not away |
+| Back only with a new entry | A halted cluster has none |
+
+**What is left.** A member that a majority hears, and one node does not, still reports `follower` while nothing commits. After 2.5 s of that, this node's record counts it as away.
+The member cannot tell that cut from the other node's death. The cut is itself a fault, so this matters only between its end and the link's return.
 
 **Tests.** `members_that_have_only_just_returned_do_not_count_as_away` in `crates/cli/tests/recovery/snapshots.rs`, which fails without the fix, and `a_silent_member_is_noted_with_an_entry_from_within_its_silence`.
+`members_that_report_follower_after_a_long_pause_do_not_count_as_away` fails without the leases.

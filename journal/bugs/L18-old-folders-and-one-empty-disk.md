@@ -125,3 +125,13 @@ The copy in memory stays, for a machine with one volume. A cache folder suits it
 
 **Tests.** `snapshots_of_every_volume_wait_beside_the_systems_disks_until_one_forced_start` fails without the copy. Two tests in `record/tests.rs` cut the power at each write after a forced start, and spoil the copy.
 `snapshots_wait_if_one_of_their_machines_has_stayed_up` timed out once on a busy machine. With a pause of a second after its payments, the cluster rightly waits, but with an alarm that the test did not know: node 0's copy then shows node 1 to be old too. It now accepts that alarm.
+
+## A hung system disk stopped the record
+
+A second tester put `$CACHE_DIRECTORY` on a FUSE volume, and stopped its server. One thread wrote the copy and then the node's own record, so both stood still while the nodes gave receipts.
+Every `data/` was then put back, and the cluster started without **20 of 20 receipts**. With no hang it waited. So the copy had opened a loss that the record alone had closed.
+
+The copy now has its own thread. Only a node that has given up what it remembered still syncs the copy first, once. Dropping that order too was tried, and the test of power cuts after a forced start caught it.
+`old_disks_wait_although_the_systems_disks_had_hung` fails without the fix. A system disk that hangs on reads still holds up a start, as it would the reading of the program.
+
+That tester read the proof of what remains, and found no gap: with the system's disks gone back too, and a reboot, no byte on any machine differs from a tolerated power cut's.

@@ -20,3 +20,6 @@ On a WebSocket it never does, since a proxy resets a tunnel only when its client
 now sends each proxy's header in turn, and another shows that without one nothing is repeated.
 
 **Cost.** Filters may end behind a proxy that adds no header and closes by reset. Each request's headers are searched for five more names.
+
+**The rest, as two executions.** In both, the node writes a reply, the proxy reads and acknowledges all of it, and the next poll comes with only the filter's id. In one the client read the reply, and in the other it had aborted.
+The node has the same bytes at the same times. Giving the changes again repeats them in the first, and ending the filter ends every filter behind a proxy. Only a cursor in the request could differ, and `eth_getFilterChanges` has none.

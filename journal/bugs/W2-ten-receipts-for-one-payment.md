@@ -58,4 +58,15 @@ Now [a fill is claimed from the cluster](../claimed-fills.md), an equal one wait
 `faults.test.mjs` has viem beside a recovering node, and while the leader dies. The old expected failure waited for two sends, so it would have hung; its barrier now also opens when a payment fails.
 
 **What is left** is in [the manual](../../docs/api.md#equal-payments). If viem asks for no fill, or reaches no node with it, the node does get only the same bytes twice, and the table above holds.
-Claims [outlast a restart](../claimed-fills.md#claims-outlast-a-restart), so the rest is a majority of machines that reboot within 10 s, and a small chance after one's reboot.
+Claims [outlast a restart](../claimed-fills.md#claims-outlast-a-restart), and [a node that has lost them waits](../claimed-fills.md#a-node-that-has-forgotten-waits).
+
+The other rest is a payment that copies the gas and fees which were filled in for an equal one. No node can tell these apart:
+
+| The node gets | One payment | Two payments |
+|---|---|---|
+| A fill with no gas | viem's `estimateGas` | The first is prepared |
+| A fill with that gas | It is prepared | The second is prepared |
+| The signed bytes | It is sent | The first is sent |
+| The same bytes | A proxy sends it again | The second is sent |
+
+Refusing the second fill [was tried](P-estimate-uses-up-its-payment.md), and failed payments that estimate first. For the last row, the table above holds.
