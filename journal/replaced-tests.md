@@ -89,3 +89,14 @@ Three faults were found: [viem's estimate used up its payment](bugs/P-estimate-u
   grown and shrunk, or of four or nine nodes. It had an archive, mounted volumes, an empty disk, or a node that was behind or still copying. It was also upgraded one node at a time by mistake, and had its first folders copied over it again.
 - **Volumes at `data/` and `data/log/`**, under load: a majority unmounted and mounted twelve times. Then a new volume, an empty one mounted over a running node, and the old one back.
 - **A halt:** about 170 calls on each of five nodes, by number, tag and hash. None showed the wrong block, also on a node that was down when the halt began.
+
+## The controls
+
+On 6726f4ed, 111 of the 118 controls exit 0, none exits 1, and seven cannot tell. In each of those the script or its set-up is at fault, and it exits 0 once that is mended.
+
+| Control | Why it cannot tell | Mended by |
+|---|---|---|
+| The three that need a halt | A wrong block is withdrawn | As above |
+| `more-damage-hides-a-lost-last-write`, `shaped-payment-keeps-node-down` | They expect one entry for a block | [Allowing for its pass](replaced-tests-of-redesigns.md) |
+| `sums-of-given-up-blocks-pay-twice` | No block commits in the moment between its two kills | Freezing the first two nodes beforehand. With its trigger it then gives up 28 blocks, and exits 0 too |
+| `web3py-send-fails-though-paid` | It was given no Python with web3.py | Giving it one |

@@ -28,10 +28,12 @@ While a lease has lapsed, a node that has lost the majority or is 1.5 s behind i
 
 | Rejected by reasoning | Why |
 |---|---|
-| Stop serving meanwhile, or fail `/health` | A cut-off node's reads of named blocks are right, and a balancer would close its WebSockets 6 s sooner |
+| Stop serving meanwhile | A cut-off node's reads of named blocks are right, and a balancer would close its WebSockets 6 s sooner |
 | Away whenever a lease has lapsed | One dead member would make all the others `recovering` |
 | Away whenever there has been no leader for 4 s | Members that hear each other through a long election are not away |
 | Back only with a new entry | A halted cluster has none |
+
+The first version left `/health` at 200 for such a node. The recorder caught that nine times in one run, since a node that reports `recovering` must fail it.
 
 **What is left.** A member that a majority hears, and one node does not, still reports `follower` while nothing commits. After 2.5 s of that, this node's record counts it as away.
 The member cannot tell that cut from the other node's death. The cut is itself a fault, so this matters only between its end and the link's return.

@@ -64,6 +64,7 @@ pub struct Script {
     pub leaderless: bool,
     pub unlinked: bool,
     pub recovering: bool,
+    pub away: bool,
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     pub removed: Vec<NodeId>,
@@ -208,7 +209,7 @@ impl Backend for Member {
         let alarms = Board::default().update(7, script.alarms.clone(), Audience::Client);
         Status {
             role: match () {
-                _ if script.recovering => Role::Recovering,
+                _ if script.recovering || script.away => Role::Recovering,
                 _ if !script.leaderless && script.term == self.id => Role::Leader,
                 _ => Role::Follower,
             },
@@ -217,6 +218,7 @@ impl Backend for Member {
             id: self.id,
             leader: (!script.leaderless).then_some(script.term),
             lag: script.lag,
+            is_away: script.away,
             alarm: alarms.text(|_| true),
             alarms,
             is_unlinked: script.unlinked,

@@ -133,6 +133,7 @@ async fn health_names_what_is_wrong() {
         (Script { leaderless: true, ..Script::default() }, "no leader is known"),
         (Script { unlinked: true, ..Script::default() }, "no link to the leader"),
         (Script { recovering: true, ..Script::default() }, "recovering"),
+        (Script { away: true, ..Script::default() }, "recovering"),
         (
             Script { alarms: vec![alarm!(ReplicaDamaged, "damaged")], ..Script::default() },
             "alarm: damaged",
