@@ -220,7 +220,7 @@ impl Core {
         };
         // Voting only by raising the term gives one vote a term without storing for whom.
         if entitled && term > self.term && last >= self.last_to_vote_by() {
-            if last > self.log.founding() {
+            if self.log.is_past_set_up(last) {
                 self.mark_if_unused();
             }
             self.join_election(term);
@@ -229,7 +229,7 @@ impl Core {
         if term == self.term && self.following.voted_for == Some((from, candidate)) {
             // A muster needs every member, and so cannot wait for a disk that is slow or full. A
             // first start does: once it has begun, a disk without the term counts as an old one.
-            if self.is_term_durable() || muster.is_some() && last > self.log.founding() {
+            if self.is_term_durable() || muster.is_some() && self.log.is_past_set_up(last) {
                 self.send_vote();
             }
         } else if entitled {

@@ -158,7 +158,7 @@ impl Core {
         let trusted = those(&|answer| answer.trusted).len();
         if !forced {
             // A first start finds every disk unused.
-            let has_run = present().any(|(_, answer)| answer.last > self.log.founding());
+            let has_run = present().any(|(_, answer)| self.log.is_past_set_up(answer.last));
             // A moved cluster begins a term, so a copy that remembers that term is not from the move.
             let copies = present().map(|(_, it)| it).filter(|it| it.origin == Origin::Copy);
             let copied_in = copies.map(|it| it.remembered.term).max();

@@ -111,9 +111,15 @@ impl LogShape {
         self.id_at(self.rosters().first().map_or(0, |(at, _)| *at))
     }
 
+    /// Whether a log that ends with `last` has more than `init` or `restore` wrote. They may put orders after
+    /// the founding, in its term, which no leader has.
+    pub(crate) fn is_past_set_up(&self, last: LogId) -> bool {
+        last.term > self.founding().term
+    }
+
     /// Whether a disk with this log, that has stored `term`, is still as `init` or `restore` made it.
     pub fn is_unused(&self, term: u64) -> bool {
-        self.last() == self.founding() && term <= self.last().term
+        !self.is_past_set_up(self.last()) && term <= self.last().term
     }
 
     /// The bars since the cluster was made.
