@@ -33,8 +33,7 @@ of nodes between them. Without those lists, a version that was raised after a no
 
 One run on nine nodes, with debug builds on a busy machine at 1,000 payments a second: up, back, up again, and finalized. Of 74,871 payments none was refused, lost or wrong, and the
 slowest took 1.04 s. The old program was then refused by `restart`, `backup`, `node` and `verify`. **The two versions differed only in their number**, so this tests the mechanism and
-no change of format. Not done: a `next-version` that changes a message, a command and a stored format; mixed versions in the simulation and the fault run; the run at full rate; and
-new settings, which still keep an old program from starting. A new cluster also begins at version 5 whatever its program supports.
+no change of format. [Rolling upgrades](rolling-upgrades.md) has what followed.
 
 ## Disabled paths
 

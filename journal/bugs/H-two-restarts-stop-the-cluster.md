@@ -13,4 +13,5 @@ also tells every member that it cannot be counted on.
 
 **Tests.** `commands_that_run_at_once_do_not_count_on_each_others_nodes` and `a_new_leader_does_not_count_on_a_node_that_is_restarting`, in `crates/cli/tests/operator/strength.rs`, failed without their fixes.
 
-**Cost.** In a cluster with no node to spare besides, a command that follows an interrupted one is refused for up to 30 s.
+**It came back.** A command that was held up between its leave and its restart still overlapped with another, if the lead moved meanwhile. Leaves are now [in the log](../rolling-upgrades.md#leaves), and the node takes its own.
+The first test now holds a command up at that point, across two changes of leader.

@@ -35,17 +35,17 @@ pub enum Request {
     /// To the leader. Answered once the change has committed. Declined unless a majority of those
     /// that would remain show that they can commit.
     RemoveMember(NodeId),
-    /// To the leader. Granted once a majority without this node have shown that they can commit. Other
-    /// commands then do not count on the node for a while. The reply is the number of that leave.
+    /// To the leader. Granted once a majority without this node have shown that they can commit.
+    /// Answered by those, and by this node too if it stores the leader's entries.
     Spare(NodeId),
-    /// To the node that gave this leave: it is no longer needed.
-    EndLeave(u64),
     /// As `AddMember`, with what the newcomer has just reported. Declined if it would stop the cluster.
     /// It is one request, so that no other change comes between the check and the addition.
     AddIfFit {
         member: Member,
         wall_ms: u64,
         has_room: bool,
+        /// This member is removed first, if it is down and the cluster cannot grow until it is back.
+        replaces: Option<NodeId>,
     },
     /// The operator's word that the cluster has no members but these.
     Resume {
@@ -83,6 +83,11 @@ pub enum Request {
     Restart {
         /// A new program must have this digest. `None` allows any.
         program: Option<[u8; 32]>,
+        /// The answer to [`Request::Spare`]. Declined unless a majority of the members are among these,
+        /// and are not restarting.
+        able: Vec<NodeId>,
+        /// For how long it first fails `/health`.
+        drain: Duration,
     },
     /// To the leader. Answered by the number and hash of a block that is no earlier than any that had
     /// a receipt before this request.
@@ -166,6 +171,12 @@ pub struct Report {
     /// The newest that its program supports.
     #[serde(default)]
     pub newest_version: Version,
+    /// The names of those in its `forewarn.toml` that only a later release has.
+    #[serde(default)]
+    pub ignored_settings: Vec<String>,
+    /// From a leader: the follower that would take over has had time to cache the hot keys.
+    #[serde(default)]
+    pub has_warm_heir: bool,
     /// The entry of the last order that it has applied.
     #[serde(default)]
     pub last_order: u64,

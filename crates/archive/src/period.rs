@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use forewarn_types::{Entry, Key, LogId, Payload, Position, Value};
+use forewarn_types::{Entry, Key, LogId, Payload, Position, Value, Version, Versions};
 
 use crate::archive::{Kind, Name};
 use crate::part::{OBJECT_BYTES, Writer};
@@ -36,6 +36,11 @@ pub trait Source {
     fn is_withdrawn(&self, index: u64, number: u64) -> bool;
 
     fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// The cluster's version when that block was made. It alone decides the form of a period's objects.
+    fn version_at(&self, _block: u64) -> Version {
+        Versions::FIRST
+    }
 
     /// Only a running node has one.
     fn summariser(&self) -> Option<&dyn Summariser> {
@@ -104,5 +109,7 @@ pub(crate) fn make(
         index,
         earlier: Vec::new(),
         index_header,
+        #[cfg(feature = "next-version")]
+        first_block: (source.version_at(last_block) >= Versions::NEXT).then_some(*blocks.start()),
     })
 }

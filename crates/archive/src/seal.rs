@@ -16,6 +16,8 @@ use crate::archive::{Kind, Name, digest};
 use crate::{Archive, Error, Result};
 
 const MAGIC: &[u8; 8] = b"FWSEAL\0\x01";
+#[cfg(feature = "next-version")]
+const NEXT_MAGIC: &[u8; 8] = b"FWSEAL\0\x02";
 const GROUP_BITS: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -40,6 +42,9 @@ pub struct Seal {
     /// The piece's first page, less the zeros at its end. It seeds the other pages' checksums.
     #[cbor(n(7), with = "minicbor::bytes")]
     pub index_header: Vec<u8>,
+    #[cfg(feature = "next-version")]
+    #[n(15)]
+    pub(crate) first_block: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -81,10 +86,18 @@ impl From<SealId> for Name {
 
 impl Seal {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        #[cfg(feature = "next-version")]
+        if bytes.starts_with(NEXT_MAGIC) {
+            return Ok(tagged::unseal(NEXT_MAGIC, bytes)?);
+        }
         Ok(tagged::unseal(MAGIC, bytes)?)
     }
 
     pub(crate) fn encode(&self) -> Bytes {
+        #[cfg(feature = "next-version")]
+        if self.first_block.is_some() {
+            return tagged::seal(NEXT_MAGIC, self).into();
+        }
         tagged::seal(MAGIC, self).into()
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Outcomes {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// The longest time in which no receipt arrived.
+    pub pause_ms: f64,
     /// Of the payments that had a request each, and so waited for no other's answer.
     pub alone_p99_ms: Option<f64>,
     /// The highest of the p99s of each endpoint's payments.
@@ -97,6 +99,7 @@ impl Outcomes {
             arrivals(load, span_us.clone()).filter(own).flat_map(by_weight).count(),
         );
         Self {
+            pause_ms: pause_ms(load, &span_us),
             offered,
             receipted: receipted.len(),
             refused: count(|it| it.fate == Fate::Refused),
@@ -160,11 +163,6 @@ pub(crate) struct Failover {
 impl Failover {
     /// `span_us` runs from then to the end of the load.
     pub fn of(load: &Load, span_us: Range<u64>) -> Self {
-        let longest_gap_ms = |mut times: Vec<u64>| {
-            times.extend([span_us.start, span_us.end]);
-            times.sort_unstable();
-            times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default() as f64 / 1e3
-        };
         let served = load.records_due(span_us.clone()).filter(|it| {
             it.fate == Fate::Receipted && it.earlier_tries == 0 && it.latency_us() <= SECOND_US
         });
@@ -173,13 +171,21 @@ impl Failover {
                 Outcomes::of(load, Stream::is_main, at..at + SECOND_US).p99_ms <= P99_LIMIT_MS
             });
         Self {
-            pause_ms: longest_gap_ms(
-                arrivals(load, span_us.clone()).map(|it| it.decided_us).collect(),
-            ),
-            shut_out_ms: longest_gap_ms(served.map(|it| it.due_us).collect()),
+            pause_ms: pause_ms(load, &span_us),
+            shut_out_ms: longest_gap_ms(served.map(|it| it.due_us), &span_us),
             recovery_ms: recovered_us.map_or(f64::INFINITY, |at| (at - span_us.start) as f64 / 1e3),
         }
     }
+}
+
+fn pause_ms(load: &Load, span_us: &Range<u64>) -> f64 {
+    longest_gap_ms(arrivals(load, span_us.clone()).map(|it| it.decided_us), span_us)
+}
+
+fn longest_gap_ms(times_us: impl Iterator<Item = u64>, span_us: &Range<u64>) -> f64 {
+    let mut times = Vec::from_iter(times_us.chain([span_us.start, span_us.end]));
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default() as f64 / 1e3
 }
 
 #[cfg(test)]

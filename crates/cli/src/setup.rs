@@ -24,7 +24,7 @@ use forewarn_log::Log;
 use forewarn_peers::{Authority, Credentials};
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Key, LogId, Members, Moment, Payload, Warming};
+use forewarn_types::{Entry, Key, LogId, Members, Moment, Payload, Versions, Warming};
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::operate::backup::Restoration;
@@ -200,8 +200,8 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
                 Checkpoint::link(&imported, &Folders::new(data).genesis)?;
                 forewarn_ledger::create(data, &genesis, &members)?;
             }
-            if is_closed {
-                members.ids().try_for_each(|id| close(&draft.node(id), made_ms))?;
+            for id in members.ids() {
+                give_first_orders(&draft.node(id), &members, is_closed, made_ms)?;
             }
             genesis
         }
@@ -260,14 +260,34 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     Ok(roster)
 }
 
-/// Puts the order that closes the cluster in a new log, so that it is never open.
-fn close(node: &NodeFolder, at_ms: u64) -> Result<()> {
-    let change = AccessChange { is_closed: Some(true), ..AccessChange::default() };
-    let order = Order { by: Orderer::Operator, at_ms, command: Command::SetAccess(change) };
+/// Puts orders in a new log, so that the cluster is never at an older version than this program's newest,
+/// nor open if it is to be closed.
+fn give_first_orders(
+    node: &NodeFolder,
+    members: &Members,
+    is_closed: bool,
+    at_ms: u64,
+) -> Result<()> {
+    let (mut orders, own) = (Vec::new(), Versions::SUPPORTED);
+    if own.newest > Versions::FIRST {
+        orders.extend(members.ids().map(|id| (Orderer::Node(id), Command::Announce(own))));
+        orders.push((Orderer::Operator, Command::RaiseVersion(own.newest)));
+        node.raise_version(own.newest)?;
+    }
+    if is_closed {
+        let change = AccessChange { is_closed: Some(true), ..AccessChange::default() };
+        orders.push((Orderer::Operator, Command::SetAccess(change)));
+        forewarn_node::access::save(node, &Access { is_closed, ..Access::default() })?;
+    }
+    if orders.is_empty() {
+        return Ok(());
+    }
     let (mut log, reader) = Log::open(&Folders::new(&node.data()).log, Disk::cached()?)?;
-    let id = LogId { term: 0, index: reader.end().index + 1 };
-    log.append(&[Entry { id, payload: Payload::Command(order.to_bytes()) }])?;
-    Ok(forewarn_node::access::save(node, &Access { is_closed: true, ..Access::default() })?)
+    let entry = |(index, (by, command))| Entry {
+        id: LogId { term: 0, index },
+        payload: Payload::Command(Order { by, at_ms, command }.to_bytes()),
+    };
+    Ok(log.append(&Vec::from_iter((reader.end().index + 1..).zip(orders).map(entry)))?)
 }
 
 /// A node's keys and configuration. Started with no more than these, it fetches its data from peers.

@@ -68,6 +68,15 @@ pub enum Command {
     RemoveClient(#[n(0)] String),
     #[n(13)]
     SetAccess(#[n(0)] AccessChange),
+    /// The node that orders this is about to restart. Has a number for that leave, and the members that
+    /// the leader has found able to carry the cluster.
+    #[n(30)]
+    TakeLeave(#[n(0)] u64, #[n(1)] Vec<NodeId>),
+    #[n(31)]
+    EndLeave(#[n(0)] u64),
+    #[cfg(feature = "next-version")]
+    #[n(32)]
+    SetLabel(#[n(0)] u32),
 }
 
 tagged_wire!(Order, Command);
@@ -85,6 +94,9 @@ impl Command {
                 Versions::FIRST
             }
             Self::SetPeriod(_) => Versions::FIRST,
+            Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
+            #[cfg(feature = "next-version")]
+            Self::SetLabel(_) => Versions::NEXT,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
             Self::Bequeath(_) | Self::NoteBackup(..) => Versions::FIRST,
             Self::AddClient(..)
@@ -100,6 +112,9 @@ impl Command {
             Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
+            Self::TakeLeave(..) | Self::EndLeave(_) => true,
+            #[cfg(feature = "next-version")]
+            Self::SetLabel(_) => true,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
             Self::Bequeath(_) | Self::NoteBackup(..) => false,
             Self::AddClient(..)
@@ -117,6 +132,9 @@ impl Command {
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) => false,
             Self::SetPeriod(_) => false,
+            Self::TakeLeave(..) | Self::EndLeave(_) => false,
+            #[cfg(feature = "next-version")]
+            Self::SetLabel(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => false,
             Self::Bequeath(_) | Self::NoteBackup(..) => false,
             // A key that has been ended stays so, and those in use go on working.
@@ -132,6 +150,7 @@ impl Command {
         matches!(
             self,
             Self::NoteSweep(_)
+                | Self::EndLeave(_)
                 | Self::ReachArchives(_)
                 | Self::NotePeriod(..)
                 | Self::NoteBackup(..)
@@ -148,6 +167,10 @@ impl fmt::Display for Command {
             Self::DisablePaths(all) => write!(out, "retire programs, {} in all", all.iter().len()),
             Self::NoteSweep(_) => write!(out, "note the check of retired programs' calls"),
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
+            Self::TakeLeave(..) => write!(out, "take leave to restart"),
+            Self::EndLeave(_) => write!(out, "end a leave"),
+            #[cfg(feature = "next-version")]
+            Self::SetLabel(label) => write!(out, "set a node's label to {label}"),
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
             Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
             Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),

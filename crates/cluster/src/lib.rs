@@ -23,6 +23,7 @@
 mod access;
 pub mod archives;
 mod command;
+mod leaves;
 mod nodes;
 mod paths;
 mod periods;
@@ -32,6 +33,7 @@ mod versions;
 
 pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
 pub use command::{Command, Order, Orderer};
+pub use leaves::Leaves;
 pub use nodes::Nodes;
 pub use paths::{DisabledPaths, PathId, Progress, Reason};
 pub use periods::Periods;

@@ -8,7 +8,7 @@ const CHANGES_MAX: usize = 1024;
 const BYTES_MIN: u64 = 256 << 10;
 const BYTES_MAX: u64 = 4 << 30;
 const SEGMENTS_PER_PERIOD: u64 = 4;
-const UNDATED: u64 = u64::MAX;
+pub(crate) const UNDATED: u64 = u64::MAX;
 
 /// Each size, after the first block for which it holds. Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]

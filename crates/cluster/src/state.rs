@@ -6,7 +6,7 @@ use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
 use crate::versions::Versioning;
-use crate::{Access, Command, DisabledPaths, Nodes, Order, Orderer, Periods};
+use crate::{Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -31,6 +31,12 @@ pub struct ClusterState {
     archives: Archives,
     #[cbor(n(5), default)]
     access: Access,
+    #[cbor(n(12), default)]
+    leaves: Leaves,
+    /// `None` takes no room, so the saved state is the same bytes until a label is set.
+    #[cfg(feature = "next-version")]
+    #[n(13)]
+    labels: Option<std::collections::BTreeMap<NodeId, u32>>,
     #[n(9)]
     backup: Option<LastBackup>,
 }
@@ -79,6 +85,48 @@ impl ClusterState {
         self.versioning.current()
     }
 
+    /// The version when `block` was made. What all nodes must make alike from that block, such as an
+    /// archive's objects, has that version's form whenever it is made, and by whichever program.
+    pub fn version_at(&self, block: u64) -> Version {
+        self.versioning.at(block)
+    }
+
+    /// What a node must order next, whose program has the versions `own`, and which wants only this `leave`.
+    /// It announces them before it ends another, or the version could be raised on its last program's word.
+    pub fn duty_of(&self, node: NodeId, own: Versions, leave: Option<u64>) -> Option<Command> {
+        self.nodes.get(node)?;
+        let needless = self.leaves.of(node).filter(|it| Some(*it) != leave);
+        (self.versions_of(node) != own)
+            .then_some(Command::Announce(own))
+            .or(needless.map(Command::EndLeave))
+    }
+
+    /// The newest version that any node has. `running` gives the versions of each one that the leader has
+    /// a link to, since the log has only a node's last word. An error may pass.
+    pub fn version_to_raise_to(
+        &self,
+        running: impl Fn(NodeId) -> Option<Versions>,
+    ) -> Outcome<Version> {
+        self.nodes.ids().try_fold(self.version(), |to, id| match running(id) {
+            Some(_) if self.leaves.of(id).is_some() => Err(format!("node {id} is restarting")),
+            Some(it) if it.newest == self.versions_of(id).newest => Ok(to.max(it.newest)),
+            Some(_) => Err(format!("node {id} has not caught up")),
+            None => Err(format!(
+                "node {id} is down or cut off, so nothing shows that it could follow. Start it, or \
+                 remove it"
+            )),
+        })
+    }
+
+    pub fn leaves(&self) -> &Leaves {
+        &self.leaves
+    }
+
+    #[cfg(feature = "next-version")]
+    pub fn label(&self, node: NodeId) -> Option<u32> {
+        self.labels.as_ref()?.get(&node).copied()
+    }
+
     /// Those that the node's program supported when it last said so.
     pub fn versions_of(&self, node: NodeId) -> Versions {
         self.versioning.of(node)
@@ -112,6 +160,7 @@ impl ClusterState {
     /// After each order: says which block follows it.
     pub fn date(&mut self, next_block: u64) {
         self.periods.date(next_block);
+        self.versioning.date(next_block);
     }
 
     /// The newest orders, oldest first.
@@ -122,6 +171,7 @@ impl ClusterState {
     /// For each entry that changes the log's lists, and for a state that has been decoded.
     pub fn set_nodes(&mut self, nodes: Nodes) {
         self.versioning.forget_all_but(&nodes);
+        self.leaves.forget_all_but(&nodes);
         self.disabled_paths.refound(nodes.founded_at);
         self.archives.forget_all_but(&nodes);
         self.nodes = nodes;
@@ -156,10 +206,17 @@ impl ClusterState {
         let (mut next, nodes) = (self.clone(), &self.nodes);
         match command {
             Command::Announce(versions) => next.versioning.announce(*versions, stamp, nodes)?,
-            Command::RaiseVersion(to) => next.versioning.raise(*to, stamp, nodes)?,
+            Command::RaiseVersion(to) => next.versioning.raise(*to, stamp, nodes, &self.leaves)?,
             Command::DisablePaths(paths) => next.disabled_paths.add(paths),
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
+            Command::TakeLeave(number, able) => next.leaves.take(*number, able, stamp, nodes)?,
+            Command::EndLeave(number) => next.leaves.end(*number, stamp),
+            #[cfg(feature = "next-version")]
+            Command::SetLabel(label) => match stamp.by {
+                Orderer::Node(id) => _ = next.labels.get_or_insert_default().insert(id, *label),
+                _ => return Err("only a node has a label".into()),
+            },
             Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
             Command::ReachArchives(reach) => next.archives.set_reach(reach, stamp, nodes),
             Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),

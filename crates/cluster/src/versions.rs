@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use forewarn_types::{NodeId, Version, Versions};
 
-use crate::{Nodes, Orderer, Outcome, Stamp};
+use crate::periods::UNDATED;
+use crate::{Leaves, Nodes, Orderer, Outcome, Stamp};
 
 /// What a node supports until it says otherwise, so that a program with no more has nothing to announce.
 const UNANNOUNCED: Versions = Versions { oldest: Versions::FIRST, newest: Versions::FIRST };
@@ -17,11 +18,23 @@ pub(crate) struct Versioning {
     /// Each with the index of its announcement.
     #[n(1)]
     announced: BTreeMap<NodeId, (Versions, u64)>,
+    /// Each version but the first, after the first block that was made at it. Oldest first.
+    #[cbor(n(2), default)]
+    eras: Vec<(u64, Version)>,
 }
 
 impl Versioning {
     pub fn current(&self) -> Version {
         self.raised.as_ref().map_or(Versions::FIRST, |(version, _)| *version)
+    }
+
+    pub fn at(&self, block: u64) -> Version {
+        let era = self.eras.iter().rfind(|(from, _)| *from <= block);
+        era.map_or(Versions::FIRST, |(_, version)| *version)
+    }
+
+    pub fn date(&mut self, next_block: u64) {
+        self.eras.iter_mut().for_each(|(from, _)| *from = next_block.min(*from));
     }
 
     pub fn of(&self, node: NodeId) -> Versions {
@@ -39,7 +52,7 @@ impl Versioning {
         Ok(())
     }
 
-    pub fn raise(&mut self, to: Version, stamp: &Stamp, nodes: &Nodes) -> Outcome {
+    pub fn raise(&mut self, to: Version, stamp: &Stamp, nodes: &Nodes, leaves: &Leaves) -> Outcome {
         if to < self.current() {
             return Err(format!(
                 "the cluster is at version {}, and cannot go back",
@@ -51,7 +64,11 @@ impl Versioning {
         if let Some(id) = nodes.ids().find(|&id| !self.of(id).contains(to)) {
             return Err(format!("node {id} supports {}, and could not follow", self.of(id)));
         }
+        if let Some(id) = nodes.ids().find(|&id| leaves.of(id).is_some()) {
+            return Err(format!("node {id} is restarting, perhaps with the old program"));
+        }
         self.raised = Some((to, stamp.clone()));
+        self.eras.push((UNDATED, to));
         Ok(())
     }
 

@@ -128,3 +128,39 @@ proptest! {
         prop_assert!(steady.0.records().count() <= 128);
     }
 }
+
+#[test]
+fn a_block_keeps_the_version_at_which_it_was_made() {
+    let mut machine = Machine::new();
+    machine.announce(&[0, 1, 2], Versions { oldest: 5, newest: 7 });
+    for (to, next_block) in [(6, 10), (6, 15), (7, 20)] {
+        machine.raise(to).unwrap();
+        machine.0.date(next_block);
+    }
+    let loaded = ClusterState::from_bytes(&machine.0.to_bytes()).unwrap();
+    assert_eq!([9, 10, 19, 20].map(|block| loaded.version_at(block)), [5, 6, 6, 7]);
+}
+
+#[test]
+fn leaves_keep_a_majority_and_hold_the_version_back() {
+    let mut machine = Machine::new();
+    let all = [0, 1, 2, 3, 4];
+    machine.0.set_nodes(nodes(1, &all, &[]));
+    machine.announce(&all, NEW);
+    let mut take = |id, number, able: &[NodeId]| {
+        machine.order(Orderer::Node(id), Command::TakeLeave(number, able.into()))
+    };
+    assert!(take(1, 7, &[0, 0, 1, 2, 9]).unwrap_err().contains("only [0, 2] are left"));
+    take(1, 7, &[0, 1, 2, 3]).unwrap();
+    assert!(take(2, 7, &[0, 1, 2, 3]).unwrap_err().contains("taking [1] away"));
+    take(1, 8, &all).unwrap();
+    // Neither a late word about an earlier leave ends it, nor another node's.
+    machine.order(Orderer::Node(1), Command::EndLeave(7)).unwrap();
+    machine.order(Orderer::Node(2), Command::EndLeave(8)).unwrap();
+    assert!(machine.raise(6).unwrap_err().contains("node 1 is restarting"));
+
+    assert_eq!(machine.0.duty_of(1, NEW, Some(8)), None);
+    assert_eq!(machine.0.duty_of(1, OLD, None), Some(Command::Announce(OLD)));
+    machine.order(Orderer::Node(1), machine.0.duty_of(1, NEW, None).unwrap()).unwrap();
+    machine.raise(6).unwrap();
+}

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use forewarn_types::Members;
 use toml::de::DeTable;
 
-use crate::{Faults, Mistake, NodeConfig, from_toml};
+use crate::{Faults, Mistake, NodeConfig, added};
 
 /// Below this, the write buffer and the entries of a few transactions would not fit.
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
@@ -20,8 +20,17 @@ const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
 
 impl NodeConfig {
     pub fn parse(source: &str, faults_allowed: bool) -> Result<Self, Mistake> {
+        Self::parse_later(source, faults_allowed, |_| false)
+    }
+
+    /// The same, for what may have a later release's settings. It leaves out those that it `may_ignore`.
+    pub fn parse_later(
+        source: &str,
+        faults_allowed: bool,
+        may_ignore: impl Fn(&str) -> bool,
+    ) -> Result<Self, Mistake> {
         let source = source.trim_start_matches('\u{feff}');
-        let config: Self = from_toml(source)?;
+        let config = added::read(source, may_ignore)?;
         for (key, verdict) in config.verdicts(faults_allowed) {
             if let Err(message) = verdict {
                 let offset = offset_of(source, key).unwrap_or(0);

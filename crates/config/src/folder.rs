@@ -6,6 +6,7 @@
 //! keys/removed      the node has been removed, and never votes again
 //! lock/             keeps a second process out, and every release up to 0.4.0; see `lock.rs`
 //! version           keeps out a program that is too old for the cluster; see `version.rs`
+//! added-settings    those that an earlier program may ignore; see `added.rs`
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
@@ -61,6 +62,8 @@ impl NodeFolder {
         // Before the settings, of which a later version may have more.
         self.check_version()?;
         let (config, lock) = (self.load_config()?, FolderLock::take_to_run(&self.0)?);
+        // A full disk must not keep the node down. `restart` then refuses to go back, and names the line.
+        let _ = self.note_added_settings();
         Ok((config, lock.shut_out_old_releases(&self.0)?))
     }
 
@@ -81,8 +84,9 @@ impl NodeFolder {
             }
             _ => failed(&path)(error),
         })?;
+        let is_added = |name: &str| self.added_settings().iter().any(|it| it == name);
         // Lossy, so that a comment in another encoding is harmless, and anything else has its line.
-        NodeConfig::parse(&String::from_utf8_lossy(&bytes), self.allows_faults())
+        NodeConfig::parse_later(&String::from_utf8_lossy(&bytes), self.allows_faults(), is_added)
             .map_err(|mistake| ConfigError::Mistake { path, mistake })
     }
 

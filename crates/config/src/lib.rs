@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod added;
 mod archive;
 mod check;
 mod folder;
@@ -76,12 +77,14 @@ pub struct Mistake {
 
 /// Reads TOML into `T`.
 fn from_toml<T: serde::de::DeserializeOwned>(source: &str) -> Result<T, Mistake> {
-    toml::from_str(source).map_err(|error| {
-        Mistake::at(source, error.span().map_or(0, |span| span.start), error.message())
-    })
+    toml::from_str(source).map_err(|error| Mistake::of(source, &error))
 }
 
 impl Mistake {
+    fn of(source: &str, error: &toml::de::Error) -> Self {
+        Self::at(source, error.span().map_or(0, |span| span.start), error.message())
+    }
+
     fn at(source: &str, offset: usize, message: impl Into<String>) -> Self {
         let index = source.bytes().take(offset).filter(|byte| *byte == b'\n').count();
         let text = source.lines().nth(index).unwrap_or_default().trim().chars().take(200).collect();

@@ -25,6 +25,8 @@ impl Display for NodeConfig {
             })
             .collect();
         let members = members.join("\n");
+        #[cfg(feature = "next-version")]
+        self.label.iter().try_for_each(|label| writeln!(out, "label = {label}"))?;
         write!(
             out,
             r#"# One Forewarn node. Changes take effect when it restarts.

@@ -50,6 +50,11 @@ pub struct NodeConfig {
     /// Always the default, except in a cluster that was made for testing.
     #[serde(default)]
     pub faults: Faults,
+    /// The names of a later release's settings that the file has.
+    #[serde(skip)]
+    pub ignored: Vec<String>,
+    #[cfg(feature = "next-version")]
+    pub label: Option<u32>,
 }
 
 /// `host:port` of each listener.
@@ -151,6 +156,9 @@ impl NodeConfig {
             upkeep: Upkeep::default(),
             logging: Logging::default(),
             faults: Faults::default(),
+            ignored: Vec::new(),
+            #[cfg(feature = "next-version")]
+            label: None,
         }
     }
 

@@ -156,3 +156,23 @@ fn a_removal_can_be_recorded_by_several_at_once() {
     });
     assert!(folder.is_removed().unwrap());
 }
+
+#[test]
+fn only_the_settings_that_a_later_program_has_noted_are_ignored() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = NodeFolder::new(dir.path());
+    let text = example().to_string().replace("[upkeep]\n", "[upkeep]\nfuture = [\n1,\n]\n");
+    std::fs::write(folder.config_file(), format!("\u{feff}{text}\n[site]\nname = 1\n")).unwrap();
+    let load = |noted: &str| {
+        std::fs::write(dir.path().join("added-settings"), noted).unwrap();
+        folder.load_config()
+    };
+    let error = load("future\nsite\n").unwrap_err().to_string();
+    assert!(error.contains("unknown field `future`") && error.ends_with("future = ["), "{error}");
+    let mut config = load("cache\nupkeep.future\r\nsite").unwrap();
+    config.ignored.sort();
+    assert_eq!(
+        config,
+        NodeConfig { ignored: vec!["site".into(), "upkeep.future".into()], ..example() }
+    );
+}

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
@@ -16,9 +15,10 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{AgreedClock, Entry, Moment, Payload, Versions};
 use serde_json::{Value, json};
 
-use crate::strength::{Absence, check_newcomer, spare};
+use crate::restart::Restart;
+use crate::strength::{Absence, check_newcomer, is_down, remove, spare};
 use crate::vitals::Means;
-use crate::{Node, successor, workers};
+use crate::{Node, workers};
 
 /// Opens the admin port, for the life of the process.
 pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
@@ -47,17 +47,13 @@ fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
 
 impl Node {
     fn serve_operator(&self, mut call: Connection) -> io::Result<()> {
-        let mut is_restart = false;
-        let granted = forewarn_admin::answer(&mut call, |request| {
-            is_restart = matches!(request, Request::Restart { .. });
-            self.grant(request)
-        });
-        // The trial has failed, or the operator has gone.
-        if is_restart && !matches!(granted, Ok(Some(_))) {
-            self.set_leaving(false);
-        }
+        let mut restart = None;
+        let granted =
+            forewarn_admin::answer(&mut call, |request| self.grant(request, &mut restart));
         match (granted?, self.replica.get()) {
-            (Some(Request::Restart { .. }), _) => self.restart_asked.notify_one(),
+            (Some(Request::Restart { drain, .. }), _) if let Some(restart) = restart => {
+                restart.carry_out(drain)
+            }
             (Some(Request::Backup), Some(replica)) => {
                 replica.archiver.serve_backup(self.folder.data(), &mut call)?
             }
@@ -66,7 +62,11 @@ impl Node {
         Ok(())
     }
 
-    fn grant(&self, request: &Request) -> Result<Value, Declined> {
+    fn grant<'a>(
+        &'a self,
+        request: &Request,
+        restart: &mut Option<Restart<'a>>,
+    ) -> Result<Value, Declined> {
         use Request::{Backup, BackupNotes, Head, Register, Silenced, Status};
         if !matches!(request, Status | Register | Silenced(_) | Head | Backup | BackupNotes) {
             tracing::info!(?request, "an operator asks");
@@ -99,24 +99,12 @@ impl Node {
             Request::FinalizeUpgrade => {
                 return self.finalize_upgrade(replica()?).map(|it| json!(it));
             }
-            Request::Restart { program } => {
-                if let Some(replica) = self.replica.get() {
-                    // A process is replaced only once all its threads have ended.
-                    let risk = "a restart could hang on the archive, and so could a stop; mend its volume first";
-                    self.site.check_archive(&replica.log).context(risk).map_err(for_good)?;
-                }
-                let vouched = program.or_else(|| successor::digest(&self.program).ok());
-                *self.vouched_program.lock() = vouched;
-                self.set_leaving(true);
-                return self.try_successor().map(|()| Value::Null).map_err(for_good);
+            Request::Restart { program, able, .. } => {
+                *restart = Some(Restart::prepare(self, *program, able)?);
+                return Ok(Value::Null);
             }
             Request::Spare(id) => {
-                let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Restart);
-                return leave.map(Value::from);
-            }
-            Request::EndLeave(leave) => {
-                self.leaves.end(*leave);
-                return Ok(Value::Null);
+                return spare(replica()?, self.config.id, *id, Absence::Restart).map(Value::from);
             }
             Request::Backup => return replica().map(|_| Value::Null),
             Request::Resume { members } => {
@@ -181,21 +169,25 @@ impl Node {
             Request::AddMember(member) => {
                 replica()?.replication.add_member(member.clone()).map(Value::from)
             }
-            &Request::AddIfFit { ref member, wall_ms, has_room } => {
+            &Request::AddIfFit { ref member, wall_ms, has_room, replaces } => {
                 let means = Means {
                     is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
                     has_room,
                 };
-                check_newcomer(replica()?, &self.leaves, self.config.id, member.id, means)?;
-                replica()?.replication.add_member(member.clone()).map(Value::from)
+                let (replica, own) = (replica()?, self.config.id);
+                check_newcomer(replica, own, member.id, means)?;
+                match replica.replication.add_member(member.clone()) {
+                    // From an even size, so the rest tolerate as many faults as before.
+                    Err(ChangeError::Behind(id))
+                        if Some(id) == replaces && is_down(replica, id) =>
+                    {
+                        // The command then asks again.
+                        remove(replica, own, id)?.and(Err(ChangeError::Busy))
+                    }
+                    added => added.map(Value::from),
+                }
             }
-            Request::RemoveMember(id) => {
-                let replication = &replica()?.replication;
-                let leave = spare(replica()?, &self.leaves, self.config.id, *id, Absence::Removal)?;
-                let removed = replication.remove_member(*id);
-                self.leaves.end(leave);
-                removed.map(Value::from)
-            }
+            Request::RemoveMember(id) => remove(replica()?, self.config.id, *id)?.map(Value::from),
         };
         changed.or_else(|error| match (request, &error) {
             // An earlier attempt got there.
@@ -214,10 +206,6 @@ impl Node {
             ) => Err(Declined::ForGood(error.to_string())),
             _ => Err(Declined::ForNow(error.to_string())),
         })
-    }
-
-    fn set_leaving(&self, is_leaving: bool) {
-        self.replica.get().inspect(|it| it.vitals.is_leaving.store(is_leaving, Ordering::Relaxed));
     }
 
     fn report(&self) -> Report {
@@ -252,6 +240,8 @@ impl Node {
             version,
             cluster_version: self.cluster_version(),
             newest_version: Versions::SUPPORTED.newest,
+            ignored_settings: self.config.ignored.clone(),
+            has_warm_heir: self.replica.get().is_some_and(|it| it.vitals.has_warm_heir()),
             last_order: self
                 .replica
                 .get()

@@ -81,6 +81,7 @@ impl Backend for Node {
             cluster_version,
             term: consensus.term,
             leader: consensus.leader,
+            is_restarting: self.restarting.is_draining(),
             lag: replica.replication.lag(position.block, consensus.heard_committed),
             is_away,
             is_starved: replica.vitals.is_relieved(),

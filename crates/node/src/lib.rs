@@ -16,6 +16,8 @@ mod filters;
 mod gauges;
 mod machine;
 mod memory;
+#[cfg(feature = "next-version")]
+mod next_version;
 mod note_file;
 mod orders;
 mod periods;
@@ -24,6 +26,7 @@ mod planted;
 mod remembered;
 mod removal;
 mod replica;
+mod restart;
 mod retry;
 mod router;
 mod settled;
@@ -51,6 +54,7 @@ use forewarn_peers::{Credentials, Peers};
 use forewarn_recovery::NodeRecord;
 use forewarn_rejoin::Site;
 use forewarn_replication::EarlyVoting;
+use forewarn_types::NodeRole;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
@@ -83,7 +87,7 @@ struct Node {
     /// Set when a restart begins. New connections then wait for the next run.
     is_restarting: Arc<AtomicBool>,
     removed: Arc<AtomicBool>,
-    leaves: strength::Leaves,
+    restarting: restart::Restarting,
     remembered: Arc<NodeRecord>,
     /// Holds the node's voter until replication takes it over.
     voting: Arc<EarlyVoting>,
@@ -170,6 +174,7 @@ impl Node {
         };
         let peers = Peers::start(options)
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peers))?;
+        versions::heed(&peers, folder.version(), NodeRole::Voter);
         let is_removed = folder.is_removed()?;
         // Before anything touches `data/`, which may hang: old disks that do not name this node would
         // otherwise start without what it remembers.
@@ -192,7 +197,7 @@ impl Node {
             restart_asked,
             is_restarting: Arc::default(),
             removed: Arc::new(is_removed.into()),
-            leaves: strength::Leaves::numbered_from(started_ms),
+            restarting: Default::default(),
             remembered,
             voting,
             pinned,

@@ -17,7 +17,7 @@ use forewarn_peers::{Peers, Service};
 use forewarn_replication::{Replication, Role};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, NodeId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// For a leader to hear from a majority, and apply what has committed.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -65,10 +65,14 @@ impl Orders {
             )));
         }
         let unknown = |_| Declined::ForGood("the leader's version lacks that command".into());
-        let command = Command::from_bytes(command).map_err(unknown)?;
-        let busy = || Declined::ForNow("other orders have yet to commit".into());
-        let _turn = self.turn.try_lock_for(PATIENCE).ok_or_else(busy)?;
-        let term = self.confirm_lead()?;
+        let mut command = Command::from_bytes(command).map_err(unknown)?;
+        let (_turn, term) = self.take_turn()?;
+        if let Command::TakeLeave(_, able) = &mut command {
+            // The operator's command may have been held up since they were counted.
+            let mut lost = self.replication.status().followers;
+            lost.retain(|it| it.recovering || Duration::from_millis(it.silent_ms) > PATIENCE);
+            able.retain(|id| lost.iter().all(|it| it.id != *id));
+        }
         let order = Order { by, at_ms: Moment::now().wall_ms, command };
         if !self.ledger.cluster().would_change(&order).map_err(Declined::ForGood)? {
             return Ok(false);
@@ -84,6 +88,22 @@ impl Orders {
         let record = state.records().rfind(|it| it.stamp.index == index).ok_or_else(unsure)?;
         tracing::info!(index, refusal = record.refusal, "{} orders: {}", order.by, order.command);
         record.refusal.clone().map_or(Ok(true), |why| Err(Declined::ForGood(why)))
+    }
+
+    /// On the leader. The ledger then has every order, and no other comes until the guard is dropped.
+    pub fn take_turn(&self) -> Result<(MutexGuard<'_, ()>, u64), Declined> {
+        let busy = || Declined::ForNow("other orders have yet to commit".into());
+        Ok((self.turn.try_lock_for(PATIENCE).ok_or_else(busy)?, self.confirm_lead()?))
+    }
+
+    /// Orders one of this node's own commands, and waits for its commit.
+    pub fn give(&self, command: &Command) -> Result<(), Declined> {
+        let leader = self.replication.status().leader;
+        match self.send(leader.ok_or(Declined::ForNow("it knows no leader".into()))?, command) {
+            Ok(_) => Ok(()),
+            Err(forewarn_admin::Error::Declined(why)) => Err(why),
+            Err(error) => Err(Declined::ForNow(format!("it cannot reach the leader: {error}"))),
+        }
     }
 
     /// Returns this leader's term, once the ledger has all that had committed by this call. A deposed
@@ -109,7 +129,8 @@ impl Orders {
             let leader = status.leader.filter(|_| status.role != Role::Recovering)?;
             Some(format!("cannot {command} yet: {}", self.send(leader, &command).err()?))
         };
-        wanted.into_iter().filter_map(refusal).collect()
+        // The leader's program may not be able to read a later one.
+        wanted.into_iter().filter(|it| it.since() <= state.version()).filter_map(refusal).collect()
     }
 
     fn run(&self, woken: &mpsc::Receiver<()>) {

@@ -90,7 +90,7 @@ impl Replica {
             stretches: config.stretches,
             faults: config.gateway_faults(),
         };
-        let router = Router::start(peers.clone(), |link| {
+        let router = Router::start(peers.clone(), ledger.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
         let options = forewarn_replication::Options { copied, ..Default::default() };

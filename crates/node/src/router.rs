@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use forewarn_audit::Auditor;
 use forewarn_block::Block;
+use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_pipeline::drive::{Cluster, GatewayDriver, LeaderDriver, Link};
 use forewarn_pipeline::protocol::Message;
@@ -17,6 +18,7 @@ use parking_lot::RwLock;
 
 pub(crate) struct Router {
     peers: Peers,
+    ledger: Ledger,
     gateway: OnceLock<GatewayDriver>,
     /// Present while this node leads.
     leader: RwLock<Option<Arc<LeaderDriver>>>,
@@ -26,10 +28,11 @@ pub(crate) struct Router {
 impl Router {
     pub fn start(
         peers: Peers,
+        ledger: Ledger,
         gateway: impl FnOnce(Link) -> io::Result<GatewayDriver>,
     ) -> io::Result<Arc<Self>> {
         let (gateway_place, leader, halted) = Default::default();
-        let router = Arc::new(Self { peers, gateway: gateway_place, leader, halted });
+        let router = Arc::new(Self { peers, ledger, gateway: gateway_place, leader, halted });
         let sender = router.clone();
         let gateway = gateway(Box::new(move |to, message| sender.send(to, message)))?;
         router.gateway.get_or_init(|| gateway);
@@ -127,7 +130,13 @@ impl Cluster for Term {
     }
 
     fn checkers(&self) -> Vec<NodeId> {
-        self.auditor.checkers()
+        // Every answer would wait for a stand-in for what a restarting one left unchecked.
+        let (mut fit, state) = (self.auditor.checkers(), self.router.ledger.cluster());
+        let stays = |id: &NodeId| state.leaves().of(*id).is_none();
+        if fit.iter().any(stays) {
+            fit.retain(stays);
+        }
+        fit
     }
 
     fn propose(&self, block: &Arc<Block>, bytes: Bytes) {

@@ -3,16 +3,14 @@
 //! A member's own account does not show that: it may be cut off from the leader, or have a full
 //! disk that nothing has yet been written to. So the leader appends an entry, and counts who stores it.
 //! Nor does one entry show that a member could carry payments, so its [`Means`] count too.
-//! A node that has been spared still answers for a moment, so it is on *leave*, and does not count.
+//! One that is on [leave](forewarn_cluster::Leaves) never counts.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use forewarn_admin::Declined;
 use forewarn_replication::{ChangeError, Role};
 use forewarn_types::{Members, NodeId};
-use parking_lot::Mutex;
 
 use crate::replica::Replica;
 use crate::vitals::{MEANS_DELAY, Means};
@@ -20,30 +18,6 @@ use crate::vitals::{MEANS_DELAY, Means};
 /// A member that takes longer than this to store an entry could not carry payments.
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(5);
-/// For a command that never ends its leave. By then the node has tried its program and has stopped.
-const LEAVE_MAX: Duration = Duration::from_secs(30);
-
-pub(crate) struct Leaves {
-    open: Mutex<Vec<Leave>>,
-    next: AtomicU64,
-}
-
-struct Leave {
-    number: u64,
-    node: NodeId,
-    given: Instant,
-}
-
-impl Leaves {
-    /// An earlier run's numbers must be below `first`.
-    pub fn numbered_from(first: u64) -> Self {
-        Self { open: Mutex::default(), next: first.into() }
-    }
-
-    pub fn end(&self, number: u64) {
-        self.open.lock().retain(|leave| leave.number != number);
-    }
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Absence {
@@ -56,14 +30,13 @@ pub(crate) enum Absence {
 
 /// Succeeds once enough of the other members have stored an entry appended after this call, and have
 /// the means that the spared one has. So a cluster in which all are short of room can be restarted.
-/// Returns the number of its leave.
+/// Returns those, and the spared one too if it has stored the entry.
 pub(crate) fn spare(
-    Replica { replication, vitals, .. }: &Replica,
-    Leaves { open, next }: &Leaves,
+    Replica { replication, vitals, ledger, .. }: &Replica,
     own: NodeId,
     spared: NodeId,
     absence: Absence,
-) -> Result<u64, Declined> {
+) -> Result<Vec<NodeId>, Declined> {
     let before = replication.status();
     let others = before.members.0.iter().filter(|member| member.id != spared);
     let others = Members(others.cloned().collect());
@@ -88,20 +61,16 @@ pub(crate) fn spare(
         let (able, unable): (Vec<_>, Vec<_>) = others.ids().partition(has_stored);
         let wanted = vitals.means(model).unwrap_or_default();
         let has_means = |id: &NodeId| vitals.means(*id).unwrap_or_default().covers(wanted);
-        let (strong, weak): (Vec<_>, Vec<_>) = able.iter().copied().partition(has_means);
-        let mut leaves = open.lock();
-        leaves.retain(|leave| leave.given.elapsed() < LEAVE_MAX);
-        let is_away = |id: &NodeId| leaves.iter().any(|leave| leave.node == *id);
-        let (away, staying): (Vec<_>, Vec<_>) = strong.iter().copied().partition(is_away);
-        if staying.len() >= needed {
-            let number = next.fetch_add(1, Ordering::Relaxed);
-            leaves.push(Leave { number, node: spared, given: Instant::now() });
-            return Ok(number);
-        } else if Instant::now() > deadline && strong.len() >= needed {
-            return Err(Declined::ForGood(format!(
-                "without node {spared} there would be no majority, since another command is taking \
-                 {away:?} away. Try again once that has ended, or {LEAVE_MAX:?} after it was interrupted"
-            )));
+        let state = ledger.cluster();
+        let is_away = |id: &NodeId| state.leaves().of(*id).is_some();
+        let (mut strong, weak): (Vec<_>, Vec<_>) =
+            able.iter().copied().partition(|id| has_means(id) || is_away(id));
+        let (has_enough, verdict) =
+            (strong.len() >= needed, state.leaves().check(spared, &strong, needed));
+        strong.retain(|id| !is_away(id));
+        if verdict.is_ok() || Instant::now() > deadline && has_enough {
+            strong.extend(Some(spared).filter(has_stored));
+            return verdict.map(|()| strong).map_err(Declined::ForGood);
         } else if Instant::now() > deadline {
             let weak = (!weak.is_empty()).then(|| {
                 format!(". Of the first, {weak:?} have a nearly full disk or a wrong clock, cannot use their disk, or are restarting")
@@ -112,15 +81,29 @@ pub(crate) fn spare(
                 weak.unwrap_or_default()
             )));
         }
-        drop(leaves);
         thread::sleep(POLL);
     }
+}
+
+/// Removes a member that can be spared. The inner error is that of consensus.
+pub(crate) fn remove(
+    replica: &Replica,
+    own: NodeId,
+    id: NodeId,
+) -> Result<Result<(), ChangeError>, Declined> {
+    let mut able = spare(replica, own, id, Absence::Removal)?;
+    // No leave, and no other removal, may come between the count and the change.
+    let _turn = replica.orders.take_turn()?;
+    let rest = Vec::from_iter(replica.replication.status().members.ids().filter(|it| *it != id));
+    able.retain(|it| rest.contains(it));
+    let needed = Members::majority_of(rest.len());
+    replica.ledger.cluster().leaves().check(id, &able, needed).map_err(Declined::ForNow)?;
+    Ok(replica.replication.remove_member(id))
 }
 
 /// Fails if the larger majority would need a newcomer that lacks the means that the leader has.
 pub(crate) fn check_newcomer(
     replica: &Replica,
-    leaves: &Leaves,
     own: NodeId,
     id: NodeId,
     means: Means,
@@ -130,11 +113,15 @@ pub(crate) fn check_newcomer(
         return Ok(());
     }
     // Only for now, since one that has just opened its data has yet to measure its room.
-    let leave = spare(replica, leaves, own, id, Absence::WeakNewcomer).map_err(|why| {
+    spare(replica, own, id, Absence::WeakNewcomer).map(drop).map_err(|why| {
         Declined::ForNow(format!(
             "node {id} has a nearly full disk or a wrong clock, or has just started; {why}"
         ))
-    })?;
-    leaves.end(leave);
-    Ok(())
+    })
+}
+
+/// Whether the leader has not heard from a member for longer than any check here waits.
+pub(crate) fn is_down(replica: &Replica, id: NodeId) -> bool {
+    let followers = replica.replication.status().followers;
+    followers.iter().any(|it| it.id == id && Duration::from_millis(it.silent_ms) > PATIENCE)
 }

@@ -128,6 +128,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
         "it supports {supported}, and the cluster is at version {protocol}"
     );
     let folder = NodeFolder::new(dir);
+    folder.check_version()?;
     let config = folder.load_config()?;
     crate::memory::check_cache_and_rest(config.cache)?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;

@@ -2,26 +2,38 @@
 
 use forewarn_admin::Declined;
 use forewarn_cluster::{Command, Orderer};
-use forewarn_peers::{Channel, Profile};
+use forewarn_peers::{Channel, Peers, Profile};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Version, Versions};
+use forewarn_types::{NodeRole, Version, Versions};
 
 use crate::Node;
 use crate::orders::Orders;
 use crate::replica::Replica;
 
-pub(crate) fn follow(Node { folder, peers, .. }: &Node, orders: &Orders) {
-    let (folder, peers, mut noted) = (folder.clone(), peers.clone(), Versions::FIRST);
+/// Keeps out the peers whose programs do not reach `version`.
+pub(crate) fn heed(peers: &Peers, version: Version, role: NodeRole) {
+    peers.set_profile(Profile { versions: Versions::SUPPORTED.since(version), role });
+}
+
+pub(crate) fn follow(node: &Node, orders: &Orders) {
+    let (folder, peers) = (node.folder.clone(), node.peers.clone());
+    let (mut noted, leave) = (folder.version(), node.restarting.leave.clone());
+    for name in &node.config.ignored {
+        tracing::warn!("ignoring `{name}` in forewarn.toml, which only a later release has");
+    }
     orders.pursue(move |state| {
         let (id, version, own) = (peers.id(), state.version(), Versions::SUPPORTED);
         if noted < version && folder.raise_version(version).is_ok() {
             noted = version;
         }
         metrics::gauge!("forewarn_cluster_version").set(version);
-        let (role, _) = state.nodes().get(id)?;
-        peers.set_profile(Profile { versions: Versions { oldest: version, ..own }, role });
-        (state.versions_of(id) != own).then_some(Command::Announce(own))
+        let role = state.nodes().get(id).map_or(NodeRole::Voter, |(role, _)| role);
+        // In a cold start the store may be from before the raise, and no old program may then come to lead.
+        heed(&peers, version.max(noted), role);
+        state.duty_of(id, own, *leave.lock())
     });
+    #[cfg(feature = "next-version")]
+    crate::next_version::follow(node, orders);
 }
 
 impl Node {
@@ -35,24 +47,15 @@ impl Node {
     pub(crate) fn finalize_upgrade(&self, replica: &Replica) -> Result<[Version; 2], Declined> {
         replica.orders.confirm_lead()?;
         let state = replica.ledger.cluster();
-        let mut running = Vec::new();
-        // The log has only a node's last word, and one that is down may have been given another program.
-        for id in state.nodes().ids() {
+        if let Some(id) = self.peers.members().ids().find(|&id| state.nodes().get(id).is_none()) {
+            return Err(Declined::ForNow(format!("node {id} is being added")));
+        }
+        let running = |id| {
             let heard =
                 self.peers.profile(id).filter(|_| self.peers.is_connected(id, Channel::Control));
-            let own = (id == self.config.id).then_some(Versions::SUPPORTED);
-            match own.or(heard.map(|it| it.versions)).map(|it| it.newest) {
-                Some(newest) if newest == state.versions_of(id).newest => running.push(newest),
-                Some(_) => return Err(Declined::ForNow(format!("node {id} has not caught up"))),
-                None => {
-                    return Err(Declined::ForNow(format!(
-                        "node {id} is down or cut off, so nothing shows that it could follow. Start \
-                         it, or remove it"
-                    )));
-                }
-            }
-        }
-        let to = running.into_iter().fold(state.version(), Version::max);
+            (id == self.config.id).then_some(Versions::SUPPORTED).or(heard.map(|it| it.versions))
+        };
+        let to = state.version_to_raise_to(running).map_err(Declined::ForNow)?;
         replica.orders.take(Orderer::Operator, &Command::RaiseVersion(to).to_bytes())?;
         Ok([state.version(), to])
     }

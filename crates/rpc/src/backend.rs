@@ -129,6 +129,9 @@ pub struct Status {
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,
+    /// It is about to, and serves until then.
+    #[serde(skip)]
+    pub is_restarting: bool,
     /// The link that takes its transactions to the leader is down, whatever the others do.
     #[serde(skip)]
     pub is_unlinked: bool,

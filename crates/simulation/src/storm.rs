@@ -16,6 +16,7 @@
 
 mod loss;
 mod snapshots;
+mod upgrades;
 mod volumes;
 
 use std::cmp::Reverse;
@@ -30,6 +31,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 pub use self::loss::run_with_loss;
 pub use self::snapshots::run_with_snapshots;
+pub use self::upgrades::run_with_upgrade;
 pub use self::volumes::run_on_bad_volumes;
 use crate::checkers::{Checked, Promise, Violation, require};
 use crate::disk::Files;
@@ -65,6 +67,8 @@ pub struct Report {
     pub rejoined: u64,
     /// It ended in a wait for a majority of disks that only the other nodes' notes showed to be old.
     pub knew_snapshots: bool,
+    /// An upgrade was, before the faults ended.
+    pub was_finalized: bool,
     pub terms_led: u64,
     pub member_changes: u64,
     pub committed: u64,

@@ -24,12 +24,19 @@ impl Versions {
     /// That of a cluster whose log names none. The numbers before it were those of peer protocols,
     /// between which a cluster had to stop.
     pub const FIRST: Version = 5;
+    /// The one that the feature `next-version` adds, for tests.
+    pub const NEXT: Version = 6;
     /// This program's.
     pub const SUPPORTED: Self =
-        Self { oldest: 5, newest: 5 + cfg!(feature = "next-version") as Version };
+        Self { oldest: 5, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// Those that are left once the cluster has reached `version`.
+    pub fn since(self, version: Version) -> Self {
+        Self { oldest: self.oldest.max(version), ..self }
     }
 
     /// Those that both have.

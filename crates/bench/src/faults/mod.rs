@@ -59,6 +59,16 @@ pub(crate) struct Flags {
     /// Have the paying clients do nothing but provoke one race.
     #[arg(long, requires = "faults", value_name = "RACE", help_heading = "Faults")]
     aim: Option<Aim>,
+    /// Another `forewarn`, of the next version. Nodes change programs at each start. Then the upgrade is
+    /// finalized, and as many faults follow.
+    #[arg(
+        long,
+        requires = "faults",
+        conflicts_with = "endpoints",
+        value_name = "FILE",
+        help_heading = "Faults"
+    )]
+    next_binary: Option<PathBuf>,
     /// Keep the record of all that clients sent and received in this file.
     #[arg(long, requires = "faults", value_name = "FILE", help_heading = "Faults")]
     record: Option<PathBuf>,
@@ -129,7 +139,14 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     let mut patience = COMEBACK;
     match (&mut injector, options.faults.faults) {
         (Some(injector), Some(count @ 1..)) => {
-            if let Err(error) = injector.run(count, options.faults.kinds()).await {
+            let faults = async {
+                if options.faults.next_binary.is_some() {
+                    injector.run(count, options.faults.kinds()).await?;
+                    injector.finalize_upgrade().await?;
+                }
+                injector.run(count, options.faults.kinds()).await
+            };
+            if let Err(error) = faults.await {
                 recorder.outage(format!("{error:#}"));
                 patience = AFTER_FAILURE;
             }

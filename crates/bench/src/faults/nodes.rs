@@ -39,6 +39,8 @@ pub(super) struct Node {
     true_from: Option<Instant>,
     pub endpoint: Endpoint,
     binary: PathBuf,
+    /// During an upgrade: the old program and the next, of which each start takes the other.
+    programs: Option<[PathBuf; 2]>,
     cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
@@ -68,6 +70,7 @@ pub(super) async fn create(
     let made = devnet.arg("--dir").arg(dir).args(options.devnet_flags()).output();
     let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
+    let programs = options.faults.next_binary.clone().map(|next| [binary.clone(), next]);
     let mut nodes = Vec::new();
     for seat in 0..founders + spare {
         let rpc = options.base_port + seat as u16;
@@ -81,7 +84,8 @@ pub(super) async fn create(
             clock: clock.transpose().context("cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or mend this")?,
             true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
-            binary: binary.clone(),
+            binary: programs.as_ref().map_or(&binary, |both| &both[seat % 2]).clone(),
+            programs: programs.clone(),
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
             process: None,
@@ -162,7 +166,15 @@ impl Node {
         let at = self.recorder.now();
         self.recorder.put(Event::Started { at, node: self.seat });
         let mut log = File::options().create(true).append(true).open(self.dir.join("node.log"))?;
-        writeln!(log, "--- started at {:.1} s of the fault run", at as f64 / 1e6)?;
+        if let Some([old, next]) = &self.programs {
+            self.binary = if self.binary == *old { next.clone() } else { old.clone() };
+        }
+        writeln!(
+            log,
+            "--- started at {:.1} s of the fault run, as {}",
+            at as f64 / 1e6,
+            self.binary.display()
+        )?;
         let mut command = Command::new(&self.binary);
         command.args(["node", "--dir"]).arg(&self.dir).stdin(Stdio::null()).stderr(log);
         self.clock.iter().for_each(|clock| clock.govern(&mut command));
@@ -171,6 +183,13 @@ impl Node {
         self.network.runs_as(self.seat, process.id());
         self.process = Some(process);
         Ok(())
+    }
+
+    /// From its next start on. Returns whether its last was with the old one.
+    pub fn stay_on_next_program(&mut self) -> bool {
+        self.programs
+            .take()
+            .is_some_and(|[old, next]| std::mem::replace(&mut self.binary, next) == old)
     }
 
     pub fn signal(&self, signal: i32) {

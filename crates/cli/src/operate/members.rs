@@ -118,7 +118,9 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         cluster.tell_silenced(&leader)?;
         let member = member.clone();
         let request = match cluster.ask(&host, &Request::Status) {
-            Ok(Report { wall_ms, has_room, .. }) => Request::AddIfFit { member, wall_ms, has_room },
+            Ok(Report { wall_ms, has_room, .. }) => {
+                Request::AddIfFit { member, wall_ms, has_room, replaces }
+            }
             // The leader says why it cannot be added.
             Err(_) => Request::AddMember(member),
         };

@@ -1,16 +1,22 @@
 //! `forewarn restart`: restarts nodes one at a time, each only while the rest can commit without it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use forewarn_admin::{Report, Request, Role};
 use forewarn_config::Host;
 use forewarn_node::successor;
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Versions};
 use humantime_serde::re::humantime::parse_duration;
 
-use super::{Cluster, ClusterDir};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
+
+/// A node can be named to lead next 10 s after its start, and has the hot keys 5 s later.
+const HEIR_PATIENCE: Duration = Duration::from_secs(20);
+/// A node that is further behind still takes more than its part of the leader's time.
+const LAG_BLOCKS_MAX: u64 = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,14 +27,28 @@ pub struct Args {
     /// Give up, and leave the rest alone, if a node is not serving again after this long
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
     timeout: Duration,
+    /// Each node first fails /health for this long, and goes on serving. Give what your load balancer takes to notice, up to 10m
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = parse_drain)]
+    drain: Duration,
     /// Let a node run a new program that is not a copy of this one, such as its host's own build
     #[arg(long)]
     any_program: bool,
 }
 
+fn parse_drain(text: &str) -> Result<Duration> {
+    let time = parse_duration(text)?;
+    ensure!(time <= Duration::from_secs(600), "it must be at most 10m");
+    Ok(time)
+}
+
 pub fn run(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    let (leader, Report { members, .. }) = cluster.list_members()?;
+    let (leader, Report { members, cluster_version, version, .. }) = cluster.list_members()?;
+    ensure!(
+        cluster_version >= Versions::FIRST,
+        "the cluster runs {version}, which has another peer protocol; stop every node, and then \
+         start them all with this program"
+    );
     let mut hosts = match args.ids.is_empty() {
         true => {
             let (hosts, newcomers): (_, Vec<_>) =
@@ -42,46 +62,54 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let program =
         (!args.any_program).then(|| successor::digest(successor::RUNNING_PROGRAM.as_ref()));
-    let restart = Request::Restart { program: program.transpose()? };
+    let program = program.transpose()?;
     // The leader goes last, so that leadership moves once.
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
-        let mut leaves = Vec::new();
-        let restarted = cluster
-            .spare(host.id, &mut leaves)
-            .and_then(|()| cluster.restart(host, &restart, args.timeout));
-        for (giver, leave) in leaves {
-            // Otherwise it runs out by itself.
-            let _ = cluster.ask::<()>(&giver, &Request::EndLeave(leave));
-        }
-        restarted?;
+        cluster.restart(host, program, args)?;
         print(format_args!("node {} is serving again", host.id));
     }
+    cluster.survey().reminders().for_each(print);
     Ok(())
 }
 
 impl Cluster {
-    /// Gets leave for a node, which then does not lead. Notes each leave, and who gave it.
-    fn spare(&self, id: NodeId, leaves: &mut Vec<(Host, u64)>) -> Result<()> {
+    /// Returns the members that could carry the cluster. The node then does not lead.
+    fn spare(&self, host @ Host { id, .. }: &Host) -> Result<Vec<NodeId>> {
         let doing = format!("checking that node {id} can be spared");
-        let mut ask =
-            || self.ask_whoever_leads(&doing, &Request::Spare(id)).map(|leave| leaves.push(leave));
-        ask()?;
-        if self.leader()?.0.id == id {
-            self.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
-            // The new leader may reach other nodes than the old one did.
-            ask()?;
+        let able = self.ask_leader(&doing, &Request::Spare(*id))?;
+        if self.leader()?.0.id != *id {
+            return Ok(able);
         }
-        Ok(())
+        self.await_heir(host);
+        self.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+        // The new leader may reach other nodes than the old one did.
+        self.ask_leader(&doing, &Request::Spare(*id))
     }
 
-    fn restart(&self, host: &Host, request: &Request, timeout: Duration) -> Result<()> {
-        let failed = || format!("cannot restart node {}", host.id);
-        let before: Report = self.ask(host, &Request::Status).with_context(failed)?;
-        self.ask::<()>(host, request).with_context(failed)?;
-        self.wait_for(host, timeout, |report| match report {
+    /// The followers may all have just restarted, and one with a cold cache would refuse payments if it
+    /// led. That takes load, so an idle cluster does not wait.
+    fn await_heir(&self, leader: &Host) {
+        let head = Cell::new(None);
+        let _ = self.wait_for(leader, HEIR_PATIENCE, |report| {
+            let is_idle = head.replace(Some(report.head)) == Some(report.head);
+            let is_ready = is_idle || report.has_warm_heir || report.role != Role::Leader;
+            is_ready.then_some(()).ok_or("its successor is warming its cache".into())
+        });
+    }
+
+    fn restart(&self, host: &Host, program: Option<[u8; 32]>, args: &Args) -> Result<()> {
+        let request = Request::Restart { program, able: self.spare(host)?, drain: args.drain };
+        let failed = format!("cannot restart node {}", host.id);
+        let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
+        // Its leave may meet an election.
+        retry(&failed, LEADER_PATIENCE, || self.ask::<()>(host, &request))?;
+        self.wait_for(host, args.timeout.saturating_add(args.drain), |report| match report {
             _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
             Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
+            Report { lag, alarm: None, .. } if *lag > LAG_BLOCKS_MAX => {
+                Err(format!("it is {lag} blocks behind"))
+            }
             _ => Ok(()),
         })
     }

@@ -34,7 +34,7 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     let (leader, mut problems) = (survey.leader().map(|(host, _)| host.id), survey.problems());
     // Only an earlier release can have let a cluster grow so.
     problems.extend(survey.leader().and_then(|(host, _)| cluster.tell_silenced(host).ok()?));
-    problems.extend(survey.unfinished_upgrade());
+    problems.extend(survey.reminders());
     if args.json {
         let nodes = survey.0.iter().map(|(host, report)| {
             json!({"id": host.id, "rpc": format!("http://{}", host.rpc), "status": report.as_ref().ok()})
@@ -82,6 +82,18 @@ impl Survey {
         leader.members.ids().filter(is_down).collect()
     }
 
+    /// What is left to do in an upgrade, or after going back.
+    pub(super) fn reminders(&self) -> impl Iterator<Item = String> {
+        let ignored = self.reports().flat_map(|(Host { id, .. }, report)| {
+            report.ignored_settings.iter().map(move |name| {
+                format!(
+                    "node {id} ignores `{name}` in forewarn.toml, which only a later release has"
+                )
+            })
+        });
+        ignored.chain(self.unfinished_upgrade())
+    }
+
     fn unfinished_upgrade(&self) -> Option<String> {
         let version = self.leader()?.1.cluster_version;
         let behind = self.reports().filter(|(_, it)| it.newest_version <= version);
@@ -106,6 +118,7 @@ impl Survey {
     /// Everything that keeps the cluster from being at full strength.
     pub(super) fn problems(&self) -> Vec<String> {
         let members = self.leader().map(|(_, leader)| &leader.members);
+        let version = self.leader().map(|(_, leader)| leader.cluster_version);
         let of_hosts = self.0.iter().filter_map(|(Host { id, admin, .. }, report)| match report {
             _ if members.is_some_and(|members| !members.contains(*id)) => {
                 Some(format!("node {id} is not a member: finish its add-node, or remove-node it"))
@@ -121,6 +134,13 @@ impl Survey {
                 let alarm = alarms(report);
                 let alarm = alarm.map(|it| format!(", and has an alarm: {it}")).unwrap_or_default();
                 Some(format!("node {id} waits ({log} ends at entry {index} of term {term}){alarm}"))
+            }
+            Ok(Report { newest_version, .. })
+                if let Some(version) = version.filter(|it| it > newest_version) =>
+            {
+                Some(format!(
+                    "node {id} has a program that is too old for the cluster's version, {version}"
+                ))
             }
             Ok(report) if let Some(alarm) = alarms(report) => {
                 Some(format!("node {id} has an alarm: {alarm}"))

@@ -3,7 +3,8 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Child;
 
-use rustix::process::{Pid, kill_process};
+use forewarn_admin::{Request, ask};
+use forewarn_peers::{Authority, Operator};
 
 use crate::harness::{fails, program};
 use crate::*;
@@ -86,16 +87,34 @@ fn a_new_leader_does_not_count_on_a_node_that_is_restarting() {
 
 #[test]
 fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
-    let (devnet, mut first, mark) = cluster_in_a_restart();
-    // So the trial's own deadline does not end the command.
-    kill_process(Pid::from_child(&first), Signal::STOP).unwrap();
-    // The node is now as one that has been spared, and not yet asked to restart.
-    fs::remove_file(mark).unwrap();
-    let second = devnet.command(&["restart", "3"]).output().unwrap();
-    kill_process(Pid::from_child(&first), Signal::CONT).unwrap();
-    let error = String::from_utf8_lossy(&second.stderr);
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    devnet.end_node(4, Signal::KILL);
+    // A command that is held up between the leader's word and the restart.
+    let folder = forewarn_config::OperatorFolder::new(devnet.dir());
+    let operator = Operator::new(&Authority::load(&folder.keys()).unwrap()).unwrap();
+    let address = |id: usize| folder.load_roster().unwrap().nodes.remove(id).admin;
+    let (able, _) = ask(&operator, 0, &address(0), &Request::Spare(3)).unwrap();
+
+    succeeds(&mut devnet.command(&["move-leader", "--to", "1"]));
+    let mut first = devnet.command(&["restart", "2", "--drain", "10m"]).spawn().unwrap();
+    let problem = || devnet.client(2).health_problem();
+    eventually("it sheds its clients", || problem().filter(|it| it == "about to restart"));
+    first.kill().and_then(|()| first.wait()).unwrap();
+    devnet.client(2).send_unrefused(&Wallet::new(0).pay(Address::ZERO, 1));
+
+    for leader in ["1", "0"] {
+        succeeds(&mut devnet.command(&["move-leader", "--to", leader]));
+        let error = fails(&mut devnet.command(&["restart", "3"]));
+        assert!(error.contains("another command is taking [2] away"), "{error}");
+    }
+    let late = Request::Restart { program: None, able, drain: Default::default() };
+    let error = ask::<()>(&operator, 3, &address(3), &late).err().unwrap().to_string();
     assert!(error.contains("another command is taking [2] away"), "{error}");
-    assert!(!first.wait().unwrap().success());
+
+    devnet.end_node(2, Signal::KILL);
+    devnet.start_node(2);
+    devnet.wait_until_serving(2);
     succeeds(&mut devnet.command(&["restart", "3"]));
 }
 

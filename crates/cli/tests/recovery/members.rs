@@ -239,7 +239,6 @@ fn a_removal_that_a_power_cut_interrupts_stops_nothing_and_can_be_finished() {
 }
 
 #[test]
-#[should_panic(expected = "known bug P-replace")]
 fn a_dead_founder_is_replaced_in_a_cluster_that_grew_to_an_even_size() {
     let mut cluster = Cluster::start(4);
     (4..6).for_each(|id| drop(succeeds(&mut cluster.invite(id))));
@@ -251,8 +250,7 @@ fn a_dead_founder_is_replaced_in_a_cluster_that_grew_to_an_even_size() {
     let replace = ["replace-node", "0", "--host", &cluster.nodes.host(6)];
     succeeds(cluster.nodes.command(&replace).arg("--create-only"));
     cluster.run([6]);
-    let output = cluster.nodes.command(&replace).output().unwrap();
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(!error.contains("node 0 must catch up, or be removed"), "known bug P-replace: {error}");
-    assert!(output.status.success(), "{error}");
+    let said = succeeds(&mut cluster.nodes.command(&replace));
+    assert!(said.contains("node 6 is a member") && said.contains("node 0 is removed"), "{said}");
+    cluster.check();
 }

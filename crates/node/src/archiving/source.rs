@@ -10,7 +10,7 @@ use forewarn_ledger::{Ledger, Period};
 use forewarn_log::LogReader;
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Key, Position, Value};
+use forewarn_types::{Entry, Key, Position, Value, Version};
 
 /// So that no read holds the disk for long.
 const READ_BYTES: usize = 1 << 20;
@@ -51,6 +51,10 @@ impl Source for Own {
             index_bytes: self.disk.open(&path)?.size()?,
             blocks,
         })
+    }
+
+    fn version_at(&self, block: u64) -> Version {
+        self.ledger.cluster().version_at(block)
     }
 
     fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {

@@ -133,7 +133,10 @@ impl Timekeeper {
     }
 
     fn send(&self, to: NodeId, message: Message) {
-        self.peers.send(to, Channel::Clock, message.to_bytes());
+        let message = message.to_bytes();
+        #[cfg(feature = "next-version")]
+        let message = crate::next_version::wrap(&self.ledger, message);
+        self.peers.send(to, Channel::Clock, message);
     }
 
     fn receive(&self, from: NodeId, incoming: Incoming) {
@@ -141,6 +144,8 @@ impl Timekeeper {
             self.update(|state| state.survey.forget(from));
             return self.ask(from);
         };
+        #[cfg(feature = "next-version")]
+        let bytes = crate::next_version::unwrap(bytes);
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
             Ok(Message::Question { asked_ms, told, standing, report }) => {

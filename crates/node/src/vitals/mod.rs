@@ -162,6 +162,10 @@ impl Vitals {
         self.ranking.lock().standing().orders.heir
     }
 
+    pub fn has_warm_heir(&self) -> bool {
+        self.ranking.lock().has_warm_heir(Moment::now().steady_ms)
+    }
+
     /// Whether a load balancer should send this node's clients elsewhere.
     pub fn is_relieved(&self) -> bool {
         self.ranking.lock().is_relieved(Moment::now().steady_ms)

@@ -146,6 +146,11 @@ impl Ranking {
         heir.filter(|_| now_ms >= (since_ms + WEAK_MS).max(self.heir_since_ms + HEIR_MS_MIN))
     }
 
+    /// On the leader.
+    pub fn has_warm_heir(&self, now_ms: u64) -> bool {
+        self.own.orders.heir.is_some() && now_ms >= self.heir_since_ms + HEIR_MS_MIN
+    }
+
     pub fn handed_over(&mut self, now_ms: u64) {
         self.handovers_ms.push_front(now_ms);
     }

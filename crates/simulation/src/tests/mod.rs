@@ -2,5 +2,6 @@ mod joiners;
 mod recovery;
 mod stories;
 mod storms;
+mod upgrades;
 mod volumes;
 mod withdrawals;

@@ -4,6 +4,7 @@
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
 mod members;
+mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

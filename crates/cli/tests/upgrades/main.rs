@@ -1,10 +1,15 @@
-//! The cluster's version and its state, on running nodes. One needs a program that has two versions:
+//! The cluster's version and its state, on running nodes. Those in `mixed` need two programs:
 //!
 //! ```sh
-//! cargo test -p forewarn --features next-version --test upgrades
+//! cargo build --release
+//! FOREWARN_OLD_PROGRAM=$PWD/target/release/forewarn \
+//!     cargo test -p forewarn --features next-version --test upgrades -- --include-ignored
 //! ```
 
+#[path = "../harness/mod.rs"]
 mod harness;
+#[cfg(feature = "next-version")]
+mod mixed;
 
 use std::fs;
 use std::path::Path;
@@ -13,7 +18,7 @@ use harness::{Devnet, Signal, eventually, succeeds};
 use serde_json::{Value, json};
 
 /// One retired program, for which revm has found block 6 wrong.
-const RETIRED: &[u8] = include_bytes!("../../audit/tests/support/retired-0.4.0");
+const RETIRED: &[u8] = include_bytes!("../../../audit/tests/support/retired-0.4.0");
 
 fn orders(devnet: &Devnet) -> String {
     succeeds(&mut devnet.command(&["orders"]))
@@ -48,8 +53,6 @@ fn await_retired(devnet: &Devnet) {
 #[test]
 fn a_program_that_0_4_0_retired_on_one_node_or_in_a_backup_stays_retired() {
     let mut devnet = Devnet::start(5, &[]);
-    // With `next-version`, `status` would otherwise list its reminder as a problem.
-    succeeds(&mut devnet.command(&["finalize-upgrade"]));
     let (backup, file) = (devnet.scratch().join("backup"), devnet.node_dir(2).join("data/retired"));
     let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.4.0.tar.gz");
     succeeds(
@@ -89,60 +92,16 @@ fn await_version(devnet: &Devnet, version: u32) {
 }
 
 #[test]
-#[cfg(not(feature = "next-version"))]
-fn a_cluster_with_no_later_version_has_nothing_to_finalize() {
-    let devnet = Devnet::start(5, &[]);
-    await_version(&devnet, 5);
+fn a_new_cluster_has_its_programs_newest_version_and_nothing_to_finalize() {
+    let (devnet, newest) = (Devnet::start(5, &[]), forewarn_types::Versions::SUPPORTED.newest);
+    await_version(&devnet, newest);
+    let before = orders(&devnet);
     assert!(!succeeds(&mut devnet.command(&["status"])).contains("upgrade"));
     let said = succeeds(&mut devnet.command(&["finalize-upgrade"]));
-    assert_eq!(said, "the cluster is at version 5, and no node supports a later one\n");
-    assert_eq!(succeeds(&mut devnet.command(&["orders"])).lines().count(), 1);
-}
-
-#[cfg(feature = "next-version")]
-mod next_version {
-    use alloy_primitives::Address;
-    use harness::{Wallet, fails};
-
-    use super::*;
-
-    #[test]
-    fn the_state_outlasts_restarts_a_rejoin_and_a_restore_to_an_earlier_block() {
-        let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
-        let mut pay = |devnet: &Devnet| devnet.client(0).send(&wallet.pay(Address::ZERO, 1));
-        pay(&devnet);
-        pay(&devnet);
-        await_version(&devnet, 5);
-        assert!(succeeds(&mut devnet.command(&["status"])).contains("finalize-upgrade"));
-
-        devnet.end_node(4, Signal::KILL);
-        let error = fails(&mut devnet.command(&["finalize-upgrade"]));
-        assert!(error.contains("node 4 is down"), "{error}");
-        devnet.start_node(4);
-        await_version(&devnet, 5);
-        assert!(succeeds(&mut devnet.command(&["finalize-upgrade"])).contains("at version 6"));
-        await_version(&devnet, 6);
-        assert!(!succeeds(&mut devnet.command(&["status"])).contains("upgrade"));
-        let listed = orders(&devnet);
-        let raised = "operator  raise the cluster's version to 6\n";
-        assert!(listed.ends_with(raised), "{listed}");
-        (0..5)
-            .for_each(|id| assert!(listed.contains(&format!("node {id}    announce")), "{listed}"));
-        pay(&devnet);
-
-        restart_and_lead_from_a_copy(&mut devnet);
-        await_version(&devnet, 6);
-        assert_eq!(orders(&devnet), listed);
-
-        let backup = devnet.scratch().join("backup");
-        succeeds(&mut devnet.command(&["backup", "--node", "3", "--to", backup.to_str().unwrap()]));
-        assert_eq!(forewarn_config::NodeFolder::new(&backup).version(), 6);
-        devnet.stop();
-        for flags in [&[][..], &["--to-block", "1"]] {
-            let new = restore(&backup, flags);
-            await_version(&new, 6);
-            assert!(orders(&new).contains(raised));
-            new.client(1).send(&Wallet::new(1).pay(Address::ZERO, 1));
-        }
-    }
+    assert_eq!(
+        said,
+        format!("the cluster is at version {newest}, and no node supports a later one\n")
+    );
+    assert_eq!(orders(&devnet), before);
+    assert_eq!(before.lines().count(), if cfg!(feature = "next-version") { 7 } else { 1 });
 }

@@ -1,0 +1,24 @@
+//! The end of an upgrade, in a run whose nodes have had two programs.
+
+use anyhow::{Result, ensure};
+
+use super::{Injector, Kind};
+
+impl Injector {
+    /// Gives every node the next program, and finalizes. The copies of their disks are then from before that.
+    pub async fn finalize_upgrade(&mut self) -> Result<()> {
+        for at in 0..self.nodes.len() {
+            if self.nodes[at].stay_on_next_program() && self.all_but(&[]).contains(&at) {
+                self.hit(Kind::Kill, &[at], Default::default())?;
+                self.await_room(self.tolerated()).await?;
+            }
+        }
+        let mut command = self.nodes[0].operate(&["finalize-upgrade".into()])?;
+        while command.try_wait()?.is_none() {
+            self.tend().await?;
+        }
+        ensure!(command.wait()?.success(), "cannot finalize the upgrade: see operator.log");
+        eprintln!("{:7.1} s  the upgrade is finalized", self.ports.recorder.now() as f64 / 1e6);
+        Ok(())
+    }
+}

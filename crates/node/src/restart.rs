@@ -1,0 +1,91 @@
+//! What a node does between an operator's order to restart, and its stop. It serves throughout.
+//!
+//! 1. It tries [its successor](crate::successor).
+//! 2. It takes [leave](forewarn_cluster::Leaves). No command then counts on it, and the leader gives it no
+//!    more to check than it forwards.
+//! 3. It fails `/health`, so that load balancers send it nothing that would have to wait for the next run.
+//!    Meanwhile it saves its store, so that the next run has few blocks to apply again.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use forewarn_admin::Declined;
+use forewarn_cluster::Command;
+use forewarn_types::{Moment, NodeId};
+use parking_lot::Mutex;
+
+use crate::{Node, successor};
+
+#[derive(Default)]
+pub(crate) struct Restarting {
+    /// The number of the leave that this run has, or may be about to get.
+    pub leave: Arc<Mutex<Option<u64>>>,
+    is_draining: AtomicBool,
+}
+
+/// A restart, which is called off if this is dropped.
+pub(crate) struct Restart<'a>(&'a Node);
+
+impl Restarting {
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+}
+
+impl<'a> Restart<'a> {
+    /// See [`forewarn_admin::Request::Restart`].
+    pub fn prepare(
+        node: &'a Node,
+        program: Option<[u8; 32]>,
+        able: &[NodeId],
+    ) -> Result<Self, Declined> {
+        let number = Moment::now().wall_ms;
+        match &mut *node.restarting.leave.lock() {
+            Some(_) => return Err(Declined::ForGood("another command is restarting it".into())),
+            free => *free = Some(number),
+        }
+        let restart = Self(node);
+        let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
+        if let Some(replica) = node.replica.get() {
+            // A process is replaced only once all its threads have ended.
+            let risk =
+                "a restart could hang on the archive, and so could a stop; mend its volume first";
+            node.site.check_archive(&replica.log).context(risk).map_err(for_good)?;
+            replica.vitals.is_leaving.store(true, Relaxed);
+        }
+        *node.vouched_program.lock() = program.or_else(|| successor::digest(&node.program).ok());
+        node.try_successor().map_err(for_good)?;
+        let leave = Command::TakeLeave(number, able.into());
+        match node.replica.get().map_or(Ok(()), |replica| replica.orders.give(&leave)) {
+            // It is cut off or behind, so nobody counts on it, and a restart may be the cure.
+            Err(Declined::ForNow(_)) if !able.contains(&node.config.id) => Ok(restart),
+            given => given.map(|()| restart),
+        }
+    }
+
+    pub fn carry_out(self, drain: Duration) {
+        let node = self.0;
+        std::mem::forget(self);
+        if let Some(replica) = node.serving() {
+            node.restarting.is_draining.store(true, Relaxed);
+            // Not waited for, since the disk may be full. It only saves time.
+            let ledger = replica.ledger.clone();
+            let _ = thread::Builder::new()
+                .name("last-save".into())
+                .spawn(move || ledger.store().flush());
+            thread::sleep(drain);
+        }
+        node.restart_asked.notify_one();
+    }
+}
+
+impl Drop for Restart<'_> {
+    fn drop(&mut self) {
+        self.0.replica.get().inspect(|it| it.vitals.is_leaving.store(false, Relaxed));
+        *self.0.restarting.leave.lock() = None;
+    }
+}
