@@ -8,6 +8,7 @@
 
 mod checkpoints;
 mod inheritance;
+mod safe;
 mod summaries;
 
 use std::collections::BTreeMap;
@@ -296,11 +297,7 @@ impl Archives {
 
     /// How many of the first periods two archives hold, or one that is durable. No others may leave a node.
     pub fn safe_periods(&self, nodes: &Nodes) -> u64 {
-        let counted = self.holdings.values().filter(|it| it.counts(nodes));
-        let copies = |it: &Holding| vec![it.sound_periods(); 1 + usize::from(it.is_durable(nodes))];
-        let mut sound = Vec::from_iter(counted.flat_map(copies));
-        sound.sort_unstable();
-        sound.into_iter().nth_back(1).unwrap_or(0)
+        self.held_twice(nodes, Holding::sound_periods)
     }
 
     pub(crate) fn set_reach(&mut self, reach: &Reach, stamp: &Stamp, nodes: &Nodes) {

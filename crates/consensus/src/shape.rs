@@ -179,6 +179,14 @@ impl LogShape {
         id.index <= self.last_index && self.id_at(id.index) == id
     }
 
+    /// The index of the last entry that both have.
+    pub fn shared_with(&self, other: &Self) -> u64 {
+        let same = self.term_starts.iter().zip(&other.term_starts).take_while(|(a, b)| a == b);
+        let terms = same.count();
+        let end = |it: &Self| it.term_starts.get(terms).map_or(it.last_index, |it| it.index - 1);
+        end(self).min(end(other))
+    }
+
     /// The last entry that could also be in a log that ends with `other`.
     pub(crate) fn last_possibly_shared(&self, other: LogId) -> LogId {
         let later = self.term_starts.iter().find(|start| start.term > other.term);

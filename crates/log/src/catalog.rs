@@ -40,6 +40,8 @@ pub struct Shared {
     /// Counts truncations, and is held during one. Whoever else changes a segment's file holds it
     /// too and checks the count, or it could write an old entry over the one that replaced it.
     pub truncations: Mutex<u64>,
+    /// Held while the base moves.
+    pub moving_base: Mutex<()>,
     /// The first index of each segment in which a read met damage.
     pub damage: Mutex<BTreeSet<u64>>,
     /// The `after` of a sealed segment that the writer could not cut, and as much of its table as a repair
@@ -90,6 +92,7 @@ impl Shared {
             handles: Mutex::default(),
             walking: Mutex::default(),
             truncations: Mutex::default(),
+            moving_base: Mutex::default(),
             damage: Mutex::default(),
             cutting: Mutex::default(),
             wants_seal: false.into(),
@@ -119,7 +122,8 @@ impl Shared {
     /// Has the segment that starts at `after` repaired.
     pub fn note_damage(&self, after: Position, error: &Error) {
         let mut damage = self.damage.lock();
-        if damage.insert(after.index + 1) {
+        // A trim may have overtaken the read.
+        if after.index >= self.catalog.read().base().index && damage.insert(after.index + 1) {
             tracing::error!("{error}");
         }
         if damage.len() > DAMAGE_MAX {

@@ -16,7 +16,7 @@ use crate::{Log, record, segment};
 pub fn decode(bytes: &[u8], dir: &Path, disk: &Disk) {
     let trailer = [bytes.len() as u32, crc32fast::hash(bytes)].map(u32::to_le_bytes);
     let _ = format::decode_footer(&[bytes, trailer.as_flattened()].concat());
-    let _ = tagged::read::<Base>(&mut Reader::new(bytes));
+    let _ = (Base::decode(bytes), tagged::read::<Base>(&mut Reader::new(bytes)));
     let _ = (record::decode(bytes), tagged::read::<record::Record>(&mut Reader::new(bytes)));
     let _ = format::decode_number(format::TERM_MAGIC, bytes);
 

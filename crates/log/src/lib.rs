@@ -1,4 +1,4 @@
-//! The block log: a node's only write-ahead log, kept for ever.
+//! The block log: a node's only write-ahead log.
 //!
 //! ```text
 //! log/0000000000000001-0000000000000001.log   a segment, named for its first entry and block
@@ -37,6 +37,7 @@ mod writer;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+pub use base::{Base, Earlier};
 pub use catalog::Far;
 use catalog::{Catalog, Found, Shared};
 use forewarn_disk::{Disk, Fault};
@@ -106,6 +107,7 @@ impl Log {
     /// used for anything else. If it may have held entries that nothing names any more, that [`Loss`] is
     /// recorded before anything is cut.
     pub fn salvage(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
+        Base::name_draft(&disk, dir)?;
         let found = loop {
             match Catalog::find(dir, &disk) {
                 // Only a file that is missing, or a link that leads nowhere, stops the search. As an

@@ -152,8 +152,11 @@ impl LogReader {
         Ok(self.shared.without_withdrawn(self.entries(first, bytes_max)?))
     }
 
-    /// The length of the records after `after` and up to `last`. `None` if the log ends before that.
+    /// The length of the records after `after` and up to `last`. `None` unless the log has them all.
     pub(crate) fn record_bytes(&self, mut after: u64, last: u64) -> Result<Option<u64>> {
+        if after < self.base().index {
+            return Ok(None);
+        }
         let mut bytes = 0;
         while after < last {
             let (reached, record) = entry_at(after + 1);

@@ -177,6 +177,9 @@ impl Remains {
                 return Ok(entries);
             }
         }
+        if first.index <= self.log.base().index {
+            return Ok(Vec::new());
+        }
         let found = (first.index..).zip(self.log.entries(first.index, bytes_max)?);
         Ok(found.take_while(|(index, it)| continues(*index, it.id)).map(|(_, it)| it).collect())
     }
@@ -185,13 +188,15 @@ impl Remains {
         self.claim().is_met(&self.log.shape())
     }
 
-    /// Deletes them, unless a forced start may have done without a file that could not be read. The log
-    /// must meet their claim.
+    /// Deletes them, unless a forced start may have done without a file that could not be read, or the log
+    /// has got past them by a new base. It must meet their claim.
     pub fn discard(&mut self) -> Result<()> {
         assert!(self.is_claim_met(), "the remains may hold the last copies");
         let term = self.ends.iter().map(|end| end.last().term).max().unwrap_or(0);
         let was_forced = Force::came_between(term, self.log.shape().last().term);
-        if was_forced && self.ends.iter().any(End::is_kept_unread) {
+        let base = self.log.base().index;
+        let is_skipped = self.ends.iter().flat_map(End::ids).any(|id| id.index <= base);
+        if is_skipped || was_forced && self.ends.iter().any(End::is_kept_unread) {
             let kept = self.move_aside(&[REMAINS_DIR])?;
             tracing::warn!("the log's old end stays in {}", kept.display());
         }

@@ -7,7 +7,7 @@ use forewarn_types::{Entry, LogId};
 
 use crate::segment::Walk;
 pub use crate::segment::parse_name;
-use crate::{BadSectors, Result, TERM_FILE, mark, read_number};
+use crate::{BadSectors, Base, Result, TERM_FILE, mark, read_number};
 
 /// A sound record.
 pub struct Located {
@@ -32,6 +32,11 @@ pub fn records(dir: &Path, disk: &Disk) -> Result<Vec<Located>> {
         }
     }
     Ok(all)
+}
+
+/// The default unless the file is sound.
+pub fn base(dir: &Path, disk: &Disk) -> Base {
+    Base::read(disk, dir).unwrap_or_default()
 }
 
 /// 0 unless the file is sound.

@@ -13,10 +13,10 @@ use forewarn_consensus::LogWrite;
 use forewarn_disk::{Fault, Kind, Priority, WriteFile};
 use forewarn_types::{Entry, Position, planted};
 
-use crate::catalog::Shared;
+use crate::catalog::{Catalog, Shared};
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
-use crate::{Error, LogReader, Result, TERM_FILE};
+use crate::{Base, Error, LogReader, Result, TERM_FILE};
 
 /// Bounds a segment's table when blocks are tiny.
 const SEGMENT_ENTRIES_MAX: usize = 1 << 16;
@@ -152,6 +152,11 @@ impl LogWriter {
     /// Removes every entry after `index`.
     pub fn truncate_after(&mut self, index: u64) -> Result<()> {
         let shared = self.shared.clone();
+        if let base = shared.catalog.read().base()
+            && index < base.index
+        {
+            return Err(Error::BeforeBase(base));
+        }
         let span = shared.catalog.read().sealed_span(|after| after.index <= index);
         let known = |after| self.last_sealed.as_ref().filter(|it| it.0 == after).map(|it| &it.1);
         let reopened = span.map(|span| shared.reopen(span, index, known(span.0))).transpose()?;
@@ -178,6 +183,32 @@ impl LogWriter {
         drop(catalog);
         self.file = None;
         self.file = Some(self.take_file()?);
+        Ok(())
+    }
+
+    /// Makes this an empty log that follows `base`, which must be past its end. The old segments stay, and
+    /// are ignored. After a failure, nothing else may be written until this has worked.
+    pub fn rebase(&mut self, base: &Base) -> Result<()> {
+        let (log, after) = (LogReader::new(self.shared.clone()), base.after);
+        let shared @ Shared { dir, disk, .. } = &*log.shared;
+        assert!(log.end().index < after.index, "the log reaches that base");
+        let _moving = shared.moving_base.lock();
+        log.keep_if_forced_out(log.shape().shared_with(&base.shape), base.shape.last().term)?;
+        let (draft, path) = (segment::draft_path(dir, after), segment::path(dir, after));
+        if !self.dropped.is_empty() {
+            self.take_file()?;
+        }
+        disk.replace(&draft, SEGMENT_MAGIC)?;
+        base.write(disk, dir)?;
+        disk.volume().rename(&draft, &path)?;
+        disk.sync_dir(dir)?;
+        let open = Segment { after, file: disk.open(&path)?, table: Table::default() };
+        let mut truncations = shared.truncations.lock();
+        *truncations += 1;
+        *shared.catalog.write() = Catalog { sealed: Vec::new(), open, shape: base.shape.clone() };
+        shared.handles.lock().clear();
+        shared.damage.lock().clear();
+        (self.file, self.last_sealed) = (None, None);
         Ok(())
     }
 

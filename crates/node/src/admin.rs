@@ -173,6 +173,7 @@ impl Node {
                 let means = Means {
                     is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
                     has_room,
+                    has_history: false,
                 };
                 let (replica, own) = (replica()?, self.config.id);
                 check_newcomer(replica, own, member.id, means)?;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, thread};
 
-use forewarn_types::alarm::{Alarm, Audience, Board, Conditions, Effect};
+use forewarn_types::alarm::{Alarm, Audience, Board, Code, Conditions, Effect};
 use forewarn_types::{Moment, Niceness, alarm};
 use parking_lot::Mutex;
 
@@ -49,6 +49,8 @@ impl Node {
         let all = board.update(Moment::now().wall_ms, self.holding(), audience);
         self.alarms.refuse_payments.store(all.any(Effect::refuses_payments), Relaxed);
         if let Some(replica) = self.replica.get() {
+            let has_history = all.get(Code::HistoryIncomplete).is_none();
+            replica.vitals.has_history.store(has_history, Relaxed);
             replica.replication.set_fit(!all.any(Effect::is_unfit_to_lead));
         }
         all
@@ -70,6 +72,7 @@ impl Node {
         all.extend(replica.ledger.state().alarm());
         all.extend(replica.ledger.index().alarms());
         all.extend(replica.archiver.alarms());
+        all.extend(self.site.lack_of_history(&replica.ledger, &replica.log));
         all
     }
 }

@@ -225,6 +225,8 @@ impl Host for Wiring<'_, (&Node, Standby)> {
             _ => None,
         };
         began_ms.into_iter().for_each(|it| _ = self.replica.chain_began_ms.set(it));
+        let auditor = self.replica.auditor.clone();
+        node.site.keep_base(ledger, log, move || auditor.checked().unwrap_or(0))?;
         self.replica.auditor.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");

@@ -101,7 +101,10 @@ impl Replica {
         );
         let (replication, events) =
             Replication::start(writer, &reader, peers.clone(), ledger.position(), voter, options)?;
-        crate::borrow::start(site.clone(), replication.clone(), reader.clone())?;
+        let damaged = node.damaged.clone();
+        crate::borrow::start(site.clone(), replication.clone(), reader.clone(), move || {
+            damaged.send_replace(true);
+        })?;
         let store = forewarn_ledger::Folders::new(&node.folder.data()).store;
         let vitals = Vitals::start(
             peers.clone(),

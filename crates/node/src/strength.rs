@@ -3,7 +3,7 @@
 //! A member's own account does not show that: it may be cut off from the leader, or have a full
 //! disk that nothing has yet been written to. So the leader appends an entry, and counts who stores it.
 //! Nor does one entry show that a member could carry payments, so its [`Means`] count too.
-//! One that is on [leave](forewarn_cluster::Leaves) never counts.
+//! One that is on [leave](forewarn_cluster::Leaves) never counts. Nor, for a removal, does one that lacks history.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -98,6 +98,14 @@ pub(crate) fn remove(
     able.retain(|it| rest.contains(it));
     let needed = Members::majority_of(rest.len());
     replica.ledger.cluster().leaves().check(id, &able, needed).map_err(Declined::ForNow)?;
+    let has_history = |id: &NodeId| replica.vitals.means(*id).is_some_and(|it| it.has_history);
+    let (holders, lacking): (Vec<_>, Vec<_>) = rest.into_iter().partition(has_history);
+    if has_history(&id) && holders.len() < needed {
+        return Err(Declined::ForNow(format!(
+            "without node {id} no majority would hold all of history, since {lacking:?} are still \
+             copying it, or do not answer; see `forewarn status`"
+        )));
+    }
     Ok(replica.replication.remove_member(id))
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use forewarn_consensus::{Claim, LogShape};
-use forewarn_log::Loss;
+use forewarn_log::{Base, Loss};
 use forewarn_types::{LogId, Members, NodeId, Position};
 
 use crate::{Description, Failure, Order, Reach, Result, Standing};
@@ -68,6 +68,18 @@ pub enum Action {
         donor: NodeId,
         keeps_store: bool,
     },
+    /// Ask a donor, or one of the peers that were last asked for their logs, where a log that is to hold
+    /// this block may begin. Finds [`Finding::Base`].
+    AskBase {
+        peer: NodeId,
+        block: u64,
+    },
+    /// Begin the log anew, past its end. Its files stay until their entries are archived, or copied again.
+    Rebase(Box<Base>),
+    /// [`copy_back`](crate::copy_back).
+    CopyBack {
+        donor: NodeId,
+    },
     /// [`copy_log`](crate::copy_log). Finds [`Finding::Copied`].
     CopyLog {
         donor: NodeId,
@@ -121,6 +133,7 @@ pub enum Finding {
     /// The best comes first.
     Donors(Vec<(NodeId, Description)>),
     Candidate(Position),
+    Base(Box<Base>),
     /// The log is the donor's, and committed, up to this index.
     Copied(u64),
 }
@@ -128,6 +141,8 @@ pub enum Finding {
 #[derive(Clone, Debug, Default)]
 pub struct LogView {
     pub shape: LogShape,
+    /// The shape goes back to entry 1, and the entries only to here.
+    pub base: Position,
     pub last_block: u64,
     pub term: u64,
     /// What its remains and its commit mark show.
@@ -140,6 +155,7 @@ pub struct LogView {
 pub struct PeerLog {
     pub id: NodeId,
     pub standing: Standing,
+    pub base: Position,
     pub last: LogId,
     /// The best entry in its log or its remains.
     pub best: LogId,

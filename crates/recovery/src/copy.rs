@@ -1,10 +1,11 @@
 //! Copying the committed log from one donor.
 
-use forewarn_log::{LogReader, LogWriter};
-use forewarn_types::Entry;
+use forewarn_consensus::LogShape;
+use forewarn_log::{Base, LogReader, LogWriter};
+use forewarn_types::{Entry, NodeId};
 
 use crate::source::marked;
-use crate::{Peer, Result, ensure};
+use crate::{Cause, Failure, Peer, Result, ensure};
 
 const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 
@@ -20,7 +21,7 @@ pub async fn copy_log<P: Peer>(
 ) -> Result<u64> {
     // A log that ends before the store is an old one, and may end in entries that never committed.
     let applied = if reader.end().index < applied { 0 } else { applied };
-    let applied = marked(reader).map_or(applied, |mark| mark.index.max(applied));
+    let applied = applied.max(known_committed(reader));
     // The donor's end moves on under load, so each round copies what came during the last. They
     // end when the rest is little for the leader to send, or when they stop getting shorter.
     let mut previous = usize::MAX;
@@ -35,6 +36,56 @@ pub async fn copy_log<P: Peer>(
     }
 }
 
+fn known_committed(log: &LogReader) -> u64 {
+    marked(log).unwrap_or_default().index.max(log.base().index)
+}
+
+/// The index after which `log` has entries that the history before node `id`'s `base` does not, if it has.
+/// Fails if the log itself has one of those as `committed`, or the store has `applied` it.
+pub(crate) fn parting(
+    log: &LogShape,
+    (id, base): (NodeId, &Base),
+    committed: u64,
+    applied: u64,
+) -> Result<Option<u64>> {
+    let shared = log.shared_with(&base.shape);
+    if shared == log.last_index.min(base.after.index) {
+        return Ok(None);
+    } else if shared >= committed.max(applied) {
+        return Ok(Some(shared));
+    }
+    Err(Failure::new(
+        if shared < committed { Cause::Diverged } else { Cause::Other },
+        format_args!(
+            "entry {} is committed here, but node {id} has committed another: the cluster has lost \
+             committed entries, or this disk belongs to another history",
+            shared + 1
+        ),
+    ))
+}
+
+/// Fails unless the log holds the entry that the donor's follows, whose index it returns.
+async fn reach_base(
+    donor: &mut impl Peer,
+    writer: &mut LogWriter,
+    reader: &LogReader,
+    applied: u64,
+) -> Result<u64> {
+    if donor.description().base.index == 0 {
+        return Ok(0);
+    }
+    let (id, base) = (donor.id(), donor.base_before(0).await?);
+    if let Some(shared) = parting(&reader.shape(), (id, &base), known_committed(reader), applied)?
+        && !forewarn_types::planted("a-dead-end-passes-for-the-base")
+    {
+        reader.keep_if_forced_out(shared, base.shape.last().term)?;
+        writer.truncate_after(shared)?;
+    }
+    let index = base.after.index;
+    ensure!(index <= reader.end().index, "node {id} holds only the entries after {index}");
+    Ok(index)
+}
+
 /// Returns how many bytes that took.
 async fn copy_up_to<P: Peer>(
     end: u64,
@@ -44,18 +95,19 @@ async fn copy_up_to<P: Peer>(
     applied: u64,
     mut copied: impl FnMut(&mut P, u64) -> Result<()>,
 ) -> Result<usize> {
+    let base = reach_base(donor, writer, reader, applied).await?;
     let (mut shape, id, mut bytes) = (reader.shape(), donor.id(), 0);
     // One shared entry proves that all before it are. Each miss goes back a whole term.
     let mut held = shape.last_index.min(end);
-    while held > 0
+    while held > base
         && !donor.entries(held, true).await?.first().is_some_and(|it| shape.contains(it.id))
     {
         let term_start = shape.term_starts.iter().rfind(|start| start.index <= held);
-        held = term_start.map_or(0, |start| start.index - 1);
+        held = term_start.map_or(0, |start| start.index - 1).max(base);
     }
     while held < end {
         copied(donor, held)?;
-        let entries = donor.entries(held + 1, true).await?;
+        let entries = donor.stretch(held + 1..=u64::MAX).await?;
         ensure!(!entries.is_empty(), "node {id} sent no entries");
         held = entries[entries.len() - 1].id.index;
         let shared = entries.iter().take_while(|it| shape.contains(it.id)).count();

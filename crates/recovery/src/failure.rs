@@ -35,6 +35,8 @@ pub enum Cause {
     Seam(u64),
     /// The store has applied a block that the log does not hold.
     OtherHistory,
+    /// The cluster's log, below a peer's base, lacks an entry that this node saw committed.
+    Diverged,
     /// This peer could not give what was asked, or took too long.
     Peer(NodeId),
     /// This peer's end of the call closed, as when it restarts.

@@ -3,10 +3,11 @@
 #![expect(async_fn_in_trait, reason = "a start never leaves its thread")]
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use forewarn_consensus::Piece;
-use forewarn_log::LogReader;
+use forewarn_log::{Base, LogReader};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 
@@ -88,6 +89,15 @@ pub trait Peer {
     async fn run(&mut self, first: LogId) -> Result<Vec<Entry>>;
     async fn rosters(&mut self) -> Result<Vec<Members>>;
     async fn has_unread(&mut self) -> Result<bool>;
+    async fn base_before(&mut self, block: u64) -> Result<Base>;
+    async fn segment_start(&mut self, index: u64) -> Result<Position>;
+
+    /// The first few of these committed entries. The rest will be asked for next, so a call may read ahead.
+    async fn stretch(&mut self, wanted: RangeInclusive<u64>) -> Result<Vec<Entry>> {
+        let mut entries = self.entries(*wanted.start(), true).await?;
+        entries.retain(|it| wanted.contains(&it.id.index));
+        Ok(entries)
+    }
 }
 
 /// Whom a search waits for.
@@ -100,31 +110,32 @@ pub enum Reach {
 }
 
 /// In the order of preference for a donor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Follower,
     Leader,
     /// What it has applied is committed, but may be old.
     Recovering,
     /// Its data is not whole yet. It gives only log entries, and calls none committed.
+    #[default]
     Opening,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Description {
     pub standing: Standing,
     pub position: Position,
     /// The log that the asker has yet to apply.
     pub unapplied_bytes: u64,
+    /// Where its log begins.
+    pub base: Position,
+    /// About how much follows that.
+    pub log_bytes: u64,
+    /// See [`Needs::safe_block`](crate::Needs::safe_block).
+    pub safe_block: u64,
 }
 
 impl Description {
-    pub const OPENING: Self = Self {
-        standing: Standing::Opening,
-        position: Position { index: 0, block: 0 },
-        unapplied_bytes: 0,
-    };
-
     /// Less is better.
     pub fn rank(&self) -> impl Ord + use<> {
         (self.standing, Reverse((self.standing == Standing::Recovering).then_some(self.position)))
@@ -141,7 +152,11 @@ impl Standing {
 impl Wire for Description {
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.standing as u8);
-        for number in [self.position.index, self.position.block, self.unapplied_bytes] {
+        let Self { position, unapplied_bytes, base, log_bytes, safe_block, .. } = *self;
+        let (applied, log) = ([position.index, position.block], [base.index, base.block]);
+        for number in
+            [applied, log, [unapplied_bytes, log_bytes]].into_iter().flatten().chain([safe_block])
+        {
             put_varint(out, number);
         }
     }
@@ -153,7 +168,10 @@ impl Wire for Description {
         Ok(Self {
             standing: *standing.ok_or(DecodeError("unknown standing"))?,
             position: Position { index: reader.varint()?, block: reader.varint()? },
+            base: Position { index: reader.varint()?, block: reader.varint()? },
             unapplied_bytes: reader.varint()?,
+            log_bytes: reader.varint()?,
+            safe_block: reader.varint()?,
         })
     }
 }

@@ -13,6 +13,7 @@
 //!
 //! A step that fails is made again after a pause: see `stall.rs`.
 
+mod base;
 mod fetch;
 mod inspect;
 mod quorum;
@@ -43,6 +44,10 @@ pub struct Settings {
     /// An entry that the node once applied, by its record outside `data/`.
     pub remembered: LogId,
     pub segment_bytes: u64,
+    /// See [`supports`](crate::supports).
+    pub blocks_before: u64,
+    /// A node with no log copies all of one that is no longer than this before it serves.
+    pub short_log_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -157,6 +162,9 @@ impl Recovery {
         match &outcome {
             Ok(Finding::Survey(survey)) => self.survey = *survey,
             Ok(Finding::Logs(peers)) => self.peers.clone_from(peers),
+            Ok(Finding::Donors(all)) => {
+                self.fetch.highest_base = all.iter().map(|it| it.1.base.index).max().unwrap_or(0);
+            }
             _ => {}
         }
         let done = self.action.clone();

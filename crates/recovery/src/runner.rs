@@ -11,7 +11,7 @@ use forewarn_types::{NodeId, planted};
 use self::mend::{Holder, OpenLog};
 use crate::{
     Action, Cause, Context, Failure, Finding, Host, Input, Loss, Peer, Reach, Recovery, Result,
-    Settings, Shared, Standing, copy_log,
+    Settings, Shared, Standing, copy_back, copy_log,
 };
 
 #[derive(Clone, Debug)]
@@ -98,6 +98,7 @@ impl<H: Host> Runner<'_, H> {
                 return Ok(Finding::Unreadable(host.check_parts()));
             }
             Action::Search { applied, reach } => {
+                self.holders.clear();
                 self.donors = host.search(applied, Standing::Recovering, reach).await;
                 self.donors.sort_by_key(|it| it.description().rank());
                 let all = self.donors.iter().map(|it| (it.id(), it.description()));
@@ -106,6 +107,12 @@ impl<H: Host> Runner<'_, H> {
             Action::FetchState { donor, keeps_store } => {
                 let made = host.fetch_state(only(&mut self.donors, donor), keeps_store).await?;
                 return Ok(made.map_or(Finding::Nothing, Finding::Candidate));
+            }
+            Action::AskBase { peer, block } => {
+                let mut all =
+                    self.holders.iter_mut().map(|it| &mut it.peer).chain(&mut self.donors);
+                let peer = all.find(|it| it.id() == peer).expect("it has answered");
+                return Ok(Finding::Base(peer.base_before(block).await?.into()));
             }
             Action::MakeRoom => host.make_room(),
             Action::Discard(file, damage) => host.discard(&file, &damage)?,
@@ -133,6 +140,16 @@ impl<H: Host> Runner<'_, H> {
             Action::MendUnbroken => log.mend_unbroken(host, holders).await?,
             Action::GiveUp(claim) => log.give_up(shared, claim, holders)?,
             Action::DropRemains => log.drop_remains(shared)?,
+            Action::Rebase(base) => {
+                if reader.shape().is_unused(log.writer.term())
+                    && !planted("a-new-base-hides-an-unused-disk")
+                {
+                    shared.mark(Loss::Unused)?;
+                }
+                log.writer.rebase(&base).step("cannot begin the log anew")?;
+                tracing::info!(block = base.after.block, "the log begins anew");
+            }
+            Action::CopyBack { donor } => copy_back(only(&mut self.donors, donor), reader).await?,
             Action::CopyLog { donor, applied, archives } => {
                 let term = log.writer.term();
                 let copied = |donor: &mut H::Peer, index| {

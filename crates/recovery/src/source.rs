@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use forewarn_block::Escrow;
 use forewarn_consensus::Piece;
-use forewarn_log::{LogReader, Remains};
-use forewarn_types::{Entry, LogId, Members, Payload};
+use forewarn_log::{Base, LogReader, Remains};
+use forewarn_types::{Entry, LogId, Members, Payload, Position};
 use parking_lot::RwLock;
 
-use crate::Result;
+use crate::{Description, Result};
 
 /// Of a file or of entries, in one reply. Writing and syncing it holds a disk for milliseconds.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -26,6 +26,33 @@ pub struct Source {
 }
 
 impl Source {
+    /// Of a node whose store is not open. Any other adds what its store knows.
+    pub fn describe(&self, asker_applied: u64) -> Description {
+        Description {
+            unapplied_bytes: self.log.bytes_after(asker_applied),
+            base: self.log.base(),
+            log_bytes: self.log.bytes_after(0),
+            ..Description::default()
+        }
+    }
+
+    /// The base for a log whose first block is to be that one, or as near as this log goes. The store has
+    /// applied `applied_block`.
+    pub fn base_before(&self, block: u64, applied_block: u64) -> Result<Base> {
+        let (own, block) = (self.log.base(), block.saturating_sub(1).min(applied_block));
+        Ok(self.log.base_at(match block > own.block {
+            true => Position { index: self.log.index_of_block(block)?, block },
+            false => own,
+        }))
+    }
+
+    /// Where the log stood before the segment that holds `index`.
+    pub fn segment_start(&self, index: u64) -> Result<Position> {
+        let starts = self.log.starts();
+        let start = starts.iter().rfind(|it| it.index < index);
+        Ok(*start.ok_or(forewarn_log::Error::BeforeBase(starts[0]))?)
+    }
+
     /// Some entries from `first` on, and none at the end. Only committed ones, if the caller gives the
     /// index that its store has `applied`. It must read that first: an entry that was read before it
     /// committed may since have been replaced.

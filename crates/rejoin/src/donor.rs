@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use forewarn_consensus::Piece;
+use forewarn_log::Base;
 use forewarn_peers::{Connection, Peers};
 use forewarn_recovery::{
     CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
@@ -17,12 +19,14 @@ use rand::seq::SliceRandom;
 
 use crate::Site;
 use crate::pace::Pace;
-use crate::protocol::{Chunk, Flag, Offer, Part, Reply, Request};
+use crate::protocol::{Chunk, Flag, Offer, Part, Reply, Request, Start};
 
 /// Long enough for a donor to flush its store, or for the asker to check a part.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the donor's reads, the network and this node's writes overlap.
 const READS_AHEAD: usize = 4;
+/// Entries that arrive within this time share one write and one sync.
+const GATHERING: Duration = Duration::from_millis(10);
 
 /// How long a search waits for any peer, for a follower once another peer has answered, and for the
 /// rest once a follower has. Every start searches, so a dead host must not hold it up for long. But
@@ -37,6 +41,8 @@ pub struct Donor {
     call: Connection,
     pace: Pace,
     copied_bytes: Counter,
+    /// The entries that the last stretch left, for which [`READS_AHEAD`] requests are under way.
+    ahead: Option<RangeInclusive<u64>>,
 }
 
 /// The peers that answer, best first. Equals come in random order.
@@ -126,7 +132,14 @@ impl Donor {
         let (description, _) = receive(&mut call, id)?;
         call.set_timeout(CALL_TIMEOUT).map_err(broken(id))?;
         let copied_bytes = counter!("forewarn_copied_bytes_total");
-        Ok(Self { id, description, call, pace: Pace::new(bytes_per_second), copied_bytes })
+        Ok(Self {
+            id,
+            description,
+            call,
+            pace: Pace::new(bytes_per_second),
+            copied_bytes,
+            ahead: None,
+        })
     }
 
     /// Brings [`Self::description`] up to date.
@@ -173,6 +186,7 @@ impl Donor {
         offset: u64,
         mut write: impl FnMut(u64, &[u8]) -> Result<()>,
     ) -> Result<()> {
+        self.end_stretch()?;
         let offsets = || (offset..part.bytes).step_by(CHUNK_BYTES);
         let mut unasked = offsets().map(|offset| Request::Read { name: part.name.clone(), offset });
         unasked.by_ref().take(READS_AHEAD).try_for_each(|request| self.send(&request))?;
@@ -196,8 +210,14 @@ impl Donor {
     }
 
     fn ask<T: Wire>(&mut self, request: &Request) -> Result<T> {
+        self.end_stretch()?;
         self.send(request)?;
         self.answer()
+    }
+
+    fn end_stretch(&mut self) -> Result<()> {
+        let unread = self.ahead.take().map_or(0, |_| READS_AHEAD);
+        (0..unread).try_for_each(|_| self.call.receive().map(drop).map_err(broken(self.id)))
     }
 
     fn send(&mut self, request: &Request) -> Result<()> {
@@ -248,6 +268,38 @@ impl Peer for Donor {
 
     async fn has_unread(&mut self) -> Result<bool> {
         self.ask(&Request::HasUnread).map(|Flag(it)| it)
+    }
+
+    async fn base_before(&mut self, block: u64) -> Result<Base> {
+        let Chunk(bytes) = self.ask(&Request::BaseBefore { block })?;
+        Ok(Base::decode(&bytes)?)
+    }
+
+    async fn segment_start(&mut self, index: u64) -> Result<Position> {
+        self.ask(&Request::SegmentStart { index }).map(|Start(it)| it)
+    }
+
+    async fn stretch(&mut self, wanted: RangeInclusive<u64>) -> Result<Vec<Entry>> {
+        let (first, last) = wanted.clone().into_inner();
+        let more = Request::Stretch { first: 0, last };
+        if self.ahead.as_ref() != Some(&wanted) {
+            self.end_stretch()?;
+            self.send(&Request::Stretch { first, last })?;
+            (1..READS_AHEAD).try_for_each(|_| self.send(&more))?;
+            self.ahead = Some(wanted);
+        }
+        let (mut entries, began) = (Vec::new(), Instant::now());
+        for _ in 0..READS_AHEAD {
+            self.send(&more)?;
+            let next: Vec<Entry> = self.answer()?;
+            let is_last = next.is_empty() || began.elapsed() >= GATHERING;
+            entries.extend(next);
+            self.ahead = Some(first + entries.len() as u64..=last);
+            if is_last {
+                break;
+            }
+        }
+        Ok(entries)
     }
 }
 

@@ -35,7 +35,11 @@ impl Lender {
             tracing::warn!("sending a follower peers' copies of the log: {cause}");
         }
         let mut entries = Vec::new();
-        self.site.note(JOB, borrowed.map(|it| entries = it).with_context(|| cause.to_string()));
+        let outcome = borrowed.map(|it| entries = it).with_context(|| cause.to_string());
+        // That follower sees for itself that it must copy a checkpoint.
+        if !matches!(cause, forewarn_log::Error::BeforeBase(_)) {
+            self.site.note(JOB, outcome);
+        }
         entries
     }
 

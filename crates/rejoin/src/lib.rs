@@ -8,6 +8,7 @@
 //! | A part that a donor also has, as genesis parts are | That part |
 //! | Any other part of the store, or its manifest | The donor's checkpoint, less the parts held here |
 //! | Log entries | Those entries |
+//! | Entries that no peer has any more, or all of a long log | A checkpoint and the log after it. Then, behind the node's work, what no archive holds |
 //!
 //! A file that cannot be read is another matter: see `unreadable.rs`.
 //!
@@ -25,6 +26,7 @@
 
 mod alarms;
 mod archive;
+mod base;
 mod donor;
 mod failures;
 mod folder;
@@ -32,6 +34,7 @@ mod lender;
 mod log;
 mod open;
 mod pace;
+mod pins;
 mod pool;
 mod protocol;
 mod restore;
@@ -43,6 +46,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -76,6 +80,9 @@ pub struct Site {
     copied_log: OnceLock<LogReader>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
+    pins: pins::Pins,
+    /// Of the history that this node should hold.
+    has_peer_with_more: AtomicBool,
     pub recovery: Shared,
 }
 
@@ -93,6 +100,8 @@ impl Site {
             far: Arc::default(),
             copied_log: OnceLock::new(),
             failing: Mutex::default(),
+            pins: Default::default(),
+            has_peer_with_more: false.into(),
         }
     }
 

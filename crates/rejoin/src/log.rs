@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use forewarn_config::is_unwritable;
 use forewarn_consensus::Piece;
 use forewarn_log::LogReader;
-use forewarn_recovery::Reach;
+use forewarn_recovery::{Reach, skip_damage};
 use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 use rand::seq::IteratorRandom;
 
 use crate::Site;
 use crate::archive::relink;
-use crate::donor::{self, Donor};
+use crate::donor::{self, Donor, blocking};
 
 const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
 
@@ -41,8 +41,15 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     })
 }
 
-/// What one donor lacks is asked of the next.
 fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    mend(site, reader, index).or_else(|error| {
+        let skip = || blocking(skip_damage(&mut donor::find_logs(site, Reach::All), reader, index));
+        if index <= reader.base().index || skip()? { Ok(()) } else { Err(error) }
+    })
+}
+
+/// What one donor lacks is asked of the next.
+fn mend(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     if site.find_moved(reader, index)? {
         return Ok(());
     }

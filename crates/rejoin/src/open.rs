@@ -20,6 +20,7 @@ use forewarn_store::Checkpoint;
 use forewarn_types::{LogId, Members, Moment, Position};
 
 use self::spares::Spares;
+use crate::base::blocks_before;
 use crate::donor::{self, Donor, blocking};
 use crate::failures::{of_ledger, of_ledger_on, of_store};
 use crate::protocol::Part;
@@ -27,6 +28,9 @@ use crate::serve::serve_log;
 use crate::unreadable::parts::Suspects;
 use crate::upkeep::ARCHIVING;
 use crate::{Report, Site, folder, log, pool};
+
+/// Copying and indexing this much takes a moment, and spares a young cluster's clients any error.
+const SHORT_LOG_BYTES: u64 = 16 << 20;
 
 struct Start<'a> {
     site: &'a Site,
@@ -72,8 +76,14 @@ impl Site {
             report: Report::new("", "entries", 0).into(),
         };
         let (id, members) = (self.peers.id(), self.peers.members());
+        let (segment_bytes, blocks_before) = (self.upkeep.segment.as_u64(), blocks_before());
+        let short_log_bytes = match self.upkeep.own_archive() {
+            // Its segments move there oldest first.
+            Some(_) => u64::MAX,
+            None => SHORT_LOG_BYTES,
+        };
         let settings =
-            Settings { id, members, remembered, segment_bytes: self.upkeep.segment.as_u64() };
+            Settings { id, members, remembered, segment_bytes, blocks_before, short_log_bytes };
         let manifests =
             [&self.folders.genesis, &self.folders.store].map(|it| it.join(folder::MANIFEST));
         let setup = Setup { settings, manifests: manifests.into() };

@@ -7,8 +7,8 @@
 //! ```
 
 use bytes::Bytes;
-use forewarn_types::LogId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
+use forewarn_types::{LogId, Position};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
@@ -30,6 +30,13 @@ pub enum Request {
     Rosters,
     /// Answered by a [`Flag`]: whether the donor's remains have sectors that it cannot read.
     HasUnread,
+    /// Answered by a [`Chunk`] with an encoded [`Base`](forewarn_log::Base).
+    BaseBefore { block: u64 },
+    /// Answered by a [`Start`].
+    SegmentStart { index: u64 },
+    /// Answered by committed entries up to `last`. If `first` is 0, they follow those of the call's
+    /// previous request of this kind, so several can be under way.
+    Stretch { first: u64, last: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -56,6 +63,8 @@ pub struct Part {
 pub struct Chunk(pub Bytes);
 
 pub struct Flag(pub bool);
+
+pub struct Start(pub Position);
 
 pub struct Reply<T>(pub Result<T, String>);
 
@@ -84,6 +93,19 @@ impl Wire for Request {
             }
             Self::Rosters => out.push(6),
             Self::HasUnread => out.push(7),
+            Self::BaseBefore { block } => {
+                out.push(8);
+                put_varint(out, *block);
+            }
+            Self::SegmentStart { index } => {
+                out.push(9);
+                put_varint(out, *index);
+            }
+            Self::Stretch { first, last } => {
+                out.push(10);
+                put_varint(out, *first);
+                put_varint(out, *last);
+            }
         }
     }
 
@@ -97,6 +119,9 @@ impl Wire for Request {
             5 => Self::Run { first: reader.read()? },
             6 => Self::Rosters,
             7 => Self::HasUnread,
+            8 => Self::BaseBefore { block: reader.varint()? },
+            9 => Self::SegmentStart { index: reader.varint()? },
+            10 => Self::Stretch { first: reader.varint()?, last: reader.varint()? },
             _ => return Err(DecodeError("unknown kind of request")),
         })
     }
@@ -109,6 +134,17 @@ impl Wire for Flag {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.flag().map(Self)
+    }
+}
+
+impl Wire for Start {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.0.index);
+        put_varint(out, self.0.block);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self(Position { index: reader.varint()?, block: reader.varint()? }))
     }
 }
 
@@ -211,6 +247,7 @@ mod tests {
             let _ = Request::from_bytes(&bytes);
             let _ = Reply::<forewarn_recovery::Description>::from_bytes(&bytes);
             let _ = Reply::<Offer>::from_bytes(&bytes);
+            let _ = Reply::<Start>::from_bytes(&bytes);
             let _ = Reply::<Chunk>::from_bytes(&bytes);
             let _ = Reply::<Vec<forewarn_types::Entry>>::from_bytes(&bytes);
         }

@@ -13,13 +13,13 @@ use forewarn_log::LogReader;
 use forewarn_peers::Connection;
 use forewarn_recovery::{CHUNK_BYTES, Description, Source, Standing};
 use forewarn_store::Checkpoint;
-use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, NodeId};
 
 use crate::Site;
 use crate::donor::CALL_TIMEOUT;
 use crate::folder::{self, listing};
-use crate::protocol::{Chunk, Flag, Offer, Reply, Request};
+use crate::protocol::{Chunk, Flag, Offer, Reply, Request, Start};
 
 /// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
@@ -52,25 +52,48 @@ impl Drop for Offered {
 
 impl Server {
     pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
-        let mut offered = None;
+        let (mut offered, mut next) = (None, 1);
         let source = self.site.recovery.source(&self.log);
+        let mut pin = None;
+        let mut hold_log =
+            || _ = pin.get_or_insert_with(|| self.site.pins.add(self.ledger.position()));
         converse(call, |request| match request {
-            Request::Describe { applied } => reply(self.describe(applied)),
-            Request::Offer => reply(self.offer(from, &mut offered)),
+            Request::Describe { applied } => {
+                Reply(Ok(self.describe(source.describe(applied)))).to_bytes()
+            }
+            Request::Offer => {
+                hold_log();
+                reply(self.offer(from, &mut offered))
+            }
             Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
             Request::Entries { first, committed: true } => {
                 reply(source.entries(first, Some(self.ledger.position().index)))
+            }
+            Request::Stretch { first, last } => {
+                next = if first == 0 { next } else { first };
+                reply(self.stretch(&source, next, last).inspect(|it| next += it.len() as u64))
+            }
+            Request::BaseBefore { block } => {
+                hold_log();
+                let base = source.base_before(block, self.ledger.head_number());
+                reply(base.map(|it| Chunk(it.encode().into())))
             }
             request => answer_from(&source, request),
         })
     }
 
-    fn describe(&self, applied: u64) -> Result<Description> {
-        Ok(Description {
-            standing: (self.standing)(),
-            position: self.ledger.position(),
-            unapplied_bytes: self.log.bytes_after(applied),
-        })
+    fn describe(&self, log: Description) -> Description {
+        let (standing, position) = ((self.standing)(), self.ledger.position());
+        Description { standing, position, safe_block: crate::base::safe_block(&self.ledger), ..log }
+    }
+
+    fn stretch(&self, source: &Source, first: u64, last: u64) -> Result<Vec<Entry>> {
+        if first > last {
+            return Ok(Vec::new());
+        }
+        let mut entries = source.entries(first, Some(self.ledger.position().index))?;
+        entries.retain(|it| it.id.index <= last);
+        Ok(entries)
     }
 
     fn offer(&self, to: NodeId, offered: &mut Option<Offered>) -> Result<Offer> {
@@ -111,15 +134,18 @@ pub fn serve_log(source: &Source, call: &mut Connection) -> io::Result<()> {
 
 fn answer_from(source: &Source, request: Request) -> bytes::Bytes {
     match request {
-        Request::Describe { .. } => Reply(Ok(Description::OPENING)).to_bytes(),
+        Request::Describe { applied } => Reply(Ok(source.describe(applied))).to_bytes(),
         Request::Entries { first, committed: false } => reply(source.entries(first, None)),
         Request::Pieces => Reply(Ok(source.pieces())).to_bytes(),
         Request::Run { first } => reply(source.run(first)),
         Request::Rosters => Reply(Ok(source.rosters())).to_bytes(),
         Request::HasUnread => Reply(Ok(Flag(source.has_unread()))).to_bytes(),
-        Request::Offer | Request::Read { .. } | Request::Entries { .. } => {
-            reply(Err::<Chunk, _>("its own data is not whole yet"))
-        }
+        Request::SegmentStart { index } => reply(source.segment_start(index).map(Start)),
+        Request::Offer
+        | Request::Read { .. }
+        | Request::Entries { .. }
+        | Request::Stretch { .. }
+        | Request::BaseBefore { .. } => reply(Err::<Chunk, _>("its own data is not whole yet")),
     }
 }
 

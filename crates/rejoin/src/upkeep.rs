@@ -13,13 +13,14 @@ use anyhow::Result;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
-use forewarn_recovery::Standing;
+use forewarn_recovery::{Standing, supports};
 use forewarn_store::Checkpoint;
 use forewarn_types::alarm::{Alarm, Code};
 use metrics::gauge;
 
 use crate::archive::Patrol;
 use crate::archive::moving::{MOVING, Move, Unset};
+use crate::base::blocks_before;
 use crate::pace::Pace;
 use crate::protocol::Part;
 use crate::serve::Server;
@@ -82,10 +83,16 @@ impl Site {
         let alarm = on_damage.clone();
         ledger.store().on_damage(move |error| alarm(error));
 
-        let reader = log.with_priority(Priority::Query);
+        let (reader, store, replace) =
+            (log.with_priority(Priority::Query), ledger.store().clone(), restart.clone());
         self.repeat("log-repair", REPAIRING, REPAIR_POLL, move |site| {
             while let Some(index) = reader.damage() {
-                log::repair(site, &reader, index)?;
+                let repaired = log::repair(site, &reader, index);
+                if !supports(reader.base(), store.position(), blocks_before()) {
+                    tracing::error!("the log no longer leads to the store, which will be copied");
+                    replace();
+                }
+                repaired?;
             }
             Ok(())
         })?;
@@ -156,7 +163,7 @@ impl Site {
     }
 
     /// Does `work` after each `pause`.
-    fn repeat(
+    pub(crate) fn repeat(
         self: &Arc<Self>,
         thread_name: &str,
         job: Job,

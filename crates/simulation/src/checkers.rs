@@ -47,6 +47,8 @@ pub enum Promise {
     LastCopy,
     /// A forced start makes no node give up an entry that the members' sound copies lead up to.
     Salvaged,
+    /// No crash makes a log whose base was moving look damaged, and no move of a base leaves it so.
+    SoundBase,
     /// Damage to a log is repaired, if any member has a sound copy.
     Repaired,
     /// The cluster commits again once a majority is well.
@@ -94,7 +96,7 @@ impl History {
         self.leaders.len()
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> + ExactSizeIterator {
         self.committed.iter().map(|(entry, _)| entry)
     }
 

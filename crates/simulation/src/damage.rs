@@ -10,7 +10,7 @@ use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::disk::{DATA, Files, LOG, STORE, write_store};
+use crate::disk::{DATA, Files, Image, LOG, STORE, write_store};
 use crate::node::Input;
 use crate::record::RECORD;
 use crate::world::{Crash, World};
@@ -241,13 +241,35 @@ impl World {
     }
 
     /// How many committed entries come before the first of which none of these nodes has a sound copy, even
-    /// on a volume that is away, or in a sector that may heal.
+    /// on a volume that is away, or in a sector that may heal. One that is archived counts too.
     pub fn held_by(&self, ids: impl Iterator<Item = NodeId>) -> u64 {
-        let away = |id: NodeId| self.nodes[usize::from(id)].unmounted.iter().map(Files::of);
-        let all = ids.flat_map(|id| away(id).chain([self.files(id)]));
-        let disks = Vec::from_iter(all.map(|it| it.healed().image()));
-        let is_held = |entry: &&Entry| disks.iter().any(|it| it.copy_of(entry.id) == Some(entry));
+        let mut held = Vec::new();
+        for files in self.healed_volumes(ids) {
+            held.extend(files.image().sound().flatten().cloned());
+            held.extend(files.ignored());
+        }
+        held.sort_by_key(|it| it.id);
+        let archived = self.archived_index();
+        let is_held = |entry: &&Entry| {
+            entry.id.index <= archived
+                || held[held.partition_point(|it| it.id < entry.id)..].contains(entry)
+        };
         self.history.entries().take_while(is_held).count() as u64
+    }
+
+    /// The same, but a base stands for all before it, and an archive for nothing. A chain can go on from there.
+    pub fn reached_by(&self, ids: impl Iterator<Item = NodeId>) -> u64 {
+        let disks = Vec::from_iter(self.healed_volumes(ids).map(|it| it.image()));
+        let is_held = |entry: &&Entry| {
+            let mut copies = disks.iter().filter_map(|it| it.copy_of(entry.id));
+            copies.any(|it| it == *entry || it.payload == Image::BEFORE_BASE)
+        };
+        self.history.entries().take_while(is_held).count() as u64
+    }
+
+    fn healed_volumes(&self, ids: impl Iterator<Item = NodeId>) -> impl Iterator<Item = Files> {
+        let away = |id: NodeId| self.nodes[usize::from(id)].unmounted.iter().map(Files::of);
+        ids.flat_map(move |id| away(id).chain([self.files(id)])).map(Files::healed)
     }
 
     /// Whether some node needs an entry that was damaged, and of which no disk has a copy that it can use.

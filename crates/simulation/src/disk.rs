@@ -10,7 +10,7 @@ use forewarn_disk::simulated::{Memory, Snapshot};
 use forewarn_log::LogWriter;
 use forewarn_types::{Entry, LogId};
 
-pub use self::files::{DATA, Files, LOG, STORE, read_store, write_store};
+pub use self::files::{DATA, Files, LOG, STORE, Stored, read_store, write_store};
 pub use self::image::Image;
 
 pub struct Disk {

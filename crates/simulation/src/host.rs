@@ -13,7 +13,7 @@ use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
 use crate::checks::Fault;
-use crate::disk::{STORE, write_store};
+use crate::disk::{STORE, Stored, write_store};
 use crate::node::{Input, Node, Process};
 use crate::payments::{Term, WiringBug};
 use crate::world::World;
@@ -92,11 +92,12 @@ impl World {
         let applied = process.mailbox.note_applied();
         process.core.applied(applied);
         if self.rng.random_bool(self.setup.flush_share)
-            && let Some(last) = disk.written.log
-                [..process.mailbox.delivered().min(process.announced) as usize]
-                .last()
+            && let applied @ [_, ..] =
+                &disk.written.log[..process.mailbox.delivered().min(process.announced) as usize]
+            && applied.len() as u64 >= process.least_saved
         {
-            let _ = write_store(run.as_ref().expect("it runs").disk(), STORE, last.id);
+            let _ =
+                write_store(run.as_ref().expect("it runs").disk(), STORE, Stored::after(applied));
         }
         self.books.check_served(&process.replica).and(checked)?;
         self.check_verdicts(id)

@@ -5,6 +5,7 @@
 //! | The consensus core and its codec | Clocks, the network, and the threads of the driver |
 //! | The log, down to its bytes and its repairs | The volume, in memory |
 //! | Start-up, recovery and the node's record | Calls to peers, and the store's files: one that names a position |
+//! | The floor, trimming, and the copying of history | The archives: a block up to which all is safe |
 //! | The applier and the herald | Their threads |
 //! | Gateways, warming, the leader, and their codec | Clients, and the threads of their drivers |
 //! | The check of a share's transactions, the tally and the escrow | Their threads. Roots are not checked, and no maker examines itself |
@@ -22,6 +23,7 @@
 #![forbid(unsafe_code)]
 #![cfg(test)]
 
+mod bases;
 mod checkers;
 mod checks;
 mod damage;

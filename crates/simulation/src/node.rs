@@ -10,9 +10,10 @@ use forewarn_consensus::{
 };
 use forewarn_disk::simulated::Snapshot;
 use forewarn_log::{LogReader, LogWriter};
+use forewarn_recovery::Headway;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, NodeId, Payload};
+use forewarn_types::{Entry, LogId, NodeId, Payload, Position};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
@@ -68,6 +69,11 @@ pub struct Process {
     pub flushing: bool,
     pub announced: u64,
     pub committed_at_boot: u64,
+    /// Its replica applies from the first entry, but a store whose log has a base cannot go back.
+    pub least_saved: u64,
+    pub headway: Headway,
+    /// Where it stood when a peer copied from it, and until when that holds its floor down.
+    pub pins: Vec<(Position, u64)>,
     pub mailbox: Mailbox<Waiter>,
     pub applier: Applier,
     pub herald: Arc<Herald<Arc<Block>>>,
@@ -316,11 +322,15 @@ impl World {
             entries.clear();
         }
         // The newest entries are in memory.
-        if rest.len() > 4 {
+        if rest.len() > 4 || first <= process.as_ref().expect("it runs").reader.base().index {
             if disk.flushed.get(first as usize - 1).is_some_and(|it| it.id == rest[0].id) {
                 let read =
                     process.as_ref().expect("it runs").reader.entries(first, bytes_max as usize);
-                entries = read.unwrap_or_default().into_iter().take(entries.len()).collect();
+                let lent = |error| match error {
+                    forewarn_log::Error::BeforeBase(_) => self.lend(id, first),
+                    _ => Vec::new(),
+                };
+                entries = read.unwrap_or_else(lent).into_iter().take(entries.len()).collect();
             }
             let at_ms = self.now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
             self.schedule(at_ms, id, Input::Loaded { to, entries });

@@ -3,17 +3,21 @@
 mod host;
 
 use std::path::Path;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use forewarn_consensus::{Bug, Message, Past, Reply, Voter};
 use forewarn_disk::Disk;
-use forewarn_recovery::{NodeRecord, Opened, Order, Phase, Result, Settings, Shared, Source};
+use forewarn_recovery::{
+    Cause, Host as _, NodeRecord, Opened, Order, Phase, Reach, Result, Settings, Shared, Source,
+    Standing,
+};
 use forewarn_types::NodeId;
 use rand::RngExt;
 
-use self::host::{Host, Wish};
+use self::host::{Call, Host, Wish};
+use crate::bases::BLOCKS_BEFORE;
 use crate::checkers::{Checked, Promise, require};
 use crate::disk::{DATA, LOG, STORE};
 use crate::node::{Input, Note};
@@ -87,7 +91,10 @@ impl World {
             shared.count_as_emptied();
         }
         let (remembered, segment_bytes) = (past.remembered, self.setup.segment_bytes);
-        let settings = Settings { id, members, remembered, segment_bytes };
+        let short_log_bytes = if self.setup.has_bases { segment_bytes } else { u64::MAX };
+        let blocks_before = BLOCKS_BEFORE;
+        let settings =
+            Settings { id, members, remembered, segment_bytes, blocks_before, short_log_bytes };
         let setup = forewarn_recovery::Setup { settings, manifests: vec![STORE.into()] };
         let own = (host.clone(), shared.clone());
         let start = Box::pin(async move { forewarn_recovery::start(&own.0, &own.1, setup).await });
@@ -138,6 +145,10 @@ impl World {
                 self.check_honesty(id, &opened, shared.is_emptied())?;
                 self.boot(id, opened);
             }
+            Some(Err(failure)) if failure.cause == Cause::Diverged => {
+                require(self.overridden, Promise::NeverLost, || format!("node {id}: {failure}"))?;
+                self.crash(id, Crash::Kill);
+            }
             Some(Err(failure)) => {
                 let is_displaced = run.disk().volume().check_in_place().is_err();
                 require(is_displaced, Promise::Live, || {
@@ -150,6 +161,20 @@ impl World {
             eprintln!("{:>6} node {id}: {}", self.now_ms, self.describe(id));
         }
         Ok(())
+    }
+
+    /// Does a running node's `work` on calls to its peers, which take no time.
+    pub fn with_peers<T>(&mut self, id: NodeId, work: impl AsyncFnOnce(Vec<Call>) -> T) -> T {
+        let host = self.nodes[usize::from(id)].run.as_ref().expect("it runs").host.clone();
+        let mut work =
+            pin!(async { work(host.search(u64::MAX, Standing::Opening, Reach::All).await).await });
+        loop {
+            if let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                return done;
+            } else if let Some(Wish::Look(look)) = host.0.wish.take() {
+                look(self);
+            }
+        }
     }
 
     fn check_honesty(&mut self, id: NodeId, opened: &Opened<u64>, is_emptied: bool) -> Checked {

@@ -14,6 +14,7 @@
 //! In a third of them the cluster starts smaller, and grows to nine before or during the storm. In
 //! half of them the clients send more than the leader can take.
 
+mod bases;
 mod loss;
 mod snapshots;
 mod upgrades;
@@ -29,12 +30,14 @@ use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+pub use self::bases::run_with_crashes;
 pub use self::loss::run_with_loss;
 pub use self::snapshots::run_with_snapshots;
 pub use self::upgrades::run_with_upgrade;
 pub use self::volumes::run_on_bad_volumes;
+use crate::bases::Bases;
 use crate::checkers::{Checked, Promise, Violation, require};
-use crate::disk::Files;
+use crate::disk::{Files, Image};
 use crate::network::Weather;
 use crate::node::Note;
 use crate::payments::Load;
@@ -56,6 +59,7 @@ pub struct Report {
     pub old_disks: u64,
     pub mended_logs: u64,
     pub harms: u64,
+    pub bases: Bases,
     pub was_forced: bool,
     /// It ended in a wait for a damaged entry that has no sound copy.
     pub stayed_stopped: bool,
@@ -371,6 +375,7 @@ impl Storm {
     fn report(&self) -> Report {
         let World { history, books, .. } = &self.world;
         Report {
+            bases: self.world.bases,
             mended_logs: self.world.mended,
             terms_led: history.terms_led() as u64,
             member_changes: self.world.changes_reported,
@@ -519,6 +524,9 @@ impl Storm {
             0 => Snapshot::default(),
             1 => {
                 let mut image = world.backup(id);
+                for entry in image.log.iter_mut().filter(|it| it.payload == Image::BEFORE_BASE) {
+                    *entry = world.history.flushed_entry(entry.id);
+                }
                 image.cut_after(world.rng.random_range(0..=image.log.len() as u64));
                 Files::holding(&image, world.setup.segment_bytes).snapshot()
             }

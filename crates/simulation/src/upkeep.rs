@@ -5,11 +5,12 @@ use std::io;
 
 use forewarn_disk::simulated::Faults;
 use forewarn_log::LogReader;
-use forewarn_recovery::Source;
+use forewarn_recovery::{Source, holds, skip_damage, supports};
 use forewarn_types::{Entry, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::bases::BLOCKS_BEFORE;
 use crate::checkers::{Checked, Promise, require};
 use crate::node::{Input, Node};
 use crate::world::{Crash, World};
@@ -28,6 +29,10 @@ impl World {
         {
             let log = process.reader.clone();
             self.mended += u64::from(self.repair(id, &log, index));
+            let store = self.files(id).stored();
+            if store.is_some_and(|it| !supports(log.base(), it.position(), BLOCKS_BEFORE)) {
+                return self.restart(id, Crash::Kill);
+            }
             let sealed = self.process(id).expect("it runs").writer.seal_if_asked();
             // The very sector that it must write next is bad. Only the operator's restart mends that.
             if sealed.is_err()
@@ -36,18 +41,23 @@ impl World {
                 return self.restart(id, Crash::Kill);
             }
         }
+        if !self.keep_base(id) {
+            return;
+        }
         let at_ms = self.now_ms + self.rng.random_range(1..=TURN_MS_MAX);
         self.schedule(at_ms, id, Input::Upkeep);
     }
 
-    /// Whether a node has caught up, on its own volume, and knows of no damage.
+    /// Whether a node has caught up, on its own volume, has its history, and knows of no damage.
     pub fn is_sound(&self, id: NodeId) -> bool {
         let node = &self.nodes[usize::from(id)];
-        let is_undamaged = node.process.as_ref().is_some_and(|it| it.reader.damage().is_none());
+        let is_undamaged = node.process.as_ref().is_some_and(|it| {
+            it.reader.damage().is_none() && holds(it.reader.base(), self.bases.safe_block)
+        });
         self.is_recovered(id) && node.is_on_its_volume() && is_undamaged
     }
 
-    /// Requires every member to come to give each committed entry from its own files, and to find no damage there.
+    /// Requires every member to come to give each committed entry that is not archived from its own files, and to find no damage there.
     pub fn scrub(&mut self, limit_ms: u64) -> Checked {
         let deadline_ms = self.now_ms + limit_ms;
         let flaw = |world: &Self, id: NodeId| {
@@ -57,7 +67,10 @@ impl World {
             let differs = |entry: &&Entry| {
                 !process.reader.entries(entry.id.index, 1).is_ok_and(|it| it.first() == Some(entry))
             };
-            let wrong = world.history.entries().take(process.announced as usize).find(differs);
+            let dropped = world.archived_index().min(process.reader.base().index);
+            let mut owed =
+                world.history.entries().take(process.announced as usize).skip(dropped as usize);
+            let wrong = owed.find(differs);
             let damage = process.reader.verify().err().map(|it| it.to_string());
             damage.or(wrong.map(|it| format!("it does not give {:?}", it.id)))
         };
@@ -73,7 +86,7 @@ impl World {
     }
 
     /// Returns whether the segment that holds `index` is sound again.
-    pub fn repair(&self, id: NodeId, log: &LogReader, index: u64) -> bool {
+    pub fn repair(&mut self, id: NodeId, log: &LogReader, index: u64) -> bool {
         let fetch = |first| {
             let mut sources = self.ids().filter_map(|peer| self.source_in_reach(id, peer));
             let entries =
@@ -91,7 +104,8 @@ impl World {
                 self.now_ms
             );
         }
-        repaired.is_ok()
+        let skip = async |mut peers: Vec<_>| skip_damage(&mut peers, log, index).await == Ok(true);
+        repaired.is_ok() || self.setup.has_bases && self.with_peers(id, skip)
     }
 
     /// What node `to` answers from, if a call from `from` reaches it now.

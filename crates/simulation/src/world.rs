@@ -12,9 +12,10 @@ use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::bases::Bases;
 use crate::checkers::{Checked, History, Promise, Violation, require};
 use crate::checks::{Fault, Letter};
-use crate::disk::{DATA, Disk, Files, Image, STORE, write_store};
+use crate::disk::{DATA, Disk, Files, Image, STORE, Stored, write_store};
 use crate::network::{Network, Weather};
 use crate::node::{Input, Node, Process};
 use crate::payments::{Books, Load, Replica, Station, WiringBug};
@@ -44,6 +45,10 @@ pub struct Setup {
     pub takes_snapshots: bool,
     /// Whether an old disk shows that it is a copy.
     pub shows_copies: bool,
+    /// Whether a node with no log serves before it has copied history.
+    pub has_bases: bool,
+    /// Whether history becomes safe elsewhere, so that nodes trim.
+    pub has_archive: bool,
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
@@ -69,6 +74,8 @@ impl Setup {
             witnesses: true,
             takes_snapshots: false,
             shows_copies: false,
+            has_bases: false,
+            has_archive: false,
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,
@@ -100,6 +107,7 @@ pub struct World {
     /// Running nodes that have reported `CaughtUp`.
     pub recovered: BTreeSet<NodeId>,
     pub mended: u64,
+    pub bases: Bases,
     pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
     pub damaged: BTreeSet<LogId>,
@@ -146,6 +154,7 @@ impl World {
             books,
             recovered: BTreeSet::new(),
             mended: 0,
+            bases: Bases::default(),
             changes_reported: 0,
             damaged: BTreeSet::new(),
             overridden: false,
@@ -207,7 +216,7 @@ impl World {
     /// no other member has a sound copy of it, or of some entry before it.
     pub fn force_without(&mut self, lost: &[NodeId]) {
         let members: Vec<_> = self.history.members.ids().collect();
-        let kept = self.held_by(members.iter().copied().filter(|id| !lost.contains(id))).max(1);
+        let kept = self.reached_by(members.iter().copied().filter(|id| !lost.contains(id))).max(1);
         for id in self.ids().filter(|_| self.setup.trace) {
             eprintln!(
                 "{:>6} node {id} has {}, and {kept} must be kept",
@@ -218,12 +227,14 @@ impl World {
         (self.overridden, self.force) = (true, Some(Force { members, lost: lost.into() }));
         // A store that is ahead of its damaged log is copied again.
         for id in self.ids().filter(|id| !lost.contains(id)) {
-            let last = self.history.entries().nth(kept as usize - 1).expect("it was committed").id;
+            let last = Stored::after(self.history.entries().take(kept as usize));
             if self.files(id).store().is_some_and(|applied| applied.index > kept) {
                 let _ = write_store(&self.nodes[usize::from(id)].disk.memory.disk(), STORE, last);
             }
         }
         self.history.forget_after(kept);
+        self.bases.safe_block =
+            self.bases.safe_block.min(Stored::after(self.history.entries()).block);
         for id in Vec::from_iter(
             self.history.members.ids().filter(|&id| !lost.contains(&id) && !self.runs(id)),
         ) {
@@ -279,6 +290,9 @@ impl World {
             core.vouch(self.history.members.ids().collect());
         }
         node.process = Some(Process {
+            least_saved: if self.setup.has_bases { applied } else { 0 },
+            pins: Vec::new(),
+            headway: Default::default(),
             core,
             writer,
             reader,

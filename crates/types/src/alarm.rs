@@ -105,6 +105,7 @@ codes! {
         IndexingFailing,
         IndexIncomplete,
         LogUnreadable,
+        HistoryIncomplete,
         LinksJammed,
         CacheTooSmall,
         /// What a later version's code is read as.

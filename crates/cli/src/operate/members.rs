@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::Access;
 use forewarn_config::{Host, Roster};
+use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, Register};
 
 use super::init::parse_host;
@@ -56,7 +57,7 @@ pub struct ReplaceArgs {
 
 pub fn add(args: &AddArgs) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    join(&mut cluster, args, None)
+    join(&mut cluster, args, None).map(drop)
 }
 
 pub fn remove(args: &RemoveArgs) -> Result<()> {
@@ -75,11 +76,31 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 /// Adds first, so that the cluster is never weaker than it was.
 pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
-    join(&mut cluster, new, Some(*id))?;
-    if new.create_only { Ok(()) } else { dismiss(&mut cluster, *id) }
+    let host = join(&mut cluster, new, Some(*id))?;
+    if new.create_only {
+        return Ok(());
+    }
+    await_history(&cluster, &host, *id)?;
+    dismiss(&mut cluster, *id)
 }
 
-fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Result<()> {
+/// For as long as the `old` node has a copy of history, and the `new` one has not.
+fn await_history(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
+    let has_history = |host| {
+        let report = cluster.ask::<Report>(host, &Request::Status).ok()?;
+        Some(report.alarms.get(Code::HistoryIncomplete).is_none())
+    };
+    retry(&format!("waiting for node {}", new.id), Duration::MAX, || {
+        match has_history(new) == Some(false)
+            && cluster.host(old).ok().and_then(has_history) == Some(true)
+        {
+            true => Err(Declined::ForNow("it serves, and is copying history".into()).into()),
+            false => Ok(()),
+        }
+    })
+}
+
+fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Result<Host> {
     let wanted = Host { replaces, ..parse_host(0, &args.host)? };
     let members = cluster.follow_log(replaces)?;
     replaces.map(|id| cluster.host(id)).transpose()?;
@@ -109,7 +130,7 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         args.host
     ));
     if args.create_only {
-        return Ok(());
+        return Ok(host);
     }
     let member = await_copy(cluster, &host)?;
     let doing = format!("adding node {id}");
@@ -130,7 +151,7 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         // It may know why.
         cluster.follow_log(replaces)?;
     }
-    added.map(|()| print(format_args!("node {id} is a member")))
+    added.map(|()| print(format_args!("node {id} is a member"))).map(|()| host)
 }
 
 /// Makes a folder with no data for a new node, and lists it in `roster`.

@@ -2,6 +2,7 @@
 
 mod archive;
 mod bad_sectors;
+mod bases;
 mod damage;
 mod donors;
 mod grafts;

@@ -47,7 +47,8 @@ impl LogReader {
         let may_be_cut = !shared.is_archived(after);
         let unless_truncated = |change: &mut dyn FnMut() -> io::Result<()>| {
             let truncations = may_be_cut.then(|| truncations.lock());
-            if truncations.as_ref().is_some_and(|now| **now != truncations_before) {
+            let is_trimmed = after.index < self.base().index;
+            if is_trimmed || truncations.as_ref().is_some_and(|now| **now != truncations_before) {
                 return Err(io::Error::other(TRUNCATED));
             }
             shared.timing(!may_be_cut, change)

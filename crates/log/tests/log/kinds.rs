@@ -105,6 +105,8 @@ fn a_log_with_a_base_knows_the_whole_shape_and_calls_nothing_before_it_absent() 
     assert_eq!(log.damage(), None);
 
     flip(&dir.path().join("base"), 9);
+    assert_eq!(open().unwrap().1.base(), log.base());
+    flip(&dir.path().join("base"), 4096 + 9);
     assert!(matches!(open().unwrap().1.entries(41, 1), Err(Error::Damaged { .. })));
 }
 

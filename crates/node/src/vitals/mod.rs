@@ -75,6 +75,7 @@ pub(crate) struct Vitals {
     disk: DiskProbe,
     store: PathBuf,
     pub has_time: AtomicBool,
+    pub has_history: AtomicBool,
     /// An operator has asked for a restart. Whoever leads must then not count on this node.
     pub is_leaving: AtomicBool,
 }
@@ -104,6 +105,7 @@ impl Vitals {
             disk,
             store: store.clone(),
             has_time: false.into(),
+            has_history: false.into(),
             is_leaving: false.into(),
         });
         // So that the first scrape already has them.
@@ -283,6 +285,7 @@ impl Vitals {
                     && !self.replication.is_stalled()
                     && self.read_fault().is_none(),
                 has_room: self.has_room(),
+                has_history: self.has_history.load(Relaxed),
             },
             ill,
         };

@@ -37,10 +37,12 @@ pub(crate) struct Means {
     /// It has the time, and its log's disk works.
     pub is_able: bool,
     pub has_room: bool,
+    /// It holds all of the chain that no archive does.
+    pub has_history: bool,
 }
 
 impl Means {
-    /// Whether it has all that `other` has.
+    /// Whether it has all that `other` has for carrying payments.
     pub fn covers(self, other: Self) -> bool {
         self.is_able >= other.is_able && self.has_room >= other.has_room
     }
@@ -59,7 +61,15 @@ impl Wire for Standing {
         self.power.encode(out);
         self.lately.encode(out);
         let Self { is_ready, has_sums, has_just_left, is_strained, means, .. } = *self;
-        let flags = [is_ready, has_sums, has_just_left, is_strained, means.is_able, means.has_room];
+        let flags = [
+            is_ready,
+            has_sums,
+            has_just_left,
+            is_strained,
+            means.is_able,
+            means.has_room,
+            means.has_history,
+        ];
         out.extend([self.handovers, flags.iter().rfold(0, |all, it| all << 1 | u8::from(*it))]);
         for ids in [self.orders.heir.as_slice(), &self.orders.relieved] {
             out.push(ids.len() as u8);
@@ -70,8 +80,8 @@ impl Wire for Standing {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (power, lately) = (Power::decode(reader)?, Power::decode(reader)?);
         let (handovers, flags) = (reader.byte()?, reader.byte()?);
-        let [is_ready, has_sums, has_just_left, is_strained, is_able, has_room] =
-            [0, 1, 2, 3, 4, 5].map(|bit| flags >> bit & 1 == 1);
+        let [is_ready, has_sums, has_just_left, is_strained, is_able, has_room, has_history] =
+            [0, 1, 2, 3, 4, 5, 6].map(|bit| flags >> bit & 1 == 1);
         let mut ids = || (0..reader.byte()?).map(|_| reader.read()).collect::<Result<Vec<_>, _>>();
         let orders = Orders { heir: ids()?.pop(), relieved: ids()? };
         Ok(Self {
@@ -79,7 +89,7 @@ impl Wire for Standing {
             lately,
             is_ready,
             has_sums,
-            means: Means { is_able, has_room },
+            means: Means { is_able, has_room, has_history },
             handovers,
             has_just_left,
             is_strained,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use forewarn_types::{NodeId, alarm};
+use forewarn_types::{NodeId, Position, alarm};
 
 use super::{Phase, Recovery};
 use crate::{Action, Cause, Description, Failure, Finding, Reach, Result, StoreView};
@@ -24,11 +24,15 @@ pub struct Fetch {
     donor: Option<(NodeId, Description)>,
     /// The store could open, so a failure only leaves more for the leader to send.
     is_optional: bool,
+    /// The highest base in the last search. A log that ends before it might get nothing from a leader.
+    pub(super) highest_base: u64,
+    /// Copies that were begun only for that reason.
+    catch_ups: u32,
     unreadable: Vec<String>,
     /// Since those last changed.
     attempts: u32,
-    /// The index of the checkpoint that this attempt is to install.
-    candidate: Option<u64>,
+    /// The checkpoint that this attempt is to install.
+    candidate: Option<Position>,
     /// How often that has been found wanting.
     candidate_misses: u32,
     /// The donor of half a checkpoint, and when its call closed.
@@ -64,6 +68,14 @@ impl Recovery {
                 }
                 Action::Survey
             }
+            (Action::Survey, _)
+                if self.is_whole()
+                    && self.last().index < self.fetch.highest_base
+                    && self.fetch.catch_ups < ATTEMPTS =>
+            {
+                self.fetch.catch_ups += 1;
+                self.fetch_if_far_behind()
+            }
             (Action::Survey, _) => {
                 self.fetch.attempts += u32::from(self.is_whole());
                 let is_tried = self.fetch.attempts.is_multiple_of(ATTEMPTS + 1);
@@ -80,18 +92,29 @@ impl Recovery {
 
     pub(super) fn fetching(&mut self, done: Action, outcome: Result<Finding>) -> Action {
         match (done, outcome) {
+            (done @ Action::Rebase(_), Err(failure)) => self.insist(done, failure),
             (done, Err(failure)) => {
                 if let (Action::FetchState { .. }, Cause::PeerGone(id)) = (done, &failure.cause) {
                     self.fetch.gone = Some((*id, self.now_ms));
                 }
                 self.fetch_failed(failure)
             }
+            (Action::Search { applied, reach: Reach::Near }, Ok(Finding::Donors(donors)))
+                if !donors.is_empty() && !donors.iter().any(|(_, it)| self.suits(it)) =>
+            {
+                Action::Search { applied, reach: Reach::All }
+            }
             (Action::Search { .. }, Ok(Finding::Donors(donors))) if self.fetch.is_optional => {
                 // In a cold start, the others may be waiting for this very log.
                 let is_ahead = |it: &Description| {
                     it.standing.is_running() || it.position.index > self.last().index
                 };
-                match donors.first().filter(|(_, it)| self.is_far_behind(it) && is_ahead(it)) {
+                let is_below = donors.iter().any(|(_, it)| self.is_below(it));
+                let goal = self.fetch.highest_base.min(self.last().index + 1);
+                let ahead = donors.iter().filter(|(_, it)| is_ahead(it));
+                let best = ahead
+                    .min_by_key(|(_, it)| (is_below && it.position.index < goal, !self.suits(it)));
+                match best.filter(|(_, it)| is_below || self.is_far_behind(it)) {
                     Some(&donor) => self.fetch_from(donor),
                     None => self.plan(),
                 }
@@ -100,16 +123,28 @@ impl Recovery {
                 Ok(donor) => self.fetch_from(donor),
                 Err(failure) => self.fetch_failed(failure),
             },
-            (Action::FetchState { donor, .. }, Ok(found)) => {
+            (Action::FetchState { .. }, Ok(found)) => {
                 if let Finding::Candidate(position) = found {
-                    (self.fetch.candidate, self.fetch.candidate_misses) = (Some(position.index), 0);
+                    (self.fetch.candidate, self.fetch.candidate_misses) = (Some(position), 0);
                 }
-                Action::CopyLog { donor, applied: self.applied(), archives: true }
+                self.fetch_log()
             }
+            (Action::AskBase { peer, .. }, Ok(Finding::Base(base))) => {
+                match self.rebase(peer, base) {
+                    Ok(rebase) => rebase.unwrap_or_else(|| self.copy_log()),
+                    Err(failure) => self.fetch_failed(failure),
+                }
+            }
+            (Action::Rebase(_), _) => self.copy_log(),
+            (Action::CopyBack { .. }, _) => self.fetch_log(),
             (Action::CopyLog { donor, .. }, Ok(Finding::Copied(committed))) => {
                 match self.fetch.candidate {
+                    // The donor has trimmed its log meanwhile.
+                    Some(at) if !self.supports(self.log.base, at) => {
+                        self.fetch.candidate_misses = ATTEMPTS;
+                    }
                     // Past `committed`, the log may hold entries that the checkpoint never saw.
-                    Some(index) if index <= committed => {
+                    Some(at) if at.index <= committed => {
                         return self.enter(Phase::Installing, Action::Install);
                     }
                     Some(_) => self.fetch.candidate_misses += 1,
@@ -144,7 +179,9 @@ impl Recovery {
                 self.fetch_failed(failure)
             }
             (_, Err(failure)) => self.fetch_failed(failure),
-            (_, Ok(Finding::Donors(donors))) if let Some(&(donor, _)) = donors.first() => {
+            (_, Ok(Finding::Donors(donors)))
+                if let Some(&(donor, _)) = donors.iter().find(|(_, it)| self.suits(it)) =>
+            {
                 Action::CopyLog { donor, applied, archives: true }
             }
             (Action::Search { .. } | Action::CopyLog { .. }, _) => self.succeed(),
@@ -162,12 +199,15 @@ impl Recovery {
         &mut self,
         mut donors: Vec<(NodeId, Description)>,
     ) -> Result<(NodeId, Description)> {
+        let unsuited = Vec::from_iter(donors.iter().filter(|it| !self.suits(&it.1)).map(|it| it.0));
+        let handicap = |id| if unsuited.contains(&id) { ATTEMPTS.into() } else { 0 };
         let Fetch { turns, gone, sunk_ms, .. } = &mut self.fetch;
         // One that keeps going away is waited for only while the copy gains by it.
         let patience_ms = if self.survey.sunk_ms == *sunk_ms { 0 } else { self.survey.sunk_ms };
         gone.take_if(|(_, at_ms)| self.now_ms >= *at_ms + patience_ms.min(DONOR_WAIT_MS_MAX));
         donors.retain(|(id, _)| gone.is_none_or(|(awaited, _)| *id == awaited));
-        let Some(donor) = donors.into_iter().min_by_key(|(id, _)| turns.get(id).copied()) else {
+        let tried = |id| turns.get(&id).unwrap_or(&0) + handicap(id);
+        let Some(donor) = donors.into_iter().min_by_key(|(id, _)| tried(*id)) else {
             return Err(Failure::other(match gone {
                 Some((id, _)) => {
                     format!("node {id} has stopped half way through a copy, and may return")
@@ -190,24 +230,39 @@ impl Recovery {
         let (donor, description) = self.fetch.donor.expect("one has been chosen");
         // Applying a byte of log takes longer than copying and checking a byte of store.
         let is_recent = |store: &StoreView| {
-            !self.is_far_behind(&description) || description.unapplied_bytes < store.bytes
+            (!self.is_far_behind(&description) || description.unapplied_bytes < store.bytes)
+                && self.can_serve(&description, store.position)
         };
         let (store, candidate) =
             (self.survey.store.filter(is_recent), self.candidate().filter(is_recent));
         let is_sound = self.survey.genesis_is_whole && self.fetch.unreadable.is_empty();
         self.fetch.candidate = match candidate {
             _ if is_sound && store.is_some_and(|it| it.is_whole) => None,
-            Some(candidate) if is_sound => Some(candidate.position.index),
+            Some(candidate) if is_sound => Some(candidate.position),
             _ => {
                 self.fetch.candidate = None;
                 return Action::FetchState { donor, keeps_store: store.is_some() };
             }
         };
+        self.fetch_log()
+    }
+
+    fn fetch_log(&self) -> Action {
+        let store = self.fetch.candidate.unwrap_or(self.survey.applied());
+        let donor = self.fetch.donor.expect("one has been chosen");
+        self.move_base(donor, store).unwrap_or_else(|| self.copy_log())
+    }
+
+    fn copy_log(&self) -> Action {
+        let (donor, _) = self.fetch.donor.expect("one has been chosen");
         Action::CopyLog { donor, applied: self.applied(), archives: true }
     }
 
     fn fetch_failed(&mut self, failure: Failure) -> Action {
-        if self.fetch.is_optional {
+        if failure.cause == Cause::Diverged {
+            // No leader could send the entry that would halt this node.
+            return Action::Fail(failure);
+        } else if self.fetch.is_optional {
             tracing::warn!("the leader will have to send the log: {failure}");
             return self.plan();
         }
@@ -238,6 +293,7 @@ impl Recovery {
     fn is_whole(&self) -> bool {
         self.survey.genesis_is_whole
             && self.survey.store.is_some_and(|store| store.is_whole)
+            && self.supports(self.log.base, self.survey.applied())
             && self.last().index >= self.applied().max(1)
     }
 }

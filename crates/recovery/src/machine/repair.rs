@@ -32,8 +32,10 @@ impl Recovery {
             {
                 self.give_up_if(self.order.clone())
             }
+            (done @ Action::Rebase(_), Err(failure)) => self.insist(done, failure),
             (_, Err(failure)) => self.repair_later(failure),
-            (Action::ServeLog, _) | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
+            (Action::ServeLog | Action::Rebase(_), _)
+            | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
             (Action::Reread | Action::Mend { .. }, _) if is_met => Action::DropRemains,
             (Action::Reread, _) => {
                 self.before = self.last();
@@ -42,10 +44,14 @@ impl Recovery {
             (Action::AskLogs, _) => self.mend(true),
             (Action::Refute { .. }, _) => match self.setback.take() {
                 Some(failure) => self.repair_later(failure),
-                // Files that cannot be joined to the claim are not given up with it.
-                None if self.order.is_some() => Action::MendUnbroken,
-                None => self.give_up_if(None),
+                None => self.nearest_base().unwrap_or_else(|| self.without_a_copy()),
             },
+            (Action::AskBase { peer, .. }, Ok(Finding::Base(base))) => {
+                let mark = self.log.claim.committed;
+                let has_mark = mark.index > base.after.index || base.shape.contains(mark);
+                let rebase = self.rebase(peer, base).ok().flatten().filter(|_| has_mark);
+                rebase.unwrap_or_else(|| self.without_a_copy())
+            }
             (Action::MendUnbroken, _) => self.give_up_if(self.order.clone()),
             (Action::DropRemains | Action::GiveUp(_), _) => {
                 self.withdraw_ballot();
@@ -63,6 +69,11 @@ impl Recovery {
         // A log that never reached the store is an old one, and may end in entries that never committed.
         let applied = if claim.best().index < self.applied() { 0 } else { self.applied() };
         Action::Mend { claim, applied, with_peers }
+    }
+
+    fn without_a_copy(&mut self) -> Action {
+        // Files that cannot be joined to the claim are not given up with it.
+        if self.order.is_some() { Action::MendUnbroken } else { self.give_up_if(None) }
     }
 
     /// None of the peers that answered has a sound copy of the entry that the log needs next.

@@ -33,7 +33,14 @@ impl Scene {
     fn new(entries: u64, remembered: LogId) -> Self {
         let mut log = LogView { term: 1, ..LogView::default() };
         (1..=entries).for_each(|it| log.shape.push(&Entry { id: id(it), payload: Payload::Blank }));
-        let settings = Settings { id: 0, members: members(), remembered, segment_bytes: 1 << 20 };
+        let settings = Settings {
+            id: 0,
+            members: members(),
+            remembered,
+            segment_bytes: 1 << 20,
+            blocks_before: 4,
+            short_log_bytes: 1 << 20,
+        };
         let (machine, survey) = (Recovery::new(0, settings), Survey::default());
         let (answering, standing) = (vec![1, 2, 3, 4], Standing::Recovering);
         Self { machine, now_ms: 0, log, order: None, survey, answering, standing }
@@ -52,12 +59,14 @@ impl Scene {
     fn until(&mut self, wanted: impl Fn(&Action) -> bool) -> Option<Action> {
         let (end_ms, standing) = (self.now_ms + 60_000, self.standing);
         while !wanted(self.machine.action()) {
-            let donor =
-                |&id| (id, Description { standing, position: CHECKPOINT, unapplied_bytes: 0 });
+            let donor = |&id| {
+                (id, Description { standing, position: CHECKPOINT, ..Description::default() })
+            };
             let (last, rosters) = (self.log.shape.last(), vec![members()]);
             let log = |&id| PeerLog {
                 id,
                 standing,
+                base: Position::default(),
                 last,
                 best: last,
                 rosters: rosters.clone(),

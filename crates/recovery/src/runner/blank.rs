@@ -23,7 +23,7 @@ pub fn find(shared: &Shared, of_log: bool, manifests: &[PathBuf]) -> Option<Path
     }
     let is_in_use = |it: &FailedRead| it.path().starts_with(dir) && !Log::is_kept_unread(it.path());
     let segment = shared.disk.failing_reads(is_in_use).next().map(|read| read.path().into());
-    let file = segment.or(Some(dir.join("term")).filter(is_unreadable));
+    let file = segment.or([dir.join("term"), Log::base_file(dir)].into_iter().find(is_unreadable));
     file.inspect(|_| shared.note_unread(true))
 }
 

@@ -36,6 +36,7 @@ impl OpenLog {
         let remains = self.own.remains.read();
         LogView {
             shape: self.own.log.shape(),
+            base: self.own.log.base(),
             last_block: self.own.log.end().block,
             term: self.writer.term(),
             claim: remains.claim(),
@@ -64,6 +65,7 @@ impl OpenLog {
         self.is_mended = true;
         let mut pieces = self.pieces(holders);
         let joined = self.join(claim, holders, &mut pieces).await;
+        let applied = applied.max(self.own.log.base().index);
         self.take(host, claim.route(&self.own.log.shape(), applied, &pieces), holders).await?;
         if claim.is_met(&self.own.log.shape()) { Ok(()) } else { joined }
     }
@@ -244,6 +246,7 @@ impl<P: Peer> Holder<P> {
         let log = PeerLog {
             id: peer.id(),
             standing: peer.description().standing,
+            base: peer.description().base,
             last: pieces.first().map(Piece::last).unwrap_or_default(),
             best: pieces.iter().map(Piece::last).max().unwrap_or_default(),
             rosters,

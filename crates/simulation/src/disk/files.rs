@@ -10,14 +10,35 @@ use forewarn_disk::simulated::{Memory, Snapshot};
 use forewarn_disk::{Disk, Kind, Priority};
 use forewarn_log::Log;
 use forewarn_log::testing::{self, Located};
-use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Entry, LogId};
+use forewarn_types::wire::{Reader, Wire, put_varint};
+use forewarn_types::{Entry, LogId, Position};
 
 use super::Image;
 
 pub const DATA: &str = "/data";
 pub const LOG: &str = "/data/log";
 pub const STORE: &str = "/data/store";
+
+/// How far a store has come.
+#[derive(Clone, Copy, Default)]
+pub struct Stored {
+    pub id: LogId,
+    pub block: u64,
+}
+
+impl Stored {
+    pub fn after<'a>(
+        applied: impl IntoIterator<Item = &'a Entry, IntoIter: DoubleEndedIterator>,
+    ) -> Self {
+        let mut back = applied.into_iter().rev().peekable();
+        let id = back.peek().map(|it| it.id).unwrap_or_default();
+        Self { id, block: back.find_map(Entry::block_number).unwrap_or(0) }
+    }
+
+    pub fn position(self) -> Position {
+        Position { index: self.id.index, block: self.block }
+    }
+}
 
 /// A copy of a node's `data/`, on a volume of its own that has no faults.
 pub struct Files(Memory);
@@ -35,13 +56,13 @@ impl Files {
         let write = || -> forewarn_log::Result<_> {
             let (dir, disk) = (Path::new(LOG), this.0.disk());
             Log::create_on(dir, &disk, None)?;
-            let (mut writer, reader) = Log::open(dir, disk.clone())?;
+            let (mut writer, _) = Log::open(dir, disk.clone())?;
             writer.set_segment_bytes(segment_bytes);
             image.log.chunks(1).try_for_each(|entry| writer.append(entry))?;
             let marks =
                 [(image.term > 0, LogWrite::Term(image.term)), (image.copied, LogWrite::Copied)];
             marks.iter().filter(|it| it.0).try_for_each(|it| writer.apply(&it.1))?;
-            Ok(reader.shape().id_at(image.applied))
+            Ok(Stored::after(&image.log[..image.applied as usize]))
         };
         if *image != Image::default() {
             this.set_store(write().expect("nothing fails here"));
@@ -99,7 +120,11 @@ impl Files {
         let folders = disk.volume().list(&dir.join("remains")).unwrap_or_default();
         let mut remains =
             Vec::from_iter(folders.iter().map(|it| entries(&dir.join("remains").join(it))));
-        let mut log = Vec::from_iter(self.untorn_records().into_iter().map(|it| it.entry));
+        let shape = testing::base(dir, &disk).shape;
+        let absent = |index| Entry { id: shape.id_at(index), payload: Image::BEFORE_BASE };
+        let held = self.untorn_records().into_iter().map(|it| it.entry);
+        let held = held.filter(|it| it.id.index > shape.last_index);
+        let mut log = Vec::from_iter((1..=shape.last_index).map(absent).chain(held));
         let mut last = LogId::default();
         let follows = |it: &&Entry| {
             it.id.index == last.index + 1 && it.id > std::mem::replace(&mut last, it.id)
@@ -123,15 +148,30 @@ impl Files {
         self.records_in(LOG.as_ref())
     }
 
+    /// The sound entries in files that come before the base.
+    pub fn ignored(&self) -> Vec<Entry> {
+        let base = testing::base(LOG.as_ref(), &self.0.disk()).after.index;
+        let records = if base == 0 { Vec::new() } else { self.records() };
+        records.into_iter().map(|it| it.entry).filter(|it| it.id.index <= base).collect()
+    }
+
     pub fn commit_mark(&self) -> Option<LogId> {
         Log::commit_mark(LOG.as_ref(), &self.0.disk())
     }
 
     pub fn store(&self) -> Option<LogId> {
+        Some(self.stored()?.id)
+    }
+
+    pub fn stored(&self) -> Option<Stored> {
         read_store(&self.0.disk(), STORE).ok()?
     }
 
-    pub fn set_store(&self, applied: LogId) {
+    pub fn disk(&self) -> Disk {
+        self.0.disk()
+    }
+
+    pub fn set_store(&self, applied: Stored) {
         write_store(&self.0.disk(), STORE, applied).expect("nothing fails here");
     }
 
@@ -160,16 +200,21 @@ impl Files {
 }
 
 /// `None` if it is lost.
-pub fn read_store(disk: &Disk, path: &str) -> io::Result<Option<LogId>> {
+pub fn read_store(disk: &Disk, path: &str) -> io::Result<Option<Stored>> {
     match disk.volume().read(path.as_ref()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => Ok(Reader::new(&bytes?).read().ok()),
+        bytes => {
+            let decode =
+                |mut it: Reader| Some(Stored { id: it.read().ok()?, block: it.varint().ok()? });
+            Ok(decode(Reader::new(&bytes?)))
+        }
     }
 }
 
 /// It fits in a sector, so it is never torn.
-pub fn write_store(disk: &Disk, path: &str, applied: LogId) -> io::Result<()> {
-    let mut bytes = Vec::from(applied.to_bytes());
+pub fn write_store(disk: &Disk, path: &str, applied: Stored) -> io::Result<()> {
+    let mut bytes = Vec::from(applied.id.to_bytes());
+    put_varint(&mut bytes, applied.block);
     bytes.resize(32, 0);
     match disk.open_for_write(path, Priority::Background) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => disk.replace(path, &bytes),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use forewarn_consensus::{Claim, LogShape, LogWrite, Piece};
-use forewarn_types::{Entry, LogId};
+use forewarn_types::{Entry, LogId, Payload};
 
 /// The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -22,6 +22,9 @@ pub struct Image {
 }
 
 impl Image {
+    /// Stands for an entry of which the disk has only the term.
+    pub const BEFORE_BASE: Payload = Payload::Pass { through: u64::MAX };
+
     /// Loses the log's end, and any sign of it but the commit mark.
     pub fn cut_after(&mut self, index: u64) {
         self.log.truncate(index as usize);

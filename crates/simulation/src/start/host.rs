@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use forewarn_consensus::Piece;
 use forewarn_disk::Disk;
-use forewarn_log::LogReader;
+use forewarn_log::{Base, LogReader};
 use forewarn_recovery::{
     Cause, Description, Failure, Order, Reach, Result, Source, Standing, StoreView, Survey, ensure,
 };
@@ -15,7 +15,8 @@ use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::disk::{STORE, read_store, write_store};
+use crate::bases::BLOCKS_BEFORE;
+use crate::disk::{STORE, Stored, read_store, write_store};
 use crate::world::World;
 
 const CANDIDATE: &str = "/data/candidate";
@@ -64,7 +65,7 @@ struct Donor {
     source: Source,
     description: Description,
     /// `None` until its store is open.
-    applied: Option<LogId>,
+    applied: Option<Stored>,
 }
 
 impl World {
@@ -82,23 +83,19 @@ impl World {
     /// `None` unless node `to` would answer now.
     fn donor(&self, from: NodeId, to: NodeId, asker_applied: u64) -> Option<Donor> {
         let (source, node) = (self.source_in_reach(from, to)?, &self.nodes[usize::from(to)]);
-        let run = node.run.as_ref()?.id();
+        let (run, description) = (node.run.as_ref()?.id(), source.describe(asker_applied));
         let Some(process) = &node.process else {
-            return Some(Donor { run, source, description: Description::OPENING, applied: None });
+            return Some(Donor { run, source, description, applied: None });
         };
         let standing = match (process.is_serving, &process.leading) {
             (false, _) => Standing::Recovering,
             (true, Some(_)) => Standing::Leader,
             (true, None) => Standing::Follower,
         };
-        let position = Position { index: process.announced, block: 0 };
-        let description = Description {
-            standing,
-            position,
-            unapplied_bytes: process.reader.bytes_after(asker_applied),
-        };
-        let applied = node.disk.flushed[..position.index as usize].last().map(|it| it.id);
-        Some(Donor { run, source, description, applied: Some(applied.unwrap_or_default()) })
+        let applied = Stored::after(&node.disk.flushed[..process.announced as usize]);
+        let (position, safe_block) = (applied.position(), self.bases.safe_block);
+        let description = Description { standing, position, safe_block, ..description };
+        Some(Donor { run, source, description, applied: Some(applied) })
     }
 }
 
@@ -148,14 +145,16 @@ impl Host {
     }
 
     fn view(&self, path: &str, is_whole: bool) -> Result<Option<StoreView>> {
-        let position =
-            read_store(&self.0.disk, path)?.map(|it| Position { index: it.index, block: 0 });
+        let position = read_store(&self.0.disk, path)?.map(Stored::position);
         Ok(position.map(|position| StoreView { position, bytes: STORE_BYTES, is_whole }))
     }
 
     /// Like a real store, the one at `path` needs its last entry from the log, and knows it from any other.
     fn tie(&self, path: &str, log: &LogReader) -> Result<u64> {
-        let applied = read_store(&self.0.disk, path)?.expect("it was surveyed");
+        let Stored { id: applied, block } =
+            read_store(&self.0.disk, path)?.expect("it was surveyed");
+        let base = log.base();
+        ensure!(base.index == 0 || base.block + BLOCKS_BEFORE < block, "the log begins too late");
         let entry = log.entries(applied.index, 1).map_err(|error| match error.needs_repair() {
             true => Failure::new(Cause::LogEntry(applied.index), error),
             false => error.into(),
@@ -221,7 +220,7 @@ impl forewarn_recovery::Host for Host {
             return Ok(None);
         }
         write_store(&self.0.disk, CANDIDATE, applied)?;
-        Ok(Some(Position { index: applied.index, block: 0 }))
+        Ok(Some(applied.position()))
     }
 
     fn install(&self, log: &LogReader) -> Result<()> {
@@ -268,6 +267,7 @@ impl Call {
                 }
                 match world.donor(from, to, applied) {
                     Some(donor) => {
+                        world.pin(to, donor.description.position);
                         (answer(donor).map_err(|it| Failure::new(Cause::Peer(to), it)), 0)
                     }
                     None => (
@@ -299,7 +299,7 @@ impl forewarn_recovery::Peer for Call {
     async fn entries(&mut self, first: u64, committed: bool) -> Result<Vec<Entry>> {
         self.ask(move |Donor { source, applied, .. }| {
             ensure!(!committed || applied.is_some(), "its own data is not whole yet");
-            source.entries(first, applied.filter(|_| committed).map(|it| it.index))
+            source.entries(first, applied.filter(|_| committed).map(|it| it.id.index))
         })
         .await
     }
@@ -314,6 +314,14 @@ impl forewarn_recovery::Peer for Call {
 
     async fn rosters(&mut self) -> Result<Vec<Members>> {
         self.ask(|it| Ok(it.source.rosters())).await
+    }
+
+    async fn base_before(&mut self, block: u64) -> Result<Base> {
+        self.ask(move |it| it.source.base_before(block, it.description.position.block)).await
+    }
+
+    async fn segment_start(&mut self, index: u64) -> Result<Position> {
+        self.ask(move |it| it.source.segment_start(index)).await
     }
 
     async fn has_unread(&mut self) -> Result<bool> {

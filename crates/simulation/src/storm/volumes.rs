@@ -64,6 +64,9 @@ impl Volumes {
         world.settle(SETTLE_MS_MAX)?;
         world.weather = weather;
         for _ in 0..world.rng.random_range(1..=ROUNDS_MAX) {
+            if self.storm.world.setup.has_bases {
+                self.storm.world.run_for(OUTAGE_MS_MAX)?;
+            }
             self.round()?;
             if self.is_beyond && self.storm.world.rng.random_ratio(1, 3) {
                 return self.force();

@@ -1,3 +1,4 @@
+mod bases;
 mod joiners;
 mod recovery;
 mod stories;

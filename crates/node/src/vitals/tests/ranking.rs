@@ -86,6 +86,7 @@ impl Cluster {
                     has_sums: !self.without_sums.contains(&id),
                     means: Means {
                         is_able: !self.without_time.contains(&id),
+                        has_history: true,
                         has_room: !self.without_room.contains(&id),
                     },
                     ill: &self.ill,

@@ -28,7 +28,7 @@ impl Peer for Healing {
     }
 
     fn description(&self) -> Description {
-        Description::OPENING
+        Description::default()
     }
 
     async fn describe(&mut self, _: u64) -> Result<()> {
@@ -36,6 +36,14 @@ impl Peer for Healing {
     }
 
     async fn entries(&mut self, _: u64, _: bool) -> Result<Vec<Entry>> {
+        Err(Failure::other("it fails"))
+    }
+
+    async fn base_before(&mut self, _: u64) -> Result<forewarn_log::Base> {
+        Err(Failure::other("it fails"))
+    }
+
+    async fn segment_start(&mut self, _: u64) -> Result<Position> {
         Err(Failure::other("it fails"))
     }
 

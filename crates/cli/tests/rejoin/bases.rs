@@ -1,0 +1,246 @@
+//! Logs that begin after entry 1: new nodes that copy history behind their work, and nodes that trim.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use alloy_primitives::{B256, TxKind};
+
+use super::*;
+
+/// A chain that is too long to be copied before a node serves.
+pub struct Chain {
+    pub devnet: Devnet,
+    wallet: Wallet,
+    receipts: Vec<serde_json::Value>,
+}
+
+impl Chain {
+    /// Its periods are 1 MiB.
+    pub fn start(nodes: u8, adjust: impl Fn(&mut Upkeep, &Path)) -> Self {
+        let mut devnet = Devnet::start(nodes, &[]);
+        devnet.stop();
+        for id in 0..nodes {
+            configure(&devnet, id, |upkeep| {
+                (upkeep.segment, upkeep.archive_after) = (ByteSize::kib(256), ByteSize::mib(1));
+                adjust(upkeep, devnet.scratch());
+            });
+        }
+        devnet.open(&[]);
+        let mut chain = Self { devnet, wallet: Wallet::new(0), receipts: Vec::new() };
+        chain.grow(560, 32 << 10);
+        chain.grow(300, 0);
+        chain
+    }
+
+    /// Adds so many blocks, each with that much that cannot be compressed.
+    pub fn grow(&mut self, blocks: usize, bytes: usize) {
+        let client = self.devnet.client(self.devnet.leader());
+        let noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
+        let noise = Vec::from_iter(noise.flatten().take(bytes));
+        for _ in 0..blocks {
+            let raw = self.wallet.sign(TxKind::Call(PAYEE), U256::ONE, &noise);
+            self.receipts.push(client.send_unrefused(&raw));
+        }
+    }
+
+    pub fn head(&self) -> u64 {
+        let number = self.receipts.last().unwrap()["blockNumber"].as_str().unwrap();
+        u64::from_str_radix(&number[2..], 16).unwrap()
+    }
+
+    pub fn base(&self, id: u8) -> Option<u64> {
+        self.devnet.client(id).role()?;
+        let metrics = self.devnet.client(id).metrics();
+        metrics.lines().find_map(|it| it.strip_prefix("forewarn_log_base_block ")?.parse().ok())
+    }
+
+    pub fn data(&self, id: u8) -> PathBuf {
+        self.devnet.node_dir(id).join("data")
+    }
+
+    /// Starts the node again with no data, and waits until it serves.
+    pub fn empty(&mut self, id: u8, copy_rate: ByteSize) {
+        self.devnet.end_node(id, Signal::KILL);
+        fs::remove_dir_all(self.data(id)).unwrap();
+        self.start_with(id, copy_rate);
+    }
+
+    fn start_with(&mut self, id: u8, copy_rate: ByteSize) {
+        configure(&self.devnet, id, |upkeep| upkeep.copy_rate = copy_rate);
+        self.devnet.start_node(id);
+        self.devnet.wait_until_serving(id);
+    }
+
+    /// The node comes to give receipts of every age, and meanwhile never calls one absent.
+    #[track_caller]
+    pub fn await_history(&self, id: u8) {
+        let client = self.devnet.client(id);
+        for receipt in self.receipts.iter().step_by(37) {
+            let ask = || {
+                client.try_call("eth_getTransactionReceipt", json!([receipt["transactionHash"]]))
+            };
+            assert_eq!(&eventually("it answers", || ask().ok()), receipt);
+        }
+    }
+
+    #[track_caller]
+    pub fn await_calm(&self) {
+        eventually("nothing is wrong", || self.devnet.problems().is_empty().then_some(()));
+    }
+
+    /// While a client pays. Returns the new nodes.
+    pub fn replace_every_node(&mut self) -> std::ops::Range<u8> {
+        let (count, is_done) = (self.devnet.ids().len() as u8, &AtomicBool::new(false));
+        let upkeep = NodeFolder::new(self.devnet.node_dir(0)).load_config().unwrap().upkeep;
+        let mut payer = Wallet::new(1);
+        for (old, new) in (0..count).zip(count..) {
+            let (old_id, host) = (old.to_string(), self.devnet.host(new));
+            let replace = ["replace-node", &old_id, "--host", &host];
+            succeeds(self.devnet.command(&replace).arg("--create-only"));
+            configure(&self.devnet, new, |it| it.clone_from(&upkeep));
+            let (client, payer) = (self.devnet.client(old + 1), &mut payer);
+            is_done.store(false, Relaxed);
+            let (replaced, receipts) = std::thread::scope(|scope| {
+                let pay = move || {
+                    (!is_done.load(Relaxed)).then(|| client.send_unrefused(&payer.pay(PAYEE, 1)))
+                };
+                let paying = scope.spawn(|| Vec::from_iter(std::iter::from_fn(pay)));
+                self.devnet.start_node(new);
+                let replaced = self.devnet.command(&replace).output();
+                is_done.store(true, Relaxed);
+                (replaced.unwrap(), paying.join().unwrap())
+            });
+            assert!(replaced.status.success(), "{replaced:?}");
+            self.receipts.extend(receipts);
+            self.devnet.end_node(old, Signal::KILL);
+            fs::remove_dir_all(self.data(old)).unwrap();
+        }
+        count..2 * count
+    }
+}
+
+#[test]
+fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_history() {
+    let mut chain = Chain::start(5, |_, _| {});
+    let leader = chain.devnet.leader();
+    let [one, other, old] = [1, 2, 3].map(|it| (leader + it) % 5);
+    for id in [one, other] {
+        chain.empty(id, ByteSize::kib(100));
+        let client = chain.devnet.client(id);
+        client.send_unrefused(&chain.wallet.pay(PAYEE, 1));
+        let first = json!([chain.receipts[0]["transactionHash"]]);
+        client.try_call("eth_getTransactionReceipt", first).unwrap_err();
+    }
+    assert_eq!(chain.devnet.problems().matches("history-incomplete").count(), 2);
+    let refusal = harness::fails(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
+    assert!(refusal.contains("no majority would hold all of history"), "{refusal}");
+
+    for id in [one, other] {
+        let base = chain.base(id).unwrap();
+        eventually("the base comes down", || chain.base(id).filter(|it| *it < base));
+        chain.devnet.end_node(id, Signal::KILL);
+        chain.start_with(id, ByteSize::mib(200));
+        chain.await_history(id);
+    }
+    chain.await_calm();
+    assert!((0..5).all(|id| chain.base(id) == Some(0)));
+    chain.devnet.end_node(one, Signal::TERM);
+    succeeds(&mut chain.devnet.node_command(one, &["replay"]));
+}
+
+#[test]
+fn replacing_all_nine_nodes_with_no_archive_loses_no_history() {
+    let mut chain = Chain::start(9, |_, _| {});
+    let new = chain.replace_every_node();
+    new.clone().for_each(|id| chain.await_history(id));
+    chain.devnet.end_node(new.end - 1, Signal::TERM);
+    succeeds(&mut chain.devnet.node_command(new.end - 1, &["replay"]));
+}
+
+fn with_two_archives(upkeep: &mut Upkeep, scratch: &Path) {
+    let folders = ["one", "other"].map(|it| scratch.join(it));
+    folders.iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    upkeep.archive = folders.map(Into::into).into();
+}
+
+impl Chain {
+    /// Goes on until these nodes have dropped every block that there is now.
+    pub fn outgrow(&mut self, ids: &[u8]) {
+        let head = self.head();
+        self.grow(20, 32 << 10);
+        self.grow(260, 0);
+        self.grow(100, 32 << 10);
+        let has_trimmed = |&id| self.base(id) > Some(head);
+        eventually("they have trimmed", || ids.iter().all(has_trimmed).then_some(()));
+    }
+}
+
+#[test]
+fn replacing_all_nine_nodes_that_trim_loses_no_history() {
+    let mut chain = Chain::start(9, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    for id in chain.replace_every_node() {
+        chain.await_history(id);
+        assert!(chain.base(id) > Some(800));
+    }
+    chain.await_calm();
+}
+
+#[test]
+fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let leader = chain.devnet.leader();
+    let [stopped, paused, rest @ ..] = [1, 2, 3, 4, 5].map(|it| (leader + it) % 5);
+    chain.devnet.end_node(stopped, Signal::KILL);
+    flip(segments(&chain.data(stopped)).last().unwrap(), 2);
+    chain.devnet.signal(paused, Signal::STOP);
+    // Twice, since the sockets hold some entries for it.
+    (0..2).for_each(|_| chain.outgrow(&rest));
+    chain.devnet.start_node(stopped);
+    chain.devnet.signal(paused, Signal::CONT);
+    chain.outgrow(&[stopped, paused]);
+    for id in [stopped, paused] {
+        let log = fs::read_to_string(chain.devnet.node_dir(id).join("node.log")).unwrap();
+        assert!(log.contains("the log begins anew"));
+        chain.await_history(id);
+        assert!(segments(&chain.data(id)).len() < 30);
+    }
+    chain.await_calm();
+}
+
+#[test]
+fn trimmed_nodes_start_cold_and_tell_lost_files_from_dropped_ones() {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    fs::remove_file(chain.data(0).join("log/base")).unwrap();
+    fs::remove_file(&segments(&chain.data(1))[0]).unwrap();
+    fs::remove_dir_all(chain.data(2)).unwrap();
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
+    let has_met_damage = |chain: &Chain, id| {
+        let log = fs::read_to_string(chain.devnet.node_dir(id).join("node.log")).unwrap();
+        log.contains("the log is damaged")
+    };
+    eventually("the loss is noticed", || has_met_damage(&chain, 1).then_some(()));
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.await_history(id));
+    chain.await_calm();
+    assert!(!(2..5).any(|id| has_met_damage(&chain, id)));
+}
+
+#[test]
+fn nothing_more_is_dropped_while_one_of_two_archives_is_away() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let archive = chain.devnet.scratch().join("one");
+    fs::rename(&archive, archive.with_extension("away")).unwrap();
+    let head = chain.head();
+    chain.grow(100, 32 << 10);
+    chain.grow(260, 0);
+    chain.grow(100, 32 << 10);
+    let held = || chain.devnet.client(0).metric(r#"forewarn_archive_last_block{archive="2"}"#);
+    eventually("the other has it", || (held() as u64 > head + 360).then_some(()));
+    assert!((0..5).all(|id| chain.base(id).unwrap() < head));
+    fs::remove_dir_all(&archive).ok();
+    fs::rename(archive.with_extension("away"), &archive).unwrap();
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+}

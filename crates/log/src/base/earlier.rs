@@ -1,0 +1,90 @@
+//! Adding a segment before the log's first, while the log is in use.
+//!
+//! ```text
+//! log/earlier.new   the segment, until it is whole. The next one overwrites it
+//! ```
+
+use std::io;
+
+use forewarn_disk::WriteFile;
+use forewarn_types::{Entry, Position, planted};
+
+use super::Base;
+use crate::catalog::Shared;
+use crate::format::{self, Link, SEGMENT_MAGIC, Table};
+use crate::{Error, LogReader, Result, segment};
+
+const DRAFT_FILE: &str = "earlier.new";
+
+/// A segment that is to end where the log begins. There is one at a time.
+pub struct Earlier {
+    log: LogReader,
+    file: WriteFile,
+    table: Table,
+    after: Position,
+    end: Position,
+    goal: Base,
+}
+
+impl LogReader {
+    /// Begins a segment of the entries between `after` and the base.
+    pub fn begin_earlier(&self, after: Position) -> Result<Earlier> {
+        let Shared { dir, disk, .. } = &*self.shared;
+        // After a power cut it may be one file with the segment that it became.
+        disk.volume().remove_file(&dir.join(DRAFT_FILE))?;
+        let file = disk.create(dir.join(DRAFT_FILE), self.priority)?;
+        file.write_all_at(SEGMENT_MAGIC, 0)?;
+        let (table, goal) = (Table::default(), self.base_at(self.base()));
+        Ok(Earlier { log: self.clone(), file, table, after, end: after, goal })
+    }
+}
+
+impl Earlier {
+    /// The entries that it still lacks.
+    pub fn lacking(&self) -> std::ops::RangeInclusive<u64> {
+        self.end.index + 1..=self.goal.after.index
+    }
+
+    /// Fails unless they come next, and the log's shape has them.
+    pub fn append(&mut self, entries: &[Entry]) -> Result<()> {
+        let (shape, start) = (&self.goal.shape, self.table.end());
+        let mut records = Vec::with_capacity(entries.iter().map(Entry::weight_bytes).sum());
+        for entry in entries {
+            self.end = segment::advance(self.end, entry)
+                .filter(|_| shape.contains(entry.id))
+                .ok_or(Error::OutOfOrder { entry: entry.id, end: self.end })?;
+            let link = Link::new(0, shape.id_at(entry.id.index - 1).term, entry.id);
+            let length = format::put_record(&mut records, entry, link, self.table.end());
+            self.table.push(entry, length);
+        }
+        self.file.write_all_at(&records, start)?;
+        self.file.sync()?;
+        self.file.uncache_before(self.table.end());
+        Ok(())
+    }
+
+    /// Durably makes it the log's first segment.
+    pub fn finish(self) -> Result<()> {
+        let Self { log, file, table, after, end, goal } = self;
+        let shared @ Shared { dir, disk, .. } = &*log.shared;
+        file.write_all_at(&format::encode_footer(&table, &goal.shape), table.end())?;
+        file.sync()?;
+        let _moving = shared.moving_base.lock();
+        if (end, end) != (goal.after, log.base()) || table.records() == 0 {
+            return Err(io::Error::other("the copy does not end where the log begins").into());
+        }
+        if planted("the-base-moves-before-its-segment-is-there") {
+            log.base_at(after).write(disk, dir)?;
+        }
+        disk.volume().rename(&dir.join(DRAFT_FILE), &segment::path(dir, after))?;
+        disk.sync_dir(dir)?;
+        // They were ignored, and would be no more. The new segment has all of them that committed.
+        if !planted("ignored-segments-come-back") {
+            shared.remove_segments(after.index + 1..end.index)?;
+        }
+        log.base_at(after).write(disk, dir)?;
+        shared.catalog.write().sealed.insert(0, after);
+        shared.forget(after);
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Moves a running node's base: up to its floor, or down until it holds all that no archive does.
+//! [`Needs`] has the rule.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use forewarn_disk::Priority;
+use forewarn_ledger::Ledger;
+use forewarn_log::LogReader;
+use forewarn_recovery::{Needs, Reach, Standing, copy_back, holds};
+use forewarn_types::Position;
+use forewarn_types::alarm;
+use forewarn_types::alarm::{Alarm, Code};
+use metrics::gauge;
+
+use crate::donor::{self, blocking};
+use crate::upkeep::Job;
+use crate::{Report, Site};
+
+const TRIMMING: Job = (Code::RepairFailing, "trimming the log");
+const COPYING: Job = (Code::RepairFailing, "copying history");
+const POLL: Duration = Duration::from_millis(200);
+/// Between searches that find nothing to copy.
+const SEARCH_PAUSE: Duration = Duration::from_secs(2);
+
+/// See [`forewarn_recovery::supports`].
+pub(crate) fn blocks_before() -> u64 {
+    u64::MAX - Ledger::first_to_open(Position { index: u64::MAX, block: u64::MAX })
+}
+
+pub(crate) fn safe_block(ledger: &Ledger) -> u64 {
+    let state = ledger.cluster();
+    state.archives().safe_block(state.nodes())
+}
+
+impl Site {
+    /// For the life of the process, once the node has caught up: an old state may name archives that have
+    /// since been lost.
+    pub fn keep_base(
+        self: &std::sync::Arc<Self>,
+        ledger: &Ledger,
+        log: &LogReader,
+        checked_block: impl Fn() -> u64 + Send + 'static,
+    ) -> std::io::Result<()> {
+        let (ledger, log) = (ledger.clone(), log.with_priority(Priority::Background));
+        let (mut trimmed, mut search_at) = (None, Instant::now());
+        self.repeat("log-base", TRIMMING, POLL, move |site| {
+            gauge!("forewarn_log_base_block").set(log.base().block as f64);
+            if holds(log.base(), safe_block(&ledger)) {
+                site.has_peer_with_more.store(false, Relaxed);
+                site.note(COPYING, Ok(()));
+            } else if Instant::now() >= search_at {
+                site.note(COPYING, site.copy_history(&ledger, &log));
+                (trimmed, search_at) = (None, Instant::now() + SEARCH_PAUSE);
+            }
+            let floor = site.needs(&ledger, checked_block()).floor(&log.starts());
+            if let Some(after) = floor.filter(|_| floor != trimmed) {
+                log.trim(after)?;
+                trimmed = floor;
+            }
+            Ok(())
+        })
+    }
+
+    /// While there is one, the node counts as a fault for history. An archive that fails has an alarm of its
+    /// own, so what was dropped on its word is missed only if some peer still has it.
+    pub fn lack_of_history(&self, ledger: &Ledger, log: &LogReader) -> Option<Alarm> {
+        let (base, archived) = (log.base(), ledger.cluster().archives().last_block());
+        (!holds(base, archived) || self.has_peer_with_more.load(Relaxed)).then(|| {
+            alarm!(
+                HistoryIncomplete,
+                "this node lacks blocks up to {} that are not safe in archives, and copies them from \
+                 any peer that has them",
+                base.block
+            )
+        })
+    }
+
+    /// Whether a peer has dropped the entry after `index`.
+    pub fn is_dropped_by_a_peer(&self, index: u64) -> bool {
+        let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
+        donors.iter().any(|it| it.description.base.index > index)
+    }
+
+    fn needs(&self, ledger: &Ledger, checked_block: u64) -> Needs {
+        // In this order, since a pin that comes later is no older than this.
+        let saved = ledger.store().saved();
+        let window = self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64();
+        Needs {
+            safe_block: safe_block(ledger),
+            store: self.pins.oldest().map_or(saved, |it| it.min(saved)),
+            blocks_before: blocks_before(),
+            unfinished_block: checked_block.min(ledger.needs_log_from()),
+            window_segments: window as usize,
+        }
+    }
+
+    /// Newest first. What one donor lacks is asked of the next.
+    fn copy_history(&self, ledger: &Ledger, log: &LogReader) -> Result<()> {
+        let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
+        let least = donors.iter().map(|it| it.description.base.index).min().unwrap_or(u64::MAX);
+        let wants = |first| first < log.base().index && !holds(log.base(), safe_block(ledger));
+        self.has_peer_with_more.store(wants(least), Relaxed);
+        let (from, mut outcome) = (log.base().block, Ok(()));
+        let mut report =
+            Report::new("copying history", "blocks", from.saturating_sub(safe_block(ledger)));
+        for mut donor in donors {
+            while wants(donor.description.base.index) {
+                outcome = blocking(copy_back(&mut donor, log));
+                if outcome.is_err() {
+                    break;
+                }
+                gauge!("forewarn_log_base_block").set(log.base().block as f64);
+                report.show(from.saturating_sub(log.base().block));
+            }
+        }
+        self.has_peer_with_more.store(wants(least), Relaxed);
+        // The donor may have trimmed what has become safe meanwhile.
+        if wants(least) { Ok(outcome?) } else { Ok(()) }
+    }
+}

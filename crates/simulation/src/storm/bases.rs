@@ -1,0 +1,48 @@
+//! Nodes are emptied in turn, or left behind, and crash between any two calls while their bases move.
+//!
+//! No disk is damaged, so no log may ever look so. In the end each holds all that no archive does.
+
+use forewarn_disk::simulated::Snapshot;
+use rand::RngExt;
+
+use super::{Report, SETTLE_MS_MAX, Storm};
+use crate::checkers::Violation;
+use crate::network::Weather;
+use crate::payments::Load;
+use crate::world::{Crash, Setup};
+
+pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
+    let mut storm = Storm::draw(seed, |setup| {
+        (setup.members, setup.spares, setup.load) = (setup.members.min(5), 0, Load::LIGHT);
+        (setup.block_gap_ms_max, setup.segment_bytes) = (100, 2_000);
+        (setup.has_bases, setup.has_archive, setup.copy_ms_max) = (true, seed.is_multiple_of(2), 0);
+        adjust(setup);
+    });
+    let world = &mut storm.world;
+    world.weather = Weather::CALM;
+    world.ids().for_each(|id| world.start(id));
+    world.settle(SETTLE_MS_MAX)?;
+    for id in world.ids() {
+        match world.rng.random_range(0..4) {
+            0 => world.isolate(id),
+            1 => world.crash(id, Crash::PowerLoss),
+            _ => world.swap_disk(id, &Snapshot::default()),
+        }
+        let away_ms = world.rng.random_range(0..4_000);
+        world.run_for(away_ms)?;
+        world.heal();
+        for _ in 0..world.rng.random_range(0..6) {
+            world.start(id);
+            let memory = world.nodes[usize::from(id)].disk.memory.clone();
+            memory.kill_after(world.rng.random_range(0..80));
+            world.run_until(SETTLE_MS_MAX, |_| memory.is_dead())?;
+            let how = [Crash::Kill, Crash::PowerLoss][world.rng.random_range(0..2)];
+            world.crash(id, how);
+            world.check_base(id)?;
+        }
+        world.start(id);
+        world.settle(SETTLE_MS_MAX)?;
+        world.scrub(SETTLE_MS_MAX)?;
+    }
+    Ok(storm.report())
+}
