@@ -17,6 +17,8 @@ const SUCCESSOR_SLACK_ENTRIES: u64 = 8;
 /// A follower may store nothing for this many times as long as its leader, since a new term costs it
 /// several writes.
 const FOLLOWER_STALLS: u64 = 3;
+/// A follower that restarts further behind than this is first asked where its log now ends.
+const RESENT_ENTRIES_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leadership {
@@ -138,6 +140,15 @@ impl Core {
         self.send(to, Body::Append { previous, commit: self.commit, entries });
     }
 
+    /// Answers an [`Output::Read`] of entries that no node keeps. The follower may have got past them by a
+    /// copy, so it is probed again from this log's end.
+    pub fn trimmed(&mut self, to: NodeId) {
+        let next = self.log.last_index + 1;
+        if let Some(progress) = self.progress(to) {
+            (progress.next, progress.probing, progress.reading) = (next, true, false);
+        }
+    }
+
     /// Takes office. `mustered` has the nonces of the nodes that voted in a muster.
     pub(crate) fn lead(&mut self, mustered: &BTreeMap<NodeId, u64>) {
         let first_index = self.append_own(Payload::Blank);
@@ -246,6 +257,10 @@ impl Core {
             // An entry made now can only commit if this leader is current after the node's boot.
             // It also defeats every candidate that holds a vote which the node has forgotten.
             progress.trust = Trust::Waiting { barrier: last_index + 1 };
+            if progress.next + RESENT_ENTRIES_MAX < last_index {
+                // Its start may have copied most of what it lacked.
+                (progress.next, progress.probing) = (last_index + 1, true);
+            }
             self.append_own(Payload::Blank);
         }
         self.advance_commit();

@@ -105,7 +105,7 @@ impl<H: Host> Runner<'_, H> {
                 return Ok(Finding::Donors(all.collect()));
             }
             Action::FetchState { donor, keeps_store } => {
-                let made = host.fetch_state(only(&mut self.donors, donor), keeps_store).await?;
+                let made = host.fetch_state(only(&mut self.donors, donor)?, keeps_store).await?;
                 return Ok(made.map_or(Finding::Nothing, Finding::Candidate));
             }
             Action::AskBase { peer, block } => {
@@ -149,7 +149,7 @@ impl<H: Host> Runner<'_, H> {
                 log.writer.rebase(&base).step("cannot begin the log anew")?;
                 tracing::info!(block = base.after.block, "the log begins anew");
             }
-            Action::CopyBack { donor } => copy_back(only(&mut self.donors, donor), reader).await?,
+            Action::CopyBack { donor } => copy_back(only(&mut self.donors, donor)?, reader).await?,
             Action::CopyLog { donor, applied, archives } => {
                 let term = log.writer.term();
                 let copied = |donor: &mut H::Peer, index| {
@@ -162,7 +162,7 @@ impl<H: Host> Runner<'_, H> {
                         reader.shape().is_unused(term) && !planted("copying-hides-an-old-disk");
                     if is_unused { shared.mark(Loss::Unused) } else { Ok(()) }
                 };
-                let donor = only(&mut self.donors, donor);
+                let donor = only(&mut self.donors, donor)?;
                 let end = copy_log(donor, &mut log.writer, reader, applied, copied).await?;
                 return Ok(Finding::Copied(end));
             }
@@ -226,7 +226,7 @@ impl<H: Host> Runner<'_, H> {
 }
 
 /// Ends the calls to the others.
-fn only<P: Peer>(donors: &mut Vec<P>, id: NodeId) -> &mut P {
+fn only<P: Peer>(donors: &mut Vec<P>, id: NodeId) -> Result<&mut P> {
     donors.retain(|it| it.id() == id);
-    donors.first_mut().expect("the last search found it")
+    donors.first_mut().ok_or_else(|| Failure::other("a pause has ended the call"))
 }

@@ -292,7 +292,9 @@ impl Peer for Donor {
         for _ in 0..READS_AHEAD {
             self.send(&more)?;
             let next: Vec<Entry> = self.answer()?;
-            let is_last = next.is_empty() || began.elapsed() >= GATHERING;
+            // A short one ends the donor's segment, and small segments stay small.
+            let bytes: usize = next.iter().map(Entry::weight_bytes).sum();
+            let is_last = bytes < CHUNK_BYTES / 2 || began.elapsed() >= GATHERING;
             entries.extend(next);
             self.ahead = Some(first + entries.len() as u64..=last);
             if is_last {

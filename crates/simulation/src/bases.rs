@@ -2,12 +2,12 @@
 
 use forewarn_disk::simulated::Faults;
 use forewarn_log::Log;
-use forewarn_recovery::{Needs, Peer, Standing, copy_back, holds};
+use forewarn_recovery::{Needs, Peer, Standing, copy_back, holds, supports};
 use forewarn_types::{Entry, NodeId, Position};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
-use crate::disk::{LOG, Stored};
+use crate::disk::{Files, LOG, Stored};
 use crate::world::{Crash, World};
 
 /// A real store reads 256.
@@ -123,6 +123,20 @@ impl World {
         let last =
             self.history.entries().rfind(|it| it.block_number() == Some(self.bases.safe_block));
         last.map_or(0, |it| it.id.index)
+    }
+
+    /// Whether one of these nodes has a store that its own base supports, and their logs have every
+    /// entry since that base. Otherwise the cluster must be restored from an archive.
+    pub fn can_open_a_store(&self, ids: &[NodeId]) -> bool {
+        let disks = Vec::from_iter(ids.iter().map(|&id| self.files(id).healed()));
+        let images = Vec::from_iter(disks.iter().map(Files::image));
+        let is_held = |entry: &Entry| images.iter().any(|it| it.copy_of(entry.id) == Some(entry));
+        disks.iter().any(|disk| {
+            disk.stored().is_some_and(|store| {
+                supports(disk.base(), store.position(), BLOCKS_BEFORE)
+                    && self.history.entries().skip(disk.base().index as usize).all(is_held)
+            })
+        })
     }
 
     /// For a stopped node whose disk has met nothing worse than crashes since it was last emptied.

@@ -110,6 +110,7 @@ pub enum Input {
         to: NodeId,
         entries: Vec<Entry>,
     },
+    Trimmed(NodeId),
     Apply,
     Herald,
     Checks(Letter),
@@ -221,6 +222,7 @@ impl World {
             Input::WriteFailed if process.flushing => core.write_failed(now_ms),
             Input::WriteFailed => {}
             Input::Loaded { to, entries } => core.loaded(to, entries),
+            Input::Trimmed(to) => core.trimmed(to),
             Input::Apply if now_ms < process.applier_stalled_until_ms => {
                 let at_ms = process.applier_stalled_until_ms;
                 self.schedule(at_ms, id, input);
@@ -321,8 +323,9 @@ impl World {
         if self.rng.random_bool(self.weather.loss) {
             entries.clear();
         }
+        let is_trimmed = first <= process.as_ref().expect("it runs").reader.base().index;
         // The newest entries are in memory.
-        if rest.len() > 4 || first <= process.as_ref().expect("it runs").reader.base().index {
+        if rest.len() > 4 || is_trimmed {
             if disk.flushed.get(first as usize - 1).is_some_and(|it| it.id == rest[0].id) {
                 let read =
                     process.as_ref().expect("it runs").reader.entries(first, bytes_max as usize);
@@ -333,7 +336,11 @@ impl World {
                 entries = read.unwrap_or_else(lent).into_iter().take(entries.len()).collect();
             }
             let at_ms = self.now_ms + self.rng.random_range(1..=self.weather.flush_ms_max);
-            self.schedule(at_ms, id, Input::Loaded { to, entries });
+            let input = match is_trimmed && entries.is_empty() {
+                true => Input::Trimmed(to),
+                false => Input::Loaded { to, entries },
+            };
+            self.schedule(at_ms, id, input);
         } else if let Some(process) = self.process(id) {
             process.core.loaded(to, entries);
         }

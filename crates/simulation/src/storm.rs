@@ -344,7 +344,9 @@ impl Storm {
         let lacks_state = |id| lost.contains(&id) || world.files(id).store().is_none();
         let members = &world.history.members;
         let is_hopeless = members.ids().all(is_bare) || members.ids().all(lacks_state);
+        let kept = Vec::from_iter(members.ids().filter(|id| !lost.contains(id)));
         world.force_without(&lost);
+        let is_hopeless = is_hopeless || world.setup.has_bases && !world.can_open_a_store(&kept);
         for id in late {
             before_start(world, id);
             world.start(id);

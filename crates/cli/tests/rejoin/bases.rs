@@ -175,6 +175,23 @@ impl Chain {
 }
 
 #[test]
+fn nothing_more_is_dropped_while_one_of_two_archives_is_away() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let archive = chain.devnet.scratch().join("one");
+    fs::rename(&archive, archive.with_extension("away")).unwrap();
+    let head = chain.head();
+    chain.grow(100, 32 << 10);
+    chain.grow(260, 0);
+    chain.grow(100, 32 << 10);
+    let held = || chain.devnet.client(0).metric(r#"forewarn_archive_last_block{archive="2"}"#);
+    eventually("the other has it", || (held() as u64 > head + 360).then_some(()));
+    assert!((0..5).all(|id| chain.base(id).unwrap() < head));
+    fs::remove_dir_all(&archive).ok();
+    fs::rename(archive.with_extension("away"), &archive).unwrap();
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn replacing_all_nine_nodes_that_trim_loses_no_history() {
     let mut chain = Chain::start(9, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4, 5, 6, 7, 8]);
@@ -193,9 +210,16 @@ fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
     chain.devnet.end_node(stopped, Signal::KILL);
     flip(segments(&chain.data(stopped)).last().unwrap(), 2);
     chain.devnet.signal(paused, Signal::STOP);
-    // Twice, since the sockets hold some entries for it.
-    (0..2).for_each(|_| chain.outgrow(&rest));
+    // The sockets hold some entries for it.
+    chain.grow(400, 32 << 10);
+    chain.outgrow(&rest);
     chain.devnet.start_node(stopped);
+    chain.devnet.wait_until_serving(stopped);
+    // A leader also has recent entries in memory.
+    for id in rest {
+        chain.devnet.end_node(id, Signal::TERM);
+        chain.start_with(id, ByteSize::mib(200));
+    }
     chain.devnet.signal(paused, Signal::CONT);
     chain.outgrow(&[stopped, paused]);
     for id in [stopped, paused] {
@@ -226,21 +250,4 @@ fn trimmed_nodes_start_cold_and_tell_lost_files_from_dropped_ones() {
     (0..5).for_each(|id| chain.await_history(id));
     chain.await_calm();
     assert!(!(2..5).any(|id| has_met_damage(&chain, id)));
-}
-
-#[test]
-fn nothing_more_is_dropped_while_one_of_two_archives_is_away() {
-    let mut chain = Chain::start(5, with_two_archives);
-    let archive = chain.devnet.scratch().join("one");
-    fs::rename(&archive, archive.with_extension("away")).unwrap();
-    let head = chain.head();
-    chain.grow(100, 32 << 10);
-    chain.grow(260, 0);
-    chain.grow(100, 32 << 10);
-    let held = || chain.devnet.client(0).metric(r#"forewarn_archive_last_block{archive="2"}"#);
-    eventually("the other has it", || (held() as u64 > head + 360).then_some(()));
-    assert!((0..5).all(|id| chain.base(id).unwrap() < head));
-    fs::remove_dir_all(&archive).ok();
-    fs::rename(archive.with_extension("away"), &archive).unwrap();
-    chain.outgrow(&[0, 1, 2, 3, 4]);
 }

@@ -36,14 +36,17 @@ impl Replication {
     }
 
     /// Sends those of `entries` that are this log's. With none, the read is soon made again.
-    pub fn supply(&self, Unread { to, bytes_max, .. }: Unread, mut entries: Vec<Entry>) {
+    pub fn supply(&self, Unread { to, bytes_max, cause, .. }: Unread, mut entries: Vec<Entry>) {
         let mut bytes = 0;
         entries.retain(|entry| {
             let fits = bytes < bytes_max;
             bytes += entry.weight_bytes();
             fits
         });
-        self.driver.step(&mut self.driver.state.lock(), |state, _| state.core.loaded(to, entries));
+        self.driver.step(&mut self.driver.state.lock(), |state, _| match cause {
+            forewarn_log::Error::BeforeBase(_) if entries.is_empty() => state.core.trimmed(to),
+            _ => state.core.loaded(to, entries),
+        });
     }
 }
 

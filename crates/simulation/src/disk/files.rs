@@ -148,9 +148,13 @@ impl Files {
         self.records_in(LOG.as_ref())
     }
 
+    pub fn base(&self) -> Position {
+        testing::base(LOG.as_ref(), &self.0.disk()).after
+    }
+
     /// The sound entries in files that come before the base.
     pub fn ignored(&self) -> Vec<Entry> {
-        let base = testing::base(LOG.as_ref(), &self.0.disk()).after.index;
+        let base = self.base().index;
         let records = if base == 0 { Vec::new() } else { self.records() };
         records.into_iter().map(|it| it.entry).filter(|it| it.id.index <= base).collect()
     }

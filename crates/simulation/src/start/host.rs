@@ -156,7 +156,7 @@ impl Host {
         let base = log.base();
         ensure!(base.index == 0 || base.block + BLOCKS_BEFORE < block, "the log begins too late");
         let entry = log.entries(applied.index, 1).map_err(|error| match error.needs_repair() {
-            true => Failure::new(Cause::LogEntry(applied.index), error),
+            true => Failure::new(Cause::LogEntry(applied.index.max(1)), error),
             false => error.into(),
         })?;
         match applied.index == 0 || entry.first().is_some_and(|it| it.id == applied) {

@@ -23,9 +23,9 @@ pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Re
     world.ids().for_each(|id| world.start(id));
     world.settle(SETTLE_MS_MAX)?;
     for id in world.ids() {
-        match world.rng.random_range(0..4) {
-            0 => world.isolate(id),
-            1 => world.crash(id, Crash::PowerLoss),
+        match world.rng.random_range(0..5) {
+            0 | 1 => world.isolate(id),
+            2 => world.crash(id, Crash::PowerLoss),
             _ => world.swap_disk(id, &Snapshot::default()),
         }
         let away_ms = world.rng.random_range(0..4_000);

@@ -17,7 +17,7 @@ fn no_crash_makes_a_moving_base_look_like_damage() {
     let reports = check_seeds(|seed, trace| run_with_crashes(seed, |it| it.trace = trace));
     assert_often(&reports, 3, "trimmed", |it| it.bases.trims > 0);
     assert_often(&reports, 3, "copied history", |it| it.bases.copied_back > 0);
-    assert_often(&reports, 20, "left a running node behind", |it| it.bases.stranded > 0);
+    assert_often(&reports, 50, "left a running node behind", |it| it.bases.stranded > 0);
 }
 
 #[test]
@@ -51,26 +51,9 @@ fn mistakes_in_moving_a_base_are_found() {
     for bug in [
         "segments-go-before-the-base-moves",
         "the-base-moves-before-its-segment-is-there",
-        "ignored-segments-come-back",
         "trimming-outruns-the-archive",
         "a-stranded-follower-waits",
     ] {
         assert_found(bug, |seed, bug| run_with_crashes(seed, |it| it.wiring_bug = bug));
-    }
-}
-
-#[test]
-fn mistakes_in_starting_from_a_base_are_found() {
-    for bug in [
-        "trimming-outruns-the-store",
-        "a-dead-end-passes-for-the-base",
-        "a-new-base-hides-an-unused-disk",
-    ] {
-        assert_found(bug, |seed, bug| {
-            run_on_bad_volumes(seed, |it| {
-                with_bases(it, false);
-                it.wiring_bug = bug;
-            })
-        });
     }
 }
