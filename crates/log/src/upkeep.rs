@@ -1,7 +1,6 @@
 //! Work on whole segments while the log is in use: checking, repairing and archiving.
 
 mod archive;
-mod end;
 mod held;
 mod rebuild;
 mod repair;

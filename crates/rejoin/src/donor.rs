@@ -13,7 +13,7 @@ use forewarn_recovery::{
     CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
 };
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Members, NodeId};
+use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use metrics::{Counter, counter};
 use rand::seq::SliceRandom;
 

@@ -62,8 +62,8 @@ use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
 use parking_lot::Mutex;
+pub use pins::Pins;
 pub use restore::Restore;
-pub use serve::Server;
 
 /// One node's data folder, and the means to fill it.
 pub struct Site {
@@ -80,7 +80,7 @@ pub struct Site {
     copied_log: OnceLock<LogReader>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
-    pins: pins::Pins,
+    pub pins: Arc<Pins>,
     /// Of the history that this node should hold.
     has_peer_with_more: AtomicBool,
     pub recovery: Shared,

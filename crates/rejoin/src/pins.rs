@@ -1,4 +1,4 @@
-//! Keeps the log that follows what a peer is copying from being trimmed before that peer has caught up.
+//! Keeps the log that follows a state from being trimmed while that state is being copied.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,27 +6,40 @@ use std::time::{Duration, Instant};
 use forewarn_types::Position;
 use parking_lot::Mutex;
 
-/// After its call, the peer checks its copy, opens it and comes back for more of the log. It gets this
+/// After its call, a peer checks its copy, opens it and comes back for more of the log. It gets this
 /// long, and twice what the call took.
 const GRACE: Duration = Duration::from_secs(5);
 
-/// `None` while the call lasts.
+/// `None` until the pin is dropped.
 type Expiry = Arc<Mutex<Option<Instant>>>;
 
 #[derive(Default)]
 pub struct Pins(Mutex<Vec<(Position, Expiry)>>);
 
-/// Lasts as long as its call.
-pub struct Pin(Instant, Expiry);
+pub struct Pin {
+    /// When a peer's call began.
+    since: Option<Instant>,
+    expiry: Expiry,
+}
 
 impl Pins {
+    /// Keeps what a store at that position would need, until the result is dropped.
     pub fn add(&self, store: Position) -> Pin {
         let expiry = Expiry::default();
         self.0.lock().push((store, expiry.clone()));
-        Pin(Instant::now(), expiry)
+        Pin { since: None, expiry }
     }
 
-    pub fn oldest(&self) -> Option<Position> {
+    /// The same, and for the [`GRACE`] after that.
+    pub(crate) fn add_for_peer(&self, store: Position) -> Pin {
+        // A node that has not caught up never asks for it.
+        self.oldest();
+        let mut pin = self.add(store);
+        pin.since = Some(Instant::now());
+        pin
+    }
+
+    pub(crate) fn oldest(&self) -> Option<Position> {
         let mut all = self.0.lock();
         all.retain(|(_, expiry)| expiry.lock().is_none_or(|at| Instant::now() < at));
         all.iter().map(|(store, _)| *store).min()
@@ -35,6 +48,7 @@ impl Pins {
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        *self.1.lock() = Some(Instant::now() + GRACE + 2 * self.0.elapsed());
+        let grace = self.since.map_or(Duration::ZERO, |it| GRACE + 2 * it.elapsed());
+        *self.expiry.lock() = Some(Instant::now() + grace);
     }
 }

@@ -56,7 +56,7 @@ impl Server {
         let source = self.site.recovery.source(&self.log);
         let mut pin = None;
         let mut hold_log =
-            || _ = pin.get_or_insert_with(|| self.site.pins.add(self.ledger.position()));
+            || _ = pin.get_or_insert_with(|| self.site.pins.add_for_peer(self.ledger.position()));
         converse(call, |request| match request {
             Request::Describe { applied } => {
                 Reply(Ok(self.describe(source.describe(applied)))).to_bytes()

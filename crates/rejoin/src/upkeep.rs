@@ -55,13 +55,10 @@ impl Site {
         ledger: Ledger,
         log: &LogReader,
         standing: impl Fn() -> Standing + Send + Sync + 'static,
-    ) -> Arc<Server> {
+    ) {
         let log = log.with_priority(Priority::Background);
-        let server =
-            Arc::new(Server { site: self.clone(), ledger, log, standing: Box::new(standing) });
-        let for_peers = server.clone();
-        self.peers.serve(move |from, call| for_peers.serve(from, call));
-        server
+        let server = Server { site: self.clone(), ledger, log, standing: Box::new(standing) };
+        self.peers.serve(move |from, call| server.serve(from, call));
     }
 
     /// Starts threads that last as long as the process. The log is mended in place. A damaged part

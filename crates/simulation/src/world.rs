@@ -241,7 +241,7 @@ impl World {
             let disk = self.backup(id);
             let held =
                 self.history.entries().map(|it| it.id).filter(|it| disk.copy_of(*it).is_some());
-            self.nodes[usize::from(id)].salvageable = held.last().unwrap_or_default();
+            self.nodes[usize::from(id)].salvageable = held.max().unwrap_or_default();
         }
         // Its hash would show a note to be of a lost block.
         self.nodes.iter_mut().for_each(|node| node.memory = Default::default());

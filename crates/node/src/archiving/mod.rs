@@ -18,11 +18,11 @@ use std::{env, io, thread};
 
 use forewarn_archive::{Archive, Error, Objects, Retention, SecretKey, Timing, View, Visit};
 use forewarn_audit::Auditor;
-use forewarn_cluster::archives::{Job, LANES};
+use forewarn_cluster::archives::{Job, LANES, Task};
 use forewarn_cluster::{ClusterState, Periods};
 use forewarn_config::{Location, Upkeep};
 use forewarn_disk::Priority;
-use forewarn_ledger::Ledger;
+use forewarn_ledger::{Leave, Ledger};
 use forewarn_log::LogReader;
 use forewarn_rejoin::Pace;
 use forewarn_replication::Replication;
@@ -55,6 +55,7 @@ pub(crate) struct Archiver {
     /// A copy, since threads of low priority must not take the lock of consensus.
     leader: Mutex<Option<NodeId>>,
     auditor: Arc<Auditor>,
+    log_pins: Arc<forewarn_rejoin::Pins>,
     upkeep: Upkeep,
     key_file: Option<PathBuf>,
     /// Names this cluster's objects.
@@ -113,6 +114,7 @@ impl Archiver {
             own: Own { ledger: ledger.clone(), log, disk: node.disk.clone() },
             leader: Mutex::default(),
             auditor: auditor.clone(),
+            log_pins: node.site.pins.clone(),
             upkeep: upkeep.clone(),
             key_file: upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it)),
             cluster: certificate_stamp(node.authority.as_bytes()),
@@ -246,7 +248,10 @@ impl Archiver {
                 if self.is_open(&job) { Ok(()) } else { Err(Error::Overtaken) }
             },
         };
-        let outcome = visit.run();
+        // A checkpoint may take longer to make, or to check, than the log keeps its blocks.
+        let _pin = (job.task == Task::Make).then(|| self.log_pins.add(self.own.log.base()));
+        let leave = if job.task == Task::Check { Leave::Always } else { Leave::None };
+        let outcome = leave.during(|| visit.run());
         if let Err(error) | Ok((_, Some(error))) = &outcome {
             tracing::warn!(task = ?job.task, job.period, "archive {}: {error}", place + 1);
         }

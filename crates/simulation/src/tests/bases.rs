@@ -8,7 +8,8 @@ use crate::world::Setup;
 
 /// Two seeds in three have an archive.
 fn with_bases(setup: &mut Setup, trace: bool) {
-    (setup.has_bases, setup.has_archive, setup.trace) = (true, setup.seed / 8 % 3 > 0, trace);
+    (setup.has_bases, setup.has_archive, setup.trace) =
+        (true, !(setup.seed / 8).is_multiple_of(3), trace);
     setup.segment_bytes = setup.segment_bytes.min(4_000);
 }
 
