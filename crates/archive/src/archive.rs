@@ -190,10 +190,7 @@ impl Archive {
             Kind::State | Kind::Checkpoint | Kind::Tail => {
                 format!("{}/{}-{name}", self.checkpoints(), name.number)
             }
-            _ => {
-                let maker = self.ancestors.iter().find(|it| name.number < it.periods);
-                format!("{}/{}", maker.map_or(&*self.cluster, |it| &it.cluster), name.in_periods())
-            }
+            _ => format!("{}/{}", self.maker_of(name.number), name.in_periods()),
         }
     }
 
@@ -250,13 +247,26 @@ impl Archive {
         Ok(())
     }
 
+    /// See [`Objects::tidy`].
+    pub(crate) fn tidy(&self, period: u64) -> Result<()> {
+        Ok(self.objects.tidy(&self.folder_of(period))?)
+    }
+
+    fn maker_of(&self, period: u64) -> &str {
+        self.ancestors.iter().find(|it| period < it.periods).map_or(&self.cluster, |it| &it.cluster)
+    }
+
+    fn folder_of(&self, period: u64) -> String {
+        format!("{}/{}", self.maker_of(period), folder(period))
+    }
+
     /// The seals that anybody has stored for a period, be they right or wrong.
     pub(crate) fn seals(&self, period: u64) -> Result<Vec<Name>> {
         let named = |file: &String| {
             let digest = blake3::Hash::from_hex(file.strip_suffix(".seal")?).ok()?.into();
             Some(Name { number: period, kind: Kind::Seal, digest })
         };
-        let files = self.objects.list(&format!("{}/{}", self.cluster, folder(period)))?;
+        let files = self.objects.list(&self.folder_of(period))?;
         Ok(files.iter().filter_map(named).collect())
     }
 }

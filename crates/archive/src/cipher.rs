@@ -164,6 +164,10 @@ impl Objects for Encrypted {
         self.inner.folders(folder)
     }
 
+    fn tidy(&self, folder: &str) -> io::Result<()> {
+        self.inner.tidy(folder)
+    }
+
     fn delete(&self, name: &str) -> io::Result<()> {
         self.inner.delete(name)
     }

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use forewarn_cluster::Access;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, CheckpointId, Holding, SealId};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
@@ -73,6 +74,10 @@ pub struct Notes {
     /// Unix time, by the writer's clock. It is only shown.
     #[n(4)]
     pub at_ms: u64,
+    /// In an archive, whose entries may be a day behind: the index of the last order, and who could use the
+    /// cluster after it. A key that has been ended must not come back.
+    #[n(5)]
+    pub access: Option<(u64, Access)>,
 }
 
 /// What a number's two files hold.
@@ -174,7 +179,9 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
     }
     saved.head.notes = notes;
     let own = &saved.head;
-    let gist = |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block);
+    let ordered = |it: &Head| it.notes.access.as_ref().map(|it| it.0);
+    let gist =
+        |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block, ordered(it));
     let is_current =
         |it: &Found| it.damaged.is_none() && it.head.as_ref().map(gist) == Some(gist(own));
     let current = found.iter().rfind(|it| is_current(it.1));
@@ -185,6 +192,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
             let number = found.keys().next_back().map_or(1, |last| last + 1);
             saved.mark_end()?;
             saved.head.write(archive, number)?;
+            archive.tidy(holding.scrub_next)?;
             (number, saved.head.clone())
         }
     };
@@ -192,7 +200,8 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
     for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
         // Two nodes must not each delete the other's, so equals are ranked by number.
         let is_behind = |it: &Head| {
-            (it.end().index, newest(it), other) < (own.end().index, newest(&own), number)
+            (it.end().index, newest(it), ordered(it), other)
+                < (own.end().index, newest(&own), ordered(&own), number)
                 && (newest(it).is_none() || newest(&own).is_some())
         };
         match head {
@@ -215,6 +224,7 @@ pub(crate) fn collect(
     let (objects, top) = (&archive.objects, format!("{}/checkpoints", archive.home));
     let mut unnamed = BTreeSet::new();
     for folder in objects.folders(&top)?.iter().map(|it| format!("{top}/{it}")) {
+        objects.tidy(&folder)?;
         let is_over = |file: &String| {
             let made = file.split_once('-').and_then(|it| it.0.parse::<u64>().ok());
             made.is_some_and(|made| made < step || folder != archive.checkpoints())

@@ -26,4 +26,9 @@ pub trait Objects: Display + Send + Sync {
 
     /// Succeeds if there is none.
     fn delete(&self, name: &str) -> io::Result<()>;
+
+    /// Deletes what writers that were killed have left in `folder`, and no listing shows.
+    fn tidy(&self, _folder: &str) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -19,6 +19,8 @@ const GAP: DecodeError = DecodeError("its entries are not those that its head sa
 pub struct Saved {
     pub(crate) archive: Archive,
     pub(crate) head: Head,
+    /// Its head's.
+    number: u64,
     /// A head's file that is damaged.
     damaged: Option<String>,
 }
@@ -51,19 +53,24 @@ impl Saved {
         let (mut sound, mut lost) = (Vec::new(), Vec::new());
         for home in homes {
             let wanted = if home == BACKUP_HOME { 1 } else { usize::MAX };
-            for Found { head, damaged } in
-                head::list(&**objects, home)?.into_values().rev().take(wanted)
+            for (number, Found { head, damaged }) in
+                head::list(&**objects, home)?.into_iter().rev().take(wanted)
             {
                 match head {
                     Some(head) if head.marks.is_empty() => {}
-                    Some(head) => {
-                        sound.push(Self { damaged, ..Self::new(objects.clone(), home, head) })
-                    }
+                    Some(head) => sound.push(Self {
+                        number,
+                        damaged,
+                        ..Self::new(objects.clone(), home, head)
+                    }),
                     None => lost.extend(damaged.map(|it| Err(Error::Damaged(it)))),
                 }
             }
         }
-        sound.sort_by_key(|it| std::cmp::Reverse((it.end().index, it.head.checkpoints.len())));
+        let ordered = |it: &Self| it.notes().access.as_ref().map(|it| it.0);
+        sound.sort_by_key(|it| {
+            std::cmp::Reverse((it.end().index, !it.checkpoints().is_empty(), ordered(it)))
+        });
         let mut longest = Vec::<Self>::new();
         'each: for one in sound {
             for other in &mut longest {
@@ -71,11 +78,11 @@ impl Saved {
                     && !other.checkpoints().is_empty()
                     && other.has(&one.head.marks).unwrap_or(false)
                 {
-                    let halt = &mut other.head.notes.wrong_block;
-                    *halt = halt.or(one
-                        .notes()
-                        .wrong_block
-                        .filter(|_| one.end().block == other.head.marks[0].at.block));
+                    // A halt ends the chain, so one that goes on has had it cleared.
+                    if one.end().block == other.end().block {
+                        other.head.notes.wrong_block =
+                            other.notes().wrong_block.or(one.notes().wrong_block);
+                    }
                     continue 'each;
                 }
             }
@@ -86,12 +93,17 @@ impl Saved {
 
     pub(crate) fn new(objects: Arc<dyn Objects>, home: &str, head: Head) -> Self {
         let archive = Archive::at(objects, home, &head.cluster, &head.ancestors, head.id);
-        Self { archive, head, damaged: None }
+        Self { archive, head, number: 0, damaged: None }
     }
 
     /// What a running cluster's log says that an archive holds.
     pub fn periods_of(archive: &Archive, tip: Option<SealId>) -> Self {
-        Self { archive: archive.clone(), head: Head { tip, ..Head::empty(archive) }, damaged: None }
+        Self {
+            archive: archive.clone(),
+            head: Head { tip, ..Head::empty(archive) },
+            number: 0,
+            damaged: None,
+        }
     }
 
     pub fn archive(&self) -> &Archive {
@@ -101,6 +113,11 @@ impl Saved {
     /// The tag of the cluster that it is of.
     pub fn cluster(&self) -> &str {
         &self.head.cluster
+    }
+
+    /// Within its place, and less their endings.
+    pub fn head_files(&self) -> String {
+        format!("{}/heads/{}", self.archive.home, self.number)
     }
 
     pub fn is_backup(&self) -> bool {

@@ -24,6 +24,8 @@ use crate::Objects;
 /// Under way at once. Those that have outlived their deadline count, so a volume that hangs takes no more
 /// threads or memory than this.
 const CALLS_MAX: usize = 16;
+/// Far longer than any deadline.
+const DRAFT_AGE_MAX: Duration = Duration::from_secs(3600);
 const RETRIES_MAX: usize = 2;
 
 struct Storage {
@@ -190,6 +192,20 @@ impl Objects for Storage {
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
         self.names(folder, |listed| listed.common_prefixes)
+    }
+
+    /// The library writes a file as `NAME#N` first.
+    fn tidy(&self, folder: &str) -> io::Result<()> {
+        let Some(dir) = self.root.as_ref().map(|it| it.join(folder)) else { return Ok(()) };
+        let sweep = move || {
+            for file in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+                let age = || file.metadata().ok()?.modified().ok()?.elapsed().ok();
+                if file.file_name().to_string_lossy().contains('#') && age() > Some(DRAFT_AGE_MAX) {
+                    let _ = std::fs::remove_file(file.path());
+                }
+            }
+        };
+        self.call(folder, |_, _| async { Ok(tokio::task::spawn_blocking(sweep).await?) })
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -21,7 +21,7 @@ pub use live::{
     write_wrong_block,
 };
 pub use offline::{
-    Archived, Record, Report, Start, Stopped, check_store, is_genesis_state, replay, scan_state,
-    verify,
+    Archived, Record, Report, Start, Stopped, check_store, clear_scratch, is_genesis_state, replay,
+    scan_state, verify,
 };
 pub use progress::Progress;

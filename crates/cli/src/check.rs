@@ -26,8 +26,11 @@ pub fn command(Args { dir, from, choice }: &Args, executes: bool) -> Result<()> 
     let folder = if let Location::Folder(dir) = dir { Some(NodeFolder::new(dir)) } else { None };
     let is_node = folder.as_ref().is_some_and(|it| it.config_file().exists());
     let (report, wrong_block) = match (if is_node { None } else { choice.open(dir)? }, folder) {
-        (Some(archived), _) => {
-            let report = run(|progress| archived.check(*from, executes, progress))?;
+        (Some(archived), folder) => {
+            let room = folder
+                .filter(|_| archived.saved.is_backup())
+                .map_or_else(std::env::temp_dir, |it| it.dir().into());
+            let report = run(|progress| archived.check(*from, executes, &room, progress))?;
             (report, archived.saved.notes().wrong_block)
         }
         (None, Some(folder)) => {

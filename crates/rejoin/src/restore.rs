@@ -141,11 +141,16 @@ impl Restore<'_> {
         };
         writer.append(&entries(term, &mut payloads))?;
         // Up to the new members' entry, so that a check of the store covers every block.
-        let state = apply_log(data, log)?;
+        let mut state = apply_log(data, log)?;
         if let Some(saved) = self.stays {
+            let noted = saved.notes().access.iter().filter(|it| it.0 > saved.end().index);
+            let later = noted.flat_map(|it| state.access().commands_to_become(&it.1));
             let bequest = Command::Bequeath(saved.inheritance(self.head, state.archives())?);
-            writer.append(&entries(term, &mut vec![orders::ordered(bequest)]))?;
-            apply_log(data, log)?;
+            writer.append(&entries(
+                term,
+                &mut later.chain([bequest]).map(orders::ordered).collect(),
+            ))?;
+            state = apply_log(data, log)?;
         }
         let term = term.max(log.shape().last().term + 1);
         writer.set_term(term)?;

@@ -83,6 +83,7 @@ impl Update<'_> {
         budget: &mut u64,
     ) -> Result<(u64, usize)> {
         let seal = walk(tip, |it| it.period >= period, |id| self.seal(id))?;
+        self.saved.archive.tidy(period)?;
         for (nth, name) in seal.names().enumerate().skip(first) {
             if *budget == 0 {
                 return Ok((period, nth));

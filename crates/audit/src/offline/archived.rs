@@ -1,5 +1,7 @@
 //! A backup or an archive as a [`Record`], and its checks.
 
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 
 use forewarn_archive::{Checkpoint, Saved, Stored};
@@ -11,13 +13,15 @@ use forewarn_types::Position;
 use forewarn_types::wire::Wire;
 use rayon::prelude::*;
 
-use super::Report;
 use super::record::{Entries, Record, import};
 use super::walk::{Depth, Walk};
+use super::{Report, with_room};
 use crate::{Error, Progress, Result};
 
 /// Parts of a checkpoint that are read at once. Each takes up to 48 MiB.
 const READERS: usize = 8;
+
+const SCRATCH_PREFIX: &str = "scratch-forewarn-";
 
 pub struct Archived {
     pub saved: Saved,
@@ -35,19 +39,28 @@ impl Archived {
     }
 
     /// Checks every object and block from the last checkpoint before block `from`, or all if that is 1,
-    /// and that they lead to a state which matches the last root. That state is made
-    /// in the temporary folder. With `executes`, the blocks from `from` on are executed again.
-    pub fn check(&self, from: u64, executes: bool, progress: &Progress) -> Result<Report> {
-        let first = self.states().into_iter().rfind(|it| *it < from).unwrap_or(0);
+    /// and that they lead to a state which matches the last root. That state is made in the folder
+    /// `room`, or else in the temporary folder. With `executes`, the blocks from `from` on are executed again.
+    pub fn check(
+        &self,
+        from: u64,
+        executes: bool,
+        room: &Path,
+        progress: &Progress,
+    ) -> Result<Report> {
+        let first =
+            self.states().into_iter().rfind(|it| *it < from).unwrap_or(from.saturating_sub(1));
         let depth = if executes { Depth::Execute(from.max(1)) } else { Depth::Apply };
         self.saved.check_the_rest(first)?;
         for &id in self.saved.checkpoints().iter().filter(|it| it.block >= first) {
             self.check_checkpoint(id, progress)?;
         }
-        let scratch = tempfile::tempdir().map_err(Error::io(std::env::temp_dir()))?;
-        let mut walk = Walk::new(self, first, depth, scratch.path().join("store"), progress)?;
-        let report = walk.run(|_| Ok(()))?;
-        Ok(Report { store: Some((report.blocks, walk.check_state()?)), ..report })
+        with_room(room, |room| {
+            let (own, _lock) = own_folder(room).map_err(forewarn_store::Error::from)?;
+            let mut walk = Walk::new(self, first, depth, own.path().join("store"), progress)?;
+            let report = walk.run(|_| Ok(()))?;
+            Ok(Report { store: Some((report.blocks, walk.check_state()?)), ..report })
+        })
     }
 
     /// Checks the blocks after `block`, and those checkpoints. It costs nothing for the rest.
@@ -83,6 +96,29 @@ impl Archived {
             Ok(entries)
         } else {
             Err(Error::State { block, entries, scanned, expected })
+        }
+    }
+}
+
+/// A new folder in `room`, and its lock. Those that no process has locked were left by checks that were killed.
+fn own_folder(room: &Path) -> io::Result<(tempfile::TempDir, File)> {
+    clear_scratch(room);
+    let own = tempfile::Builder::new().prefix(SCRATCH_PREFIX).tempdir_in(room)?;
+    let lock = File::create(own.path().join("lock"))?;
+    lock.lock().map(|()| (own, lock))
+}
+
+/// Deletes what [`Archived::check`] has left in `room`, unless it is still running.
+pub fn clear_scratch(room: &Path) {
+    for folder in fs::read_dir(room).into_iter().flatten().flatten() {
+        let is_free = || {
+            File::options()
+                .write(true)
+                .open(folder.path().join("lock"))
+                .is_ok_and(|it| it.try_lock().is_ok())
+        };
+        if folder.file_name().to_string_lossy().starts_with(SCRATCH_PREFIX) && is_free() {
+            let _ = fs::remove_dir_all(folder.path());
         }
     }
 }

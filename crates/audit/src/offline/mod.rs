@@ -27,7 +27,7 @@ use forewarn_store::Scratch;
 use rayon::prelude::*;
 pub use scan::{check_store, scan_state};
 
-pub use self::archived::Archived;
+pub use self::archived::{Archived, clear_scratch};
 pub use self::record::{Record, Start};
 pub use self::stopped::{Stopped, is_genesis_state};
 use self::walk::{Depth, Walk};

@@ -59,7 +59,11 @@ impl<'a> Walk<'a> {
             newest.min(record.first_block() + LEAD_BLOCKS)
         };
         let starts = record.starts(from.map_or(u64::MAX, |it| it - 1), least);
-        let start = *starts.first().ok_or(forewarn_archive::Error::NoCheckpoint)?;
+        let mut start = *starts.first().ok_or(forewarn_archive::Error::NoCheckpoint)?;
+        if !record.states().contains(&start.block) {
+            // No more blocks are undone than will be executed.
+            start.block = least.max(from.map_or(0, |it| it - 1));
+        }
         let disk = Disk::cached().map_err(Error::io(&scratch))?;
         let state = Scratch::made(scratch, &disk, |dir| record.copy_start(start, dir, progress))?;
         progress.start("scanning the first state", None);

@@ -254,6 +254,7 @@ impl Cluster {
         make_folder(dir).with_context(|| format!("cannot make {to}"))?;
         let lock = FolderLock::take(dir)?;
         NodeFolder::new(dir).clear_scratch();
+        forewarn_audit::clear_scratch(dir);
         let earlier = Outdated::find(dir, self.authority.certificate())?;
         Ok(Some((lock.shut_out_old_releases(dir)?, earlier)))
     }

@@ -109,14 +109,28 @@ fn pays_again_twice_from(place: &Location, mut first: Cluster) -> (String, u64, 
     succeeds(&mut first.devnet.command(&["add-client", "quillmark", "--role", "pay"]));
     first.fill(3);
     first.age();
+    succeeds(&mut first.devnet.command(&["add-client", "leaked", "--role", "pay"]));
     first.archive_all(place, &[]);
+    // No period or checkpoint has these orders.
+    succeeds(&mut first.devnet.command(&["remove-client", "leaked"]));
+    succeeds(&mut first.devnet.command(&["add-client", "newest", "--role", "read"]));
+    eventually("its head has them", || {
+        let (new, heard) =
+            (Devnet::unstarted(), |it: &Devnet| fs::read(it.node_dir(0).join("access")).ok());
+        succeeds(&mut first.restore_into(&new, place, &["--no-verify"]));
+        (heard(&new).unwrap() == heard(&first.devnet)?).then_some(())
+    });
     first.lose_all();
     succeeds(&mut first.tool(&["replay", "--dir"], place));
     let early = block_of(&first.sent[5].1).to_string();
     succeeds(&mut first.restore_into(&Devnet::unstarted(), place, &["--to-block", &early]));
 
     let (mut second, _) = first.restored(place, &[]);
-    assert!(succeeds(&mut second.devnet.command(&["clients"])).contains("quillmark"));
+    let clients = succeeds(&mut second.devnet.command(&["clients"]));
+    assert_eq!(
+        ["quillmark", "leaked", "newest"].map(|it| clients.contains(it)),
+        [true, false, true]
+    );
     let (tag, (raw, receipt)) = (second.tag(), second.sent[2].clone());
     let again = || {
         second

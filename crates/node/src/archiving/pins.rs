@@ -16,8 +16,8 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct Pins {
     id: NodeId,
     settings: String,
-    /// What the last try was for, with the halt.
-    tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>),
+    /// What the last try was for, with the halt and the last order.
+    tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>, u64),
     due: Instant,
 }
 
@@ -36,14 +36,22 @@ impl Pins {
         // With no leader, this node's state may be old, or of a history that was given up.
         let Some(holding) = holding.filter(|_| leader.is_some()) else { return };
         let wrong_block = archiver.auditor.wrong_block();
-        let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block);
+        let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
+        let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block, ordered);
         if Instant::now() < self.due && (leader != Some(self.id) || wanted == self.tried) {
             return;
         }
         let (settings, version) = (self.settings.clone(), state.version());
         let retirements = archiver.auditor.retirements().unwrap_or_default();
-        let notes =
-            Notes { settings, retirements, wrong_block, version, at_ms: Moment::now().wall_ms };
+        let access = Some((ordered, state.access().clone()));
+        let notes = Notes {
+            settings,
+            retirements,
+            wrong_block,
+            version,
+            access,
+            at_ms: Moment::now().wall_ms,
+        };
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
         (self.tried, self.due) =
             (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });

@@ -88,7 +88,11 @@ fn describe(history: &forewarn_archive::Result<Saved>) -> String {
             let at =
                 UNIX_EPOCH + Duration::from_secs((it.notes().at_ms / 1000).min(u32::MAX.into()));
             let at = humantime::format_rfc3339_seconds(at);
-            format!("  {it}  up to block {}, written at {at}", it.end().block)
+            format!(
+                "  {it}  up to block {}, written at {at} to {}.*",
+                it.end().block,
+                it.head_files()
+            )
         },
     )
 }
