@@ -181,6 +181,8 @@ pub struct Wishes {
     /// The size of its buckets, if it can check witnesses. It then wants one for every disk read:
     /// a witness costs it a third of what the read would.
     pub witness_bits: Option<u8>,
+    /// Witnesses may leave out what was written after this block.
+    pub horizon: u64,
     /// Refusals are near, so a hint should wait until its transaction is admitted.
     pub is_wary: bool,
     /// The cost that it can complete in a second, for whichever node leads next.
@@ -373,6 +375,7 @@ impl Wire for Wishes {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.hints, self.is_wary].map(u8::from));
         out.push(self.witness_bits.unwrap_or(u8::MAX));
+        out.extend_from_slice(&self.horizon.to_le_bytes());
         out.extend_from_slice(&self.capacity.to_le_bytes());
         out.extend_from_slice(&self.asks_max.to_le_bytes());
         out.extend_from_slice(&self.line_ms.to_le_bytes());
@@ -387,6 +390,7 @@ impl Wire for Wishes {
                 u8::MAX => None,
                 _ => return Err(DecodeError("a bucket has over 32 bits")),
             },
+            horizon: u64::from_le_bytes(reader.array()?),
             capacity: u32::from_le_bytes(reader.array()?),
             asks_max: u32::from_le_bytes(reader.array()?),
             line_ms: u16::from_le_bytes(reader.array()?),

@@ -9,8 +9,9 @@
 //! | `cache` | 125 | MB |
 //! | `rate` | 120000 | The cluster's payments a second |
 //! | `seconds` | 60 | |
-//! | `written` | 12 | Payments write one in so many of the entries |
+//! | `written` | 2 | Payments write one in so many of the entries |
 //! | `witnesses` | 1 | With 0, hints have none |
+//! | `gp3` | 0 | With 1, that disk. 37,500 a second then load it as 120,000 do `io2`, on a third of the CPU |
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -24,8 +25,12 @@ use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_state::{Loaded, State, Use, Want, Witnessing, save_first_sums};
 use forewarn_store::{Importer, Salt};
 use forewarn_types::{Key, Position, Value, Witnesses, Write};
-use forewarn_types::{process_cpu_time, start_thread, thread_cpu_time};
+use forewarn_types::{prefetch, process_cpu_time, start_thread, thread_cpu_time};
 use rand::random_range;
+
+/// As on a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCK_PAYMENTS: u64 = 800;
 const FOLLOWERS: u64 = 8;
@@ -33,6 +38,7 @@ const HINTERS: u64 = 4;
 const WANTS_MAX: usize = 500;
 const ENTRIES_PER_WALLET: u64 = 266;
 const POLL_EVERY: Duration = Duration::from_micros(200);
+const LATE_MAX: Duration = Duration::from_millis(30);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
 fn key(number: u64) -> Key {
@@ -100,23 +106,29 @@ impl Rig {
         let mut numbers = Vec::from_iter((0..BLOCK_PAYMENTS).flat_map(|_| self.written()));
         numbers.sort_unstable();
         numbers.dedup();
+        numbers.iter().filter_map(|&number| self.versions.get(number as usize)).for_each(prefetch);
         let write = |&number: &u64| {
             let [old, new] = [0, 1].map(|step| self.value(number, self.version(number) + step));
             Write { key: key(number), old, new }
         };
         let writes = Vec::from_iter(numbers.iter().map(write));
-        let apply = || self.state.apply(Position { index: block, block }, &writes).expect("a write");
+        let apply =
+            || self.state.apply(Position { index: block, block }, &writes).expect("a write");
         timed(&self.counts.apply_ns, apply);
+        // The leader is like this node.
+        self.state.set_leaders_horizon(self.state.horizon());
         let versions = numbers.iter().filter_map(|&number| self.versions.get(number as usize));
         versions.for_each(|version| _ = version.fetch_add(1, Release));
         self.payments.fetch_add(BLOCK_PAYMENTS, Relaxed);
     }
 
     fn apply(&self, rate: u64) {
-        let began = Instant::now();
+        let mut due = Instant::now();
         for block in (1..).take_while(|_| !self.is_over.load(Relaxed)) {
-            let due = Duration::from_secs(block * BLOCK_PAYMENTS) / rate as u32;
-            thread::sleep(due.saturating_sub(began.elapsed()));
+            // Time that a busy machine loses is not made up for by a burst.
+            due = due.max(Instant::now() - LATE_MAX)
+                + Duration::from_secs(BLOCK_PAYMENTS) / rate as u32;
+            thread::sleep(due - Instant::now());
             timed(&self.counts.foreground_ns, || self.apply_block(block));
         }
     }
@@ -133,6 +145,9 @@ impl Rig {
         let (began, mut hinted, mut reads) = (Instant::now(), 0, 0);
         let mut turn = || {
             let due = began.elapsed().as_micros() as u64 * rate / (1_000_000 * FOLLOWERS * HINTERS);
+            // On a busy machine, hints slow down with the blocks.
+            let due =
+                due.min((self.payments.load(Relaxed) + BLOCK_PAYMENTS) / (FOLLOWERS * HINTERS));
             let mut wants = Vec::new();
             while hinted < due && reader.in_flight() + wants.len() < WANTS_MAX {
                 let only_read = [(); 3].map(|()| random_range(0..self.entries));
@@ -153,7 +168,9 @@ impl Rig {
             });
             for Loaded { token, value, .. } in answers.drain(..) {
                 let word = value.expect("a read").word().to::<u128>();
-                assert!(word >= Self::FIRST_VALUE + u128::from(token) - 1 || (word, token) == (0, 0));
+                assert!(
+                    word >= Self::FIRST_VALUE + u128::from(token) - 1 || (word, token) == (0, 0)
+                );
             }
             thread::sleep(POLL_EVERY);
         };
@@ -164,12 +181,21 @@ impl Rig {
 
     fn report(&self, seconds: u64) {
         println!("            a hint's:                                a payment's:");
-        println!("   s   rate   cold  reads withheld  bytes     µs  apply µs  other µs  written B  store MB");
+        println!(
+            "   s   rate   cold  reads withheld  bytes     µs  apply µs  other µs  written B  store MB"
+        );
         let totals = || {
-            let Counts { hints, hint_ns, reads, witness_bytes, apply_ns, foreground_ns } = &self.counts;
+            let Counts { hints, hint_ns, reads, witness_bytes, apply_ns, foreground_ns } =
+                &self.counts;
             let (usage, get) = (self.state.usage(), |count: &AtomicU64| count.load(Relaxed));
             let other_ns = process_cpu_time().as_nanos() as u64 - get(foreground_ns);
-            let of_hints = [usage.misses, get(reads), usage.witnesses_withheld, get(witness_bytes), get(hint_ns)];
+            let of_hints = [
+                usage.misses,
+                get(reads),
+                usage.witnesses_withheld,
+                get(witness_bytes),
+                get(hint_ns),
+            ];
             let of_payments = [get(apply_ns), other_ns, io_count("self", "wchar:")];
             ((get(hints), of_hints), (get(&self.payments), of_payments))
         };
@@ -182,7 +208,9 @@ impl Rig {
             let [apply, other, written] = each(before.1, after.1);
             let [hint, apply, other] = [hint, apply, other].map(|ns| ns / 1e3);
             let size = self.state.store().entry_bytes() / 1_000_000;
-            print!("{second:4} {rate:6} {cold:6.2} {reads:6.2} {withheld:8.2} {bytes:6.0} {hint:6.1}");
+            print!(
+                "{second:4} {rate:6} {cold:6.2} {reads:6.2} {withheld:8.2} {bytes:6.0} {hint:6.1}"
+            );
             println!(" {apply:9.2} {other:9.2} {written:10.0} {size:9}");
             before = after;
         }
@@ -192,10 +220,17 @@ impl Rig {
 
 /// How much each total grew, for each that the count did.
 fn each<const N: usize>(before: (u64, [u64; N]), after: (u64, [u64; N])) -> [f64; N] {
-    std::array::from_fn(|at| (after.1[at] as f64 - before.1[at] as f64) / (after.0 - before.0) as f64)
+    std::array::from_fn(|at| {
+        (after.1[at] as f64 - before.1[at] as f64) / (after.0 - before.0) as f64
+    })
 }
 
-fn open(dir: &Path, entries: u64, cache_bytes: usize) -> Result<State, Box<dyn std::error::Error>> {
+fn open(
+    dir: &Path,
+    entries: u64,
+    cache_bytes: usize,
+    model: DiskModel,
+) -> Result<State, Box<dyn std::error::Error>> {
     let (store, file) = (dir.join("store"), dir.join("sums"));
     let importer = Importer::new(&store, Salt::random(), 1 << 30)?;
     let (mut writer, value) = (importer.writer(), Value::slot(U256::from(Rig::FIRST_VALUE)));
@@ -206,7 +241,7 @@ fn open(dir: &Path, entries: u64, cache_bytes: usize) -> Result<State, Box<dyn s
     save_first_sums(&store, B256::ZERO, bytes_max, std::slice::from_ref(&file))?;
     let history = Box::new(|_| Ok((B256::ZERO, Vec::new())));
     let witnessing = Witnessing { file, bytes_max, bits_min: Witnessing::BITS_MIN, history };
-    let state = State::open(&store, Disk::new(DiskModel::Io2)?, cache_bytes, Some(witnessing))?;
+    let state = State::open(&store, Disk::new(model)?, cache_bytes, Some(witnessing))?;
     while state.bucket_bits().is_none() {
         thread::sleep(POLL_EVERY);
     }
@@ -220,15 +255,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ("cache", 125),
         ("rate", 120_000),
         ("seconds", 60),
-        ("written", 12),
+        ("written", 2),
         ("witnesses", 1),
+        ("gp3", 0),
     ]);
     for arg in env::args().skip(2) {
         let (name, number) = arg.split_once('=').ok_or("give settings as NAME=NUMBER")?;
         *settings.get_mut(name).ok_or(format!("{name} is no setting"))? = number.parse::<u64>()?;
     }
     let (entries, rate) = (settings["entries"] * 1_000_000, settings["rate"]);
-    let state = open(dir.path(), entries, settings["cache"] as usize * 1_000_000)?;
+    let model = if settings["gp3"] > 0 { DiskModel::Gp3 } else { DiskModel::Io2 };
+    let state = open(dir.path(), entries, settings["cache"] as usize * 1_000_000, model)?;
     let testify = state.bucket_bits().filter(|_| settings["witnesses"] > 0);
     let versions = (0..entries / settings["written"]).map(|_| AtomicU32::new(0)).collect();
     let (payments, is_over, counts) = Default::default();

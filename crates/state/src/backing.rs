@@ -26,6 +26,13 @@ pub trait Backing: Send + Sync + 'static {
 
     fn salt(&self) -> Salt;
 
+    /// See [`Store::set_horizon`].
+    fn set_horizon(&self, _block: u64) {}
+
+    fn horizon(&self) -> u64 {
+        u64::MAX
+    }
+
     /// About how large the state is on disk.
     fn entry_bytes(&self) -> u64 {
         0
@@ -61,6 +68,14 @@ impl Backing for Store {
 
     fn salt(&self) -> Salt {
         Store::salt(self)
+    }
+
+    fn set_horizon(&self, block: u64) {
+        Store::set_horizon(self, block);
+    }
+
+    fn horizon(&self) -> u64 {
+        Store::horizon(self)
     }
 
     fn entry_bytes(&self) -> u64 {

@@ -134,12 +134,11 @@ impl State {
         witnessing: Option<Witnessing>,
     ) -> Result<Self> {
         let witnessed_max = witnessing.as_ref().map_or(u64::MAX, Witnessing::state_bytes_max);
-        let prepared = witnessing.map(|it| sums::upkeep::prepare(&store, disk, it)).transpose()?;
+        let room_bytes = cache_bytes - cache_bytes / STORE_SHARE - cache_bytes / INDEX_SHARE;
+        let prepared =
+            witnessing.map(|it| sums::upkeep::prepare(&store, disk, it, room_bytes)).transpose()?;
         let sums = prepared.as_ref().map(|it| it.sums.clone());
-        let taken_bytes = cache_bytes / STORE_SHARE
-            + cache_bytes / INDEX_SHARE
-            + sums.as_ref().map_or(0, |sums| sums.bytes());
-        let entry_bytes = cache_bytes.saturating_sub(taken_bytes);
+        let entry_bytes = room_bytes.saturating_sub(sums.as_ref().map_or(0, |sums| sums.bytes()));
         let cache = Cache::new(entry_bytes - entry_bytes / CHECKSUMS_SHARE, rand::random());
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         let state = Self::assemble(store, cache, sums);
@@ -313,6 +312,16 @@ impl<B: Backing> State<B> {
     pub fn bucket_bits(&self) -> Option<u8> {
         let sums = self.0.sums.as_ref()?.read();
         (sums.is_complete() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())
+    }
+
+    /// For a leader to tell its followers: witnesses may leave out what was written after this block.
+    pub fn horizon(&self) -> u64 {
+        self.0.sums.as_ref().map_or(u64::MAX, |sums| sums.read().prints.horizon())
+    }
+
+    /// Makes witnesses for a leader with this [`Self::horizon`].
+    pub fn set_leaders_horizon(&self, block: u64) {
+        self.0.store.set_horizon(block);
     }
 
     /// Sums that have been replaced stand still. So they serve only leases taken before this call.

@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_disk::Priority;
 use forewarn_store::{Ask, Found, Salt, Store};
-use forewarn_types::{Key, Value, Witness, Witnesses, prefetch};
+use forewarn_types::{Bucket, Key, Value, Witness, Witnesses, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::cache::{Fetched, GROUP, Lease, Name};
 use crate::errands::{Errand, Errands, WANTS_EACH};
-use crate::witnesses::{Drafts, Hearing, Tokens, Verdict};
+use crate::sums::prints::DELETED;
+use crate::witnesses::{Drafts, Hearing, Tokens, Verdict, bare, mark};
 use crate::{Backing, Result, State, Usage, Use};
 
 #[derive(Clone, Copy)]
@@ -23,7 +24,7 @@ pub struct Want<'a> {
     pub usage: Use,
     /// On a leader: what came with the transaction.
     pub witnesses: &'a Witnesses,
-    /// On a follower: if this takes a disk read, make a witness for a leader with these bucket bits.
+    /// On a follower: unless the key is hot, make a witness for a leader with these bucket bits.
     pub testify: Option<u8>,
 }
 
@@ -84,6 +85,8 @@ struct Miss {
     /// Whether a witness has answered it, or has failed to.
     answered: bool,
     doubted: bool,
+    /// The leader should have a print of it, so its witness is bare.
+    is_printed: bool,
 }
 
 /// A want that the store is looking for.
@@ -94,6 +97,8 @@ struct Pending {
     lease: Lease,
     doubted: bool,
     testifies: bool,
+    /// Its place, if its witness is bare.
+    printed_at: Option<u64>,
     /// Its transaction has witnesses, but none of its family.
     unmatched: bool,
 }
@@ -156,6 +161,7 @@ impl<B: Backing> Reader<B> {
         if !self.misses.is_empty() {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
             self.hear_witnesses(wants, &places, tries, &mut tally, &mut done);
+            self.find_printed(wants, &places, &mut tally, &mut done);
             self.ask_store(wants, &places, &mut tally, &mut done);
         }
         self.state.0.totals.add(tally);
@@ -176,9 +182,13 @@ impl<B: Backing> Reader<B> {
                         self.state.fill(lease, &code, want.usage, Source::Memory, tally);
                         done(Loaded::new(want.token, Ok(code), Source::Memory));
                     }
-                    Err(lease) => {
-                        self.misses.push(Miss { at, lease, answered: false, doubted: false })
-                    }
+                    Err(lease) => self.misses.push(Miss {
+                        at,
+                        lease,
+                        answered: false,
+                        doubted: false,
+                        is_printed: false,
+                    }),
                 }
             }
         }
@@ -197,9 +207,9 @@ impl<B: Backing> Reader<B> {
         }
         let state = &self.state;
         let body = |miss: &Miss, place| {
-            let Want { witnesses, token, .. } = wants[miss.at];
+            let Want { key, witnesses, token, .. } = wants[miss.at];
             witnesses
-                .find(place)
+                .of(&key, place)
                 .filter(|_| tries(token).is_none_or(|it| it.load(Relaxed) >= Want::TRY))
         };
         let Some(sums) = state.complete_sums() else {
@@ -246,6 +256,41 @@ impl<B: Backing> Reader<B> {
         }
     }
 
+    /// On a follower. Its own prints are of the same writes as the leader's.
+    fn find_printed(
+        &mut self,
+        wants: &[Want],
+        places: &[u64],
+        tally: &mut Usage,
+        done: &mut impl FnMut(Loaded),
+    ) {
+        let testifies = |want: &Want| want.testify.is_some() && !matches!(want.key, Key::Code(_));
+        let (state, is_any) =
+            (&*self.state.0, self.misses.iter().any(|it| testifies(&wants[it.at])));
+        let Some(sums) = state.sums.as_ref().filter(|_| is_any) else { return };
+        let (sums, horizon) = (sums.read().clone(), state.store.horizon());
+        for (misses, places) in self.misses.chunks_mut(GROUP).zip(places.chunks(GROUP)) {
+            let classes = |place: &u64| sums.prints.classes(Bucket::of(*place, sums.bits()));
+            places.iter().for_each(|place| sums.prints.prefetch(classes(place)(0)));
+            for (miss, place) in misses.iter_mut().zip(places) {
+                let want @ Want { key, token, usage, .. } = &wants[miss.at];
+                let is_recent = |(print, block)| print != DELETED && block >= horizon;
+                miss.is_printed = testifies(want)
+                    && !miss.answered
+                    && sums.prints.get(classes(place)(mark(key))).is_some_and(is_recent);
+                // It was a miss only so that its bucket would be read.
+                if miss.is_printed
+                    && *usage == Use::Witnessed
+                    && let Ok(value) = state.cache.get(miss.lease.name, Use::Real, tally, None)
+                {
+                    let witness = bare(key, *place, &value);
+                    done(Loaded { witness, ..Loaded::new(*token, Ok(value), Source::Memory) });
+                    miss.answered = true;
+                }
+            }
+        }
+    }
+
     fn ask_store(
         &mut self,
         wants: &[Want],
@@ -256,21 +301,31 @@ impl<B: Backing> Reader<B> {
         let Self { lookups, state, pending, misses, asks, .. } = self;
         let left = misses.drain(..).zip(places).filter(|(miss, _)| !miss.answered);
         asks.clear();
-        asks.extend(left.map(|(Miss { at, lease, doubted, .. }, &place)| {
+        asks.extend(left.map(|(Miss { at, lease, doubted, is_printed, .. }, &place)| {
             let Want { key, token, priority, usage, witnesses, testify: bucket_bits } = wants[at];
-            let unmatched = !witnesses.is_empty() && witnesses.find(place).is_none();
-            let testifies = bucket_bits.is_some();
-            let tag =
-                pending.insert(Pending { key, token, usage, lease, doubted, testifies, unmatched })
-                    as u32;
+            let unmatched = !witnesses.is_empty() && witnesses.of(&key, place).is_none();
+            let (testifies, printed_at) = (bucket_bits.is_some(), is_printed.then_some(place));
+            let bucket_bits = bucket_bits.filter(|_| !is_printed);
+            let tag = pending.insert(Pending {
+                key,
+                token,
+                usage,
+                lease,
+                doubted,
+                testifies,
+                printed_at,
+                unmatched,
+            }) as u32;
             Ask { key, place, priority, bucket_bits, tag }
         }));
         state.store().start(lookups, asks, |tag, value| {
-            let Pending { key, token, usage, lease, doubted, .. } = pending.remove(tag as usize);
+            let Pending { key, token, usage, lease, doubted, printed_at, .. } =
+                pending.remove(tag as usize);
             if state.fill(lease, &value, usage, Source::Memory, tally) {
                 state.0.shelf.put(&key, &value);
             }
-            done(Loaded { doubted, ..Loaded::new(token, Ok(value), Source::Memory) });
+            let witness = printed_at.and_then(|place| bare(&key, place, &value));
+            done(Loaded { doubted, witness, ..Loaded::new(token, Ok(value), Source::Memory) });
         });
     }
 
@@ -295,8 +350,9 @@ impl<B: Backing> Reader<B> {
         for names in names.chunks(GROUP) {
             state.0.cache.prefetch(names, true);
             for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
-                let Pending { key, token, usage, lease, doubted, testifies, unmatched } =
+                let Pending { key, token, usage, lease, doubted, testifies, printed_at, unmatched } =
                     pending.remove(tag);
+                let witness = witness.or_else(|| bare(&key, printed_at?, value.as_ref().ok()?));
                 if let Ok(value) = &value
                     && state.fill(lease, value, usage, Source::Disk, &mut tally)
                 {

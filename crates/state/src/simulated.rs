@@ -125,6 +125,11 @@ impl Backing for Simulated {
         Ok(())
     }
 
+    /// Every key that has a print here gets a bare witness.
+    fn horizon(&self) -> u64 {
+        0
+    }
+
     fn salt(&self) -> Salt {
         Salt::default()
     }

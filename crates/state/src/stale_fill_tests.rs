@@ -143,6 +143,12 @@ impl Race {
         self.start_read(&witnesses);
     }
 
+    fn testify_bare(&self, version: usize) {
+        let (mut witnesses, value) = (Witnesses::default(), self.versions.value(version));
+        witnesses.push(Witness::bare(Salt::default().place(&KEY), 0, &value));
+        self.start_read(&witnesses);
+    }
+
     fn write(&self) {
         let version = *self.applied.lock();
         let (old, new) = (self.versions.value(version), self.versions.value(version + 1));
@@ -296,4 +302,11 @@ fn a_witness_from_a_follower_that_is_ahead_fills_nothing_early() {
 #[test]
 fn a_key_is_never_provably_absent_while_it_is_rewritten() {
     explore(REWRITTEN, false, &[write_flush_evict, |race| race.testify(Value::Absent)]);
+}
+
+#[test]
+fn a_bare_value_never_outlives_a_write_to_its_key() {
+    for versions in [REWRITTEN, DELETED] {
+        holds_only_by_the_lease(versions, &[write_flush_evict, |race| race.testify_bare(0)]);
+    }
 }

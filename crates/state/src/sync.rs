@@ -2,10 +2,10 @@
 //! the orders in which threads can reach them.
 
 #[cfg(not(test))]
-pub(crate) use std::sync::atomic::AtomicU64;
+pub(crate) use std::sync::{Mutex, atomic::AtomicU64};
 
 #[cfg(test)]
-pub(crate) use shuttle::sync::atomic::AtomicU64;
+pub(crate) use shuttle::sync::{Mutex, atomic::AtomicU64};
 
 /// How often a look-up meets a locked set before it counts as a miss. The lock is held for tens of
 /// nanoseconds, unless its holder has lost its core.

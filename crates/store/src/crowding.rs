@@ -1,7 +1,7 @@
 //! What the runs cost witnesses, and which merge that pays for.
 //!
 //! A key takes one read however many runs there are, but its bucket takes one from each run that has
-//! some of it. Merges by size alone let those reads grow with the chain's age, until the disk has no
+//! some of it from before the horizon. Merges by size alone let those reads grow with the chain's age, until the disk has no
 //! room for them. So while the disk is filling, each run is charged for the reads that it adds, and
 //! runs are merged once those have cost more than rewriting them would.
 
@@ -20,6 +20,9 @@ const LOAD_MIN: f32 = 0.5;
 const SAMPLE: u64 = 64;
 /// Rewriting a page takes about as much of the processor as this many reads.
 const READS_PER_PAGE: u64 = 4;
+/// Runs other than the oldest are merged so much sooner. They pass the horizon one after another, and
+/// would fill the disk before they had paid in full.
+const NEWER_DISCOUNT: u64 = 32;
 
 /// By each run's id, the reads of it for buckets that a newer run has some of too.
 #[derive(Default)]
@@ -51,7 +54,8 @@ impl Crowding {
             let (start, bytes) = (end - free.clone().count(), free.sum::<u64>());
             let older = runs[start..end].iter().skip(1);
             let spent: u64 = older.filter_map(|run| reads.get(&run.id)).sum();
-            let is_paid = spent > READS_PER_PAGE * bytes / BLOCK_BYTES as u64;
+            let discount = if end < runs.len() { NEWER_DISCOUNT } else { 1 };
+            let is_paid = spent * discount > READS_PER_PAGE * bytes / BLOCK_BYTES as u64;
             (is_paid && may_start(bytes)).then_some(start..end)
         })
     }

@@ -57,6 +57,6 @@ pub use lookups::{Ask, Found, Lookups};
 pub use options::Options;
 pub use salt::Salt;
 pub use scratch::Scratch;
-pub use snapshot::Snapshot;
+pub use snapshot::{NewerRun, Snapshot};
 pub use sparse::Sparse;
 pub use store::Store;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::map::HashMap;
 use forewarn_disk::{Priority, Ring};
@@ -16,6 +17,7 @@ use crate::entries::Placed;
 use crate::page::length;
 use crate::prefix::{Prefixes, prefix, prefix_range};
 use crate::read::{Gathered, Search, Spot, holders, prefetch_searches};
+use crate::run::Run;
 use crate::shared::{Shared, Version};
 use crate::{Result, Store};
 
@@ -39,7 +41,8 @@ pub struct Found<'a> {
     pub tag: u32,
     /// As of the call that asked for it.
     pub value: Result<Value>,
-    /// The ask, and its bucket's accounts and slots. A block that was being applied may be seen in part.
+    /// The ask, and its bucket's accounts and slots. A block that was being applied may be seen in part,
+    /// as may all after [the horizon](Store::set_horizon).
     pub bucket: Option<(&'a Ask, &'a [(Key, Value)])>,
 }
 
@@ -130,6 +133,19 @@ pub struct Lookups {
 }
 
 impl Store {
+    /// Lets the bucket that comes with a key lack the other keys' writes after `block`. It then takes no
+    /// read of the newer runs.
+    pub fn set_horizon(&self, block: u64) {
+        // A store would take the line from every reader's cache.
+        if self.horizon() != block {
+            self.shared().horizon.store(block, Relaxed);
+        }
+    }
+
+    pub fn horizon(&self) -> u64 {
+        self.shared().horizon.load(Relaxed)
+    }
+
     pub fn lookups(&self) -> Lookups {
         let shared = self.shared().clone();
         let (jobs, gatherings, pages, ended, onward, spare, live) = Default::default();
@@ -199,7 +215,10 @@ impl Lookups {
         let job = &mut self.jobs[at];
         let (version, prefixes) =
             (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
-        let reads: SmallVec<[_; 8]> = holders(&self.shared, version, prefixes.clone()).collect();
+        let (horizon, search) = (self.shared.horizon.load(Relaxed), &job.search);
+        let is_wanted = |number, run: &Run| !run.is_after(horizon) || search.may_be_in(number, run);
+        let reads: SmallVec<[_; 8]> =
+            holders(&self.shared, version, prefixes.clone(), is_wanted).collect();
         let runs = reads.iter().map(|(spot, _)| spot.run(version).id);
         self.shared.crowding.charge(load, ask.place, runs);
         let bytes = |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span(some));

@@ -75,6 +75,12 @@ impl Search {
         })
     }
 
+    /// Whether the run that it has stopped at, or a later one, may hold the key.
+    #[inline]
+    pub fn may_be_in(&self, number: usize, run: &Run) -> bool {
+        number + 1 >= self.run && run.is_among(self.columns) && run.part_for(&self.key).is_some()
+    }
+
     fn span(&self, part: &Part) -> Range<u64> {
         part.span(&(self.key.prefix..=self.key.prefix))
     }
@@ -174,14 +180,16 @@ impl Gathered {
 }
 
 /// The parts that may hold an entry with one of `prefixes`, newest first, and which of them.
-pub(crate) fn holders<'a>(
+pub(crate) fn holders<'a, F: Fn(usize, &Run) -> bool>(
     shared: &Shared,
     version: &'a Version,
     prefixes: Prefixes,
-) -> impl Iterator<Item = (Spot, Prefixes)> + use<'a> {
+    is_wanted: F,
+) -> impl Iterator<Item = (Spot, Prefixes)> + use<'a, F> {
     let columns = shared.directory.columns(&prefixes);
     let runs = version.runs.iter().enumerate();
-    runs.filter(move |(_, run)| run.is_among(columns)).flat_map(move |(number, run)| {
+    let runs = runs.filter(move |(number, run)| is_wanted(*number, run) && run.is_among(columns));
+    runs.flat_map(move |(number, run)| {
         run.overlaps(prefixes.clone())
             .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
             .map(move |(part, some)| (Spot::of(number, run, part), some))
@@ -267,7 +275,7 @@ impl Store {
         };
         let mut gathered = Gathered::default();
         gathered.add_buffers(&version, prefixes.clone());
-        let reads: Vec<_> = holders(self.shared(), &version, prefixes).collect();
+        let reads: Vec<_> = holders(self.shared(), &version, prefixes, |_, _| true).collect();
         if reads.is_empty() {
             return done(Ok(live(&mut gathered)));
         }

@@ -37,6 +37,17 @@ impl Run {
         self.parts.iter().map(|part| part.summary.data_bytes).sum()
     }
 
+    /// Whether all of it was written after `block`. A run from block 0 that has no filter holds the genesis.
+    #[inline]
+    pub fn is_after(&self, block: u64) -> bool {
+        let start = *self.blocks.start();
+        start >= block && (start > 0 || self.has_filters())
+    }
+
+    pub fn has_filters(&self) -> bool {
+        self.parts.first().is_some_and(|part| !part.summary.filter_page().is_empty())
+    }
+
     /// Each part that has some of `prefixes`, and which of them it has.
     #[inline]
     pub fn overlaps(&self, prefixes: Prefixes) -> impl Iterator<Item = (&Part, Prefixes)> {

@@ -104,6 +104,8 @@ pub struct Shared {
     pub working_bytes: AtomicU64,
     pub damage: Mutex<Damage>,
     pub crowding: Crowding,
+    /// See [`crate::Store::set_horizon`].
+    pub horizon: AtomicU64,
     /// Stands in for the disk's.
     #[cfg(test)]
     pub load: Mutex<Option<f32>>,

@@ -1,6 +1,7 @@
 //! The whole store at one position, to be read from end to end while it goes on changing.
 
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
@@ -8,7 +9,7 @@ use forewarn_types::{Key, Position, Value};
 use crate::entries::{ABSENT, decode_value};
 use crate::merge::Merge;
 use crate::page::PageReader;
-use crate::prefix::prefix_range;
+use crate::prefix::{ALL_PREFIXES, prefix_range};
 use crate::run::Run;
 use crate::shared::Shared;
 use crate::{Result, workers};
@@ -18,12 +19,51 @@ const TASK_BYTES: u64 = 16 << 20;
 /// A scan waits for each read, and a busy disk gives it few turns, so each turn brings all it can.
 const SCAN_CHUNK_BYTES_MIN: usize = 256 << 10;
 
+#[derive(Clone)]
 pub struct Snapshot {
     shared: Arc<Shared>,
     position: Position,
     runs: Vec<Run>,
     pub annex: bytes::Bytes,
     pub tie: Option<crate::Tie>,
+}
+
+pub struct NewerRun<'a> {
+    shared: &'a Shared,
+    run: &'a Run,
+    pub last_block: u64,
+    /// The last block that any run after it has.
+    pub rest_through: u64,
+}
+
+impl NewerRun<'_> {
+    /// Visits its entries, absent ones too, a few hundred at a time.
+    pub fn try_for_each(
+        &self,
+        visit: impl FnMut(&[(Key, Value)]) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        self.scan(visit).map_err(|error| self.shared.noticed(error))
+    }
+
+    fn scan(
+        &self,
+        mut visit: impl FnMut(&[(Key, Value)]) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        const BATCH_ENTRIES: usize = 256;
+        let (run, mut entries) = (std::slice::from_ref(self.run), Vec::new());
+        let mut merge = Merge::new(&self.shared.disk, run, ALL_PREFIXES, SCAN_CHUNK_BYTES_MIN)?;
+        while let Some((key, value)) = merge.current() {
+            entries.push((key.key(), decode_value(value).map_err(|cause| merge.damaged(cause))?));
+            merge.advance()?;
+            if entries.len() == BATCH_ENTRIES || merge.is_finished() {
+                if visit(&entries).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                entries.clear();
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
 }
 
 impl Snapshot {
@@ -69,6 +109,15 @@ impl Snapshot {
         let mut tasks = (0..1 << bits).map(|task| self.scan_task(task, bits, &mut visit));
         let ending = tasks.find(|it| !matches!(it, Ok(Ok(())))).unwrap_or(Ok(Ok(())));
         ending.map_err(|error| self.shared.noticed(error))
+    }
+
+    /// The newest run, and each next one as far as they have filters. The oldest has none.
+    pub fn newer_runs(&self) -> impl Iterator<Item = NewerRun<'_>> {
+        let last_block = |run: &Run| *run.blocks.end();
+        (1..).zip(self.runs.iter().take_while(|run| run.has_filters())).map(move |(next, run)| {
+            let rest_through = self.runs[next..].iter().map(last_block).max().unwrap_or(0);
+            NewerRun { shared: &self.shared, run, last_block: last_block(run), rest_through }
+        })
     }
 
     fn task_bits(&self) -> u32 {

@@ -92,6 +92,7 @@ impl Store {
             working_bytes: Default::default(),
             damage: Default::default(),
             crowding: Default::default(),
+            horizon: u64::MAX.into(),
             #[cfg(test)]
             load: Default::default(),
             #[cfg(test)]

@@ -1,12 +1,14 @@
-//! A follower's claim about all the entries of one bucket of the state.
+//! A follower's claim about the entries of one bucket of the state, or about one lately written value.
 //!
 //! An *entry* is an account or a slot that has a value. A *family* is the keys that share a place
 //! in the store: 32 neighbouring slots, and for the first 32 their account too. A witness *opens*
 //! the entries of one family, and gives only a [`Token`] for each other entry of its bucket.
+//! A *bare* witness is only a value, for a key whose last write the leader remembers.
 //!
 //! ```text
 //! body     bucket bits u8 | bytes: opened entries, by ascending member | tokens, ascending
 //! opened   member u8 | bytes: the value's `Wire` encoding
+//! bare     255 u8 | the value's `Wire` encoding
 //! ```
 
 use alloy_primitives::{Address, B256, U256};
@@ -19,7 +21,10 @@ pub const WITNESS_BYTES_MAX: usize = 4 << 10;
 
 /// Stands for one entry: its [`Family::mark`], then 192 bits of a hash. A forger can look for
 /// collisions offline, and with so many, even 2^64 hashes find one with a chance under 2^-64.
-pub type Token = [u8; 25];
+pub type Token = [u8; 26];
+
+/// In the place of a bucket's bits.
+const BARE: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bucket {
@@ -73,15 +78,16 @@ impl Family {
         }
     }
 
-    /// A token with another mark is of another family, which is what proves a key absent. Families
-    /// that share a mark only go without that proof, so the hash need not be strong.
+    /// A token with another mark is of another key, which is what proves a key absent. Keys that
+    /// share a mark only go without witnesses, so the hash need not be strong.
     #[inline]
-    pub fn mark(&self) -> u8 {
+    pub fn mark(&self, member: u8) -> u16 {
         let words = self.address[4..].as_chunks().0.iter().chain(self.first_slot.as_chunks().0);
         let mix = |hash: u64, word: &[u8; 8]| {
             (hash.rotate_left(29) ^ u64::from_be_bytes(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
-        (words.fold(0, mix) >> 56) as u8
+        // The members' marks are far apart, so that a few of the top bits tell them apart too.
+        ((words.fold(0, mix) >> 48) as u16).wrapping_add(u16::from(member).wrapping_mul(0x9e37))
     }
 }
 
@@ -103,6 +109,10 @@ pub struct Testimony<'a> {
 
 pub(crate) fn label(place: u64) -> u32 {
     (place >> 32) as u32
+}
+
+pub(crate) fn bare_label(place: u64, member: u8) -> u32 {
+    !label(place) ^ u32::from(member)
 }
 
 /// What tokens are sorted by.
@@ -139,9 +149,32 @@ impl Witness {
         (body.len() <= WITNESS_BYTES_MAX).then_some(Self { label: label(place), body })
     }
 
+    /// For one present `member` of the family at `place`.
+    pub fn bare(place: u64, member: u8, value: &Value) -> Self {
+        let mut body = Vec::with_capacity(96);
+        body.push(BARE);
+        value.encode(&mut body);
+        Self { label: bare_label(place, member), body }
+    }
+
+    /// The bytes of the value, if `body` is a bare witness's.
+    #[inline]
+    pub fn bare_value(body: &[u8]) -> Option<&[u8]> {
+        body.strip_prefix(&[BARE]).filter(|value| value.len() < WITNESS_BYTES_MAX)
+    }
+
     /// For tests of the leader: a well-formed witness that would change a result if it were
     /// believed. `choice` picks the lie.
     pub fn falsified(&self, choice: u64) -> Self {
+        let falsify = |value: &mut Value| match value {
+            Value::Account(account) => account.balance = !account.balance,
+            slot => *slot = Value::Slot(slot.word().wrapping_add(U256::ONE)),
+        };
+        if let Some(bytes) = Self::bare_value(&self.body) {
+            let mut value = Reader::new(bytes).read().expect("as `bare` wrote it");
+            falsify(&mut value);
+            return Self { label: self.label, ..Self::bare(0, 0, &value) };
+        }
         let truth = Testimony::parse(&self.body).expect("only `new` makes one");
         let decode =
             |(member, bytes)| (member, Reader::new(bytes).read().expect("as `new` wrote it"));
@@ -151,10 +184,7 @@ impl Witness {
         } else if choice.is_multiple_of(3) {
             opened.clear();
         } else {
-            opened.iter_mut().for_each(|(_, value)| match value {
-                Value::Account(account) => account.balance = !account.balance,
-                slot => *slot = Value::Slot(slot.word().wrapping_add(U256::ONE)),
-            });
+            opened.iter_mut().for_each(|(_, value)| falsify(value));
         }
         let mut opened: Vec<_> = opened.iter().map(|(member, value)| (*member, value)).collect();
         let place = u64::from(self.label) << 32;

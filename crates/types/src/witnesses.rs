@@ -6,9 +6,9 @@
 
 use bytes::{Bytes, BytesMut};
 
-use crate::Witness;
 use crate::wire::{DecodeError, Reader, Wire, put_varint};
-use crate::witness::label;
+use crate::witness::{bare_label, label};
+use crate::{Family, Key, Witness};
 
 const HEADING_BYTES: usize = 6;
 
@@ -80,6 +80,13 @@ impl Witnesses {
     #[inline]
     pub fn find(&self, place: u64) -> Option<&[u8]> {
         self.labelled(label(place))
+    }
+
+    /// The body of the key's bare witness, or else of its family's.
+    #[inline]
+    pub fn of(&self, key: &Key, place: u64) -> Option<&[u8]> {
+        let bare = Family::of(key).and_then(|(_, member)| self.labelled(bare_label(place, member)));
+        bare.or_else(|| self.find(place))
     }
 
     #[inline]

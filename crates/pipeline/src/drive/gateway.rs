@@ -102,6 +102,9 @@ impl Shared {
         let had_letters = gateway.has_letters();
         input(&mut gateway, now, &mut effects);
         let (since, testify) = (Instant::now(), gateway.wishes().witness_bits);
+        if testify.is_some() {
+            self.ledger.state().set_leaders_horizon(gateway.wishes().horizon);
+        }
         self.line_ms.store(gateway.wishes().line_ms, Relaxed);
         let mut wanted = [Vec::new(), Vec::new()];
         for (ticket, checked) in effects.to_hint {

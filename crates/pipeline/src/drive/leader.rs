@@ -456,6 +456,10 @@ impl Host for Machinery {
         sealed.flatten().or_else(|| self.shared.ledger.block_hash(number))
     }
 
+    fn horizon(&self) -> u64 {
+        self.shared.ledger.state().horizon()
+    }
+
     fn witness_bits(&mut self) -> Option<u8> {
         let state = self.shared.ledger.state();
         // Building the sums slows a leader, so that is hurried only while its disk is the limit.

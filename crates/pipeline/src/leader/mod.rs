@@ -113,6 +113,11 @@ pub trait Host {
     /// The size of the buckets that witnesses can be checked for, if any can.
     fn witness_bits(&mut self) -> Option<u8>;
 
+    /// See [`Wishes::horizon`].
+    fn horizon(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Gives tasks to a [`Preparer`] of that tier, and its results to [`Leader::prepared`].
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>);
     /// Calls [`rehearse`] on another thread, and then [`Leader::rehearsed`].
@@ -386,6 +391,7 @@ impl Leader {
             self.beacon_due = self.now + BEACON_INTERVAL;
             self.wishes.capacity = self.meter.calm_capacity() as u32;
             self.wishes.witness_bits = host.witness_bits().filter(|_| self.wishes.hints);
+            self.wishes.horizon = host.horizon();
         }
         let mut receivers = self.origins.take_owed();
         if is_beacon || self.wishes != before {

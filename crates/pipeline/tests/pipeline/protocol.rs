@@ -32,6 +32,7 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 6] 
     let wishes = Wishes {
         hints: flag(3),
         witness_bits: flag(4).then_some(24),
+        horizon: !number,
         is_wary: flag(5),
         capacity: number as u32,
         asks_max: (number >> 32) as u32,

@@ -1,5 +1,5 @@
 //! For each bucket of committed state, the sum of a keyed hash over its entries' tokens. A witness with
-//! the same sum is the bucket's contents, but for a chance of 2^-64: journal/witnessed-hints.md
+//! the same sum is the bucket's contents, but for a chance of 2^-64: docs/witnessed-hints.md
 //! has the argument.
 //!
 //! The sums start at zero when the store opens. From then on `apply` adds every change, while
@@ -10,6 +10,8 @@
 
 mod changes;
 pub(crate) mod pace;
+pub(crate) mod prints;
+mod refill;
 mod saved;
 pub(crate) mod scan;
 pub(crate) mod upkeep;
@@ -18,14 +20,16 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use forewarn_store::Salt;
+use forewarn_types::wire::Wire;
 use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
 use parking_lot::Mutex;
 
 use self::changes::Unwritten;
 use self::pace::Urgency;
+use self::prints::{Class, DELETED, Prints};
 use crate::cache::GROUP;
 use crate::sync::AtomicU64;
-use crate::witnesses::Tokens;
+use crate::witnesses::{Tokens, mark};
 
 pub(crate) struct Sums {
     secret: [u8; 16],
@@ -34,6 +38,7 @@ pub(crate) struct Sums {
     /// Each is read and changed alone, so relaxed order is enough. A lease's version orders a
     /// sum with the entries that it covers.
     sums: Box<[AtomicU64]>,
+    pub prints: Prints,
     complete: AtomicBool,
     /// If they are from a file, when they should be complete.
     due: Option<Instant>,
@@ -46,12 +51,26 @@ pub(crate) struct Sums {
     applied: Mutex<Applied>,
 }
 
+/// What some writes do.
+struct Effects {
+    /// One number for each. Taking the old value out in a step of its own would leave a sum that proves
+    /// the key absent.
+    changes: Vec<(Bucket, u64)>,
+    prints: Vec<(Class, u64)>,
+}
+
 #[derive(Default)]
 struct Applied {
     block: u64,
     /// Of the blocks since the opening: see [`changes::weight`].
     weight: u64,
     unwritten: Unwritten,
+}
+
+/// Half of what the sums leave of `room_bytes`, or twice their own size if that is less.
+fn prints_bytes(bits: u8, room_bytes: usize) -> usize {
+    let sums_bytes = size_of::<u64>() << bits;
+    (room_bytes.saturating_sub(sums_bytes) / 2).min(2 * sums_bytes)
 }
 
 impl Sums {
@@ -62,6 +81,7 @@ impl Sums {
             salt,
             bits,
             sums: on_huge_pages(1 << bits, || AtomicU64::new(0)),
+            prints: Prints::new(bits, 0, block),
             complete: AtomicBool::new(false),
             due: None,
             condemned: AtomicBool::new(false),
@@ -71,12 +91,18 @@ impl Sums {
         }
     }
 
+    /// With all the prints that there is room for.
+    fn within(self, room_bytes: usize) -> Self {
+        let block = self.applied.lock().block;
+        Self { prints: Prints::new(self.bits, prints_bytes(self.bits, room_bytes), block), ..self }
+    }
+
     pub fn bits(&self) -> u8 {
         self.bits
     }
 
     pub fn bytes(&self) -> usize {
-        self.sums.len() * size_of::<u64>()
+        self.sums.len() * size_of::<u64>() + self.prints.bytes()
     }
 
     /// Whether witnesses of a state of this size can be made. [`upkeep`] hears if they are too large.
@@ -128,8 +154,8 @@ impl Sums {
 
     /// Adds a block that the store has just taken.
     pub fn apply(&self, block: u64, writes: &[Write]) {
-        // A piece's tokens stay in the processor's cache, and reuse the last piece's memory.
-        let changes: Vec<_> = writes.chunks(4 * GROUP).flat_map(|it| self.changes(it)).collect();
+        let Effects { changes, prints } = self.effects(writes);
+        self.prints.write(block, &prints);
         let mut applied = self.applied.lock();
         self.add_all(&changes, Some);
         // An entry that is no block repeats the last one's number.
@@ -164,14 +190,13 @@ impl Sums {
         prefetch(&self.sums[bucket.number as usize]);
     }
 
-    /// Whether the bucket has this sum, at this instant.
     #[inline]
-    pub fn is(&self, bucket: Bucket, sum: u64) -> bool {
+    pub fn agree(known: u64, claimed: u64) -> bool {
         #[cfg(feature = "planted-bugs")]
         if forewarn_types::planted("trusted-witness") {
             return true;
         }
-        self.of(bucket) == sum
+        known == claimed
     }
 
     #[inline]
@@ -190,27 +215,32 @@ impl Sums {
         terms.finish()
     }
 
-    /// One number for each write. Taking the old value out in a step of its own would leave a sum
-    /// that proves the key absent.
-    fn changes(&self, writes: &[Write]) -> Vec<(Bucket, u64)> {
-        let writes = writes.iter().filter(|write| !matches!(write.key, Key::Code(_)));
-        let places = self.salt.places(writes.clone().map(|write| &write.key));
-        let mut tokens = Tokens::with_capacity(2 * places.len());
-        for Write { key, old, new } in writes.clone() {
-            for value in [old, new].into_iter().filter(|value| !value.is_absent()) {
-                tokens.push(&self.salt, key, value);
+    fn effects(&self, writes: &[Write]) -> Effects {
+        let (changes, prints) =
+            (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
+        let (mut effects, mut tokens) = (Effects { changes, prints }, Tokens::default());
+        // A piece's tokens stay in the processor's cache, and reuse the last piece's memory.
+        for writes in writes.chunks(2 * GROUP) {
+            let writes = writes.iter().filter(|write| !matches!(write.key, Key::Code(_)));
+            let places = self.salt.places(writes.clone().map(|write| &write.key));
+            let marks = Vec::from_iter(writes.clone().map(|write| mark(&write.key)));
+            for (Write { key, old, new }, &mark) in writes.clone().zip(&marks) {
+                for value in [old, new].into_iter().filter(|value| !value.is_absent()) {
+                    tokens.push_with(&self.salt, mark, key, |bytes| value.encode(bytes));
+                }
+            }
+            let mut terms = self.terms([&*tokens.finish()]).into_iter();
+            let mut term = |value: &Value| match value {
+                Value::Absent => DELETED,
+                _ => terms.next().expect("each value was hashed"),
+            };
+            for ((Write { old, new, .. }, place), mark) in writes.zip(places).zip(marks) {
+                let (bucket, old, new) = (Bucket::of(place, self.bits), term(old), term(new));
+                effects.changes.push((bucket, new.wrapping_sub(old)));
+                effects.prints.push((self.prints.classes(bucket)(mark), new));
             }
         }
-        let mut terms = self.terms([&*tokens.finish()]).into_iter();
-        let mut term = |value: &Value| match value {
-            Value::Absent => 0,
-            _ => terms.next().expect("each value was hashed"),
-        };
-        let change = |(Write { old, new, .. }, place): (&Write, u64)| {
-            let (old, new) = (term(old), term(new));
-            (Bucket::of(place, self.bits), new.wrapping_sub(old))
-        };
-        writes.zip(places).map(change).collect()
+        effects
     }
 
     #[inline]

@@ -26,7 +26,7 @@ use forewarn_types::wire::{DecodeError, Reader};
 
 use super::Sums;
 
-const MAGIC: [u8; 8] = *b"FWSUMS\x04\0";
+const MAGIC: [u8; 8] = *b"FWSUMS\x05\0";
 const HEADER_BYTES: usize = MAGIC.len() + 1 + 16 + 16;
 const CHUNK_BITS: u8 = 15;
 const CHUNKS_PER_READ: usize = 16;
@@ -222,7 +222,7 @@ mod tests {
                 mixed.sums[span.clone()].swap_with_slice(&mut sums_at(*block).sums[span]);
             }
             for at in saved.gap(target) {
-                saved.close_gap(&mixed, target, at, &mixed.changes(&writes(at)));
+                saved.close_gap(&mixed, target, at, &mixed.effects(&writes(at)).changes);
             }
             assert!(numbers(&mixed) == numbers(&sums_at(target)), "moving to {target}");
         }

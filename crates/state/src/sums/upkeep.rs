@@ -16,10 +16,10 @@ use forewarn_types::{Bucket, Niceness, Write, start_thread};
 use metrics::gauge;
 use parking_lot::Mutex;
 
-use super::Sums;
 use super::changes::{self, Changes};
 use super::saved::{self, Saved};
 use super::scan::scan;
+use super::{Sums, refill};
 use crate::{Inner, Result};
 
 /// Four to eight entries. Smaller buckets would cost memory, and save little of a witness.
@@ -103,14 +103,26 @@ impl Prepared {
     }
 }
 
-/// Call it before anything is applied.
-pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<Prepared> {
+/// Call it before anything is applied. The sums and the prints share `room_bytes` with the cache.
+pub(crate) fn prepare(
+    store: &Store,
+    disk: Disk,
+    options: Witnessing,
+    room_bytes: usize,
+) -> Result<Prepared> {
     let bits = bits(options.bits_min, options.bytes_max, store.entry_bytes());
     let bits_max = bits_max(options.bytes_max);
     let Witnessing { file, history, bytes_max, .. } = options;
     let changes = Changes::beside(&file, disk.clone());
-    let upkeep =
-        Upkeep { disk, changes, file, history, bytes_max, opened_at: store.position().block };
+    let upkeep = Upkeep {
+        disk,
+        changes,
+        file,
+        history,
+        bytes_max,
+        room_bytes,
+        opened_at: store.position().block,
+    };
     let (sums, opening) = match upkeep.load(store, bits, bits_max) {
         Ok((sums, saved)) => {
             (Sums { due: Some(Instant::now() + GAP_TIME), ..sums }, Opening::Saved(saved))
@@ -124,7 +136,9 @@ pub(crate) fn prepare(store: &Store, disk: Disk, options: Witnessing) -> Result<
             (sums, Opening::Scan(store.snapshot()?))
         }
     };
-    Ok(Prepared { sums: sums.into(), upkeep, opening })
+    let sums = Arc::new(sums.within(room_bytes));
+    refill::start(Arc::downgrade(&sums), store.snapshot()?);
+    Ok(Prepared { sums, upkeep, opening })
 }
 
 /// One write a bucket. Saves and changes then add about a tenth to what the log writes.
@@ -145,6 +159,7 @@ struct Upkeep {
     changes: Changes,
     history: History,
     bytes_max: usize,
+    room_bytes: usize,
     /// The block from which the present sums have been given every change.
     opened_at: u64,
 }
@@ -253,8 +268,11 @@ impl Upkeep {
     ) -> Option<(Weak<Sums>, Opening)> {
         tracing::info!(bits, "the state has outgrown its buckets; witnesses are off during a scan");
         let inner = state.upgrade()?;
-        inner.cache.shrink_by((size_of::<u64>() << bits) - first_bytes);
-        let new = Arc::new(Sums::new(rand::random(), inner.store.salt(), bits, 0));
+        let bytes = (size_of::<u64>() << bits) + super::prints_bytes(bits, self.room_bytes);
+        inner.cache.shrink_by(bytes.saturating_sub(first_bytes));
+        let new = Sums::new(rand::random(), inner.store.salt(), bits, 0);
+        new.applied.lock().block = inner.store.position().block;
+        let new = Arc::new(new.within(self.room_bytes));
         let mut sums = inner.sums.as_ref()?.write();
         if let Err(error) = sound(&sums) {
             drop(sums);
@@ -269,7 +287,10 @@ impl Upkeep {
         self.remove_files();
         loop {
             match { state.upgrade()?.store.snapshot() } {
-                Ok(snapshot) => return Some((weak, Opening::Scan(snapshot))),
+                Ok(snapshot) => {
+                    refill::start(weak.clone(), snapshot.clone());
+                    return Some((weak, Opening::Scan(snapshot)));
+                }
                 Err(error) => tracing::debug!(%error, "cannot begin the scan yet"),
             }
             thread::sleep(RETRY_EVERY);
@@ -280,7 +301,7 @@ impl Upkeep {
     fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<u64> {
         self.await_applied(sums, scanned)?;
         for block in self.opened_at + 1..=scanned {
-            let changes = sums.changes(&self.await_block(sums, block)?.1);
+            let changes = sums.effects(&self.await_block(sums, block)?.1).changes;
             sums.add_all(&changes, |(bucket, change)| Some((bucket, change.wrapping_neg())));
         }
         Ok(0)
@@ -357,7 +378,7 @@ impl Upkeep {
         };
         thread::scope(|scope| (0..THREADS).for_each(|_| drop(start_thread(scope, "sums", work))));
         for (block, _) in gap.clone().zip(&added).filter(|(_, added)| !added.load(Relaxed)) {
-            add(block, &sums.changes(&self.await_block(sums, block)?.1));
+            add(block, &sums.effects(&self.await_block(sums, block)?.1).changes);
         }
         Ok(weight.into_inner())
     }

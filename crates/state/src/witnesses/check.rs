@@ -1,21 +1,24 @@
-//! The leader's end. journal/witnessed-hints.md has the argument for each step.
+//! The leader's end. docs/witnessed-hints.md has the argument for each step.
 
 use std::ops::Range;
 
 use forewarn_types::wire::Reader;
-use forewarn_types::{Bucket, Family, Key, Testimony, Value};
+use forewarn_types::{Bucket, Family, Key, Testimony, Token, Value, Witness};
 use smallvec::SmallVec;
 
 use super::Tokens;
+use super::tokens::mark_on;
 use crate::cache::GROUP;
 use crate::sums::Sums;
+use crate::sums::prints::{Class, DELETED, Printed};
 
 pub(crate) enum Verdict {
     /// The key's committed value, at some moment of [`Hearing::judge`].
     Passed(Value),
-    /// The witness is forged, or its bucket has been written since it was made.
+    /// The witness is forged or stale, or it has left out a write of which there is no print.
     Failed,
-    /// It is of other buckets than this node's, or cannot show that the key is absent.
+    /// It is of other buckets than this node's, or cannot show that the key is absent, or is bare and
+    /// the key has no print. Its sender has learnt nothing of the secret.
     Unusable,
 }
 
@@ -24,12 +27,16 @@ struct Claim<'a> {
     family: Family,
     bucket: Bucket,
     body: &'a [u8],
-    testimony: Testimony<'a>,
+    /// `None` if it is bare.
+    testimony: Option<Testimony<'a>>,
     /// Among the hearing's tokens.
     opened: Range<usize>,
-    /// Whether a closed entry might be of this family.
-    ambiguous: bool,
-    holds: bool,
+}
+
+impl Claim<'_> {
+    fn closed(&self) -> &[Token] {
+        self.testimony.map_or(&[], |it| it.closed)
+    }
 }
 
 /// A few dozen witnesses, checked together.
@@ -39,6 +46,10 @@ pub(crate) struct Hearing<'a> {
     claims: SmallVec<[Claim<'a>; GROUP]>,
     /// The caller's number for each key, its claim, and which member it is.
     asked: SmallVec<[(usize, usize, u8); GROUP]>,
+}
+
+fn passed(value: &[u8]) -> Verdict {
+    Reader::new(value).read().map_or(Verdict::Failed, Verdict::Passed)
 }
 
 impl<'a> Hearing<'a> {
@@ -55,63 +66,112 @@ impl<'a> Hearing<'a> {
         place: u64,
         body: &'a [u8],
     ) -> Option<Verdict> {
+        let Self { sums, tokens, claims, asked } = self;
         let Some((family, member)) = Family::of(key) else { return Some(Verdict::Unusable) };
-        if self.claims.last().is_none_or(|it| !std::ptr::eq(it.body, body) || it.family != family) {
-            let Ok(testimony) = Testimony::parse(body) else { return Some(Verdict::Failed) };
-            if testimony.bits != self.sums.bits() {
-                return Some(Verdict::Unusable);
-            }
-            let (bucket, mark) = (Bucket::of(place, self.sums.bits()), family.mark());
-            self.sums.prefetch(bucket);
-            let start = self.tokens.len();
-            for (member, value) in testimony.opened() {
-                let Some(key) = family.key(member) else { return Some(Verdict::Failed) };
-                self.tokens
-                    .push_with(self.sums.salt(), mark, &key, |it| it.extend_from_slice(value));
-            }
-            let opened = start..self.tokens.len();
-            let ambiguous = testimony.closed.iter().any(|token| token[0] == mark);
-            self.claims.push(Claim {
-                family,
-                bucket,
-                body,
-                testimony,
-                opened,
-                ambiguous,
-                holds: true,
-            });
+        let is_heard = |it: &Claim| {
+            std::ptr::eq(it.body, body) && it.family == family && it.testimony.is_some()
+        };
+        if !claims.last().is_some_and(is_heard) {
+            let (bucket, start) = (Bucket::of(place, sums.bits()), tokens.len());
+            sums.prints.prefetch(sums.prints.classes(bucket)(0));
+            let mut open = |key: &Key, member, value: &[u8]| {
+                tokens.push_with(sums.salt(), family.mark(member), key, |it| {
+                    it.extend_from_slice(value)
+                });
+            };
+            let testimony = if let Some(value) = Witness::bare_value(body) {
+                open(key, member, value);
+                None
+            } else {
+                let Ok(testimony) = Testimony::parse(body) else { return Some(Verdict::Failed) };
+                if testimony.bits != sums.bits() {
+                    return Some(Verdict::Unusable);
+                }
+                sums.prefetch(bucket);
+                for (member, value) in testimony.opened() {
+                    let Some(key) = family.key(member) else { return Some(Verdict::Failed) };
+                    open(&key, member, value);
+                }
+                Some(testimony)
+            };
+            claims.push(Claim { family, bucket, body, testimony, opened: start..tokens.len() });
         }
-        self.asked.push((number, self.claims.len() - 1, member));
+        asked.push((number, claims.len() - 1, member));
         None
     }
 
     /// Gives a verdict for each key that has none yet.
     pub fn judge(&mut self, mut verdict: impl FnMut(usize, Verdict)) {
-        let tokens = &*self.tokens.finish();
+        let (sums, tokens) = (self.sums, &*self.tokens.finish());
         if self.claims.is_empty() {
             return;
         }
-        let lists =
-            self.claims.iter().flat_map(|it| [&tokens[it.opened.clone()], it.testimony.closed]);
-        let mut terms = self.sums.terms(lists).into_iter();
-        for claim in &mut self.claims {
-            let (opened, closed) = (&tokens[claim.opened.clone()], claim.testimony.closed);
-            let sum = terms.by_ref().take(opened.len() + closed.len()).fold(0, u64::wrapping_add);
-            // A token that came twice would have an even factor, and cost the sum a bit.
-            let repeats = claim.ambiguous && opened.iter().any(|token| closed.contains(token));
-            claim.holds = !repeats && self.sums.is(claim.bucket, sum);
-        }
-        for &(number, claim, member) in &self.asked {
-            let Claim { testimony, ambiguous, holds, .. } = &self.claims[claim];
-            let found = match testimony.opened().find(|(other, _)| *other == member) {
-                _ if !holds => Verdict::Failed,
-                Some((_, value)) => {
-                    Reader::new(value).read().map_or(Verdict::Failed, Verdict::Passed)
-                }
-                None if *ambiguous => Verdict::Unusable,
-                None => Verdict::Passed(Value::Absent),
+        let lists = self.claims.iter().flat_map(|it| [&tokens[it.opened.clone()], it.closed()]);
+        let mut terms = &sums.terms(lists)[..];
+        for (claim, asked) in self.claims.iter().zip(self.asked.chunk_by(|a, b| a.1 == b.1)) {
+            let opened = &tokens[claim.opened.clone()];
+            let terms = terms.split_off(..opened.len() + claim.closed().len()).expect("one each");
+            let class = sums.prints.classes(claim.bucket);
+            let Some(testimony) = claim.testimony else {
+                let found = match sums.prints.get(class(mark_on(&opened[0]))) {
+                    Some((print, _)) if Sums::agree(print, terms[0]) => passed(&claim.body[1..]),
+                    Some(_) => Verdict::Failed,
+                    None => Verdict::Unusable,
+                };
+                verdict(asked[0].0, found);
+                continue;
             };
-            verdict(number, found);
+            let printed = balance(sums, claim.bucket, [opened, testimony.closed], terms);
+            for &(number, _, member) in asked {
+                let Some(printed) = &printed else {
+                    verdict(number, Verdict::Failed);
+                    continue;
+                };
+                let mark = claim.family.mark(member);
+                let own = testimony.opened().zip(terms).find(|((other, _), _)| *other == member);
+                let found = match (print_of(printed, class(mark)), own) {
+                    (None, Some(((_, value), _))) => passed(value),
+                    (None, None) if testimony.closed.iter().any(|it| mark_on(it) == mark) => {
+                        Verdict::Unusable
+                    }
+                    (None, None) | (Some(DELETED), _) => Verdict::Passed(Value::Absent),
+                    // The sum says nothing of a token whose place a print took.
+                    (Some(print), Some(((_, value), term))) if print == *term => passed(value),
+                    (Some(_), _) => Verdict::Failed,
+                };
+                verdict(number, found);
+            }
         }
     }
+}
+
+#[inline]
+fn print_of(printed: &Printed, class: Class) -> Option<u64> {
+    printed.iter().find(|(other, _)| *other == class).map(|(_, print)| *print)
+}
+
+/// The prints that give the bucket's sum once they take the places of their classes' tokens: none, or all
+/// that it has. `None` if neither does.
+#[inline]
+fn balance(
+    sums: &Sums,
+    bucket: Bucket,
+    [opened, closed]: [&[Token]; 2],
+    terms: &[u64],
+) -> Option<Printed> {
+    // A token that came twice would have an even factor, and cost the sum a bit.
+    let is_closed =
+        |token: &Token| closed.iter().any(|it| mark_on(it) == mark_on(token) && it == token);
+    if opened.iter().any(is_closed) {
+        return None;
+    }
+    let known = sums.of(bucket);
+    if Sums::agree(known, terms.iter().copied().fold(0, u64::wrapping_add)) {
+        return Some(Printed::new());
+    }
+    let (printed, class) = (sums.prints.of(bucket), sums.prints.classes(bucket));
+    let stays = |(token, _): &(&Token, &u64)| print_of(&printed, class(mark_on(token))).is_none();
+    let kept = opened.iter().chain(closed).zip(terms).filter(stays).map(|(_, term)| *term);
+    let sum = kept.chain(printed.iter().map(|(_, print)| *print)).fold(0, u64::wrapping_add);
+    Sums::agree(known, sum).then_some(printed)
 }

@@ -9,6 +9,13 @@ use smallvec::SmallVec;
 
 use super::Tokens;
 
+/// For a key that the leader has a print of. No bare witness shows absence.
+#[inline]
+pub(crate) fn bare(key: &Key, place: u64, value: &Value) -> Option<Witness> {
+    let (_, member) = Family::of(key).filter(|_| !value.is_absent())?;
+    Some(Witness::bare(place, member, value))
+}
+
 struct Draft {
     number: usize,
     place: u64,
@@ -29,11 +36,13 @@ impl Drafts {
     /// Begins a witness for the key of `ask` from all the `entries` of its bucket, unless the key is
     /// absent and no witness could show that. The caller knows it by `number`.
     pub fn push(&mut self, number: usize, salt: &Salt, ask: &Ask, entries: &[(Key, Value)]) {
-        let (Some((own, _)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else { return };
+        let (Some((own, asked)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else {
+            return;
+        };
         let members =
             || entries.iter().filter_map(|(key, value)| Some((Family::of(key)?, key, value)));
         if entries.iter().all(|(key, _)| *key != ask.key)
-            && members().any(|((family, _), ..)| family != own && family.mark() == own.mark())
+            && members().any(|((family, member), ..)| family.mark(member) == own.mark(asked))
         {
             return;
         }
@@ -42,7 +51,7 @@ impl Drafts {
             if family == own {
                 self.opened.push((member, value.clone()));
             } else {
-                self.tokens.push_with(salt, family.mark(), key, |bytes| value.encode(bytes));
+                self.tokens.push_with(salt, family.mark(member), key, |bytes| value.encode(bytes));
             }
         }
         let (opened, closed) = (opened..self.opened.len(), closed..self.tokens.len());

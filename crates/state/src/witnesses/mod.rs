@@ -7,5 +7,5 @@ mod make;
 mod tokens;
 
 pub(crate) use self::check::{Hearing, Verdict};
-pub(crate) use self::make::Drafts;
-pub(crate) use self::tokens::Tokens;
+pub(crate) use self::make::{Drafts, bare};
+pub(crate) use self::tokens::{Tokens, mark};

@@ -1,4 +1,4 @@
-//! An entry's token is its family's mark, then the first 24 bytes of
+//! An entry's token is its key's mark, then the first 24 bytes of
 //! `Keccak-256(salt | key | value)`. Every node of a cluster gives an entry the same one.
 
 use alloy_primitives::B256;
@@ -6,12 +6,23 @@ use forewarn_store::Salt;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Family, Key, Token, Value};
 
+#[inline]
+pub(crate) fn mark(key: &Key) -> u16 {
+    let (family, member) = Family::of(key).expect("code has no token");
+    family.mark(member)
+}
+
+#[inline]
+pub(crate) fn mark_on(token: &Token) -> u16 {
+    u16::from_be_bytes([token[0], token[1]])
+}
+
 /// Entries that wait to be hashed together.
 #[derive(Default)]
 pub(crate) struct Tokens {
     bytes: Vec<u8>,
     /// Each one's mark, and where it ends in `bytes`.
-    ends: Vec<(u8, usize)>,
+    ends: Vec<(u16, usize)>,
     hashes: Vec<B256>,
     tokens: Vec<Token>,
 }
@@ -25,8 +36,7 @@ impl Tokens {
     /// The key must not be code's, nor the value absent.
     #[inline]
     pub fn push(&mut self, salt: &Salt, key: &Key, value: &Value) {
-        let (family, _) = Family::of(key).expect("code has no token");
-        self.push_with(salt, family.mark(), key, |bytes| value.encode(bytes));
+        self.push_with(salt, mark(key), key, |bytes| value.encode(bytes));
     }
 
     /// `value` appends the value's encoding.
@@ -34,7 +44,7 @@ impl Tokens {
     pub fn push_with(
         &mut self,
         salt: &Salt,
-        mark: u8,
+        mark: u16,
         key: &Key,
         value: impl FnOnce(&mut Vec<u8>),
     ) {
@@ -57,8 +67,8 @@ impl Tokens {
         forewarn_keccak::hash_each(inputs.zip(hashes.iter_mut()));
         tokens.resize(ends.len(), Token::default());
         for ((token, (mark, _)), hash) in tokens.iter_mut().zip(ends.drain(..)).zip(hashes) {
-            token[0] = mark;
-            token[1..].copy_from_slice(&hash[..size_of::<Token>() - 1]);
+            token[..2].copy_from_slice(&mark.to_be_bytes());
+            token[2..].copy_from_slice(&hash[..size_of::<Token>() - 2]);
         }
         bytes.clear();
         tokens

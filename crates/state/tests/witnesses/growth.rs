@@ -34,7 +34,14 @@ fn a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart() {
 fn larger_sums_that_are_built_beside_writes_are_exact_and_the_cache_makes_room() {
     let chain = Arc::<Mutex<Chain>>::default();
     chain.lock().commit([(0, 1)]);
-    let mut node = Node::open_with(Node::create(&chain), chain.clone(), 1, 16, |_| ());
+    let mut node = Node::open_with(
+        Node::create(&chain),
+        chain.clone(),
+        Disk::new(DiskModel::Io2).unwrap(),
+        1,
+        16,
+        |_| (),
+    );
     wait_until(|| node.state.bucket_bits().is_some());
     let first_bits = node.state.bucket_bits().unwrap();
     let fill_cache = |state: &State| {

@@ -2,6 +2,7 @@
 
 mod checks;
 mod growth;
+mod prints;
 mod saved;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_state::{
     ErrandRunner, Loaded, Reader, Source, State, Use, Want, Witnessing, save_first_sums,
 };
-use forewarn_store::{Salt, Store};
+use forewarn_store::{Importer, Salt, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{
     Account, Bucket, Family, Key, Position, Token, Value, Witness, Witnesses, Write,
@@ -48,7 +49,8 @@ fn value(key: &Key, seed: u64) -> Value {
 /// As the format's description gives it.
 fn token((key, value): &(Key, Value)) -> Token {
     let hash = keccak256([&SALT.0[..], &key.to_bytes(), &value.to_bytes()].concat());
-    [&[Family::of(key).unwrap().0.mark()], &hash[..24]].concat().try_into().unwrap()
+    let (family, member) = Family::of(key).unwrap();
+    [&family.mark(member).to_be_bytes()[..], &hash[..24]].concat().try_into().unwrap()
 }
 
 /// Opens `opened` as members of the key's family, whatever they are.
@@ -154,6 +156,21 @@ impl Node {
         dir
     }
 
+    /// The same, with that block in the oldest run, as a genesis is.
+    fn imported(chain: &Arc<Mutex<Chain>>) -> Arc<TempDir> {
+        let dir = Arc::new(tempfile::tempdir().unwrap());
+        let importer = Importer::new(&dir.path().join("store"), SALT, 1 << 20).unwrap();
+        let mut writer = importer.writer();
+        chain.lock().blocks[0].iter().for_each(|it| writer.put(&it.key, &it.new).unwrap());
+        drop(writer);
+        importer.finish(|_, _, _| None, |(): &mut (), _, _| {}).unwrap();
+        let store =
+            State::open_store(&dir.path().join("store"), Disk::cached().unwrap(), 1 << 20).unwrap();
+        store.apply(Position { index: 1, block: 1 }, &[]).unwrap();
+        store.flush().unwrap();
+        dir
+    }
+
     /// `on_read` runs before each read of a block.
     fn open(
         dir: Arc<TempDir>,
@@ -161,13 +178,21 @@ impl Node {
         bits: u8,
         on_read: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
-        Self::open_with(dir, chain, Witnessing::BITS_MIN, bits, on_read)
+        Self::open_with(
+            dir,
+            chain,
+            Disk::new(DiskModel::Io2).unwrap(),
+            Witnessing::BITS_MIN,
+            bits,
+            on_read,
+        )
     }
 
     /// It has room for `bits`, and wants at least `bits_min`.
     fn open_with(
         dir: Arc<TempDir>,
         chain: Arc<Mutex<Chain>>,
+        disk: Disk,
         bits_min: u8,
         bits: u8,
         on_read: impl Fn(u64) + Send + Sync + 'static,
@@ -183,8 +208,8 @@ impl Node {
         });
         let file = dir.path().join("sums");
         let witnessing = Witnessing { file, bytes_max: 8 << bits, bits_min, history };
-        let (store, disk) = (dir.path().join("store"), Disk::new(DiskModel::Io2).unwrap());
-        let state = State::open(&store, disk, 1 << 20, Some(witnessing)).unwrap();
+        let state =
+            State::open(&dir.path().join("store"), disk, 1 << 20, Some(witnessing)).unwrap();
         Self { state, dir, chain, bits, blocks_read }
     }
 
@@ -253,7 +278,7 @@ impl Node {
                     counted <= 1
                         && (counted == 1
                             || loaded.source == Source::Memory
-                            || witnesses.find(SALT.place(key)).is_none())
+                            || witnesses.of(key, SALT.place(key)).is_none())
                 );
                 Witnessed::Untried
             }

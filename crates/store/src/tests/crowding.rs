@@ -14,7 +14,8 @@ fn slot(number: u64) -> Key {
 /// The mean over all buckets.
 fn reads_per_bucket(store: &Store) -> f64 {
     let (shared, version) = (store.shared(), store.shared().version());
-    let reads = |bucket| holders(shared, &version, prefix_range(bucket, BITS.into())).count();
+    let reads =
+        |bucket| holders(shared, &version, prefix_range(bucket, BITS.into()), |_, _| true).count();
     (0..1 << BITS).map(reads).sum::<usize>() as f64 / f64::from(1 << BITS)
 }
 
