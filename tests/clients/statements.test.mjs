@@ -1,7 +1,13 @@
-// The manual's statements, through the shipped HAProxy configuration, while every node restarts.
+// The manual's statements and feeds, through the shipped HAProxy configuration, while every node restarts.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { JsonRpcProvider } from "ethers";
 import { encodeFunctionData, keccak256, toHex } from "viem";
@@ -9,7 +15,7 @@ import { encodeFunctionData, keccak256, toHex } from "viem";
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
 import { until } from "./support/rpc.mjs";
-import { connect, deployToken, key, newAccount } from "./support/setting.mjs";
+import { binary, chain, connect, deployToken, key, newAccount } from "./support/setting.mjs";
 
 const cluster = await startCluster("statements");
 const [client, shop] = [connect(cluster.url), newAccount().address];
@@ -87,4 +93,50 @@ test("a cut-off by time divides the payments, and a nonce finds one", async () =
   const after = statement(client, shop, { fromBlock: toHex(BigInt(block.number) + 1n), order: "asc" });
   assert.deepEqual(hashes(await collect(after)), paid.slice(-2));
   assert.equal((await ask("eth_getTransactionBySenderAndNonce", client.account.address, "0x1")).hash, paid[0]);
+});
+
+test("every kind of feed gives each event once", { timeout: 600_000 }, async (context) => {
+  const [{ listen }, { poll }] = [await example("feeds.md", "listen.mjs"), await example("feeds.md", "poll.mjs")];
+  const [first, earlier] = [(await client.getBlockNumber({ cacheTime: 0 })) + 1n, paid.length];
+  const [fromBlock, socket] = [toHex(first), cluster.url.replace("http", "ws")];
+  const follow = (...flags) => {
+    const child = spawn(binary, ["export", "--rpc", cluster.url, "--follow", "--from", first, ...flags]);
+    context.after(() => child.kill());
+    return child;
+  };
+  async function* exported(...flags) {
+    for await (const line of createInterface(follow(...flags).stdout)) {
+      const value = JSON.parse(line);
+      yield* value.receipts ?? [value];
+    }
+  }
+  const feeds = [
+    ["a subscription to transfers", listen(socket, chain.id, "transfers", { account: shop, fromBlock })],
+    ["a subscription to logs", listen(socket, chain.id, "logs", { address: token.address, fromBlock }), ofToken],
+    ["polls", poll(client, { address: token.address, fromBlock }), ofToken],
+    ["an export of blocks", exported()],
+    ["an export of logs", exported("--logs", "--address", token.address), ofToken],
+  ];
+  let count = Infinity;
+  const hearing = feeds.map(async ([name, events, wanted = (all) => all]) => {
+    const heard = [];
+    for await (const event of events) if (heard.push(event) >= count / (wanted === ofToken ? 2 : 1)) break;
+    return () => assert.deepEqual(hashes(heard), wanted(paid.slice(earlier)), name);
+  });
+  const file = join(cluster.dir, "logs.jsonl");
+  const crash = async () => {
+    const child = follow("--logs", "--output", file);
+    await Promise.all([once(child, "exit"), sleep(300).then(() => child.kill("SIGKILL"))]);
+  };
+  await duringRestart(() => pay(10), crash);
+  count = paid.length + 2 - earlier;
+  await pay(2);
+  context.diagnostic(`${count} payments`);
+  for (const check of await Promise.all(hearing)) check();
+
+  follow("--logs", "--output", file);
+  const written = () => hashes(readFileSync(file, "utf8").split("\n").slice(0, -1).map(JSON.parse));
+  await until("the file's last line", () => written().at(-1) === paid.at(-1));
+  assert.deepEqual(written(), ofToken(paid.slice(earlier)));
+  await assert.rejects(listen(socket, chain.id, "logs", { cursor: "0x00" }).next(), /cursor: want one/);
 });

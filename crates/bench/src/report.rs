@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -12,7 +14,7 @@ use crate::costs::Costs;
 use crate::hardship::Response;
 use crate::latency::{Failover, Outcomes};
 use crate::reads::Tally;
-use crate::transfers::Pages;
+use crate::transfers::{Heard, Pages};
 use crate::workload::Kind;
 use crate::world::{Recipe, name_of};
 
@@ -75,6 +77,10 @@ pub(crate) struct Span {
     pub reads: Option<Tally>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statements: Option<Pages>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heard: Option<Heard>,
+    #[serde(skip)]
+    pub time: Range<Instant>,
     pub costs: Option<Costs>,
     #[serde(flatten)]
     pub response: Response,
@@ -129,6 +135,9 @@ impl fmt::Display for Span {
         }
         if let Some(pages) = &self.statements {
             writeln!(out, "    statements: {pages}")?;
+        }
+        if let Some(heard) = &self.heard {
+            writeln!(out, "    subscribers: {heard}")?;
         }
         if let Some(second) = self.response.new_leader_second {
             writeln!(out, "    another node led from second {second}")?;

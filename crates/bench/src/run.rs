@@ -22,7 +22,7 @@ use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
 use crate::scratch::Scratch;
 use crate::system::Stutter;
-use crate::transfers::Statements;
+use crate::transfers::{Customers, Statements};
 use crate::world::World;
 use crate::{plan, system};
 
@@ -150,7 +150,7 @@ struct Run<'a> {
     rejoin: Option<Rejoin>,
     outage: Option<Outage>,
     outage_ms: Option<f64>,
-    statements: Option<Statements>,
+    customers: Customers,
     /// The leader too.
     nodes: Vec<Endpoint>,
 }
@@ -183,12 +183,10 @@ impl<'a> Run<'a> {
         }
         let read = match options.reads_at {
             Target::Follower => vec![endpoints[0].clone()],
-            Target::Leader => {
-                vec![nodes.iter().find(|it| is_leader(it)).context("no node leads")?.clone()]
-            }
+            Target::Leader => nodes.iter().filter(|it| is_leader(it)).cloned().collect(),
             Target::All => nodes.clone(),
         };
-        let statements = options.statements.map(|rate| Statements::new(read, rate)).transpose()?;
+        let customers = Customers::start(options, &world.wallets, &read, &nodes)?;
         let (settings, saved) = plan::settings(options, &world, endpoints)?;
         let load = Load::new(world.clone(), settings)?;
         let (phases, series) = Default::default();
@@ -205,7 +203,7 @@ impl<'a> Run<'a> {
             rejoin,
             outage,
             outage_ms: None,
-            statements,
+            customers,
             nodes,
         })
     }
@@ -274,8 +272,9 @@ impl<'a> Run<'a> {
             self.saved.as_ref(),
         )?;
         let last = self.probe.sample();
-        if let Some(statements) = &self.statements {
-            statements.check(&nodes[0], checked.block, &mut checked.wrong)?;
+        self.customers.check(&nodes[0], &mut checked)?;
+        for span in self.phases.iter_mut().chain(&mut self.series) {
+            span.heard = self.customers.subscribers.as_ref().map(|it| it.heard(span.time.clone()));
         }
         let handovers = |at| last.moved(&first, at, "forewarn_unfit_handovers_total", "\"work\"");
         let fitter_handovers = last.answering().map(handovers).sum::<f64>().max(0.0);
@@ -389,7 +388,7 @@ impl<'a> Run<'a> {
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
         let (mut stutter, mut starved) = (None, None);
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
-        self.statements.iter_mut().for_each(Statements::start);
+        self.customers.statements.iter_mut().for_each(Statements::start);
         let start_us = self.load.run(&phases, |second| {
             if let Some((outage, cluster)) = self.outage.as_ref().zip(self.cluster.as_mut()) {
                 if second == steady_end {
@@ -426,7 +425,7 @@ impl<'a> Run<'a> {
         })?;
         let away = watch.and_then(Watch::finish);
         drop(stutter);
-        self.statements.iter_mut().for_each(Statements::stop);
+        self.customers.statements.iter_mut().for_each(Statements::stop);
         killed?;
         let tallies = readers.finish();
 
@@ -499,7 +498,9 @@ impl<'a> Run<'a> {
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             reads: None,
-            statements: self.statements.as_ref().map(|it| it.pages(start..end)),
+            statements: self.customers.statements.as_ref().map(|it| it.pages(start..end)),
+            heard: None,
+            time: start..end,
             response: Response::of(samples),
             costs: Costs::between(first, last, receipts, operations),
         }

@@ -46,6 +46,14 @@ fn statements_of_ether_and_tokens_agree_with_the_receipts() {
 }
 
 #[test]
+fn subscribers_hear_each_transfer_once_though_their_node_is_killed() {
+    let report =
+        report("--workload transfer --subscribers 500 --reads-at leader --seconds 4 --kill-at 2");
+    assert_checked(&report);
+    assert!(report["phases"][0]["heard"]["per_second"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn a_budget_times_every_stage_of_a_hinted_payment_and_names_the_threads() {
     let report = report("--budget --starve");
     assert_checked(&report);

@@ -4,9 +4,9 @@ mod harness;
 #[path = "harness/stand_in.rs"]
 mod stand_in;
 
-use std::fs::File;
+use std::fs::{self, File};
 
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64};
 use harness::{fails, forewarn, succeeds};
 use serde_json::json;
 
@@ -66,4 +66,45 @@ fn an_export_ends_at_the_chains_newest_block_or_fails() {
 fn a_url_of_another_kind_is_refused_without_showing_its_key() {
     let error = fails(&mut forewarn(["export", "--rpc", "wss://127.0.0.1/fwk_secret"]));
     assert!(error.contains("http:// or https://") && !error.contains("secret"), "{error}");
+}
+
+/// A chain of ten blocks, whose hashes depend on `fork`.
+fn serve_chain(fork: u8) -> String {
+    stand_in::serve(move |request| {
+        let number = serde_json::from_value(request["params"][0].clone()).unwrap_or(U64::from(9));
+        let [parent, hash] = [0, 1].map(|it| B256::repeat_byte(fork + number.to::<u8>() + it));
+        Some(match request["method"].as_str() {
+            Some("eth_blockNumber") => json!({"result": number}),
+            Some("eth_getBlockReceipts") => json!({"result": []}),
+            _ => json!({"result": {"number": number, "hash": hash, "parentHash": parent}}),
+        })
+    })
+}
+
+#[test]
+fn an_export_to_a_file_goes_on_from_wherever_it_was_cut_and_harms_no_other_file() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), serve_chain(0));
+    let (path, whole) =
+        (dir.path().join("blocks"), succeeds(&mut forewarn(["export", "--rpc", &address])));
+    let export =
+        |address: &str| forewarn(["export", "--rpc", address, "--output", path.to_str().unwrap()]);
+    let line = whole.find('\n').unwrap() + 1;
+    for length in [0, 3, line - 1, line, 4 * line + 20, whole.len()] {
+        fs::write(&path, &whole[..length]).unwrap();
+        succeeds(&mut export(&address));
+        assert_eq!(fs::read_to_string(&path).unwrap(), whole);
+    }
+    for (text, address, flags, words) in [
+        ("notes", &address, &[][..], "something other than this kind of export"),
+        (&whole[..line], &address, &["--logs"], "something other than this kind of export"),
+        (&whole[..line], &serve_chain(50), &[], "block 1 does not follow the last one exported"),
+    ] {
+        fs::write(&path, text).unwrap();
+        let error = fails(export(address).args(flags));
+        assert!(error.contains(words), "{error}");
+        assert_eq!(fs::read_to_string(&path).unwrap(), text);
+    }
+    let held = File::open(&path).unwrap();
+    held.lock().unwrap();
+    assert!(fails(&mut export(&address)).contains("another export is writing to it"));
 }

@@ -121,7 +121,10 @@ pub(crate) struct Options {
     /// Pages of 50 transfers a second, at each node of --reads-at. They are timed and checked.
     #[arg(long, value_parser = value_parser!(u32).range(1..=20_000), value_name = "RATE", help_heading = "Load")]
     pub statements: Option<u32>,
-    /// The nodes that get --reads and --statements.
+    /// Wallets that subscribe to their transfers, at each node of --reads-at. They are timed and checked.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=16_384), value_name = "COUNT", help_heading = "Load")]
+    pub subscribers: Option<u32>,
+    /// The nodes that get --reads, --statements and --subscribers.
     #[arg(long, default_value = "follower", help_heading = "Load")]
     pub reads_at: Target,
     /// Connections that send --reads, to each of those nodes.

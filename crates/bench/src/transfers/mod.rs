@@ -4,10 +4,12 @@
 //! receipts, which no index or cache of statements touches.
 
 mod statements;
+mod subscribers;
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U64, U256, b256};
 use anyhow::{Context, Result};
@@ -15,11 +17,67 @@ use serde::Deserialize;
 use serde_json::json;
 
 pub(crate) use self::statements::{Pages, Statements};
-use crate::check::ask_in_batches;
-use crate::client::{Endpoint, Log, Receipt};
+pub(crate) use self::subscribers::Heard;
+use self::subscribers::Subscribers;
+use crate::args::Options;
+use crate::check::{Checked, ask_in_batches};
+use crate::client::{Client, Endpoint, Log, Receipt};
+use crate::wallets::Wallets;
 
 const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
 const BLOCKS_AT_ONCE: usize = 256;
+
+type Truth = Arc<HashMap<Address, Vec<Row>>>;
+
+#[derive(Default)]
+pub(crate) struct Customers {
+    pub statements: Option<Statements>,
+    pub subscribers: Option<Subscribers>,
+    /// Transfers are checked from this block on.
+    first_block: u64,
+}
+
+impl Customers {
+    /// They read from `nodes`, which are among `all`.
+    pub fn start(
+        options: &Options,
+        wallets: &Wallets,
+        nodes: &[Endpoint],
+        all: &[Endpoint],
+    ) -> Result<Self> {
+        if options.statements.or(options.subscribers).is_none() {
+            return Ok(Self::default());
+        }
+        let first_block = Client::new(nodes.first().context("no node leads")?).head()? + 1;
+        let subscribers = options.subscribers.map(|each| {
+            let all_wallets = (0..wallets.count()).cycle().map(|it| wallets.address(it));
+            Subscribers::start(
+                all_wallets.take(each as usize * nodes.len()).collect(),
+                nodes,
+                all,
+                first_block,
+            )
+        });
+        let statements = options.statements.map(|rate| Statements::new(nodes.into(), rate));
+        Ok(Self { statements, subscribers: subscribers.transpose()?, first_block })
+    }
+
+    pub fn check(
+        &mut self,
+        node: &Endpoint,
+        Checked { block, wrong, .. }: &mut Checked,
+    ) -> Result<()> {
+        let asked = self.statements.iter().flat_map(Statements::accounts);
+        let accounts =
+            Vec::from_iter(asked.chain(self.subscribers.iter().flat_map(|it| it.accounts.clone())));
+        if accounts.is_empty() {
+            return Ok(());
+        }
+        let truth = truth(node, accounts.into_iter(), self.first_block..=*block)?;
+        self.statements.iter().for_each(|it| it.check(&truth, self.first_block, wrong));
+        self.subscribers.iter_mut().try_for_each(|it| it.check(&truth, *block, wrong))
+    }
+}
 
 #[derive(Deserialize, Hash)]
 #[serde(rename_all = "camelCase")]
@@ -60,7 +118,7 @@ fn truth(
     node: &Endpoint,
     accounts: impl Iterator<Item = Address>,
     blocks: RangeInclusive<u64>,
-) -> Result<HashMap<Address, Vec<Row>>> {
+) -> Result<Truth> {
     #[derive(Deserialize)]
     struct Block {
         transactions: Vec<Transaction>,
@@ -104,7 +162,7 @@ fn truth(
             }
         }
     }
-    Ok(all)
+    Ok(all.into())
 }
 
 /// The median and the 99th percentile.

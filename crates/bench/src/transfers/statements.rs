@@ -12,12 +12,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, U64};
-use anyhow::Result;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Row, Transfer, moved, percentiles, truth};
+use super::{Row, Transfer, Truth, moved, percentiles};
 use crate::check::Wrong;
 use crate::client::{Client, Endpoint, Receipt};
 
@@ -71,19 +70,15 @@ struct Shared {
 pub(crate) struct Statements {
     nodes: Vec<Endpoint>,
     rate: f64,
-    /// Transfers are checked from this block on.
-    first_block: u64,
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Vec<Statement>>>,
     done: Vec<Statement>,
 }
 
 impl Statements {
-    pub fn new(nodes: Vec<Endpoint>, rate_each: u32) -> Result<Self> {
-        let (rate, first_block) =
-            (f64::from(rate_each) * nodes.len() as f64, Client::new(&nodes[0]).head()? + 1);
+    pub fn new(nodes: Vec<Endpoint>, rate_each: u32) -> Self {
         let (shared, threads, done) = Default::default();
-        Ok(Self { nodes, rate, first_block, shared, threads, done })
+        Self { rate: f64::from(rate_each) * nodes.len() as f64, nodes, shared, threads, done }
     }
 
     pub fn start(&mut self) {
@@ -118,15 +113,16 @@ impl Statements {
         Pages { per_second: count / seconds, failed, mean_rows: rows / count, p50_ms, p99_ms }
     }
 
-    pub fn check(&self, node: &Endpoint, last_block: u64, wrong: &mut Wrong) -> Result<()> {
-        let accounts = self.done.iter().map(|it| it.account);
-        let truth = truth(node, accounts, self.first_block..=last_block)?;
+    pub fn accounts(&self) -> impl Iterator<Item = Address> {
+        self.done.iter().map(|it| it.account)
+    }
+
+    pub(super) fn check(&self, truth: &Truth, first_block: u64, wrong: &mut Wrong) {
         for statement @ Statement { account, known_head, .. } in &self.done {
-            if !statement.agrees(&truth[account], self.first_block) {
+            if !statement.agrees(&truth[account], first_block) {
                 wrong.add(format!("the statement of {account} after block {known_head} is wrong"));
             }
         }
-        Ok(())
     }
 }
 

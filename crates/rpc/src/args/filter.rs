@@ -8,7 +8,8 @@ use forewarn_block::LogRef;
 use forewarn_ledger::{Selection, log_matches};
 use serde::{Deserialize, Serialize};
 
-use super::{Arg, Fields, Read, Unread};
+use super::page::take_transfers;
+use super::{Arg, Cursor, Fields, Read, Unread};
 use crate::limits::FILTER_TERMS_MAX;
 use crate::shape::each_element;
 
@@ -102,20 +103,39 @@ impl Arg<'_> for Filter {
     }
 }
 
-/// A subscription's filter.
+/// A subscription's filter, and the place that it goes on after.
 #[derive(Default)]
-pub(crate) struct Followed(pub Filter);
+pub(crate) struct Followed {
+    pub filter: Filter,
+    pub cursor: Option<Cursor>,
+}
 
 impl Arg<'_> for Followed {
     fn read(json: &str) -> Read<Self> {
         use BlockNumberOrTag::{Latest, Number};
-        let mut filter = Filter::read(json)?;
+        let (mut filter, cursor) =
+            Fields::read_all(json, |it| Ok((Filter::take(it, Latest)?, it.take("cursor")?)))?;
         let range = Fields::read(json, |it| Ok((it.take("fromBlock")?, it.take("toBlock")?)))?;
         // go-ethereum's client sends these two when its caller names no blocks, and wants only new logs.
         if range == (Some(Number(0)), Some(Latest)) {
             filter.blocks = Blocks::default();
         }
-        Ok(Self(filter))
+        Ok(Self { filter, cursor })
+    }
+}
+
+/// Its filter has only blocks.
+pub(crate) struct FollowedTransfers(pub Selection, pub Followed);
+
+impl Arg<'_> for FollowedTransfers {
+    fn read(json: &str) -> Read<Self> {
+        Fields::read_all(json, |fields| {
+            let filter = Filter {
+                blocks: Blocks::take(fields, BlockNumberOrTag::Latest)?,
+                ..Filter::default()
+            };
+            Ok(Self(take_transfers(fields)?, Followed { filter, cursor: fields.take("cursor")? }))
+        })
     }
 }
 

@@ -16,7 +16,7 @@ use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, FixedBytes, U256, hex};
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::filter::{Blocks, Filter, Followed};
+pub(crate) use self::filter::{Blocks, Filter, Followed, FollowedTransfers};
 pub(crate) use self::page::{Cursor, LogsQuery, PageQuery, TransfersQuery};
 pub(crate) use self::trace::{TraceCallOptions, TraceOptions};
 use crate::shape::{each_element, each_entry, string};

@@ -8,7 +8,7 @@ use forewarn_ledger::{Asset, Direction, Offset, Order, Selection, Stamp};
 use forewarn_types::sip_hash;
 
 use super::filter::OneOrMany;
-use super::{Arg, Blocks, Count, Fields, Filter, Read};
+use super::{Arg, Blocks, Count, Fields, Filter, Read, Unread};
 use crate::limits::{FILTER_TERMS_MAX, PAGE_EVENTS, PAGE_EVENTS_MAX};
 
 /// A place in the chain. It depends on no node, filter or order, and never expires.
@@ -57,6 +57,12 @@ impl Arg<'_> for Cursor {
             });
         }
         Fields::read(json, |fields| {
+            // A transfer has its own.
+            if let Some(Unread(own)) =
+                fields.take("cursor")?.filter(|Unread(it)| !it.starts_with('{'))
+            {
+                return Self::read(own);
+            }
             let (Count(block), Count(index)) =
                 (fields.require("blockNumber")?, fields.require("logIndex")?);
             let index = index.try_into().map_err(|_| "logIndex: number > 32 bits")?;

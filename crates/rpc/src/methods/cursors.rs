@@ -27,7 +27,7 @@ pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// How many of a balancer's first tries a filter remembers, and how many of its second tries.
 const ATTEMPTS_KEPT: usize = 16;
 
-/// What a filter or a subscription follows.
+/// What a filter follows.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Topic {
     Blocks,
@@ -39,6 +39,10 @@ pub(super) enum Topic {
 }
 
 impl Topic {
+    fn terms(&self) -> usize {
+        if let Self::Logs(filter) = self { filter.terms() } else { 0 }
+    }
+
     /// Where its client has asked it to start.
     pub fn start(&self) -> Option<Place> {
         let Self::Logs(filter) = self else { return None };
@@ -163,8 +167,7 @@ impl Filters {
     }
 
     /// Room for one more filter or subscription: on this node, and in its client's half of that.
-    pub(super) fn reserve(&self, client: Option<&Client>, topic: &Topic) -> Result<WatchRoom> {
-        let terms = if let Topic::Logs(filter) = topic { filter.terms() } else { 0 };
+    pub(super) fn reserve(&self, client: Option<&Client>, terms: usize) -> Result<WatchRoom> {
         let take = |room: &Arc<Semaphore>| {
             room.clone().try_acquire_many_owned((1 + terms / WATCH_TERMS) as u32).map_err(|_| {
                 Error::limit(format_args!(
@@ -209,7 +212,7 @@ impl Filters {
     /// With no `client`, it is from the last run.
     fn keep(&self, id: U128, cursor: Cursor, client: Option<&Client>) -> Result<()> {
         let is_doubted = client.is_none();
-        let (_room, now) = (self.reserve(client, &cursor.topic)?, Instant::now());
+        let (_room, now) = (self.reserve(client, cursor.topic.terms())?, Instant::now());
         self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, is_doubted, _room });
         Ok(())
     }

@@ -5,20 +5,20 @@
 //! once for each block however many there are.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, U128};
-use forewarn_block::{Block, LogRef};
-use forewarn_ledger::Ledger;
+use alloy_primitives::U128;
+use forewarn_block::Block;
+use forewarn_ledger::{Ledger, Offset, Order, Selection, for_each_event};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use super::cursors::{Topic, WatchRoom};
-use super::logs;
+use super::cursors::WatchRoom;
+use super::matcher::{Lead, Matcher, WHOLE_BLOCK};
 use super::seams::Join;
-use super::sleepers::Sleepers;
 use crate::Backend;
 use crate::api::Api;
 use crate::budget::{Claim, Hold, Pinned};
@@ -37,7 +37,9 @@ const PONG_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a client that has read its subscription's id gets to query the past by itself.
 const QUERY_WAIT: Duration = Duration::from_millis(250);
 /// The most old blocks that one search of the index finds.
-const PAST_BLOCKS_MAX: usize = 256;
+const PAST_BLOCKS_MAX: usize = 64;
+/// A feed that is this near the head has delivered its past.
+const LIVE_LAG_MAX: u64 = 256;
 const GONE: &str = "the node no longer follows the chain, or cannot read it; subscribe on another";
 
 /// Or why the feed ends.
@@ -50,7 +52,7 @@ pub(crate) struct Feeds {
     heads: Mutex<Option<Heads>>,
 }
 
-type Heads = (watch::Receiver<u64>, Arc<Sleepers>);
+type Heads = (watch::Receiver<u64>, Arc<Matcher>);
 
 impl Feeds {
     pub fn start() -> io::Result<Self> {
@@ -67,18 +69,28 @@ impl Feeds {
         let heads = heads.get_or_insert_with(|| {
             let (mut source, backend) = (ledger.heads(), backend.clone());
             let (echo, heads) = watch::channel(*source.borrow_and_update());
-            let sleepers = Arc::new(Sleepers::new(*heads.borrow()));
-            let asleep = sleepers.clone();
+            let mut seen = *heads.borrow();
+            let matcher = Arc::new(Matcher::new(seen));
+            let own = matcher.clone();
             self.spawn(async move {
                 // Ending the echo ends every feed. The next subscription starts another.
                 while let Ok(Ok(())) = timeout(FEED_SILENCE_MAX, source.changed()).await {
                     let head = *source.borrow_and_update();
-                    asleep.look(backend.ledger().as_ref(), head);
+                    for number in std::mem::replace(&mut seen, head) + 1..=head {
+                        let Some(block) = backend.ledger().and_then(|it| it.recent_block(number))
+                        else {
+                            own.pass(number..=head);
+                            break;
+                        };
+                        own.look(&block);
+                        // So that feeds take their leads before more come.
+                        tokio::task::yield_now().await;
+                    }
                     echo.send_replace(head);
                 }
-                asleep.look(None, u64::MAX);
+                own.close();
             });
-            (heads, sleepers)
+            (heads, matcher)
         });
         heads.clone()
     }
@@ -116,16 +128,27 @@ impl Pings {
     }
 }
 
+/// What a subscription follows.
+pub(super) enum Subject {
+    Heads,
+    /// There is no pool to watch, so these are the committed transactions.
+    Transactions {
+        whole: bool,
+    },
+    Events(Arc<Selection>),
+}
+
 pub(super) struct Feed {
     pub id: U128,
     pub client: Arc<Client>,
-    pub topic: Topic,
-    /// Unless the client's own query gets further.
-    pub next: u64,
+    pub subject: Subject,
+    /// The block and the place in it that it goes on after, unless the client's own query gets further.
+    pub after: (u64, Offset),
+    pub last_block: u64,
     pub join: Option<Join>,
     pub pings: Pings,
     pub heads: watch::Receiver<u64>,
-    pub sleepers: Arc<Sleepers>,
+    pub matcher: Arc<Matcher>,
     pub outbox: mpsc::Sender<Notice>,
     pub _room: WatchRoom,
 }
@@ -137,17 +160,48 @@ impl Feed {
     }
 
     async fn follow(&mut self, api: &Api) -> Fed<std::convert::Infallible> {
-        if let Some(join) = self.join.take() {
-            self.next = self.last_queried(join).await.map_or(self.next, |last| last + 1);
-            Box::pin(self.deliver_past(api)).await?;
+        if let Some(join) = self.join.take()
+            && let Some(last) = Box::pin(self.last_queried(join)).await
+        {
+            self.after = (last + 1, Offset::START);
         }
+        let watch = match &self.subject {
+            Subject::Events(selection) => Some(self.matcher.watch(self.id, selection.clone())),
+            _ => None,
+        };
+        // However long its past takes, the subscriber is not too slow.
+        let mut is_live = false;
         loop {
-            if let Topic::Logs(filter) = &self.topic {
-                self.next = self.sleepers.skip(self.id, filter, self.next).await;
+            let (next, _) = self.after;
+            let Lead { blocks, transactions } = match &watch {
+                Some(watch) => watch.next().await.ok_or(GONE)?,
+                None => {
+                    self.heads.wait_for(|&head| head >= next).await.map_err(|_| GONE)?;
+                    Lead { blocks: next..=next, transactions: WHOLE_BLOCK }
+                }
+            };
+            let (mut first, last) = (next.max(*blocks.start()), self.last_block.min(*blocks.end()));
+            while first <= last {
+                let lag = self.heads.borrow().saturating_sub(first);
+                is_live |= lag < LIVE_LAG_MAX;
+                if is_live && lag > SUBSCRIBER_LAG_MAX {
+                    return Err(
+                        "the subscriber is too slow; fetch what it missed, and subscribe again",
+                    );
+                }
+                let (numbers, through) = match &self.subject {
+                    Subject::Events(it) if first < last => {
+                        Box::pin(self.search(api, it, first, last)).await?
+                    }
+                    _ => (vec![first], first),
+                };
+                for number in numbers {
+                    self.deliver(api, number, transactions.clone()).await?;
+                }
+                first = through + 1;
+                self.after = (first, Offset::START);
+                tokio::task::coop::consume_budget().await;
             }
-            self.deliver_next(api).await?;
-            self.next += 1;
-            tokio::task::coop::consume_budget().await;
         }
     }
 
@@ -184,111 +238,127 @@ impl Feed {
         }
     }
 
-    /// Goes by the index until it is near the head. However long that takes, the subscriber is not too slow.
-    async fn deliver_past(&mut self, api: &Api) -> Fed {
-        let Topic::Logs(filter) = self.topic.clone() else { return Ok(()) };
-        loop {
-            let ledger = api.backend.ledger().ok_or(GONE)?;
-            let (from, head) = (self.next, ledger.head_number());
-            if head.saturating_sub(from) < PAST_BLOCKS_MAX as u64 {
-                return Ok(());
-            }
-            let search = || {
-                let (ledger, filter) = (ledger.clone(), filter.clone());
-                api.work(&self.client, &api.pools.scans, move |_, deadline| {
-                    let mut found = Vec::new();
-                    for number in
-                        ledger.blocks_with_logs(from..=head, &filter.addresses, &filter.topics)?
-                    {
-                        let number = *found.push_mut(number?);
-                        if found.len() == PAST_BLOCKS_MAX || Instant::now() > deadline {
-                            return Ok((found, number));
-                        }
-                    }
-                    Ok((found, head))
-                })
-            };
-            let (found, through) = patiently(search).await?;
-            for number in found {
-                self.deliver(api, number).await?;
-            }
-            self.next = through + 1;
-        }
-    }
-
-    async fn deliver_next(&mut self, api: &Api) -> Fed {
-        let next = self.next;
-        let head = *self.heads.wait_for(|&head| head >= next).await.map_err(|_| GONE)?;
-        if head - next > SUBSCRIBER_LAG_MAX {
-            return Err("the subscriber is too slow; fetch what it missed, and subscribe again");
-        }
-        self.deliver(api, next).await
-    }
-
-    async fn deliver(&self, api: &Api, next: u64) -> Fed {
+    /// Some blocks from `first` on that may have events, and how far up to `last` there are no others.
+    async fn search(
+        &self,
+        api: &Api,
+        selection: &Arc<Selection>,
+        first: u64,
+        last: u64,
+    ) -> Fed<(Vec<u64>, u64)> {
         let ledger = api.backend.ledger().ok_or(GONE)?;
-        let fetch = || patiently(|| api.block(&self.client, &ledger, next));
-        let (mut block, mut sent) = (fetch().await?, 0);
-        while self.items(&block).nth(sent).is_some() {
+        let pool = if selection.is_narrow() { &api.pools.statements } else { &api.pools.scans };
+        let search = || {
+            let (ledger, selection) = (ledger.clone(), selection.clone());
+            api.work(&self.client, pool, move |_, deadline| {
+                let mut found = Vec::new();
+                for number in ledger.candidates(
+                    &selection,
+                    first..=last,
+                    Order::Ascending,
+                    PAST_BLOCKS_MAX,
+                )? {
+                    let number = *found.push_mut(number?);
+                    if found.len() == PAST_BLOCKS_MAX || Instant::now() > deadline {
+                        return Ok((found, number));
+                    }
+                }
+                Ok((found, last))
+            })
+        };
+        patiently(search).await
+    }
+
+    async fn deliver(&mut self, api: &Api, number: u64, mut rest: Range<usize>) -> Fed {
+        let (ledger, client) = (api.backend.ledger().ok_or(GONE)?, &self.client);
+        let fetch = || patiently(|| api.block(client, &ledger, number));
+        let mut waiting = fetch().await?.downgrade();
+        while !rest.is_empty() {
             // A feed that waits does not keep its block in memory.
-            let waiting = block.downgrade();
             let room = self.outbox.reserve().await.map_err(|_| GONE)?;
-            api.vouch(next).map_err(|_| "commits are halted, because a block is wrong")?;
-            block = match waiting.upgrade() {
+            api.vouch(number).map_err(|_| "commits are halted, because a block is wrong")?;
+            let block = match waiting.upgrade() {
                 Some(block) => Pinned::recent(block),
                 None => fetch().await?,
             };
-            let (messages, mut hold) = (self.messages(&block, sent), api.budget.hold());
+            let ((messages, after, later), mut hold) =
+                (self.messages(&block, rest.clone()), api.budget.hold());
+            waiting = block.downgrade();
             if hold.grow(messages.iter().map(|message| message.0.capacity()).sum(), Claim::Read) {
-                sent += messages.len();
-                room.send(Notice::Messages(messages, hold));
+                (self.after, rest) = (after, later);
+                if !messages.is_empty() {
+                    room.send(Notice::Messages(messages, hold));
+                }
             } else {
-                drop((messages, block, room));
+                drop((messages, room));
                 sleep(BUDGET_POLL).await;
-                block = fetch().await?;
             }
         }
         Ok(())
     }
 
-    fn items<'a>(&'a self, block: &'a Block) -> Box<dyn Iterator<Item = Item<'a>> + Send + 'a> {
-        match &self.topic {
-            Topic::Blocks => Box::new([Item::Header].into_iter()),
-            Topic::Transactions { whole: true } => {
-                Box::new((0..block.transactions.len()).map(Item::Transaction))
+    /// The next messages about the `rest` of a block's transactions, the place after them, and what is left.
+    fn messages(
+        &self,
+        block: &Block,
+        mut rest: Range<usize>,
+    ) -> (Vec<Json>, (u64, Offset), Range<usize>) {
+        let (mut batch, mut after) =
+            (Batch { id: self.id, messages: Vec::new(), bytes: 0 }, self.after);
+        rest.end = rest.end.min(block.transactions.len());
+        match &self.subject {
+            Subject::Heads => {
+                batch.add(|json| json.header(block));
+                rest = 0..0;
             }
-            Topic::Transactions { whole: false } => {
-                Box::new(block.transactions.iter().map(|tx| Item::Hash(tx.hash)))
-            }
-            Topic::Logs(filter) => match filter.blocks.bounds() {
-                Some(bounds) if bounds.contains(&block.number()) => {
-                    Box::new(logs::matching(block, filter).map(Item::Log))
+            Subject::Transactions { whole } => {
+                while !batch.is_full()
+                    && let Some(index) = rest.next()
+                {
+                    batch.add(|json| match whole {
+                        true => json.transaction(block, index),
+                        false => json.data(block.transactions[index].hash),
+                    });
                 }
-                _ => Box::new(std::iter::empty()),
-            },
+            }
+            Subject::Events(selection) => {
+                while !batch.is_full() && !rest.is_empty() {
+                    for_each_event(
+                        block,
+                        rest.start..rest.start + 1,
+                        selection.wants_ether(),
+                        |event| {
+                            let place = (block.number(), event.offset);
+                            if !batch.is_full() && place > after && selection.wants(event) {
+                                batch.add(|json| json.event(selection, &block.into(), event));
+                                after = place;
+                            }
+                        },
+                    );
+                    rest.start += usize::from(!batch.is_full());
+                }
+            }
         }
+        (batch.messages, after, rest)
+    }
+}
+
+/// One subscription's notifications.
+struct Batch {
+    id: U128,
+    messages: Vec<Json>,
+    bytes: usize,
+}
+
+impl Batch {
+    fn is_full(&self) -> bool {
+        self.bytes >= NOTICE_BYTES
     }
 
-    /// The next messages about `block`, after those `sent`.
-    fn messages(&self, block: &Block, sent: usize) -> Vec<Json> {
-        let (mut messages, mut bytes) = (Vec::new(), 0);
-        for item in self.items(block).skip(sent) {
-            let mut json = Json::with_capacity(1 << 10);
-            json.raw(r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#);
-            json.value(self.id).raw(r#","result":"#);
-            match item {
-                Item::Header => json.header(block),
-                Item::Hash(hash) => json.data(hash),
-                Item::Transaction(index) => json.transaction(block, index),
-                Item::Log((index, log_index, log)) => json.log(block, index, log_index, log),
-            };
-            bytes += json.raw("}}").len();
-            messages.push(json);
-            if bytes >= NOTICE_BYTES {
-                break;
-            }
-        }
-        messages
+    fn add(&mut self, result: impl FnOnce(&mut Json) -> &mut Json) {
+        let json = self.messages.push_mut(Json::with_capacity(1 << 10));
+        json.raw(r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#);
+        self.bytes += result(json.value(self.id).raw(r#","result":"#)).raw("}}").len();
     }
 }
 
@@ -300,12 +370,4 @@ async fn patiently<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Fe
             result => return result.map_err(|_| GONE),
         }
     }
-}
-
-/// What one notification is about.
-enum Item<'a> {
-    Header,
-    Hash(B256),
-    Transaction(usize),
-    Log((usize, usize, LogRef<'a>)),
 }

@@ -18,7 +18,11 @@ use crate::request::Request;
 use crate::room::Room;
 
 pub(super) async fn page(request: &Request<'_>, query: PageQuery) -> Result<Json> {
-    let range = logs::range(request, query.blocks).await?;
+    let range = match query.blocks.bounds().map(RangeInclusive::into_inner) {
+        // A feed may be polled before its first block has come.
+        Some((first, u64::MAX)) if first == request.current().await? + 1 => first..=first - 1,
+        _ => logs::range(request, query.blocks).await?,
+    };
     if let Some(cursor) = query.cursor {
         check_cursor(request, cursor).await?;
     }
@@ -68,8 +72,9 @@ fn write(
             (last, Offset::END)
         }
         Order::Descending => {
+            let far_block = first.min(last);
             last = cursor.map_or(last, |it| last.min(it.block));
-            (first, Offset::START)
+            (far_block, Offset::START)
         }
     };
     let is_new = |block, offset| cursor.is_none_or(|it| it.precedes(block, offset, order));

@@ -1,4 +1,4 @@
-//! `eth_subscribe`: new heads, logs and transactions, pushed over a WebSocket by a [feed](super::feed).
+//! `eth_subscribe`: new heads, logs, transfers and transactions, pushed over a WebSocket by a [feed](super::feed).
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use alloy_primitives::U128;
 use forewarn_cluster::ClientRole::Read;
+use forewarn_ledger::{Offset, Selection};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::cursors::Topic;
-use super::feed::{Feed, Notice, Pings};
+use super::feed::{Feed, Notice, Pings, Subject};
 use super::filters::{self, new_id};
 use super::seams::{Seam, Seams};
+use super::statements::check_cursor;
 use crate::api::Api;
-use crate::args::{Filter, Followed};
+use crate::args::{Filter, Followed, FollowedTransfers};
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::SUBSCRIPTIONS_MAX;
@@ -89,54 +90,71 @@ fn subscriber<'a>(request: &Request<'a>) -> Result<&'a Subscriber> {
 
 pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (subscriber, ledger) = (subscriber(request)?, request.ledger()?);
-    let topic = match &*params.at_most(2)?.required::<Cow<str>>(0)? {
-        "newHeads" => params.at_most(1).map(|_| Topic::Blocks)?,
-        "newPendingTransactions" => {
-            Topic::Transactions { whole: params.optional(1)?.unwrap_or(false) }
-        }
+    let (subject, followed) = match &*params.at_most(2)?.required::<Cow<str>>(0)? {
+        "newHeads" => (params.at_most(1).map(|_| Subject::Heads)?, Followed::default()),
+        "newPendingTransactions" => (
+            Subject::Transactions { whole: params.optional(1)?.unwrap_or(false) },
+            Followed::default(),
+        ),
         "logs" => {
-            let Followed(filter) = params.optional(1)?.unwrap_or_default();
-            filters::check_bounds(&filter)?;
-            if filter.blocks.bounds().is_none() {
-                let message = "a subscription follows new blocks; use eth_getLogs for a blockHash";
-                return Err(Error::invalid_params(message));
-            }
-            Topic::Logs(Arc::new(filter))
+            let followed: Followed = params.optional(1)?.unwrap_or_default();
+            (Subject::Events(followed.filter.selection().into()), followed)
+        }
+        "transfers" => {
+            let FollowedTransfers(selection, followed) = params.required(1)?;
+            (Subject::Events(selection.into()), followed)
         }
         _ => {
-            let known = "newHeads, logs or newPendingTransactions";
+            let known = "newHeads, logs, transfers or newPendingTransactions";
             return Err(Error::invalid_params(format_args!("unknown subscription; use {known}")));
         }
     };
-    if !matches!(topic, Topic::Blocks) {
+    let Followed { filter, cursor } = followed;
+    filters::check_bounds(&filter)?;
+    let bounds = filter.blocks.bounds().ok_or_else(|| {
+        Error::invalid_params("a subscription follows new blocks; use eth_getLogs for a blockHash")
+    })?;
+    if !matches!(subject, Subject::Heads) {
         request.client.require(&[Read], "a subscription to anything but newHeads")?;
     }
+    if let Some(cursor) = cursor {
+        Box::pin(check_cursor(request, cursor)).await?;
+    }
+    let selection =
+        if let Subject::Events(selection) = &subject { Some(&**selection) } else { None };
     let mut active = subscriber.subscriptions.active.lock();
     if active.len() >= SUBSCRIPTIONS_MAX {
         let message =
             format_args!("too many subscriptions: limit {SUBSCRIPTIONS_MAX} a connection");
         return Err(Error::limit(message));
     }
-    let room = request.api.filters.reserve(Some(request.client), &topic)?;
+    let room =
+        request.api.filters.reserve(Some(request.client), selection.map_or(0, Selection::terms))?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
-    let (heads, sleepers) = request.api.feeds.heads(ledger, &request.api.backend);
-    let join = match &topic {
-        Topic::Logs(filter) => subscriber.subscriptions.seams.join(filter, subscriber.answered),
+    let (heads, matcher) = request.api.feeds.heads(ledger, &request.api.backend);
+    // A cursor says all that there is to know of what its client has.
+    let join = match (selection, cursor) {
+        (Some(Selection::Logs { .. }), None) => {
+            subscriber.subscriptions.seams.join(&filter, subscriber.answered)
+        }
         _ => None,
     };
     // A block whose receipts this node has given is not new, though it may not be applied yet.
     let newest = ledger.head_number().max(request.api.backend.answered());
-    let next = topic.start().map_or(newest + 1, |start| start.block);
+    let named = cursor
+        .map(|it| (it.block, it.offset))
+        .max(filter.blocks.start().map(|it| (it, Offset::START)));
     let feed = Feed {
         id,
         client: request.client.clone(),
-        topic,
-        next,
+        subject,
+        after: named.unwrap_or((newest + 1, Offset::START)),
+        last_block: *bounds.end(),
         join,
         pings: subscriber.subscriptions.pings.clone(),
         heads,
-        sleepers,
+        matcher,
         outbox: subscriber.subscriptions.outbox.clone(),
         _room: room,
     };

@@ -21,6 +21,7 @@ mod logs;
 mod memory;
 mod pages;
 mod polls;
+mod resumption;
 mod server;
 mod stale;
 mod statements;

@@ -1,0 +1,117 @@
+//! A line for each block. Fetchers take the blocks in turn, and each keeps a few ahead of the writer.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use alloy_primitives::{B256, U64};
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+
+use super::{Args, RETRY_PAUSE, Source, output};
+use crate::client::{CONNECTIONS_KEPT, Client};
+use crate::progress::ProgressLine;
+
+const FETCHERS: usize = CONNECTIONS_KEPT;
+const BLOCKS_AHEAD_EACH: usize = 4;
+
+#[derive(Deserialize)]
+struct Line {
+    block: Link,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Link {
+    number: U64,
+    hash: B256,
+    parent_hash: B256,
+}
+
+pub(super) fn export(args: &Args, source: Source) -> Result<()> {
+    let (mut out, written) = args.open::<Line>(r#"{"block":"#)?;
+    let mut parent = written.map(|line| line.block);
+    let written = parent.as_ref().map(|block| block.number.to::<u64>());
+    let last = last(args, &source, written.unwrap_or(args.from))?;
+    let numbers = written.map_or(args.from, |it| it + 1)..=last.unwrap_or(u64::MAX);
+    // An export that lasts may see a forced start, or another cluster at the same address.
+    let (source, is_linked) = (Arc::new(source), args.follow || args.output.is_some());
+    let fetchers = Vec::from_iter((0..FETCHERS).map(|turn| {
+        let (source, own) = (source.clone(), numbers.clone().skip(turn).step_by(FETCHERS));
+        let (sender, lines) = mpsc::sync_channel(BLOCKS_AHEAD_EACH);
+        thread::spawn(move || {
+            own.map(|it| fetch(&source, it, is_linked)).all(|it| sender.send(it).is_ok())
+        });
+        lines
+    }));
+
+    let mut progress = ProgressLine::new();
+    for (number, fetcher) in numbers.zip(fetchers.iter().cycle()) {
+        // Every block before this one has been written, and none after it.
+        let stopped =
+            || format!("the export stops before block {number}; go on with --from {number}");
+        let (line, link) = fetcher.recv()?.with_context(stopped)?;
+        ensure!(
+            parent.zip(link.as_ref()).is_none_or(|(parent, it)| it.parent_hash == parent.hash),
+            "block {number} does not follow the last one exported: this is another cluster, or a \
+             forced start or a restore gave blocks up"
+        );
+        parent = link;
+        output::write(&mut out, &line).with_context(stopped)?;
+        if let Some(last) = last {
+            progress.show(&format!(
+                "exporting: block {} of {}",
+                HumanCount(number),
+                HumanCount(last)
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The last block of an export that goes on from `first`, unless it follows the chain.
+pub(super) fn last(args: &Args, source: &Source, first: u64) -> Result<Option<u64>> {
+    let head = newest(&source.client, args.to)?;
+    let last = args.to.unwrap_or(head);
+    ensure!(
+        first.max(last) <= head + u64::from(args.follow),
+        "block {} does not exist yet: the newest is {head}",
+        first.max(last)
+    );
+    ensure!(args.follow || first <= last, "--from is after --to");
+    Ok((!args.follow).then_some(last))
+}
+
+/// A node that is behind may not say which block is the newest, but can export those that it has.
+fn newest(client: &Client, wanted: Option<u64>) -> Result<u64> {
+    #[derive(Deserialize)]
+    struct Header {
+        number: U64,
+    }
+    if let Some(wanted) = wanted {
+        let own = client.call::<U64>("eth_blockNumber", json!([]))?.to();
+        if wanted <= own {
+            return Ok(own);
+        }
+    }
+    let header = client.call::<Header>("eth_getBlockByNumber", json!(["pending", false]));
+    let context =
+        "cannot tell which block is the newest; ask another node, or give an earlier --to";
+    Ok(header.context(context)?.number.to())
+}
+
+fn fetch(source: &Source, number: u64, is_linked: bool) -> Result<(String, Option<Link>)> {
+    let get = |method, params| loop {
+        // A node waits a second for a block just past its head, and answers as soon as it has it.
+        match source.call::<Option<Box<RawValue>>>(method, &params) {
+            Ok(None) if source.is_patient => thread::sleep(RETRY_PAUSE / 10),
+            found => return found?.context("the node does not have that block"),
+        }
+    };
+    let block = get("eth_getBlockByNumber", json!([U64::from(number), true]))?;
+    let receipts = get("eth_getBlockReceipts", json!([U64::from(number)]))?;
+    let link = is_linked.then(|| serde_json::from_str(block.get())).transpose()?;
+    Ok((format!("{{\"block\":{block},\"receipts\":{receipts}}}\n"), link))
+}
