@@ -276,6 +276,9 @@ impl<'a> Run<'a> {
         for span in self.phases.iter_mut().chain(&mut self.series) {
             span.heard = self.customers.subscribers.as_ref().map(|it| it.heard(span.time.clone()));
         }
+        for Span { name, heard, .. } in &self.phases {
+            heard.iter().for_each(|heard| println!("  subscribers, {name}: {heard}"));
+        }
         let handovers = |at| last.moved(&first, at, "forewarn_unfit_handovers_total", "\"work\"");
         let fitter_handovers = last.answering().map(handovers).sum::<f64>().max(0.0);
         let within = self.phases.iter().filter(|phase| phase.main.p99_ms <= P99_LIMIT_MS);

@@ -21,7 +21,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 const BUSY_SHARE_MAX: f64 = 0.7;
 /// So that reads go on when payments alone fill the threads, or the machine is slow.
 const LEVEL_MIN: f64 = 4_000.0;
-/// A client may start this much of its reads at once.
+/// A client may start this much of its reads at once. Others queue behind those.
 const BURST: Duration = Duration::from_millis(20);
 /// No read waits longer. A client's memory bounds how many wait at once.
 const WAIT_MAX: Duration = Duration::from_secs(2);

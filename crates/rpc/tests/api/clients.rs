@@ -299,3 +299,55 @@ async fn a_recovering_node_serves_its_monitor_and_sends_a_key_that_it_lacks_else
     assert_eq!(metrics(&format!("/{key}")).await, 200);
     assert_eq!([metrics("").await, metrics("/fwk_new").await], [401, 503]);
 }
+
+#[tokio::test]
+async fn a_storm_with_no_quota_is_slowed_and_never_refused_while_another_client_pays_and_reads() {
+    let (cluster, mut wallet) = (closed(1).await, Wallet::new(0));
+    let [storm, bank] = ["storm", "bank"].map(|name| add(&cluster, name, &ClientRole::ALL, [0, 0]));
+    let (node, reads) = (&cluster.nodes[0], Value::from(vec![chain_id(); 1_000]));
+    let storm = futures::future::join_all((0..8).map(async |_| {
+        loop {
+            assert_eq!(admitted(&reply(post(node, &storm, &reads)).await), 1_000);
+        }
+    }));
+    let is_slowed = async || {
+        let metrics = node.get(&format!("/{bank}/metrics")).await.text().await.unwrap();
+        !metrics.contains("forewarn_rpc_read_level 0\n")
+    };
+    let beside = async {
+        loop {
+            let (was_slowed, query) = (is_slowed().await, json!([{"order": "desc", "limit": 1}]));
+            let paid = reply(post(node, &bank, &payments(&mut wallet, 1))).await;
+            let page = ask(node, &bank, "forewarn_getLogs", query).await;
+            assert_eq!(page["result"]["logs"][0].get("transactionHash"), Some(&paid[0]["result"]));
+            if was_slowed {
+                break;
+            }
+        }
+    };
+    assert!(!is_slowed().await);
+    tokio::select! {
+        _ = storm => unreachable!(),
+        ended = timeout(PATIENT, beside) => ended.unwrap(),
+    }
+    eventually(async || !is_slowed().await).await;
+}
+
+#[tokio::test]
+async fn statements_and_their_feed_need_the_role_read_and_count_as_reads() {
+    let cluster = closed(1).await;
+    let (node, payer) = (&cluster.nodes[0], add(&cluster, "payer", &[Pay], [0, 0]));
+    let calls = json!([
+        call(0, "forewarn_getTransfers", json!([{"account": REGISTER}])),
+        call(1, "forewarn_getLogs", json!([{}])),
+        call(2, "eth_getTransactionBySenderAndNonce", json!([REGISTER, "0x0"])),
+        call(3, "forewarn_getBlockByTime", json!([0])),
+    ]);
+    for refused in reply(post(node, &payer, &calls)).await.as_array().unwrap() {
+        assert_error(&refused["error"], 4100, "needs the role read");
+    }
+    let feed = json!(["transfers", {"account": REGISTER}]);
+    assert_error(&socket(node, &payer).await.ask("eth_subscribe", feed).await, 4100, "role read");
+    let reader = add(&cluster, "reader", &[Read], [0, 1]);
+    assert_eq!(admitted(&reply(post(node, &reader, &calls)).await), 1);
+}

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use alloy_primitives::{U256, hex};
-use forewarn_ledger::testing::Wallet;
+use forewarn_ledger::testing::{REGISTER, Wallet};
 use forewarn_rpc::Limits;
 use futures::SinkExt;
 use futures::future::join_all;
@@ -220,4 +220,35 @@ async fn a_subscription_goes_on_from_a_query_of_its_logs_if_nothing_was_read_bet
     assert_eq!(heard_after_a_query(false, own).await, ["0x1", "0x2"]);
     assert_eq!(heard_after_a_query(false, |_| json!([])).await, ["0x2"]);
     assert_eq!(heard_after_a_query(true, own).await, ["0x2"]);
+}
+
+#[tokio::test]
+async fn each_of_16_000_subscriptions_hears_its_own_log_of_full_blocks() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let topic = |slot: u64| alloy_primitives::B256::left_padding_from(&slot.to_be_bytes());
+    let mut sockets = Vec::new();
+    for first in 0..125 {
+        let filter =
+            |at: u64| json!({"address": REGISTER, "topics": [null, topic(first + 125 * at)]});
+        let calls =
+            (0..128).map(|at| call(at as usize, "eth_subscribe", json!(["logs", filter(at)])));
+        let mut client = Client::connect(&cluster.nodes[0]).await;
+        client.0.send(Value::from_iter(calls).to_string().into()).await.unwrap();
+        sockets.push((client.next().await, client));
+        // A node with no block for 10 s ends its feeds.
+        cluster.commit([]);
+    }
+    for block in 0..160 {
+        cluster.commit((0..100).map(|at| wallet.register(100 * block + at, 1)));
+        tokio::task::yield_now().await;
+    }
+    for (first, (ids, mut client)) in (0..).zip(sockets) {
+        let mut owed =
+            HashMap::<_, _>::from_iter((0..128).map(|at| (&ids[at as usize]["result"], at)));
+        while !owed.is_empty() {
+            let heard = client.next().await["params"].take();
+            let at = owed.remove(&heard["subscription"]).unwrap();
+            assert_eq!(heard["result"]["topics"][1], json!(topic(first + 125 * at)));
+        }
+    }
 }

@@ -1,0 +1,35 @@
+# Feeds that resume
+
+**Problem.** One rolling restart cost merchants 13% of 20 s of their WebSocket events. Filters and the joining of a query to a subscription both guess from a socket what a client has read, and each has open cases.
+
+## Who keeps the cursor
+
+| Option | |
+|---|---|
+| Named consumers in the cluster's state, with acknowledgements | An entry in the log for each acknowledgement, and still a repeat if the client fails between its own commit and that |
+| Hand subscriptions to another node, as filters are handed over | More guessing, and nothing for a crash |
+| **The client names its last event** | No state on a node. It is exact if the client stores it with the event's effect |
+
+A subscription with a cursor takes no part in the joining. Polling needed only `endCursor`, since `nextCursor` must be null at the end.
+
+For `export`, a cursor file beside standard output would repeat lines after a kill between the two writes. So the output's own last line is the cursor.
+
+## Matching
+
+Subscriptions used to sleep under one term. A sleeper that woke looked through its whole block three times, and through every later block until it had caught up. So a thread that fell behind had more to do, and stayed behind.
+
+Now a subscription stays filed, under a hash of all the fields that it fixes, and is handed the transactions that match. Filing under one term was rejected, since a thousand filters with one event and different contracts would be scanned for each log.
+A subscription keeps 32 such leads. Past that its last becomes a range for the index, which is also how its past is found.
+
+16,000 subscriptions on 125 sockets, and 160 blocks of 100 logs, one for each, committed back to back. Three alternate runs, on a machine five times oversubscribed:
+
+| The feeds' thread | Before | Now |
+|---|---|---|
+| µs of CPU for an event | 136, 166, 122 | 11, 13, 12 |
+
+So 20,000 events a second take a quarter of that thread. On a cluster at 1,500 `checkout`s a second, 16,000 wallets on one node heard every transfer once, at 11 µs each. `bench --subscribers` times the full rate.
+
+## Export
+
+Four fetchers took 32 blocks each, so near the head one did all the work. Now eight take blocks in turn, and each simply asks for its next: a node holds that call until the block comes.
+On that machine, with blocks of 14 payments, a payment cost the node 37 µs on two threads and the command 56 on eight. As logs it cost 13 and 9, in turn. It was not timed against a chain at full load.
