@@ -236,7 +236,16 @@ pub(crate) fn review(visit: &Visit, archive: &Archive, holding: &Holding) -> Res
 }
 
 pub(crate) fn check(visit: &Visit, archive: &Archive, id: CheckpointId) -> Result<()> {
-    let Checkpoint { stored, logged, .. } = Checkpoint::read(archive, id, visit.pace, |_, _| ())?;
+    let Checkpoint { stored, logged, tail, .. } =
+        Checkpoint::read(archive, id, visit.pace, |_, _| ())?;
+    for piece in tail {
+        (visit.pace)(archive.read(&piece.name())?.len() as u64)?;
+        // What this node has dropped is in a period by now.
+        let own = tail::cut(visit.source, piece.after, piece.last_index, piece.step).next();
+        if own.is_some_and(|it| it.is_ok_and(|it| it.0 != piece)) {
+            return Err(Error::WrongState(id.block));
+        }
+    }
     if !stored.cluster.is_empty() {
         ClusterState::from_bytes(&stored.cluster)?;
     }

@@ -87,3 +87,16 @@ fn none_counts_unless_two_nodes_agree_and_those_that_fail_do_not_pile_up() {
     assert!(kept(&world).newest == first && stored(&store) <= 2);
     assert!(world.alarms().contains(&Code::ArchiveBehind));
 }
+
+#[test]
+fn none_counts_with_its_tail_missing() {
+    let (mut world, store) = start();
+    (world.ready_periods, world.unchecked) = (30, 1);
+    world.run_until(|it| kept(it).offer.is_some());
+    let (offer, count) = (kept(&world).offer.unwrap().0, store.shelf().objects.len());
+    store.shelf().objects.retain(|name, _| !name.ends_with(".tail"));
+    assert!(store.shelf().objects.len() < count);
+    world.unchecked = 0;
+    world.run_until(|it| kept(it).newest.is_some());
+    assert_ne!(kept(&world).newest, Some(offer));
+}
