@@ -119,9 +119,9 @@ impl Api {
             let deadline = Instant::now() + WORK_TIMEOUT;
             let lanes = lanes[usize::from(Leave::current() != Leave::None)].clone();
             let mut room = Room::new(budget.hold(), lanes, deadline);
-            Ok((job(&mut room, deadline), room.finish()))
+            Ok((job(&mut room, deadline)?, room.finish()))
         };
-        pool.run(client.id, work).await?.0
+        Ok(pool.run(client.id, work).await?.0)
     }
 }
 
