@@ -297,8 +297,13 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
         }
     };
     // A seal has the digests of its period's other objects.
-    let are_made_again = |seals: &BTreeMap<PathBuf, Vec<u8>>| {
-        periods().keys().for_each(|path| drop(fs::remove_file(path)));
+    let are_made_again = |cluster: &mut Cluster, program, seals: &BTreeMap<PathBuf, Vec<u8>>| {
+        // A running node may have just read a seal, and would only write that back.
+        cluster.devnet.stop();
+        periods().keys().for_each(|path| fs::remove_file(path).unwrap());
+        let spares = contents(&archive).into_iter().filter(|(_, it)| it.starts_with(b"FWSEAL"));
+        spares.for_each(|(path, _)| fs::remove_file(path).unwrap());
+        cluster.start(NODES.map(|id| (id, program)));
         let is_back = |(path, bytes)| fs::read(path).ok().as_ref() == Some(bytes);
         eventually("the archive is mended", || seals.iter().all(is_back).then_some(()));
     };
@@ -314,9 +319,7 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
     await_periods(&cluster, 1);
     let early = seals(1);
     assert_eq!((early.len(), seals(2).len()), (1, 0));
-    cluster.devnet.stop();
-    cluster.start(NODES.map(|id| (id, Old)));
-    are_made_again(&early);
+    are_made_again(&mut cluster, Old, &early);
 
     cluster.devnet.stop();
     cluster.start(NODES.map(|id| (id, New)));
@@ -324,7 +327,7 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
     fill_a_period(&mut cluster);
     await_periods(&cluster, 2);
     assert_eq!(seals(2).len(), 1);
-    are_made_again(&seals(2).into_iter().chain(early).collect());
+    are_made_again(&mut cluster, New, &seals(2).into_iter().chain(early).collect());
 }
 
 #[test]
