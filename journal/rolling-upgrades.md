@@ -54,3 +54,21 @@ A node that is given the old program by hand at that moment can still be strande
 
 These were found by reading. **Not built:** a second process that takes the public socket during the restart, and relays to a peer. It would spare clients that use no balancer their wait.
 But it must carry each client's address and the times of arrival on which repeats are judged, and it would hide resets from the delivery of polls.
+
+## Runs on one machine
+
+Nine nodes went up, back, up and were finalized under `mix`. These were debug builds on a machine with a load average of 100 to 460, so the times bound nothing, and no change was timed by itself.
+
+| Clients | A second | Payments | Refused | Wrong | Longest pause | Slowest payment |
+|---|---|---|---|---|---|---|
+| Through HAProxy | 1,000 | 170,898 | 1,098 as `txpool is full`, and 15 timed out | 0 | 0.74 s | |
+| Through HAProxy | 500 | 95,016 | 0 | 0 | 0.67 s | 1.7 s |
+| To every node directly | 500 | 92,920 | 0 | 0 | 1.0 s | 4.7 s |
+
+In the first, the generator itself was up to 0.6 s late, and no refusal came at a change of leader. So starvation is the likely cause, but a node that returns cold and gets its whole share at once has not been ruled out.
+HAProxy's `slowstart` would be the first thing to try for that.
+
+## What the tests caught
+
+- The upgrade from 0.4.0, run on real programs, showed that the new `restart` failed on 0.4.0's reply with a JSON error. It now says to stop every node.
+- Two mistakes were planted. A message that was sent too soon failed its test. A seal that took the present version **passed**, because the archive's spare copy was written back. The test now removes that too, and fails.

@@ -10,4 +10,4 @@ So such a folder passed for a sound old disk, and a majority of them could have 
 
 **Fix.** All four ask whether the log has an entry of a later term than the founding's.
 
-**Test.** `unused_disks_with_an_order_do_not_pass_for_sound_once_they_have_copied_a_log`.
+**Test.** `unused_disks_with_an_order_do_not_pass_for_sound_once_they_have_copied_a_log`. Without the fix, the three unused disks elect a leader.
