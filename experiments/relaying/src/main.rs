@@ -169,7 +169,7 @@ fn cpu_us() -> f64 {
 }
 
 fn start(id: NodeId, flags: &Flags, keys: &Path) -> Arc<Node> {
-    let address = |id: NodeId| format!("127.0.0.{}:{}", id + 1, flags.port + u16::from(id));
+    let address = |id: NodeId| format!("127.0.0.{}:{}", id + 1, flags.port + id);
     let members = Members((0..flags.members).map(|id| Member::new(id, address(id))).collect());
     let credentials = Authority::load(keys).unwrap().issue(id).unwrap();
     let options =

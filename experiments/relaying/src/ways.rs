@@ -77,7 +77,9 @@ impl Transport {
             self.sends.extend(self.followers.iter().map(|to| (*to, frame.clone())));
         } else {
             let pieces = message.chunks(message.len() / needed);
-            let frame = |(piece, place): (&[u8], u8)| (place + 1, shard(number, place, piece));
+            let frame = |(piece, place): (&[u8], u8)| {
+                (NodeId::from(place) + 1, shard(number, place, piece))
+            };
             self.sends.extend(pieces.clone().zip(0..).map(frame));
             if spare > 0 {
                 self.encoder.reset(needed, spare, message.len() / needed).unwrap();
