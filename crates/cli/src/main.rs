@@ -6,14 +6,12 @@ mod devnet;
 mod export;
 mod local_paths;
 mod logging;
-mod memory;
 mod node;
 mod operate;
 mod pay;
 mod process;
 mod progress;
 mod setup;
-mod spares;
 mod threads;
 
 use clap::Parser;
@@ -22,7 +20,7 @@ use crate::operate::{backup, clients, halt, init, members, orders, restart, resu
 use crate::process::say;
 
 #[global_allocator]
-static ALLOCATOR: memory::Allocator = memory::Allocator;
+static ALLOCATOR: forewarn_heap::Allocator = forewarn_heap::Allocator;
 
 /// A replicated EVM ledger for payment networks whose state is far larger than memory.
 #[derive(Parser)]

@@ -22,7 +22,7 @@ use rustix::process::{Uid, geteuid};
 
 use crate::logging::start_queued_logging;
 use crate::process::{installed_program, print, replace};
-use crate::{memory, threads};
+use crate::threads;
 
 const SHORTAGE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -92,7 +92,8 @@ fn run_once(dir: &Path, start: Start, signals: StopSignals, retry: Command) -> R
     let config = NodeFolder::new(dir).load_config()?;
     start_queued_logging(&config.logging).context("cannot start logging")?;
     threads::retry_after_panic(retry);
-    memory::watch(config.cache.as_u64())?;
+    forewarn_rpc::tidy_pools_with(forewarn_heap::tidy);
+    forewarn_heap::watch(config.cache.as_u64())?;
     refuse_root_in_a_users_folder(dir, geteuid())?;
     forewarn_node::run(dir, start, signals)
 }

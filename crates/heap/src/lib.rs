@@ -1,4 +1,4 @@
-//! Decides when freed memory goes back to the system.
+//! The program's allocator. It decides when freed memory goes back to the system.
 //!
 //! Left alone, mimalloc returns all of it every second, on whichever thread notices, and a busy node
 //! faults most of it in again. So a thread here does that. While there is room, it waits the longer
@@ -12,6 +12,8 @@
 //! each of a hundred threads would own one for each of eleven sizes. A busy thread gives up its empty
 //! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
+mod spares;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};
@@ -19,7 +21,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use crate::spares::{self, Spares};
+use crate::spares::Spares;
 
 /// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
 const EAGER_ABOVE_BYTES: u64 = 896 << 20;
@@ -68,7 +70,8 @@ fn tidy_if_due() {
     }
 }
 
-fn tidy() {
+/// Gives up the calling thread's spare objects and empty pages.
+pub fn tidy() {
     spares::give_up();
     mi_collect(false);
 }
@@ -102,7 +105,6 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 pub fn watch(cache_bytes: u64) -> io::Result<()> {
-    forewarn_rpc::tidy_pools_with(tidy);
     let watch = move || {
         loop {
             mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
