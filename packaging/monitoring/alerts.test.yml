@@ -20,6 +20,7 @@ tests:
       - {series: 'forewarn_disk_size_bytes{job="forewarn", instance="b"}', values: 1000x300}
       - {series: 'forewarn_disk_free_bytes{job="forewarn", instance="b"}', values: 400x300}
       - {series: 'forewarn_transactions_applied_total{job="forewarn", instance="b"}', values: 0+300000x300}
+      - {series: 'forewarn_transactions_reverted_total{job="forewarn", instance="b"}', values: 0+30000x300}
       - {series: 'forewarn_refusals_total{job="forewarn", instance="b", reason="overloaded"}', values: 0+30x300}
       - {series: 'forewarn_refusals_total{job="forewarn", instance="b", reason="invalid"}', values: 0+90000x300}
       - {series: 'forewarn_receipt_seconds_bucket{job="forewarn", instance="b", le="0.1"}', values: 0+999x300}
@@ -115,6 +116,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="ForewarnPaymentsRefused"}', value: 1}
           - {labels: '{alertname="ForewarnReceiptsSlow", instance="b"}', value: 1}
+
+  - name: a paused token, beside a quiet cluster whose few payments revert
+    interval: 15s
+    input_series:
+      - {series: 'forewarn_transactions_applied_total{job="forewarn", instance="a"}', values: 0+1000x60}
+      - {series: 'forewarn_transactions_reverted_total{job="forewarn", instance="a"}', values: 0+900x60}
+      - {series: 'forewarn_transactions_applied_total{job="forewarn-test", instance="c"}', values: 0+2x60}
+      - {series: 'forewarn_transactions_reverted_total{job="forewarn-test", instance="c"}', values: 0+2x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="ForewarnPaymentsReverted"}', value: 1}
 
   - name: one disk is nearly full, and one is filling
     interval: 15s

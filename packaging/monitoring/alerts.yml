@@ -48,6 +48,15 @@ groups:
         annotations:
           summary: Over 1% of payments are refused for load, or for want of a leader.
 
+      - alert: ForewarnPaymentsReverted
+        expr: >-
+          max by (job) (rate(forewarn_transactions_reverted_total[2m])) > 1
+          > 0.5 * max by (job) (rate(forewarn_transactions_applied_total[2m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Over half of the payments revert, and over one a second. A contract may be paused.
+
       - alert: ForewarnDiskNearlyFull
         expr: >-
           forewarn_disk_free_bytes < 0.1 * forewarn_disk_size_bytes

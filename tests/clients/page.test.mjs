@@ -44,6 +44,16 @@ test("shows who leads, every node, and the traffic", async () => {
   assert.deepEqual(errors, []);
 });
 
+test("is not green while every payment reverts", async () => {
+  const [{ errors, shows, waitFor }, client] = [await open(balancer), connect(balancer)];
+  await until("a warning", async () => {
+    await client.sendTransaction({ data: "0x5f5ffd", gas: 100_000n });
+    return (await shows("#summary.warn", /Most payments are reverting/)) && shows("#payments .note", /^[1-9]/);
+  });
+  await waitFor("#summary", /nodes serving(?!.*reverting)/);
+  assert.deepEqual(errors, []);
+});
+
 test("shows a node that stops answering, its own too, and their return", async () => {
   const [own, other] = followers;
   const { errors, waitFor } = await open(own.rpc);

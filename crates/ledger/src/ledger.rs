@@ -89,6 +89,7 @@ pub(crate) struct Shared {
     heads: watch::Sender<u64>,
     head_gauge: Gauge,
     transactions_applied: Counter,
+    transactions_reverted: Counter,
 }
 
 impl Ledger {
@@ -173,6 +174,7 @@ impl Ledger {
             heads: watch::Sender::new(position.block),
             head_gauge: metrics::gauge!("forewarn_head"),
             transactions_applied: metrics::counter!("forewarn_transactions_applied_total"),
+            transactions_reverted: metrics::counter!("forewarn_transactions_reverted_total"),
         };
         let ledger = Self(Arc::new(shared));
         ledger.judge_log();
@@ -238,6 +240,8 @@ impl Ledger {
 
         shared.head_gauge.set(block.number() as f64);
         shared.transactions_applied.increment(block.transactions.len() as u64);
+        let reverted = block.transactions.iter().filter(|it| !it.outcome.success);
+        shared.transactions_reverted.increment(reverted.count() as u64);
         Ok(Some(block))
     }
 

@@ -171,25 +171,27 @@ function show(reports) {
   const named = leader?.nodes.map(({ id }) => id) ?? [...members, nodes[0].leader];
   members = [...new Set([...named, nodes[0].id])].filter(Number.isInteger).sort((a, b) => a - b);
 
+  const front = leader ?? nodes[0];
+  const payments = rate(front, "forewarn_transactions_applied_total");
+  const reverted = rate(front, "forewarn_transactions_reverted_total");
+  const reverting = reverted > payments / 2 ? " · Most payments are reverting" : "";
   const serving = nodes.filter((it) => it.role !== "recovering" && !it.alarms.some(isGrave)).length;
   const alarms = nodes.flatMap((node) => node.alarms);
   const codes = [...new Set(alarms.map(({ code }) => code))].join(", ");
-  const count = `${serving} of ${members.length} nodes serving${codes && ` · Alarms: ${codes}`}`;
+  const count = `${serving} of ${members.length} nodes serving${codes && ` · Alarms: ${codes}`}${reverting}`;
   if (!leader) showSummary("bad", `No leader · ${count}`);
   else {
-    const look = alarms.some(isGrave) ? "bad" : codes || serving < members.length ? "warn" : "good";
+    const look = alarms.some(isGrave) ? "bad" : codes || reverting || serving < members.length ? "warn" : "good";
     showSummary(look, `Node ${leader.id} leads in term ${leader.term} · ${count}`);
   }
   document.getElementById("via").textContent = `via node ${nodes[0].id} ·`;
 
-  const front = leader ?? nodes[0];
-  const payments = rate(front, "forewarn_transactions_applied_total");
   const latency = receiptMs(nodes, 0.99);
   const refused = sum(nodes.map((node) => rate(node, "forewarn_refusals_total")));
   // Where programs give the keys, a hint has only witnesses, so keys alone would show nothing.
   const late = rate(leader, "forewarn_hints_late_total") / rate(leader, "forewarn_jobs_total");
   const { wasted } = hints(leader, members);
-  showTile("payments", format(payments), `${format(refused)} refused a second`);
+  showTile("payments", format(payments), `${format(reverted)} reverted, ${format(refused)} refused`);
   showTile("latency", ms(latency), `median ${ms(receiptMs(nodes, 0.5))}`);
   showTile("head", format(front.head), `${format(growth(front, ({ head }) => head))} blocks a second`);
   const cached = format(total(leader, "forewarn_cache_bytes") / 2 ** 20, " MiB");
