@@ -311,6 +311,7 @@ fn output(result: ExecutionResult) -> Result<Bytes> {
             }
             HaltReason::InvalidJump => "invalid jump destination".into(),
             HaltReason::CreateContractSizeLimit => "max code size exceeded".into(),
+            HaltReason::CreateInitCodeSizeLimit => "max initcode size exceeded".into(),
             other => other.to_string(),
         })),
     }

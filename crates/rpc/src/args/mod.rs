@@ -174,6 +174,17 @@ impl Arg<'_> for Count {
     }
 }
 
+/// EIP-7966's, in milliseconds. The EIP says an integer, and its older drafts and some clients say hex. One that is
+/// invalid must give way to the node's own, so it reads as 0.
+pub(crate) struct Timeout(pub u64);
+
+impl Arg<'_> for Timeout {
+    fn read(json: &str) -> Read<Self> {
+        let float = || json.parse().ok().filter(|ms: &f64| ms.fract() == 0.0).unwrap_or(0.0) as u64;
+        Ok(Self(Count::read(json).map_or_else(|_| float(), |Count(ms)| ms)))
+    }
+}
+
 /// A storage key: hex, with or without its prefix and its leading zeros.
 pub(crate) struct Slot(pub B256);
 

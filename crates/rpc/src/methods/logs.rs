@@ -55,7 +55,10 @@ pub(super) async fn whole(request: &Request<'_>, filter: Arc<Filter>) -> Result<
     let (from, to) = range(request, filter.blocks).await?.into_inner();
     let Page { logs, cut, .. } = page(request, filter, from..=to, None).await?;
     let Some((limit, through)) = cut else { return Ok((request.admit(logs)?, to)) };
-    let message = format_args!("{limit}. Try with this block range [{from:#x}, {through:#x}].");
+    // Indexers each look for one of these sentences.
+    let message = format_args!(
+        "{limit}. Response size is larger than the limit. Try with this block range [{from:#x}, {through:#x}]."
+    );
     Err(Error::limit(message).with_data(json!({"from": U64::from(from), "to": U64::from(through)})))
 }
 

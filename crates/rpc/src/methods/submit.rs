@@ -15,7 +15,7 @@ use metrics::{Counter, Histogram, counter, histogram};
 use tokio::time::{self, sleep};
 
 use crate::SubmitError;
-use crate::args::Count;
+use crate::args::Timeout;
 use crate::budget::Claim;
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -89,8 +89,7 @@ async fn is_applied(request: &Request<'_>, raw: &[u8]) -> Result<bool> {
 
 pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let raw = raw_transaction(params.at_most(2)?)?;
-    // The EIP says an integer, its older drafts and some clients say hex.
-    let timeout = match params.optional(1)?.map_or(0, |Count(ms)| ms) {
+    let timeout = match params.optional(1)?.map_or(0, |Timeout(ms)| ms) {
         0 => SUBMIT_TIMEOUT,
         ms => Duration::from_millis(ms).min(SUBMIT_TIMEOUT_MAX),
     };

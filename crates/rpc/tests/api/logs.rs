@@ -74,6 +74,8 @@ async fn following_the_suggested_ranges_reads_every_log_once() {
         if let Err(error) = node.try_ask("eth_getLogs", range(from, to)).await {
             to = from_value::<U64>(error["data"]["to"].clone()).unwrap().to();
             assert_error(&error, -32005, &format!("[{from:#x}, {to:#x}]"));
+            // FireFly shortens its pages only at these words.
+            assert_error(&error, -32005, "Response size is larger than the limit");
             assert!((from..head).contains(&to));
         }
         seen.extend(values(&node.ask("eth_getLogs", range(from, to)).await));

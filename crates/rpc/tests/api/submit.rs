@@ -28,14 +28,16 @@ async fn the_sync_call_takes_a_timeout_in_any_form_that_clients_send() {
         (vec![Value::Null], 10_000),
         (vec![json!(0)], 10_000),
         (vec![json!(u64::MAX)], 60_000),
+        (vec![json!(2000.0)], 2000),
+        (vec![json!(1e30)], 60_000),
+        (vec![json!(-1)], 10_000),
+        (vec![json!(1.5)], 10_000),
+        (vec![json!("soon")], 10_000),
     ] {
         let raw = wallet.register(1, 1);
         let receipt = node.ask(SYNC, json!([vec![json!(hex(&raw))], timeout].concat())).await;
         assert_eq!(cluster.script().last_timeout, Some(Duration::from_millis(expected_ms)));
         assert_eq!(receipt, node.ask("eth_getTransactionReceipt", json!([keccak256(raw)])).await);
-    }
-    for timeout in [json!(-1), json!("soon"), json!(1.5)] {
-        assert_error(&node.error(SYNC, json!(["0x00", timeout])).await, -32602, "argument 1");
     }
 }
 

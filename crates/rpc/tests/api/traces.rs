@@ -185,3 +185,25 @@ async fn a_self_destruct_names_its_contract_and_its_heir_even_if_they_are_one() 
         }
     }
 }
+
+#[tokio::test]
+async fn a_call_and_its_trace_name_a_halt_in_geths_words() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    for (code, words) in [
+        (SPIN, "out of gas"),
+        ("0x630100000051", "out of gas"),
+        ("0xfe", "invalid opcode: INVALID"),
+        ("0x0c", "invalid opcode"),
+        ("0x50", "stack underflow"),
+        ("0x5b5f5f56", "stack limit reached"),
+        ("0x5f56", "invalid jump destination"),
+        ("0x60015f5f3e", "return data out of bounds"),
+        ("0x620100005f5ff0", "max initcode size exceeded"),
+    ] {
+        let call =
+            json!([{"to": PROBE, "gas": "0x927c0"}, "latest", {PROBE.to_string(): {"code": code}}]);
+        let traced = trace(node, code, json!({"tracer": "callTracer"})).await.unwrap();
+        assert_eq!([&node.error("eth_call", call).await["message"], &traced["error"]], [words; 2]);
+    }
+}

@@ -33,6 +33,7 @@ impl Sandbox<'_> {
         tracer.set_transaction_caller(tx.caller);
         let mut top = tracer.geth_builder().geth_call_traces(options, ran.result.tx_gas_used());
         drop(tracer);
+        reword(&mut top);
         // The library drops the logs of every frame that fails, but for the top one.
         if !ran.result.is_success() {
             top.logs.clear();
@@ -58,6 +59,16 @@ impl Sandbox<'_> {
         write(&mut text, FourByteFrame::from(tracer));
         Ok((text, ran))
     }
+}
+
+/// Puts geth's words where the library has its own.
+fn reword(frame: &mut CallFrame) {
+    match frame.error.as_deref() {
+        Some("Out of stack") => frame.error = Some("stack limit reached".into()),
+        Some("out of gas: out of memory") => frame.error = Some("out of gas".into()),
+        _ => {}
+    }
+    frame.calls.iter_mut().for_each(reword);
 }
 
 /// Gives each log its index in the block, as its receipt does. Reverted ones are gone already.

@@ -1,0 +1,11 @@
+# P13: tools did not know the words of some errors
+Status: partly fixed
+
+FireFly's connector shortens a log query only at `Response size is larger than…limit`, so it never got past 20,000 events. The sync call refused a timeout such as Python's `2000.0`, which EIP-7966 forbids.
+
+**Fix.** The limit's error has that sentence too, between the two that Subsquid looks for. A whole float is honoured, and any other invalid timeout gives the default.
+The tracing library's words proved to be geth's already, but for a full stack and for memory that the gas cannot pay for. A call had revm's for too much init code.
+
+**Tests.** `following_the_suggested_ranges_reads_every_log_once`, `the_sync_call_takes_a_timeout_in_any_form_that_clients_send` and `a_call_and_its_trace_name_a_halt_in_geths_words`.
+
+**Left.** geth adds the opcode or the stack's depth after its words, and has its own for each precompile's failure. web3j reads a filter's whole past in one call, and by its source ends at any error.
