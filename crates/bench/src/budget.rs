@@ -14,6 +14,10 @@ const TAKING: [&str; 3] = ["unchecked", "checking", "outbox"];
 const LEADING: [&str; 7] =
     ["unhinted", "queued", "preparing", "ready", "open", "sealing", "replicating"];
 const ANSWERING: [&str; 2] = ["delivering", "waking"];
+/// The parts of `replicating` before the pass is proposed, and the pieces of a share that can end last.
+const WAITING: [&str; 6] = ["sending", "decoding", "queued", "running", "voting", "earlier"];
+const PIECES: [&str; 5] = ["hinted", "unhinted", "costly", "roots", "stand-in"];
+const LAST: &str = "forewarn_audit_last_microseconds_total";
 /// Cheaper kinds of thread are printed as one.
 const CPU_SHOWN_US_MIN: f64 = 0.5;
 
@@ -26,6 +30,13 @@ pub(crate) struct Budget {
     /// These overlap the stages.
     hinting_ms: f64,
     committing_ms: f64,
+    /// They add up to `replicating`.
+    checks_ms: Vec<(&'static str, f64)>,
+    /// The part of the wait for checks in which each piece came last, and each node by its id.
+    last_piece_shares: Vec<(&'static str, f64)>,
+    last_node_shares: BTreeMap<String, f64>,
+    /// Checks without a hint's values, for each transaction. Stand-ins' are among them.
+    unhinted_checks: f64,
     /// p50 and p99, by place among the endpoints that took payments.
     followers_ms: Vec<(f64, f64)>,
     hints_late_share: f64,
@@ -69,7 +80,30 @@ impl Budget {
             }
             threads
         };
+        let waited_ms = |stage| {
+            all("forewarn_audit_wait_microseconds_total", &format!("\"{stage}\""))
+                / 1e3
+                / transactions
+        };
+        let mut checks_ms = Vec::from(WAITING.map(|stage| (stage, waited_ms(stage))));
+        let voted_ms = checks_ms.iter().map(|(_, ms)| ms).sum::<f64>();
+        checks_ms.push(("passing", mean_ms("replicating") - voted_ms));
+        let (mut last_node_shares, waited_us) = (BTreeMap::new(), led(LAST, "").max(1.0));
+        for (series, micros) in last.counters(first, leader) {
+            if let Some((_, rest)) =
+                series.strip_prefix(LAST).and_then(|it| it.split_once("follower=\""))
+            {
+                let id = String::from_iter(rest.chars().take_while(char::is_ascii_digit));
+                *last_node_shares.entry(id).or_default() += micros / waited_us;
+            }
+        }
         Some(Self {
+            checks_ms,
+            last_piece_shares: PIECES
+                .map(|it| (it, led(LAST, &format!("\"{it}\"")) / waited_us))
+                .into(),
+            last_node_shares,
+            unhinted_checks: all("forewarn_audit_transactions_total", "\"read\"") / transactions,
             stages_ms,
             hinting_ms: mean_ms("hinting"),
             committing_ms: mean_ms("committing"),
@@ -107,6 +141,21 @@ impl fmt::Display for Budget {
              {committing_ms:.1}",
             Vec::from_iter(stages).join(", "),
         )?;
+        if !self.last_node_shares.is_empty() {
+            let stages = self.checks_ms.iter().map(|(stage, ms)| format!("{stage} {ms:.1}"));
+            let percent = |name: &str, share: f64| format!("{name} {:.0}%", 100.0 * share);
+            let pieces = self.last_piece_shares.iter().map(|(piece, share)| percent(piece, *share));
+            let nodes =
+                self.last_node_shares.iter().map(|(id, share)| percent(&format!("{id}:"), *share));
+            writeln!(
+                out,
+                "    replicating = {}; last were {}; on node {}; {}",
+                Vec::from_iter(stages).join(", "),
+                Vec::from_iter(pieces).join(", "),
+                Vec::from_iter(nodes).join(", "),
+                percent("checks without hints", self.unhinted_checks),
+            )?;
+        }
         let followers = self.followers_ms.iter().map(|(p50, p99)| format!("{p50:.0}/{p99:.0}"));
         writeln!(
             out,

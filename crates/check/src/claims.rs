@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use foldhash::fast::RandomState;
-use forewarn_block::{Block, Trail};
+use forewarn_block::{Block, Lattice, Trail};
 use forewarn_types::Key;
 use hashbrown::HashTable;
 
@@ -13,6 +13,9 @@ use crate::Difference;
 /// One for all blocks, so that a search of several hashes its key once. Clients choose keys, so it is
 /// seeded at random. No result depends on it.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+/// Hashing these for the lattice takes under a millisecond.
+const PART_WRITES: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Hashed<'a>(&'a Key, u64);
@@ -29,16 +32,18 @@ pub fn unfold_trail(block: &Block) -> Result<Trail, Difference> {
     Trail::unfold(block).map_err(|error| Difference::of(block, format!("its trail is {error}")))
 }
 
-/// Each index is built by the first check that needs it, so a node with no share pays for neither.
+/// Each index is built by the first check that needs it, so a node with no share pays for none.
 pub struct Claims {
     block: Arc<Block>,
     places: OnceLock<HashTable<u32>>,
     trail: OnceLock<Result<Trail, Difference>>,
+    changes: Vec<OnceLock<Box<Lattice>>>,
 }
 
 impl Claims {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
-        Arc::new(Self { block, places: OnceLock::new(), trail: OnceLock::new() })
+        let changes = vec![OnceLock::new(); block.writes.len().div_ceil(PART_WRITES)];
+        Arc::new(Self { block, places: OnceLock::new(), trail: OnceLock::new(), changes })
     }
 
     pub fn block(&self) -> &Arc<Block> {
@@ -49,16 +54,41 @@ impl Claims {
         self.trail.get_or_init(|| unfold_trail(&self.block)).as_ref().map_err(Difference::clone)
     }
 
+    /// Builds what the check of any transaction needs.
+    pub fn index(&self) {
+        let _ = (self.trail(), self.places());
+    }
+
+    /// How many parts its write set has, for [`Self::change`].
+    pub fn parts(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// What one part adds to the lattice. Several threads can each compute one.
+    pub fn change(&self, part: usize) -> &Lattice {
+        self.changes[part].get_or_init(|| {
+            let mut change = Box::<Lattice>::default();
+            change
+                .apply(self.block.writes.chunks(PART_WRITES).nth(part).expect("it has that part"));
+            change
+        })
+    }
+
     /// The key's index in the write set.
     #[inline]
     pub(crate) fn place(&self, Hashed(key, hash): Hashed) -> Option<usize> {
-        let writes = &self.block.writes;
-        let places = self.places.get_or_init(|| {
+        let is_it = |place: &u32| self.block.writes[*place as usize].key == *key;
+        self.places().find(hash, is_it).map(|it| *it as usize)
+    }
+
+    #[inline]
+    fn places(&self) -> &HashTable<u32> {
+        self.places.get_or_init(|| {
+            let writes = &self.block.writes;
             let hash = |place: &u32| Hashed::new(&writes[*place as usize].key).1;
             let mut places = HashTable::with_capacity(writes.len());
             (0..writes.len() as u32).for_each(|it| _ = places.insert_unique(hash(&it), it, hash));
             places
-        });
-        places.find(hash, |place| writes[*place as usize].key == *key).map(|it| *it as usize)
+        })
     }
 }

@@ -21,6 +21,7 @@
 
 mod claims;
 mod difference;
+mod paces;
 mod roots;
 mod schedule;
 mod subject;

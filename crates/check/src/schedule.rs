@@ -6,7 +6,8 @@
 //!
 //! A stand-in lacks the values, so it costs several times the check. While clients wait, patience is short,
 //! and standing in for every late share would make a busy cluster busier for good. So such a *race* is run only
-//! while most nodes keep up, by one that does, and out of a budget.
+//! while half of the nodes keep up, by one that does, and out of a budget. While that lasts, the shares of a
+//! follower that has stalled are raced from the start.
 //!
 //! **Safety** does not depend on who was asked, or on any timing. A share ends with a pass from any node
 //! but its block's maker, for that very block by its hash. So a schedule needs no disk: the next leader
@@ -20,6 +21,7 @@ use std::time::Duration;
 use forewarn_block::Shares;
 use forewarn_types::NodeId;
 
+use crate::paces::Paces;
 use crate::{Checked, Mark, Part, Report, Task, Verdict, Vote};
 
 /// About five minutes of blocks under load. Later ones wait their turn.
@@ -32,8 +34,14 @@ const WATCHED_MAX: usize = 1024;
 const ORDERS_MAX: usize = 16;
 /// This many shares earn one race: about one follower's part.
 const SHARES_PER_RACE: usize = 8;
-/// Enough for all that four followers leave when they freeze.
-const RACES_SAVED_MAX: usize = 64;
+/// A stand-in that wins this soon had cores to spare, so its race is not counted.
+const FREE_RACE_MAX: Duration = Duration::from_millis(20);
+/// Enough for all that four followers leave when they freeze. These are kept for shares that are later still.
+const RACES_RESERVED: usize = 64;
+const RESERVE_LATENESS: Duration = Duration::from_millis(20);
+const RACES_SAVED_MAX: usize = 2 * RACES_RESERVED;
+/// Between rankings of the followers, each of which may move the roots.
+const RANKING_BLOCKS: u64 = 32;
 /// A share that is this late gets a stand-in in any case, since a message may have been lost.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 /// So many of a share's stand-ins get twice as long as the last, in case it is the share that is slow.
@@ -57,6 +65,7 @@ pub struct Schedule {
     left: BTreeMap<Task, Left>,
     early: BTreeMap<(Task, NodeId), Verdict>,
     peers: BTreeMap<NodeId, Peer>,
+    paces: Paces,
     /// Stands for a node that has yet to report.
     unheard: Peer,
     /// The budget for races, in shares. `None` if nobody waits, and every late share gets a stand-in.
@@ -71,6 +80,8 @@ struct Left {
     orders: u32,
     /// When its holder's time is up.
     due: Duration,
+    /// When its holder began to race another.
+    raced: Option<Duration>,
     differed: Vec<NodeId>,
     /// They are not asked again until it is `due`.
     declined: Vec<NodeId>,
@@ -81,15 +92,31 @@ struct Peer {
     present_until: Duration,
     first: u64,
     last: u64,
-    /// It has let a share's time run out.
-    slow_until: Duration,
+    /// It has let a share's time run out, and has passed none since.
+    stalled_until: Duration,
+}
+
+fn earn(credit: &mut Option<usize>, shares: usize) {
+    *credit = credit.map(|it| (it + shares).min(RACES_SAVED_MAX * SHARES_PER_RACE));
 }
 
 impl Schedule {
     pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
-        let (blocks, passed, left, early, peers, slow_until) = Default::default();
-        let unheard = Peer { present_until: now + timing.silence, first: 0, last: 0, slow_until };
-        Self { timing, checked, blocks, passed, left, early, peers, unheard, credit: None }
+        let (blocks, passed, left, early, peers, stalled_until) = Default::default();
+        let unheard =
+            Peer { present_until: now + timing.silence, first: 0, last: 0, stalled_until };
+        Self {
+            timing,
+            checked,
+            blocks,
+            passed,
+            left,
+            early,
+            peers,
+            paces: Paces::default(),
+            unheard,
+            credit: None,
+        }
     }
 
     /// For blocks that clients wait for: a node that has yet to report is absent.
@@ -112,6 +139,12 @@ impl Schedule {
 
     pub(crate) fn lose(&mut self, id: NodeId) {
         self.peers.insert(id, Peer { present_until: Duration::ZERO, ..self.peer(id) });
+    }
+
+    /// `id` has voted on its own share this long after the block was proposed.
+    pub(crate) fn time(&mut self, id: NodeId, took: Duration) {
+        // One pause must not count for much.
+        self.paces.note(id, took.min(2 * self.timing.patience));
     }
 
     pub fn checked(&self) -> Checked {
@@ -144,13 +177,19 @@ impl Schedule {
     pub fn add(&mut self, block: Mark, shares: Option<&Shares>, is_drawn: bool, now: Duration) {
         assert_eq!(block.number, self.end(), "blocks are added in order");
         self.blocks.push_back((block, !is_drawn));
+        if block.number.is_multiple_of(RANKING_BLOCKS) {
+            self.paces.rank();
+        }
         let (maker, due) = (shares.map(|it| it.maker), now + self.timing.patience);
         let holders = shares.map_or(vec![None], |it| it.all().into_iter().map(Some).collect());
         for named in holders.into_iter().filter(|_| is_drawn) {
             let (holder, (differed, declined)) = (named.filter(|_| named != maker), <_>::default());
-            self.credit = self.credit.map(|it| (it + 1).min(RACES_SAVED_MAX * SHARES_PER_RACE));
+            earn(&mut self.credit, 1);
             let task = Task { block, part: named.map_or(Part::Whole, Part::Share) };
-            self.left.insert(task, Left { maker, holder, orders: 0, due, differed, declined });
+            self.left.insert(
+                task,
+                Left { maker, holder, orders: 0, due, raced: None, differed, declined },
+            );
         }
         while let Some(vote) = self.early.first_entry()
             && vote.key().0.block.number <= block.number
@@ -171,7 +210,10 @@ impl Schedule {
     /// Takes all of a report but its position, which the caller must first find in its own chain.
     pub fn hear(&mut self, from: NodeId, report: &Report, now: Duration) {
         let (Report { first, last, .. }, present_until) = (report, now + self.timing.silence);
-        let peer = Peer { present_until, first: *first, last: *last, ..self.peer(from) };
+        let mut peer = Peer { present_until, first: *first, last: *last, ..self.peer(from) };
+        if self.credit.is_some() && report.votes.iter().any(|it| it.verdict == Verdict::Passed) {
+            peer.stalled_until = Duration::ZERO;
+        }
         self.peers.insert(from, peer);
         for vote in &report.votes {
             if vote.task.block.number < self.end() {
@@ -188,7 +230,13 @@ impl Schedule {
         let Some(left) = self.left.get_mut(&task).filter(|it| it.maker != Some(from)) else {
             return;
         };
-        left.holder.take_if(|holder| *holder == from);
+        let was_holder = left.holder.take_if(|holder| *holder == from).is_some();
+        if was_holder
+            && verdict == Verdict::Passed
+            && left.raced.is_some_and(|at| now < at + FREE_RACE_MAX)
+        {
+            earn(&mut self.credit, SHARES_PER_RACE);
+        }
         let note = |nodes: &mut Vec<_>| nodes.extend((!nodes.contains(&from)).then_some(from));
         match verdict {
             Verdict::Differed => note(&mut left.differed),
@@ -236,17 +284,22 @@ impl Schedule {
         }
     }
 
-    /// Those of `followers` to whom new blocks should give the roots and the leader's own transactions.
-    /// If none keeps up, they are those that are present.
+    /// Those of `followers` that new blocks should name, quickest first: see [`Shares::deal`]. If none has the
+    /// newest blocks, they are those that are present.
     pub fn fit(&self, followers: &[NodeId], now: Duration) -> Vec<NodeId> {
-        let faults = |id: &NodeId| (!self.is_present(*id, now), !self.is_fit(*id, now));
+        let faults = |id: &NodeId| {
+            (!self.is_present(*id, now), self.peer(*id).last < self.checked.through.number)
+        };
         let least = followers.iter().map(faults).min();
-        followers.iter().copied().filter(|id| Some(faults(id)) == least).collect()
+        let mut fit =
+            Vec::from_iter(followers.iter().copied().filter(|id| Some(faults(id)) == least));
+        fit.sort_by_key(|id| (!self.is_fit(*id, now), self.paces.ranked(*id)));
+        fit
     }
 
     fn is_fit(&self, id: NodeId, now: Duration) -> bool {
-        let Peer { present_until, last, slow_until, .. } = self.peer(id);
-        (slow_until..present_until).contains(&now) && last >= self.checked.through.number
+        let Peer { present_until, last, stalled_until, .. } = self.peer(id);
+        (stalled_until..present_until).contains(&now) && last >= self.checked.through.number
     }
 
     /// Finds stand-ins among `followers`. The caller tells each, and the message may be lost.
@@ -259,12 +312,13 @@ impl Schedule {
                 .inspect(|it| *loads.entry(*it).or_default() += usize::from(left.orders > 0));
         }
         let present = || followers.iter().filter(|id| self.is_present(**id, now));
-        let most_keep_up =
-            2 * present().filter(|id| self.is_fit(**id, now)).count() > present().count();
+        let half_keep_up =
+            2 * present().filter(|id| self.is_fit(**id, now)).count() >= present().count();
         for (task, left) in left.iter_mut().take(WATCHED_MAX) {
             let is_race = left.holder.is_some();
-            let may_race = most_keep_up && self.credit >= Some(SHARES_PER_RACE);
-            if is_race && !(may_race && self.is_late(left, now)) || self.is_wrong(left, now) {
+            if is_race && !(half_keep_up && self.is_worth_a_race(left, now))
+                || self.is_wrong(left, now)
+            {
                 continue;
             }
             let able = followers.iter().copied().filter(|id| {
@@ -275,13 +329,17 @@ impl Schedule {
                 left.maker != Some(*id) && !is_out && has_block && self.is_present(*id, now)
             });
             let load = |id: &NodeId| loads.get(id).copied().unwrap_or_default();
-            let best = able.min_by_key(|id| (self.peer(*id).slow_until.max(now), load(id)));
-            if let Some(stand_in) = best.filter(|id| load(id) < ORDERS_MAX) {
+            let best = able.filter(|id| load(id) < ORDERS_MAX).min_by_key(|id| {
+                let wait = self.paces.of(*id).max(self.timing.patience / 4) * (2 + load(id) as u32);
+                (self.peer(*id).stalled_until.max(now), wait)
+            });
+            if let Some(stand_in) = best {
                 *loads.entry(stand_in).or_default() += 1;
                 self.credit = self.credit.map(|it| it - usize::from(is_race) * SHARES_PER_RACE);
                 let doublings = self.credit.map_or(0, |_| left.orders.min(DOUBLINGS_MAX));
                 left.due = now + self.timing.stand_in_patience * (1 << doublings);
                 (left.holder, left.orders) = (Some(stand_in), left.orders.saturating_add(1));
+                left.raced = is_race.then_some(now);
                 orders.push((stand_in, *task));
             }
         }
@@ -300,15 +358,20 @@ impl Schedule {
         if was_away || !followers.contains(&holder) || !self.is_present(holder, now) {
             left.holder = None;
         } else if is_overdue {
-            let slow_until = now + self.timing.stand_in_patience.max(self.timing.silence);
-            self.peers.insert(holder, Peer { slow_until, ..self.peer(holder) });
+            let stalled_until = now + self.timing.stand_in_patience.max(self.timing.silence);
+            self.peers.insert(holder, Peer { stalled_until, ..self.peer(holder) });
             left.holder.take_if(|_| self.credit.is_none() || now >= left.due + LATENESS_MAX);
         }
     }
 
-    /// A holder that has lately been slow gets less time.
-    fn is_late(&self, left: &Left, now: Duration) -> bool {
-        let is_slow = left.holder.is_some_and(|holder| now < self.peer(holder).slow_until);
-        left.due <= now + self.timing.patience * u32::from(is_slow) / 2
+    fn is_worth_a_race(&self, left: &Left, now: Duration) -> bool {
+        match self.credit.unwrap_or(0) / SHARES_PER_RACE {
+            0 => false,
+            1..RACES_RESERVED => left.due + RESERVE_LATENESS.max(self.timing.patience) <= now,
+            _ => {
+                left.due <= now
+                    || left.orders == 0 && left.holder.is_some_and(|it| !self.is_fit(it, now))
+            }
+        }
     }
 }

@@ -14,10 +14,13 @@ use forewarn_types::{NodeId, planted};
 
 use crate::{Checked, Mark, Part, Report, Schedule, Task, Timing, Verdict};
 
-/// A checker has this many times as long as half of all shares take, within the bounds below.
-const PATIENCE_MEDIANS: u32 = 4;
-const PATIENCE_MIN: Duration = Duration::from_millis(40);
-const PATIENCE_MAX: Duration = Duration::from_secs(1);
+/// A checker has twice the usual time, which is taken to be within these bounds.
+const USUAL_MIN: Duration = Duration::from_millis(4);
+const USUAL_MAX: Duration = Duration::from_millis(200);
+/// A longer one shows that no follower has cores to spare for a race. What is beyond it counts five times.
+const USUAL_EASY_MAX: Duration = Duration::from_millis(14);
+/// A vote moves it by a few parts in this many. If it followed each lull in an overload, races would end them all.
+const USUAL_STEPS: u32 = 512;
 /// A stand-in must first read the values.
 const STAND_IN_PATIENCES: u32 = 2;
 /// A node that lacked more of the leader's blocks when it reported is given no work.
@@ -53,7 +56,8 @@ pub enum Ruling {
 pub struct Tally {
     /// Each node's last, without its votes. They may come before the node takes office.
     reports: BTreeMap<NodeId, (Report, Duration)>,
-    /// About the median time from a block's proposal to a share's vote.
+    /// The time from a block's proposal in which two of five shares have their vote. Half of the followers may
+    /// be ailing.
     usual: Duration,
     office: Option<Office>,
 }
@@ -73,7 +77,7 @@ struct Office {
 
 impl Default for Tally {
     fn default() -> Self {
-        Self { reports: BTreeMap::new(), usual: PATIENCE_MIN / PATIENCE_MEDIANS, office: None }
+        Self { reports: BTreeMap::new(), usual: USUAL_MIN, office: None }
     }
 }
 
@@ -91,7 +95,7 @@ impl Tally {
     }
 
     fn timing(&self) -> Timing {
-        let patience = self.usual * PATIENCE_MEDIANS;
+        let patience = 2 * self.usual + 3 * self.usual.saturating_sub(USUAL_EASY_MAX);
         Timing {
             silence: Self::SILENCE,
             patience,
@@ -171,9 +175,11 @@ impl Tally {
                 let age = office.last.checked_sub(vote.task.block.number);
                 let proposed = age.and_then(|age| office.proposed.get(age as usize));
                 if let Some(at) = proposed.filter(|_| vote.task.part == Part::Share(from)) {
-                    let usual = self.usual * if *at + self.usual < now { 17 } else { 15 } / 16;
-                    self.usual = usual
-                        .clamp(PATIENCE_MIN / PATIENCE_MEDIANS, PATIENCE_MAX / PATIENCE_MEDIANS);
+                    office.schedule.time(from, now - *at);
+                    let usual = self.usual
+                        * if *at + self.usual < now { USUAL_STEPS + 2 } else { USUAL_STEPS - 3 }
+                        / USUAL_STEPS;
+                    self.usual = usual.clamp(USUAL_MIN, USUAL_MAX);
                 }
             }
             office.schedule.hear(from, &report, now);

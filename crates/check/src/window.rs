@@ -130,7 +130,11 @@ impl Lineage {
 
     /// The block itself, or one of these ancestors.
     pub fn get(&self, number: u64) -> Option<&Arc<Block>> {
+        self.claims_of(number).map(Claims::block)
+    }
+
+    pub fn claims_of(&self, number: u64) -> Option<&Claims> {
         let place = usize::try_from(number.checked_sub(self.0[0].block().number())?).ok()?;
-        Some(self.0.get(place)?.block())
+        Some(self.0.get(place)?)
     }
 }

@@ -93,7 +93,9 @@ fn a_checker_that_reports_but_does_not_check_loses_its_share_and_its_turns() {
     let mut story = Story::new(0);
     assert!(story.stand_ins(19, &FOLLOWERS).is_empty());
     assert_eq!(story.stand_ins(20, &FOLLOWERS), [2]);
-    assert_eq!(story.schedule.fit(&FOLLOWERS, ms(20)), [2, 3, 4]);
+    let fit = story.schedule.fit(&FOLLOWERS, ms(20));
+    let named = (0..1000).flat_map(|number| Shares::deal(number, 0, vec![0; 40], &fit).all());
+    assert_eq!(BTreeSet::from_iter(named), [2, 3, 4].into());
     assert_eq!(story.vote(1, task(1, 1), Passed), 1, "its late vote still counts");
 }
 

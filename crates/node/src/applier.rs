@@ -89,8 +89,9 @@ impl<Rest> Audience for Wiring<'_, Rest> {
     type Error = anyhow::Error;
 
     fn decode(&mut self, id: LogId, number: u64, bytes: &Bytes) -> Result<Arc<Block>> {
+        let reached = Instant::now();
         let block = self.replica.ledger.decode(number, bytes).with_context(|| cannot_apply(id))?;
-        self.replica.check(&block, Arrival::Appended);
+        self.replica.check(&block, Arrival::Appended(reached));
         Ok(block)
     }
 

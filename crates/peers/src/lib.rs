@@ -66,7 +66,7 @@ pub enum Channel {
     /// Queries that only another node can answer.
     #[n(3)]
     Rpc,
-    /// Findings of the re-execution audit.
+    /// Checkers' votes, for which every answer waits, and their findings.
     #[n(4)]
     Audit,
     /// Questions about the time, and their answers.
@@ -149,9 +149,9 @@ impl Channel {
 
     fn set_thread_priority(self) {
         match self {
-            Self::Control | Self::Entries | Self::Clock => Niceness::Urgent.set(),
+            Self::Control | Self::Entries | Self::Audit | Self::Clock => Niceness::Urgent.set(),
             Self::Gateway => Niceness::Pipeline.set(),
-            Self::Rpc | Self::Audit => {}
+            Self::Rpc => {}
         }
     }
 }

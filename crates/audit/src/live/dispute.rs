@@ -145,7 +145,7 @@ impl Dispute {
             }
             Message::Report(_)
             | Message::Orders(_)
-            | Message::Votes(_)
+            | Message::Votes { .. }
             | Message::StandIn(_)
             | Message::Blame(_) => None,
         }

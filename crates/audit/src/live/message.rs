@@ -7,7 +7,8 @@
 //! 4 report  as in `forewarn_check`
 //! 5 blame   32 a block's hash, 32 a transaction's, flag fatal
 //! 7 orders  varint the schedule's name, checked, list of tasks
-//! 8 votes   a report, on blocks that have yet to pass
+//! 8 votes   a report, on blocks that have yet to pass; varint µs by the sender's clock; list of each
+//!           vote's three varint µs and a byte, for metrics
 //! 9 stand in  list of tasks, likewise
 //! ```
 
@@ -18,6 +19,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
 use super::alarm::Halt;
 use super::culprits::Blame;
+use super::shares::Lap;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -30,7 +32,11 @@ pub enum Message {
     Halt(Halt),
     Report(Report),
     Orders(Orders),
-    Votes(Report),
+    Votes {
+        report: Report,
+        sent_us: u64,
+        laps: Vec<Lap>,
+    },
     StandIn(Vec<Task>),
     Blame(Blame),
 }
@@ -78,9 +84,11 @@ impl Wire for Message {
                 out.push(4);
                 report.encode(out);
             }
-            Self::Votes(report) => {
+            Self::Votes { report, sent_us, laps } => {
                 out.push(8);
                 report.encode(out);
+                put_varint(out, *sent_us);
+                laps.encode(out);
             }
             Self::StandIn(tasks) => {
                 out.push(9);
@@ -122,7 +130,11 @@ impl Wire for Message {
                 checked: reader.read()?,
                 tasks: reader.list(Report::VOTES_MAX)?,
             }),
-            8 => Self::Votes(reader.read()?),
+            8 => Self::Votes {
+                report: reader.read()?,
+                sent_us: reader.varint()?,
+                laps: reader.list(Report::VOTES_MAX)?,
+            },
             9 => Self::StandIn(reader.list(Report::VOTES_MAX)?),
             _ => return Err(DecodeError("unknown kind of audit message")),
         })

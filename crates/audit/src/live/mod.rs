@@ -310,7 +310,7 @@ impl Auditor {
             Ok(message @ (Message::Report(_) | Message::Orders(_))) => {
                 drop(self.letters.try_send((from, message)))
             }
-            Ok(message @ (Message::Votes(_) | Message::StandIn(_))) => {
+            Ok(message @ (Message::Votes { .. } | Message::StandIn(_))) => {
                 drop(self.votes.try_send((from, message)))
             }
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),

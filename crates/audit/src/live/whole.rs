@@ -115,7 +115,10 @@ impl StateRoots {
         };
         for number in first..=last {
             let block = block(number)?;
-            lattice.apply(&block.writes);
+            match lineage.claims_of(number) {
+                Some(claims) => (0..claims.parts()).for_each(|it| lattice.merge(claims.change(it))),
+                None => lattice.apply(&block.writes),
+            }
             if Some(number) > last_accepted(ledger) {
                 check_state_root(&block, &lattice)?;
             }

@@ -55,7 +55,7 @@ fn a_wrong_block_that_never_commits_raises_no_alarm() {
     lost.commit_entries(&[entry]);
     replicas.auditors[2].read().as_ref().unwrap().take(
         &lost.ledger.head(),
-        Arrival::Appended,
+        Arrival::Appended(std::time::Instant::now()),
         |_| Vec::new(),
     );
     (0..9).for_each(|_| replicas.commit(SOUND));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
@@ -15,14 +16,15 @@ use forewarn_types::alarm::Alarm;
 use parking_lot::{Mutex, RwLock};
 
 use super::lane::{Lane, Queue};
+use super::pieces::{Work, cut};
+use super::stopwatch::{Kind, Lap};
 use super::teller::Note;
 use super::worker::Outcome;
 use crate::live::culprits::Blame;
 
-/// About a millisecond of work. A larger share is checked by several threads.
-const PIECE_TRANSACTIONS_MAX: usize = 32;
-/// A transaction that used more is a piece by itself, in the costly lane.
-const ORDINARY_GAS_MAX: u64 = 1_000_000;
+/// Orders for blocks that have yet to come. Any more, or for a block further off, are declined.
+const EARLY_BLOCKS_MAX: u64 = 8;
+const EARLY_MAX: usize = 64;
 /// Of the blocks that own shares, and those of others, keep in memory while they wait. Beyond it a share
 /// is declined, and goes to a stand-in. The ledger holds the newest blocks anyway.
 const QUEUED_BYTES_MAX: [usize; 2] = [128 << 20, 64 << 20];
@@ -30,7 +32,8 @@ const QUEUED_BYTES_MAX: [usize; 2] = [128 << 20, 64 << 20];
 /// How far a block has come.
 #[derive(Clone, Copy)]
 pub enum Arrival {
-    Appended,
+    /// With when its decoding began.
+    Appended(Instant),
     /// Committed, and yet to pass.
     Held,
     Passed,
@@ -64,6 +67,8 @@ struct Intake {
     window: Window,
     /// The first block of which this node takes its share. `None` until it has caught up.
     first: Option<u64>,
+    /// An order to stand in is small, so it often overtakes its block.
+    early: BTreeSet<Task>,
 }
 
 struct Books {
@@ -80,7 +85,8 @@ pub(super) struct Job {
     pub lineage: Lineage,
     is_late: bool,
     pieces_left: AtomicUsize,
-    outcome: Mutex<Outcome>,
+    begun: Instant,
+    ending: Mutex<(Outcome, Lap)>,
     books: Arc<Books>,
 }
 
@@ -89,17 +95,11 @@ pub(super) struct Piece {
     pub work: Work,
 }
 
-pub(super) enum Work {
-    Transactions(Vec<(usize, Option<Groundwork>)>),
-    Roots,
-    Whole,
-}
-
 impl Books {
-    fn finish(&self, task: Task, outcome: Outcome) {
+    fn finish(&self, task: Task, outcome: Outcome, lap: Lap) {
         if task.part != Part::Whole {
             self.running.lock().remove(&task);
-            let _ = self.notes.send(Note::Voted(Vote { task, verdict: outcome.verdict() }));
+            let _ = self.notes.send(Note::Voted(Vote { task, verdict: outcome.verdict() }, lap));
         }
         if task.part == Part::Whole || outcome.verdict() == Verdict::Differed {
             self.finished.lock().push((task, outcome));
@@ -129,27 +129,31 @@ impl Job {
     /// Votes against the block at once, for a piece that will never end.
     pub fn reject(&self, index: Option<usize>) {
         index.inspect(|index| self.blame(*index, true));
-        let _ = self
-            .books
-            .notes
-            .send(Note::Voted(Vote { task: self.task, verdict: Verdict::Differed }));
+        let _ = self.books.notes.send(Note::Voted(
+            Vote { task: self.task, verdict: Verdict::Differed },
+            Lap::default(),
+        ));
     }
 
-    pub fn end_piece(&self, outcome: Outcome) {
-        self.outcome.lock().join(outcome);
+    pub fn end_piece(&self, outcome: Outcome, kind: Kind, taken: Instant) {
+        let (whole, lap) = &mut *self.ending.lock();
+        whole.join(outcome);
+        lap.piece = if self.is_late { Kind::StandIn } else { kind };
+        (lap.queued, lap.running) = (taken - self.begun, taken.elapsed());
         self.pieces_left.fetch_sub(1, Relaxed);
     }
 }
 
 impl Drop for Job {
     fn drop(&mut self) {
-        let mut outcome = std::mem::replace(self.outcome.get_mut(), Outcome::Declined);
+        let (outcome, lap) = self.ending.get_mut();
+        let mut outcome = std::mem::replace(outcome, Outcome::Declined);
         if *self.pieces_left.get_mut() > 0 {
             outcome.join(Outcome::Declined);
         }
         let bytes = self.lineage.block().memory_bytes();
         self.books.queued_bytes[usize::from(self.is_late)].fetch_sub(bytes, Relaxed);
-        self.books.finish(self.task, outcome);
+        self.books.finish(self.task, outcome, *lap);
     }
 }
 
@@ -160,7 +164,11 @@ impl Desk {
         ledger: Ledger,
         notes: Sender<Note>,
     ) -> Self {
-        let intake = Mutex::new(Intake { window: Window::new(ledger.head()), first: None });
+        let intake = Mutex::new(Intake {
+            window: Window::new(ledger.head()),
+            first: None,
+            early: BTreeSet::new(),
+        });
         let (queues, fit, stalled_at, malformed, news, queued_bytes, running, finished) =
             Default::default();
         let books = Arc::new(Books { notes, queued_bytes, running, finished });
@@ -179,7 +187,7 @@ impl Desk {
 
     /// It takes its share of every block after those that it has had.
     pub fn caught_up(&self) {
-        let Intake { window, first } = &mut *self.intake.lock();
+        let Intake { window, first, .. } = &mut *self.intake.lock();
         first.get_or_insert(window.last() + 1);
     }
 
@@ -196,30 +204,38 @@ impl Desk {
         arrival: Arrival,
         groundwork: impl FnOnce(&[usize]) -> Vec<Option<Groundwork>>,
     ) {
-        let Intake { window, first } = &mut *self.intake.lock();
+        let mut intake = self.intake.lock();
+        let Intake { window, first, early } = &mut *intake;
         window.applied(self.ledger.head_number());
-        let is_new = match arrival {
-            Arrival::Appended => window.append(block),
-            Arrival::Held => window.hold(block),
-            Arrival::Passed => window.commit(block),
+        let (is_new, reached) = match arrival {
+            Arrival::Appended(reached) => (window.append(block), reached),
+            Arrival::Held => (window.hold(block), Instant::now()),
+            Arrival::Passed => (window.commit(block), Instant::now()),
         };
-        let is_due = is_new && first.is_some() && self.is_drawn(block);
-        let Some(shares) = block.shares.as_ref().filter(|it| is_due && it.maker != self.id) else {
-            return;
-        };
-        let indexes = Vec::from_iter(shares.transactions_of(self.id));
-        let task = Task { block: Mark::of(block), part: Part::Share(self.id) };
-        let groundwork = match indexes.is_empty() {
-            true if shares.roots != self.id => return,
-            true => Vec::new(),
-            false => groundwork(&indexes),
-        };
-        let lineage = window.lineage(block.number(), block.hash).expect("it was just added");
-        self.begin(task, lineage, Some(groundwork));
+        let ordered = Vec::from_iter(early.extract_if(.., |it| it.block.number <= window.last()));
+        let has_share = block.shares.as_ref().is_some_and(|it| {
+            it.maker != self.id && (it.roots == self.id || it.checkers.contains(&self.id))
+        });
+        if is_new && first.is_some() && has_share && self.is_drawn(block) {
+            let indexes = block.shares.iter().flat_map(|it| it.transactions_of(self.id));
+            let task = Task { block: Mark::of(block), part: Part::Share(self.id) };
+            let lineage = window.lineage(block.number(), block.hash).expect("it was just added");
+            // Under the lock, so that the block is not applied before its hints' values are taken.
+            let groundwork = groundwork(&Vec::from_iter(indexes));
+            drop(intake);
+            // Otherwise every worker would wake only to wait for the first.
+            lineage.claims().index();
+            self.begin(task, lineage, Some(groundwork), reached.elapsed());
+        } else {
+            drop(intake);
+        }
+        ordered.into_iter().for_each(|task| self.stand_in(task));
     }
 
     pub fn note_malformed(&self, number: u64) {
         self.malformed.lock().get_or_insert(number);
+        let ordered = std::mem::take(&mut self.intake.lock().early);
+        ordered.into_iter().for_each(|task| self.stand_in(task));
     }
 
     pub fn withdraw(&self) {
@@ -235,57 +251,54 @@ impl Desk {
         let Mark { number, hash } = task.block;
         if *self.malformed.lock() == Some(number) {
             let difference = Difference { block: number, what: "it does not decode".into() };
-            return self.books.finish(task, Outcome::Differed(Box::new(difference.into())));
+            return self.books.finish(
+                task,
+                Outcome::Differed(Box::new(difference.into())),
+                Lap::default(),
+            );
         }
-        let recent = self.intake.lock().window.lineage(number, hash);
+        let recent = {
+            let Intake { window, early, .. } = &mut *self.intake.lock();
+            let is_near = (1..=EARLY_BLOCKS_MAX).contains(&number.saturating_sub(window.last()));
+            if task.part != Part::Whole && is_near && early.len() < EARLY_MAX {
+                early.insert(task);
+                return;
+            }
+            window.lineage(number, hash)
+        };
         let logged = || {
             let block = self.ledger.block(number).map_err(|it| Outcome::failed(number, it.into()));
             block.ok()?.filter(|block| block.hash == hash).map(Lineage::alone)
         };
         match recent.or_else(|| (task.part == Part::Whole).then(logged)?).filter(|_| number > 0) {
-            Some(lineage) => self.begin(task, lineage, None),
-            None => self.books.finish(task, Outcome::Declined),
+            Some(lineage) => self.begin(task, lineage, None, Duration::ZERO),
+            None => self.books.finish(task, Outcome::Declined, Lap::default()),
         }
     }
 
     /// A stand-in has no `groundwork`.
-    fn begin(&self, task: Task, lineage: Lineage, groundwork: Option<Vec<Option<Groundwork>>>) {
+    fn begin(
+        &self,
+        task: Task,
+        lineage: Lineage,
+        groundwork: Option<Vec<Option<Groundwork>>>,
+        decoding: Duration,
+    ) {
         let (is_late, books) = (groundwork.is_none(), self.books.clone());
         let bytes = lineage.block().memory_bytes();
         let queued = books.queued_bytes[usize::from(is_late)].fetch_add(bytes, Relaxed);
         books.running.lock().insert(task);
-        let (pieces_left, outcome) = (AtomicUsize::new(0), Mutex::new(Outcome::Passed));
-        let job = Arc::new(Job { task, lineage, is_late, pieces_left, outcome, books });
-        let (block, has_room) =
-            (job.lineage.block(), queued <= QUEUED_BYTES_MAX[usize::from(is_late)]);
-        let (share, shares) = match (task.part, &block.shares) {
-            (Part::Share(share), Some(shares)) if has_room => (share, shares),
-            (Part::Whole, _) if has_room => return self.queue(&job, Lane::Late, Work::Whole),
-            _ => return job.outcome.lock().join(Outcome::Declined),
-        };
-        let mut groundwork = groundwork.into_iter().flatten();
-        let all = shares.transactions_of(share).map(|index| (index, groundwork.next().flatten()));
-        let (costly, mut ordinary): (Vec<_>, Vec<_>) = all.partition(|(index, groundwork)| {
-            block.transactions[*index].outcome.gas_used > ORDINARY_GAS_MAX
-                || groundwork.as_ref().is_some_and(|it| it.is_costly)
-        });
-        for left in (1..=ordinary.len().div_ceil(PIECE_TRANSACTIONS_MAX)).rev() {
-            let piece = ordinary.split_off(ordinary.len() - ordinary.len() / left);
-            self.queue(&job, Lane::Ordinary, Work::Transactions(piece));
+        let has_room = queued <= QUEUED_BYTES_MAX[usize::from(is_late)];
+        let pieces = has_room.then(|| cut(task.part, &lineage, groundwork)).flatten();
+        let outcome = if pieces.is_some() { Outcome::Passed } else { Outcome::Declined };
+        let mut pieces = pieces.unwrap_or_default();
+        let (pieces_left, begun) = (pieces.len().into(), Instant::now());
+        let ending = Mutex::new((outcome, Lap { decoding, ..Lap::default() }));
+        let job = Arc::new(Job { task, lineage, is_late, pieces_left, begun, ending, books });
+        for lane in Lane::ALL {
+            let own = pieces.extract_if(.., |(it, _)| *it == lane);
+            self.queues[lane as usize].push(own.map(|(_, work)| Piece { job: job.clone(), work }));
         }
-        costly
-            .into_iter()
-            .for_each(|it| self.queue(&job, Lane::Costly, Work::Transactions(vec![it])));
-        if shares.roots == share {
-            self.queue(&job, Lane::Roots, Work::Roots);
-        }
-    }
-
-    fn queue(&self, job: &Arc<Job>, lane: Lane, work: Work) {
-        job.pieces_left.fetch_add(1, Relaxed);
-        let is_stand_in = job.is_late && matches!(lane, Lane::Ordinary | Lane::Roots);
-        let lane = if is_stand_in { Lane::StandIn } else { lane };
-        self.queues[lane as usize].push(Piece { job: job.clone(), work });
     }
 
     /// Whether a share's block has passed without it, and the node has better things to do. To go on would
@@ -322,10 +335,29 @@ fn a_share_is_declined_while_those_that_wait_hold_too_much_memory() {
         let mut block = Block::clone(&leader.commit([]));
         block.shares = Some(Shares { maker: 0, roots: 1, checkers: Vec::new() });
         noted.try_iter().for_each(drop);
-        desk.take(&block.into(), Arrival::Appended, |_| Vec::new());
-        matches!(noted.try_recv(), Ok(Note::Voted(Vote { verdict: Verdict::Declined, .. })))
+        desk.take(&block.into(), Arrival::Appended(Instant::now()), |_| Vec::new());
+        matches!(noted.try_recv(), Ok(Note::Voted(Vote { verdict: Verdict::Declined, .. }, _)))
     };
     assert!(!is_declined() && is_declined());
-    drop(desk.queues[Lane::Roots as usize].pop());
+    drop([Lane::Ordinary, Lane::Roots].map(|lane| desk.queues[lane as usize].pop()));
     assert!(!is_declined());
+}
+
+#[test]
+fn an_order_that_overtakes_its_block_waits_for_it() {
+    use forewarn_block::Shares;
+    use forewarn_ledger::testing::TestChain;
+
+    let (follower, (notes, noted)) = (TestChain::default(), crossbeam_channel::unbounded());
+    let desk = Desk::new(1, 1.0, follower.ledger.clone(), notes);
+    let mut block = Block::clone(&TestChain::default().commit([]));
+    block.shares = Some(Shares { maker: 0, roots: 2, checkers: Vec::new() });
+    let task = Task { block: Mark::of(&block), part: Part::Share(2) };
+    let rival = Task { block: Mark { hash: Default::default(), ..task.block }, ..task };
+    [task, rival].into_iter().for_each(|task| desk.stand_in(task));
+    assert!(noted.is_empty());
+    desk.take(&block.into(), Arrival::Held, |_| Vec::new());
+    let declined = Vote { task: rival, verdict: Verdict::Declined };
+    assert!(matches!(noted.try_recv(), Ok(Note::Voted(vote, _)) if vote == declined));
+    assert_eq!(*desk.books.running.lock(), [task].into());
 }

@@ -11,6 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Ordinary,
+    /// Own transactions that had no hint here. They wait for the disk, which no hinted one should.
+    Reading,
     Costly,
     /// One thread, which carries the lattice from block to block.
     Roots,
@@ -21,13 +23,14 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 5] =
-        [Self::Ordinary, Self::Costly, Self::Roots, Self::StandIn, Self::Late];
+    pub const ALL: [Self; 6] =
+        [Self::Ordinary, Self::Reading, Self::Costly, Self::Roots, Self::StandIn, Self::Late];
 
     /// A piece without hints mostly waits for the disk, so there are more threads than a lane keeps busy.
     pub fn threads(self) -> (&'static str, usize) {
         match self {
-            Self::Ordinary => ("check", 8),
+            Self::Ordinary => ("check", 6),
+            Self::Reading => ("check-reading", 6),
             Self::Costly => ("check-costly", 4),
             Self::Roots => ("check-roots", 1),
             Self::StandIn => ("check-stand-in", 6),
@@ -35,11 +38,11 @@ impl Lane {
         }
     }
 
-    /// An answer waits for its check, and can do without its hint. So checks go before hinters.
+    /// Every node's answers wait for a check, and only this node's for its API and its hinters.
     pub(super) fn niceness(self) -> Niceness {
         match self {
-            Self::Ordinary | Self::Roots => Niceness::Api,
-            Self::StandIn => Niceness::Ordinary,
+            Self::Ordinary | Self::Reading | Self::Roots => Niceness::Pipeline,
+            Self::StandIn => Niceness::Api,
             Self::Costly => Niceness::Costly,
             Self::Late => Niceness::Upkeep,
         }
@@ -47,7 +50,7 @@ impl Lane {
 
     pub(super) fn priority(self) -> Priority {
         match self {
-            Self::Ordinary | Self::Roots | Self::StandIn => Priority::Needed,
+            Self::Ordinary | Self::Reading | Self::Roots | Self::StandIn => Priority::Needed,
             Self::Costly => Priority::Guess,
             Self::Late => Priority::Audit,
         }
@@ -70,10 +73,16 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    pub fn push(&self, item: T) {
+    /// Wakes one thread, and each that finds more to do wakes the next. So the caller pays for one wake-up, and
+    /// on a busy node few threads do it all.
+    pub fn push(&self, items: impl Iterator<Item = T>) {
         let mut inner = self.0.lock();
-        inner.items.push_back(item);
-        let sleeper = inner.asleep.pop();
+        inner.items.extend(items);
+        Self::wake_next(inner);
+    }
+
+    fn wake_next(mut inner: MutexGuard<Inner<T>>) {
+        let sleeper = if inner.items.is_empty() { None } else { inner.asleep.pop() };
         drop(inner);
         sleeper.inspect(Thread::unpark);
     }
@@ -86,7 +95,9 @@ impl<T> Queue<T> {
             MutexGuard::unlocked(&mut inner, thread::park);
             inner.asleep.retain(|sleeper| sleeper.id() != own.id());
         }
-        inner.items.pop_front().filter(|_| !inner.is_closed)
+        let item = inner.items.pop_front().filter(|_| !inner.is_closed);
+        Self::wake_next(inner);
+        item
     }
 
     pub fn close(&self) {

@@ -18,7 +18,9 @@ mod desk;
 mod forecast;
 mod lane;
 mod last_words;
+mod pieces;
 mod position;
+mod stopwatch;
 mod teller;
 mod worker;
 
@@ -26,5 +28,6 @@ pub(super) use self::courier::Courier;
 pub use self::desk::Arrival;
 pub(super) use self::desk::Desk;
 pub(super) use self::lane::Lane;
+pub(super) use self::stopwatch::Lap;
 pub(super) use self::teller::{Note, Teller};
 pub(super) use self::worker::Worker;

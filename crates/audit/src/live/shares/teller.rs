@@ -15,19 +15,20 @@ use metrics::counter;
 use parking_lot::Mutex;
 
 use super::desk::Desk;
+use super::stopwatch::{Lap, Stopwatch};
 use crate::live::culprits::{Blame, Culprits};
 use crate::live::dispute::Event;
 use crate::live::{Cluster, Message};
 
 /// Between looks at the shares' time limits, while any is left.
-const TICK: Duration = Duration::from_millis(4);
+const TICK: Duration = Duration::from_millis(2);
 /// A block that holds up all others for this long raises an alarm.
 const STALL: Duration = Duration::from_secs(5);
 
 /// From this node itself. None is lost. There is one for each piece, job, block and change of role, which are
 /// bounded where they are made.
 pub(in crate::live) enum Note {
-    Voted(Vote),
+    Voted(Vote, Lap),
     Blamed(Blame),
     Elected { term: u64, head: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool },
     Proposed { term: u64, block: Arc<Block> },
@@ -42,7 +43,8 @@ pub(in crate::live) struct Teller {
     events: Sender<Event>,
     culprits: Arc<Mutex<Culprits>>,
     tally: Tally,
-    votes: Vec<Vote>,
+    stopwatch: Stopwatch,
+    votes: Vec<(Vote, Lap)>,
     started: Instant,
     report_at: Duration,
     /// The first block that has yet to pass, and since when it has been that.
@@ -63,6 +65,7 @@ impl Teller {
             events,
             culprits,
             tally,
+            stopwatch: Stopwatch::new(),
             votes,
             started: Instant::now(),
             report_at,
@@ -95,7 +98,10 @@ impl Teller {
             {
                 match message {
                     _ if !members.contains(&from) => {}
-                    Message::Votes(report) => self.tally.hear(from, report, now),
+                    Message::Votes { report, sent_us, laps } => {
+                        self.stopwatch.hear(from, &report.votes, &laps, sent_us, now);
+                        self.tally.hear(from, report, now);
+                    }
                     Message::StandIn(tasks) => self.stand_in(tasks),
                     _ => {}
                 }
@@ -107,7 +113,7 @@ impl Teller {
 
     fn take(&mut self, note: Note, now: Duration) {
         match note {
-            Note::Voted(vote) => self.votes.push(vote),
+            Note::Voted(vote, lap) => self.votes.push((vote, lap)),
             Note::Blamed(blame) => {
                 self.culprits.lock().blame(blame);
                 let others = self.cluster.members().into_iter().filter(|id| *id != self.desk.id);
@@ -115,10 +121,12 @@ impl Teller {
             }
             Note::Elected { term, head, held, are_doubtful } => {
                 let held = held.iter().map(|it| it.as_deref().and_then(Tally::shares_of));
+                self.stopwatch.take_office();
                 self.tally.take_office((term, head), held, are_doubtful, now);
             }
             Note::Proposed { term, block } => {
                 let shares = block.shares.as_ref().expect("a leader's blocks have shares");
+                self.stopwatch.proposed(block.number(), shares, now);
                 return self.tally.add(
                     term,
                     Mark::of(&block),
@@ -129,7 +137,10 @@ impl Teller {
             }
             Note::Following => self.tally.leave_office(),
             Note::CaughtUp => {}
-            Note::LinkReset(peer) => self.tally.lose(peer),
+            Note::LinkReset(peer) => {
+                self.stopwatch.lose(peer);
+                self.tally.lose(peer);
+            }
         }
         self.report_at = now;
     }
@@ -146,12 +157,15 @@ impl Teller {
         }
         self.report_at = now + Tally::REPORT_INTERVAL;
         self.votes.truncate(Report::VOTES_MAX);
-        let votes = std::mem::take(&mut self.votes);
+        let (votes, laps) = self.votes.drain(..).unzip();
         let Some((first, last)) = self.desk.span() else { return };
         let report = Report { first, last, checked: None, votes };
         match self.cluster.leader() {
             Some(leader) if leader == self.desk.id => self.tally.hear(leader, report, now),
-            Some(leader) => self.cluster.send(leader, Message::Votes(report).to_bytes()),
+            Some(leader) => {
+                let votes = Message::Votes { report, sent_us: now.as_micros() as u64, laps };
+                self.cluster.send(leader, votes.to_bytes());
+            }
             None => {}
         }
     }
@@ -161,7 +175,10 @@ impl Teller {
         let mut orders = BTreeMap::<NodeId, Vec<Task>>::new();
         for ruling in self.tally.rule(&members, cleared.unwrap_or(0), now) {
             match ruling {
-                Ruling::Pass { term, through } => self.cluster.pass(term, through),
+                Ruling::Pass { term, through } => {
+                    self.cluster.pass(term, through);
+                    self.stopwatch.passed(through, now);
+                }
                 Ruling::Withdraw { term, kept, wrong, were_own } => {
                     tracing::error!("two checkers have found block {wrong} wrong");
                     self.cluster.withdraw(term, kept, were_own);

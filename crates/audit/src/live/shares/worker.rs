@@ -1,16 +1,18 @@
 //! A thread that checks the pieces of one lane.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use forewarn_check::{Finding, Groundwork, Subject, check_header};
+use forewarn_check::{Finding, Subject, check_header};
 use forewarn_evm::{Machine, Programs, Runner};
 use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
-use super::desk::{Desk, Job, Piece, Work};
+use super::desk::{Desk, Job, Piece};
 use super::forecast::read_ahead;
 use super::lane::Lane;
 use super::last_words;
+use super::pieces::{Wanted, Work};
 use crate::Error;
 use crate::live::before::Before;
 use crate::live::makers::Makers;
@@ -81,28 +83,25 @@ impl Worker {
             Self { desk, makers, lane, programs, machines: None, reader, roots, checked };
         while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
             last_words::begin(&job);
+            let (kind, taken) = (work.kind(), Instant::now());
             let outcome = worker.check(&job, work);
-            job.end_piece(
-                outcome.unwrap_or_else(|error| Outcome::failed(job.task.block.number, error)),
-            );
+            let outcome = outcome.unwrap_or_else(|it| Outcome::failed(job.task.block.number, it));
+            job.end_piece(outcome, kind, taken);
             // A machine keeps the memory of its largest transaction.
-            worker.machines.take_if(|_| lane != Lane::Ordinary);
+            worker.machines.take_if(|_| lane == Lane::Costly);
         }
     }
 
     fn check(&mut self, job: &Job, work: Work) -> Result<Outcome, Error> {
         let (ledger, block) = (&self.desk.ledger, job.lineage.block());
         match work {
-            Work::Transactions(_) | Work::Roots if self.desk.is_moot(job) => {
+            _ if !matches!(work, Work::Whole) && self.desk.is_moot(job) => {
                 return Ok(Outcome::Declined);
             }
-            Work::Transactions(wanted) => {
-                return self.check_transactions(job, wanted);
-            }
-            Work::Roots => {
-                check_header(block)?;
-                self.roots.check(ledger, &job.lineage)?;
-            }
+            Work::Transactions(_, wanted) => return self.check_transactions(job, wanted),
+            Work::Header => check_header(block)?,
+            Work::Writes(part) => _ = job.lineage.claims().change(part),
+            Work::StateRoot => self.roots.check(ledger, &job.lineage)?,
             Work::Whole if self.makers.is_own(ledger, block)? => return Ok(Outcome::Declined),
             Work::Whole => {
                 let mut doubted = None;
@@ -117,11 +116,7 @@ impl Worker {
         Ok(Outcome::Passed)
     }
 
-    fn check_transactions(
-        &mut self,
-        job: &Job,
-        wanted: Vec<(usize, Option<Groundwork>)>,
-    ) -> Result<Outcome, Error> {
+    fn check_transactions(&mut self, job: &Job, wanted: Vec<Wanted>) -> Result<Outcome, Error> {
         let ledger = &self.desk.ledger;
         let (lineage, is_moot) = (&job.lineage, || self.desk.is_moot(job));
         let hinted = wanted.iter().filter_map(|it| it.1.as_ref()?.reads.as_ref()).count();
@@ -151,7 +146,7 @@ impl Worker {
                     (_, false) => subjects.push(subject),
                     // A node that makes no hints has no other way to learn paths.
                     (Ok(()), true)
-                        if self.lane == Lane::Ordinary && uncovered.contains(&subject.index()) =>
+                        if self.lane == Lane::Reading && uncovered.contains(&subject.index()) =>
                     {
                         let (block, mut view) =
                             (lineage.block(), subject.view(lineage, (applied, &mut before))?);
