@@ -106,6 +106,7 @@ impl Update<'_> {
         let (held, unchecked) = (self.saved.head.checkpoints.len(), self.unchecked().1);
         self.saved.head.checkpoints.retain(|it| !self.run.doubts || !unchecked.contains(it));
         self.scrub_the_recent()?;
+        let added = self.add_entries()?;
         let Head { checkpoints, grown, notes, .. } = &self.saved.head;
         // A halted cluster's state may not match its root.
         let is_outgrown = |it: &CheckpointId| {
@@ -115,6 +116,7 @@ impl Update<'_> {
         let lacks_genesis = self.has_genesis && checkpoints.first().is_none_or(|it| it.block > 0);
         if is_due {
             let id = self.fetch_state(false)?;
+            self.saved.head.grown = 0;
             self.saved.head.checkpoints.push(id);
         }
         if lacks_genesis && self.saved.head.checkpoints[0].block > 0 {
@@ -122,8 +124,14 @@ impl Update<'_> {
             self.saved.head.checkpoints.push(id);
         }
         self.saved.head.checkpoints.sort_by_key(|it| it.block);
+        // The entries must reach the checkpoint.
+        let later = if is_due { self.add_entries()? } else { 0 };
+        self.scrub_periods(added + later)?;
+        self.saved.mark_end()
+    }
 
-        // Only now, so that the entries reach the checkpoint.
+    /// Returns how many bytes the chain has gained.
+    fn add_entries(&mut self) -> Result<u64> {
         let Description { last_index, periods, .. } = self.run.describe(&self.saved.head)?;
         let tail_bytes = |it: &Self| {
             it.saved.head.tail.iter().map(|it| u64::from(it.part.object.bytes)).sum::<u64>()
@@ -131,9 +139,8 @@ impl Update<'_> {
         let (before, sealed) = (tail_bytes(self), self.add_periods(periods)?);
         self.add_tail(last_index.max(self.saved.end().index))?;
         let added = (sealed + tail_bytes(self)).saturating_sub(before);
-        self.saved.head.grown = if is_due { 0 } else { self.saved.head.grown + added };
-        self.scrub_periods(added)?;
-        self.saved.mark_end()
+        self.saved.head.grown += added;
+        Ok(added)
     }
 
     /// Makes what [`Self::copy`] fetched the backup.

@@ -149,7 +149,7 @@ fn a_run_with_nothing_new_costs_the_same_at_ten_times_the_history_and_the_scrub_
     let [short, long] = [20, 200].map(|periods| {
         let (chain, place) = (Chain::new(periods, PERIOD, 30), Place::new());
         let donor = at(&chain, periods * PERIOD - 3);
-        place.run(&donor).unwrap();
+        place.run(&at(&chain, 5)).and_then(|_| place.run(&donor)).unwrap();
         let place = place.copy();
         place.run_with(&donor, 6 << 20, || ()).unwrap();
         let cost = (place.memory.shelf().requests, place.sent_bytes.get());
