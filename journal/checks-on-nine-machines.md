@@ -32,3 +32,11 @@ Two machines were slower than the rest and failed `/health`, and every block wai
 | Frozen for 6 s, `pay` | 202. The median did not move until it thawed, and then doubled for 3 s | 44 |
 
 The leader binds at about 64,000 in both builds, with 74-85 µs a payment beside the tunnel. Followers take 61-63 µs of each payment, where 0.4.0 took 64-69 and skipped most of its audit.
+
+## The second question
+
+One machine cannot carry these rates, and its nodes are all equally quick.
+
+1. Do the changes for slow followers bring the check's cost within 15 ms, and which part of the wait is left?
+2. Do nine nodes go up, back, up again and finalize at 20,000 a second, with no refusal and no pause over 0.5 s?
+3. Do statements and 16,000 subscriptions keep up beside 20,000 a second? How quickly does an emptied node return?
