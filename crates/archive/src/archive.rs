@@ -145,7 +145,16 @@ impl Archive {
     }
 
     /// With the id that its place has, which is its own if that had none.
-    pub(crate) fn marked(self) -> Result<Self> {
+    fn marked(self) -> Result<Self> {
+        let marker = self.read_marker()?;
+        if let Some(id) = marker.and_then(|it| tagged::unseal(MAGIC, &it).ok()) {
+            return Ok(Self { id, ..self });
+        }
+        // A place that has a head was not emptied. Under a new id, periods that no node has would not count.
+        let heads = crate::head::list(&*self.objects, &self.home)?.into_values();
+        if let Some(head) = heads.filter_map(|it| it.head).next_back() {
+            self.objects.replace(&self.marker(), tagged::seal(MAGIC, &head.id).into())?;
+        }
         if let Some(id) = self.read_id()? {
             return Ok(Self { id, ..self });
         }
@@ -168,9 +177,14 @@ impl Archive {
         if self.read_id()? == Some(self.id) { Ok(()) } else { Err(self.replaced()) }
     }
 
-    fn read_id(&self) -> Result<Option<ArchiveId>> {
+    fn read_marker(&self) -> Result<Option<Bytes>> {
         let marker = self.objects.get(&self.marker(), 0..MARKER_BYTES_MAX)?;
         marker.as_deref().map(cipher::refuse_encrypted).transpose()?;
+        Ok(marker)
+    }
+
+    fn read_id(&self) -> Result<Option<ArchiveId>> {
+        let marker = self.read_marker()?;
         // A damaged one names a new archive, alike for every node, and all is read back under that name.
         let damaged = |it: &[u8]| tagged::Raw(*digest(it).first_chunk().expect("it has 32"));
         Ok(marker.map(|it| tagged::unseal(MAGIC, &it).unwrap_or_else(|_| damaged(&it))))

@@ -68,3 +68,17 @@ fn a_history_that_was_given_up_stays_whole_beside_the_one_that_took_its_place() 
         found.iter().zip(chains).map(|(it, chain)| read(it.as_ref().unwrap(), chain).unwrap());
     assert!(found.len() == 2 && ends.eq([90, 30]));
 }
+
+#[test]
+fn the_only_archive_keeps_its_id_when_that_is_lost_or_damaged() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(9, 3, 10));
+    (world.pins, world.ready_periods) = (true, 0);
+    for harmed in [None, Some("rot".into()), None] {
+        world.ready_periods += 3;
+        world.run_until(|it| it.is_settled() && gives_all(it, 0));
+        world.nodes.iter_mut().for_each(|it| it.log.first_period = world.ready_periods);
+        let (objects, marker) = (&mut stores[0].shelf().objects, format!("{CLUSTER}/archive"));
+        objects.remove(&marker).unwrap();
+        objects.extend(harmed.map(|it| (marker, it)));
+    }
+}
