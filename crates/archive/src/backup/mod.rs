@@ -161,9 +161,16 @@ impl Update<'_> {
         self.publish(self.step + 1).map(|()| self.saved)
     }
 
-    /// Gives back the room of a run that has failed. Its periods stay, for the next.
+    /// Gives back the room of a run that has failed. Its periods stay, for the next. Fails if
+    /// another run has begun, and so has deleted what this one wrote.
     pub fn abandon(self) -> Result<()> {
-        head::collect(&self.saved.archive, self.step + 1, [])
+        let _ = head::collect(&self.saved.archive, self.step + 1, []);
+        match head::numbers(&**self.run.objects, BACKUP_HOME) {
+            Ok(all) if all.last() > Some(&self.step) => {
+                Err(Error::Contended(self.run.objects.to_string()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn publish(&self, number: u64) -> Result<()> {

@@ -78,7 +78,7 @@ impl Backup<'_> {
         let (notes, is_checked) =
             match fetched.map_err(Into::into).and_then(|()| self.judge(&update, donor, head)) {
                 Ok(judged) => judged,
-                Err(error) => return update.abandon().or(Ok(())).and(Err(error)),
+                Err(error) => return Err(update.abandon().map_or_else(Into::into, |()| error)),
             };
         let end = update.keep(notes, is_checked)?.end().block;
         let is_replaced =
