@@ -110,6 +110,8 @@ mod planted {
         let mut command =
             faults(&ports, "--faults 6 --seed 1 --fault-kinds kill,stall,pause --keep");
         command.arg("--states").arg(evidence.path()).env("FOREWARN_PLANTED_BUG", bug);
+        let marks = tempfile::tempdir().unwrap();
+        command.env("FOREWARN_PLANTED_MARK", marks.path().join("planted"));
         let verdict = last_line(&String::from_utf8(command.output().unwrap().stdout).unwrap());
         for (promise, finding) in verdict["promises"].as_object().unwrap() {
             assert_eq!(finding["broken"], 0, "{promise}: {finding}");

@@ -182,7 +182,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     fn lead(&mut self, term: u64) -> Result<()> {
         let Replica { ledger, replication, .. } = self.replica;
         #[cfg(feature = "planted-bugs")]
-        crate::planted::spoil_state(ledger, &self.replica.log);
+        crate::planted::spoil_state(ledger);
         loop {
             let tip = patiently(self.replica, || ledger.tip()).context("cannot start leading")?;
             let Err(error) = lead(self.rest.0, self.replica, term, tip) else { break };

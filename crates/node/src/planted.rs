@@ -42,23 +42,28 @@ pub fn garble(block: &forewarn_block::Block, bytes: bytes::Bytes) -> bytes::Byte
     }
 }
 
-/// With `wrong-store` or `stale-fill`, the cluster's second leader takes office with the slots that the newest
-/// blocks wrote as they were before. The second has them so only in its cache.
-pub fn spoil_state(ledger: &forewarn_ledger::Ledger, log: &forewarn_log::LogReader) {
+/// With `wrong-store` or `stale-fill`, one leader takes office with the slots that the newest blocks wrote
+/// as they were before. The second has them so only in its cache. It is the first that finds enough such
+/// writes, and it makes the file `$FOREWARN_PLANTED_MARK`, so that no later one does the same.
+pub fn spoil_state(ledger: &forewarn_ledger::Ledger) {
     use forewarn_types::{Key, Write};
-    if !(planted("wrong-store") || planted("stale-fill")) || log.shape().term_starts.len() != 3 {
+    const WRITES_MIN: usize = 100;
+    if !(planted("wrong-store") || planted("stale-fill")) {
         return;
     }
     let position = ledger.position();
-    for number in position.block.saturating_sub(100)..=position.block {
-        for Write { key, old, new } in &ledger.committed_block(number).unwrap().writes {
-            if matches!(key, Key::Slot(..)) {
-                ledger.state().spoil_cache(key, old);
-                let undone = [Write { key: *key, old: new.clone(), new: old.clone() }];
-                if planted("wrong-store") {
-                    ledger.store().apply(position, &undone).unwrap();
-                }
-            }
+    let newest = position.block.saturating_sub(100)..=position.block;
+    let writes = newest.flat_map(|number| ledger.committed_block(number).unwrap().writes.to_vec());
+    let writes = Vec::from_iter(writes.filter(|it| matches!(it.key, Key::Slot(..))));
+    let mark = std::env::var_os("FOREWARN_PLANTED_MARK").expect("FOREWARN_PLANTED_MARK is unset");
+    if writes.len() < WRITES_MIN || std::fs::File::create_new(mark).is_err() {
+        return;
+    }
+    tracing::warn!("planted {} old values", writes.len());
+    for Write { key, old, new } in writes {
+        ledger.state().spoil_cache(&key, &old);
+        if planted("wrong-store") {
+            ledger.store().apply(position, &[Write { key, old: new, new: old }]).unwrap();
         }
     }
 }
