@@ -239,7 +239,18 @@ impl LogReader {
         let extent = self.shared.sealed(span, self.priority).and_then(|segment| {
             let unsound = after.index + 1 + segment.table.records() as u64;
             let damage = || damaged(&path(&self.shared.dir, after), unsound, UNSOUND);
-            locate(after, &segment.table, segment.file.as_ref(), true).ok_or_else(damage)
+            match locate(after, &segment.table, segment.file.as_ref(), true) {
+                // That fault may pass, so it must not be taken for damage.
+                None if segment.is_unread => {
+                    let read = move |shared: &Shared, priority| {
+                        shared.by_footer(span, priority).map(|it| it.table)
+                    };
+                    let table = self.shared.reach(after, self.priority, read)?;
+                    self.shared.forget(after);
+                    locate(after, &table, segment.file.as_ref(), true).ok_or_else(damage)
+                }
+                extent => extent.ok_or_else(damage),
+            }
         });
         (after, extent.map(Some))
     }

@@ -13,6 +13,7 @@ use forewarn_consensus::LogWrite;
 use forewarn_disk::{Fault, Kind, Priority, WriteFile};
 use forewarn_types::{Entry, Position, planted};
 
+use self::tail::LastPage;
 use crate::catalog::{Catalog, Shared};
 use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::segment::{self, Segment};
@@ -38,6 +39,7 @@ pub struct LogWriter {
     term: u64,
     segment_bytes: u64,
     buffer: Vec<u8>,
+    last_page: LastPage,
 }
 
 impl LogWriter {
@@ -51,8 +53,16 @@ impl LogWriter {
         let span = span.filter(|span| !shared.is_archived(span.0));
         let last_sealed = span.and_then(|span| shared.by_footer(span, Priority::Needed).ok());
         let last_sealed = last_sealed.map(|it| (it.after, it.table));
-        let mut writer =
-            Self { shared, file, dropped, last_sealed, term, segment_bytes: u64::MAX, buffer };
+        let mut writer = Self {
+            shared,
+            file,
+            dropped,
+            last_sealed,
+            term,
+            segment_bytes: u64::MAX,
+            buffer,
+            last_page: LastPage::default(),
+        };
         // A killed process leaves unsynced writes in the page cache, where they look durable. So it does
         // with names: a segment that it had removed would come back after the footer before it was cut.
         writer.shared.disk.sync_dir(&writer.shared.dir)?;
@@ -61,6 +71,7 @@ impl LogWriter {
         if !planted("failed-sync-is-taken-over") {
             tail::make_durable(disk, &catalog.read().open, &file, uncache)?;
         }
+        writer.last_page = LastPage::read(disk, &catalog.read().open);
         writer.file = Some(file);
         Ok(writer)
     }
@@ -121,7 +132,8 @@ impl LogWriter {
             lengths.push(format::put_record(&mut self.buffer, entry, link, offset));
         }
         let mut file = self.take_file()?;
-        extend(&mut file, &self.buffer, start)?;
+        extend(&mut file, &self.last_page, &self.buffer, start)?;
+        self.last_page.extend(start, &self.buffer);
         if (start + self.buffer.len() as u64) / UNCACHE_BYTES > start / UNCACHE_BYTES {
             file.uncache_before(start.saturating_sub(CACHED_BYTES));
         }
@@ -181,8 +193,9 @@ impl LogWriter {
         catalog.open.table.truncate(records);
         catalog.shape.truncate_after(index);
         drop(catalog);
-        self.file = None;
+        (self.file, self.last_page) = (None, LastPage::default());
         self.file = Some(self.take_file()?);
+        self.last_page = LastPage::read(&shared.disk, &shared.catalog.read().open);
         Ok(())
     }
 
@@ -203,12 +216,18 @@ impl LogWriter {
         disk.volume().rename(&draft, &path)?;
         disk.sync_dir(dir)?;
         let open = Segment { after, file: disk.open(&path)?, table: Table::default() };
+        if let [.., last] = log.starts()[..]
+            && last == log.end()
+        {
+            // It has no entries.
+            let _ = disk.volume().remove_file(&segment::path(dir, last));
+        }
         let mut truncations = shared.truncations.lock();
         *truncations += 1;
         *shared.catalog.write() = Catalog { sealed: Vec::new(), open, shape: base.shape.clone() };
         shared.handles.lock().clear();
         shared.damage.lock().clear();
-        (self.file, self.last_sealed) = (None, None);
+        (self.file, self.last_sealed, self.last_page) = Default::default();
         Ok(())
     }
 
@@ -253,7 +272,7 @@ impl LogWriter {
         next.write_all_at(SEGMENT_MAGIC, 0)?;
         next.sync()?;
         disk.sync_dir(dir)?;
-        extend(&mut file, &footer, offset)?;
+        extend(&mut file, &self.last_page, &footer, offset)?;
         disk.volume().rename(&draft, &path)?;
         self.dropped.push(after);
         disk.sync_dir(dir)?;
@@ -264,6 +283,7 @@ impl LogWriter {
         let mut catalog = catalog.write();
         let sealed = std::mem::replace(&mut catalog.open, next);
         catalog.sealed.push(sealed.after);
+        self.last_page.extend(0, SEGMENT_MAGIC);
         self.last_sealed = Some((sealed.after, sealed.table));
         Ok(())
     }
@@ -310,8 +330,12 @@ impl LogWriter {
 
 /// Durably adds `bytes` to a `file` that ends at `end`. If that fails they are cut at once, since there may
 /// be no next call, and the next run could not read what the device never took.
-fn extend(file: &mut WriteFile, bytes: &[u8], end: u64) -> Result<()> {
-    let written = file.write_all_at(bytes, end).and_then(|()| file.sync());
+fn extend(file: &mut WriteFile, page: &LastPage, bytes: &[u8], end: u64) -> Result<()> {
+    let again = |error: std::io::Error| match Fault::of(&error) {
+        Some(Fault::Unreadable) => page.rewrite_with(file, bytes, end).ok_or(error),
+        _ => Err(error),
+    };
+    let written = file.write_all_at(bytes, end).or_else(again).and_then(|()| file.sync());
     if written.is_err() && !planted("failed-sync-is-taken-over") {
         let _ = file.set_len(end);
     }

@@ -97,9 +97,8 @@ fn a_segment_with_a_bad_sector_on_every_node_is_mended_from_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H-footer")]
 fn a_segment_gives_its_sound_records_although_its_footer_has_a_bad_sector() {
-    assert!(is_mended_everywhere(|length| length - 1), "known bug H-footer: it gives none");
+    assert!(is_mended_everywhere(|length| length - 1));
 }
 
 #[test]

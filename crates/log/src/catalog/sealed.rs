@@ -6,9 +6,9 @@ use forewarn_disk::{Priority, ReadFile};
 use forewarn_types::Position;
 
 use super::Shared;
+use crate::Result;
 use crate::format::Table;
 use crate::segment::{self, Segment, Walk, damaged};
-use crate::{Error, Result};
 
 /// Sealed segments kept open with their tables, which take 12 bytes an entry.
 const HANDLES_MAX: usize = 32;
@@ -17,6 +17,8 @@ pub struct Sealed {
     pub span: (Position, Position),
     /// Without a sound footer, it ends at the first record that is unsound.
     pub table: Table,
+    /// The device failed the footer's read, so nothing is known of the records past the table.
+    pub is_unread: bool,
     /// `None` in the archive, where each read opens it: see [`super::far`].
     pub file: Option<ReadFile>,
 }
@@ -31,24 +33,33 @@ impl Shared {
             return Ok(segment);
         }
         let truncations = *self.truncations.lock();
-        let hold = move |shared: &Self, Segment { file, table, .. }| {
+        let hold = move |shared: &Self, Segment { file, table, .. }, is_unread| {
             let file = (!shared.is_archived(span.0)).then_some(file);
-            Arc::new(Sealed { span, table, file })
+            Arc::new(Sealed { span, table, is_unread, file })
         };
-        let open =
-            move |shared: &Self, priority| Ok(hold(shared, shared.by_footer(span, priority)?));
+        let open = move |shared: &Self, priority| {
+            Ok(hold(shared, shared.by_footer(span, priority)?, false))
+        };
         let mut _turn = None;
         let segment = match self.reach(span.0, priority, open) {
             // Every node may have lost this footer, and need the others' records to write it again.
-            Err(error @ Error::Damaged { .. }) if *self.truncations.lock() == truncations => {
+            Err(error) if error.needs_repair() && *self.truncations.lock() == truncations => {
                 self.note_damage(span.0, &error);
                 _turn = Some(self.walking.lock());
                 if let Some(segment) = self.cached(span) {
                     return Ok(segment);
                 }
                 let mut walk = Walk::new(&self.disk, &self.dir, span.0, priority)?;
-                while !self.own_run(&mut walk, span.1.index)?.is_empty() {}
-                hold(self, walk.segment)
+                let mut is_unread = error.is_failed_read();
+                loop {
+                    match self.own_run(&mut walk, span.1.index) {
+                        Err(error) if error.is_failed_read() => is_unread = true,
+                        Err(error) => return Err(error),
+                        Ok(run) if !run.is_empty() => continue,
+                        Ok(_) => {}
+                    }
+                    break hold(self, walk.segment, is_unread);
+                }
             }
             opened => opened?,
         };
@@ -113,6 +124,15 @@ impl Shared {
 
     pub fn is_archived(&self, after: Position) -> bool {
         self.disk.volume().is_link(&segment::path(&self.dir, after))
+    }
+
+    /// How many of these first segments are archived. They move in order, and one that is added before
+    /// the base moves before another is added.
+    pub fn count_links(&self, segments: &[Position]) -> usize {
+        match segments.first() {
+            Some(&first) if !self.is_archived(first) => 0,
+            _ => segments.partition_point(|&after| self.is_archived(after)),
+        }
     }
 
     /// Does `work` on the segment that starts at `after`, with a deadline if that is in the archive.

@@ -15,6 +15,40 @@ const PAGE_BYTES: u64 = 4096;
 /// Which a start waits out.
 const EIO: i32 = 5;
 
+/// What the open segment has in the page where it ends. To add to a page that has left the cache, the kernel
+/// must read it, so a bad sector there would fail every append. A write of all of it needs no read.
+#[derive(Default)]
+pub struct LastPage {
+    bytes: Vec<u8>,
+    /// The file's length that they go with.
+    end: u64,
+}
+
+impl LastPage {
+    pub fn read(disk: &Disk, Segment { file, table, .. }: &Segment) -> Self {
+        let (end, length) = (table.end(), table.end() % PAGE_BYTES);
+        let read = disk.read_blocking(file, end - length, length as usize, Priority::Background);
+        Self { bytes: read.unwrap_or_default(), end }
+    }
+
+    /// `added` has been written at `offset`, and now ends the file.
+    pub fn extend(&mut self, offset: u64, added: &[u8]) {
+        let end = offset + added.len() as u64;
+        let length = (end % PAGE_BYTES) as usize;
+        if std::mem::replace(&mut self.end, end) != offset || length <= added.len() {
+            self.bytes.clear();
+        }
+        self.bytes.extend(&added[added.len().saturating_sub(length)..]);
+    }
+
+    /// Writes the page again, with `added` at `end`. `None` if it is not known, or that fails.
+    pub fn rewrite_with(&self, file: &WriteFile, added: &[u8], end: u64) -> Option<()> {
+        let length = end % PAGE_BYTES;
+        ((self.end, self.bytes.len() as u64) == (end, length)).then_some(())?;
+        file.write_all_at(&[&self.bytes, added].concat(), end - length).ok()
+    }
+}
+
 /// Writes it again, unless the device gives the same bytes once `uncache` has dropped the kernel's.
 /// So a full disk whose writes all worked needs no room for this.
 pub fn make_durable(
