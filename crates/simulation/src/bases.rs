@@ -140,7 +140,7 @@ impl World {
     }
 
     /// For a stopped node whose disk has met nothing worse than crashes since it was last emptied.
-    pub fn check_base(&self, id: NodeId) -> Checked {
+    pub fn check_base(&self, id: NodeId, had_caught_up: bool) -> Checked {
         let (disk, dir) = (self.files(id).disk(), LOG.as_ref());
         let was_lossy = Log::loss(dir, &disk).is_ok_and(|it| it.is_some());
         let flaw = match Log::salvage(dir, disk.clone()).and_then(|(_, log)| log.verify()) {
@@ -155,6 +155,10 @@ impl World {
                 .filter(|_| !was_lossy)
                 .map(|it| format!("{it:?}")),
         };
+        let (base, store) = (self.files(id).base(), self.files(id).stored());
+        let is_cut_off =
+            had_caught_up && !supports(base, store.unwrap_or_default().position(), BLOCKS_BEFORE);
+        let flaw = flaw.or(is_cut_off.then(|| "its log no longer leads to its store".into()));
         require(flaw.is_none(), Promise::SoundBase, || format!("node {id}: {flaw:?}"))
     }
 }

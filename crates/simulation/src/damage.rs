@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use forewarn_consensus::Bug;
 use forewarn_disk::simulated::{Faults, Snapshot};
-use forewarn_log::testing;
+use forewarn_log::{Log, testing};
 use forewarn_types::{Entry, LogId, NodeId, Payload};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -123,6 +123,9 @@ impl World {
                 self.heal_sectors_after(id, ms);
                 // The scrub comes by.
                 let _ = self.process(id).map(|it| it.reader.verify());
+            }
+            (Harm::LoseSegment, _) if self.setup.has_bases && self.rng.random_ratio(1, 3) => {
+                self.swap_disk(id, &self.files(id).without(&Log::base_file(LOG.as_ref())))
             }
             (Harm::LoseSegment, Some((file, _))) => {
                 self.swap_disk(id, &self.files(id).without(&file))

@@ -56,6 +56,9 @@ pub(crate) struct Flags {
     /// Only these kinds of fault [default: all]
     #[arg(long, requires = "faults", value_delimiter = ',', action = clap::ArgAction::Set, value_name = "KINDS", help_heading = "Faults")]
     fault_kinds: Vec<Kind>,
+    /// Give the nodes this archive, which may be repeated, and periods of about a second. They trim all they may.
+    #[arg(long, requires = "faults", value_name = "PLACE", help_heading = "Faults")]
+    archive: Vec<String>,
     /// Have the paying clients do nothing but provoke one race.
     #[arg(long, requires = "faults", value_name = "RACE", help_heading = "Faults")]
     aim: Option<Aim>,

@@ -41,6 +41,7 @@ pub(super) struct Node {
     binary: PathBuf,
     /// During an upgrade: the old program and the next, of which each start takes the other.
     programs: Option<[PathBuf; 2]>,
+    archives: Vec<String>,
     cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
@@ -86,6 +87,7 @@ pub(super) async fn create(
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
             binary: programs.as_ref().map_or(&binary, |both| &both[seat % 2]).clone(),
             programs: programs.clone(),
+            archives: options.faults.archive.clone(),
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
             process: None,
@@ -108,8 +110,22 @@ impl Node {
         (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
         self.log_read.0 = 0;
         network::move_behind_proxy(&self.dir, self.endpoint.address.port())?;
+        if !self.archives.is_empty() {
+            self.set_archives()?;
+        }
         self.vacant.store(false, Relaxed);
         self.keep_old_copy()
+    }
+
+    fn set_archives(&self) -> Result<()> {
+        let path = self.dir.join("forewarn.toml");
+        let (settings, archives) =
+            (fs::read_to_string(&path)?, serde_json::to_string(&self.archives)?);
+        let stays = |line: &&str| !line.starts_with("segment") && !line.starts_with("archive");
+        let upkeep =
+            format!("[upkeep]\narchive = {archives}\nsegment = '64KiB'\narchive_after = '0B'");
+        let rest = String::from_iter(settings.split_inclusive('\n').filter(stays));
+        Ok(fs::write(path, rest.replace("[upkeep]", &upkeep))?)
     }
 
     /// Makes the folder of the new member `id`, by the command that is to add it.

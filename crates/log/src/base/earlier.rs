@@ -79,9 +79,7 @@ impl Earlier {
         disk.volume().rename(&dir.join(DRAFT_FILE), &segment::path(dir, after))?;
         disk.sync_dir(dir)?;
         // They were ignored, and would be no more. The new segment has all of them that committed.
-        if !planted("ignored-segments-come-back") {
-            shared.remove_segments(after.index + 1..end.index)?;
-        }
+        shared.remove_segments(after.index + 1..end.index)?;
         log.base_at(after).write(disk, dir)?;
         shared.catalog.write().sealed.insert(0, after);
         shared.forget(after);

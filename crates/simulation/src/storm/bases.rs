@@ -37,8 +37,9 @@ pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Re
             memory.kill_after(world.rng.random_range(0..80));
             world.run_until(SETTLE_MS_MAX, |_| memory.is_dead())?;
             let how = [Crash::Kill, Crash::PowerLoss][world.rng.random_range(0..2)];
+            let had_caught_up = world.is_recovered(id);
             world.crash(id, how);
-            world.check_base(id)?;
+            world.check_base(id, had_caught_up)?;
         }
         world.start(id);
         world.settle(SETTLE_MS_MAX)?;

@@ -1,10 +1,13 @@
 //! Storms in which logs have bases, and proof that they find mistakes in how those move.
 
+use forewarn_types::{Entry, LogId, Payload};
+
 use super::storms::{assert_often, check_seeds};
-use crate::checkers::Violation;
+use crate::checkers::{Checked, Violation};
+use crate::disk::Image;
 use crate::payments::WiringBug;
 use crate::storm::{Report, run, run_forced, run_on_bad_volumes, run_with_crashes};
-use crate::world::Setup;
+use crate::world::{Crash, Setup, World};
 
 /// Two seeds in three have an archive.
 fn with_bases(setup: &mut Setup, trace: bool) {
@@ -53,8 +56,65 @@ fn mistakes_in_moving_a_base_are_found() {
         "segments-go-before-the-base-moves",
         "the-base-moves-before-its-segment-is-there",
         "trimming-outruns-the-archive",
+        "trimming-outruns-the-store",
         "a-stranded-follower-waits",
     ] {
         assert_found(bug, |seed, bug| run_with_crashes(seed, |it| it.wiring_bug = bug));
     }
+}
+
+/// Five nodes that trim. Node 4 has been stopped while the others went far on, in a later term.
+fn left_behind(seed: u64, bug: Option<WiringBug>) -> Result<(World, Image), Violation> {
+    let setup = Setup { members: 5, segment_bytes: 2_000, has_bases: true, ..Setup::nine(seed) };
+    let mut world = World::new(Setup { wiring_bug: bug, ..setup });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(5_000)?;
+    world.run_for(500)?;
+    world.ids().for_each(|id| world.crash(id, Crash::Kill));
+    let old = world.backup(4);
+    world.ids().for_each(|id| world.start(id));
+    world.settle(5_000)?;
+    world.crash(4, Crash::Kill);
+    world.setup.has_archive = true;
+    let has_passed = |it: &World| {
+        (0..4).all(|id| {
+            it.nodes[id]
+                .process
+                .as_ref()
+                .is_some_and(|it| it.reader.base().index > old.log.len() as u64)
+        })
+    };
+    world.run_until(30_000, has_passed)?.expect("they trim");
+    world.setup.has_archive = false;
+    Ok((world, old))
+}
+
+fn returns_with_a_long_dead_end(seed: u64, bug: Option<WiringBug>) -> Checked {
+    let (mut world, mut old) = left_behind(seed, bug)?;
+    let LogId { term, index } = old.shape().last();
+    let dead = |index| Entry { id: LogId { term, index }, payload: Payload::Blank };
+    old.log.extend((index + 1..=world.committed()).map(dead));
+    world.restore(4, old);
+    world.start(4);
+    world.settle(5_000).and_then(|_| world.scrub(5_000))
+}
+
+#[test]
+fn entries_that_never_committed_and_reach_past_every_base_give_way() -> Checked {
+    (0..5).try_for_each(|seed| returns_with_a_long_dead_end(seed, None))?;
+    let bug = WiringBug::Recovery("a-dead-end-passes-for-the-base");
+    assert!(returns_with_a_long_dead_end(0, Some(bug)).is_err());
+    Ok(())
+}
+
+#[test]
+fn an_unused_disk_counts_as_emptied_from_the_moment_that_it_has_a_base() -> Checked {
+    for bug in [None, Some(WiringBug::Recovery("a-new-base-hides-an-unused-disk"))] {
+        let (mut world, old) = left_behind(0, bug)?;
+        world.restore(4, Image { log: old.log[..1].into(), ..Image::default() });
+        world.start(4);
+        world.run_until(5_000, |it| it.files(4).base().index > 0)?.expect("it begins anew");
+        assert_eq!(world.backup(4).copied, bug.is_none());
+    }
+    Ok(())
 }

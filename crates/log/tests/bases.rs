@@ -1,0 +1,57 @@
+//! A power cut between any two calls, while a log begins anew, copies its history back, and trims it.
+
+use std::path::Path;
+
+use forewarn_consensus::LogShape;
+use forewarn_disk::simulated::{Memory, Tearing};
+use forewarn_log::{Base, Log, LogReader, LogWriter, Result};
+use forewarn_types::{Entry, LogId, Payload, Position};
+
+const DIR: &str = "/log";
+
+fn block(index: u64) -> Entry {
+    let payload = Payload::Block { number: index, bytes: vec![index as u8; 300].into() };
+    Entry { id: LogId { term: 1 + index / 7, index }, payload }
+}
+
+fn at(index: u64) -> Position {
+    Position { index, block: index }
+}
+
+/// The new segments are cut in other places than the old.
+fn move_base(writer: &mut LogWriter, log: &LogReader) -> Result<()> {
+    let mut shape = LogShape::default();
+    (1..=20).for_each(|index| shape.push(&block(index)));
+    writer.rebase(&Base { after: at(20), shape })?;
+    for after in [15, 10, 5, 0] {
+        let mut segment = log.begin_earlier(at(after))?;
+        segment.append(&Vec::from_iter(segment.lacking().map(block)))?;
+        segment.finish()?;
+    }
+    log.trim(at(15))
+}
+
+#[test]
+fn no_power_cut_makes_a_moving_base_look_like_damage() {
+    for (seed, tearing) in (0..20).zip([Tearing::Ordered, Tearing::Unordered].into_iter().cycle()) {
+        for changes in 0.. {
+            let (memory, dir) = (Memory::new(seed), Path::new(DIR));
+            Log::create_on(dir, &memory.disk(), None).unwrap();
+            let (mut writer, log) = Log::open(dir, memory.disk()).unwrap();
+            writer.set_segment_bytes(900);
+            (1..=12).for_each(|index| writer.append(&[block(index)]).unwrap());
+            memory.kill_after(changes);
+            let has_ended = move_base(&mut writer, &log).is_ok();
+            memory.cut_power(tearing);
+
+            let (_, log) = Log::salvage(dir, memory.disk()).unwrap();
+            log.verify().unwrap();
+            assert_eq!(Log::loss(dir, &memory.disk()).unwrap(), None);
+            assert!(log.end() == at(20) || (log.base(), log.end()) == (at(0), at(12)));
+            if has_ended {
+                assert_eq!(memory.disk().volume().list(dir).unwrap().len(), 3);
+                break;
+            }
+        }
+    }
+}
