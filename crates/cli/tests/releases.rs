@@ -221,6 +221,35 @@ fn store(wallet: &mut Wallet, slot: u64, value: u64) -> Vec<u8> {
 }
 
 #[test]
+fn a_releases_own_volumes_give_way_to_a_shared_archive() {
+    let mut cluster = unpack(&samples_dir().join("0.4.0-archive.tar.gz"));
+    let (answers, shared) =
+        (cluster.scratch().join("answers.json"), cluster.scratch().join("shared"));
+    relocate(&cluster);
+    fs::create_dir(&shared).unwrap();
+    for id in MEMBERS {
+        let folder = forewarn_config::NodeFolder::new(cluster.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        (config.upkeep.archive, config.upkeep.archive_is_durable) =
+            (vec![shared.clone().into()], true);
+        folder.save_config(&config).unwrap();
+        cluster.start_node(id);
+    }
+    MEMBERS.into_iter().for_each(|id| cluster.wait_until_serving(id));
+    let mut wallet = Wallet::new(15);
+    let noise = Vec::from_iter((0..=255).flat_map(|it| alloy_primitives::keccak256([it])));
+    while ARCHIVERS.iter().any(|id| !links(&cluster, *id).is_empty()) {
+        cluster.client(1).send_unrefused(&wallet.sign(Address::ZERO.into(), U256::ZERO, &noise));
+        assert!(wallet.nonce < 20_000, "the links stay");
+    }
+    fs::remove_dir_all(cluster.scratch().join("archive")).unwrap();
+    check_going_on(
+        &mut cluster,
+        &serde_json::from_slice::<Vec<_>>(&fs::read(answers).unwrap()).unwrap(),
+    );
+}
+
+#[test]
 fn every_releases_node_folders_open_whole_and_go_on() {
     for_each_sample(|mut cluster, answers| {
         relocate(&cluster);

@@ -44,6 +44,7 @@ impl Site {
     /// The same, but all that the ledger reads to open is also held here, so that a start does not need
     /// the archive.
     pub(crate) fn archive_applied(&self, log: &LogReader, ledger: &Ledger) -> Result<()> {
+        let _turn = self.archiving.lock();
         let is_needed = |end| Ok(is_read(end, Checkpoint::read(&self.folders.store)?.position));
         let is_still_needed = |end| {
             if !is_read(end, ledger.position()) && is_needed(end)? {
@@ -72,9 +73,7 @@ impl Site {
         is_needed: impl Fn(Position, Position) -> Result<bool>,
     ) -> Result<()> {
         let Some(archive) = self.archive()? else { return Ok(()) };
-        // Opening the log needs the newest sealed segment, so that must not depend on the archive.
-        let kept =
-            (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize;
+        let kept = self.window_segments();
         let mut pace = Pace::new(self.upkeep.copy_rate.as_u64());
         let tag = self.tag();
         while let Some((after, end)) = log.next_to_archive(kept).filter(|it| it.1.index < committed)

@@ -29,11 +29,6 @@ pub(crate) fn blocks_before() -> u64 {
     u64::MAX - Ledger::first_to_open(Position { index: u64::MAX, block: u64::MAX })
 }
 
-pub(crate) fn safe_block(ledger: &Ledger) -> u64 {
-    let state = ledger.cluster();
-    state.archives().safe_block(state.nodes())
-}
-
 impl Site {
     /// For the life of the process, once the node has caught up: an old state may name archives that have
     /// since been lost.
@@ -47,7 +42,7 @@ impl Site {
         let (mut trimmed, mut search_at) = (None, Instant::now());
         self.repeat("log-base", TRIMMING, POLL, move |site| {
             gauge!("forewarn_log_base_block").set(log.base().block as f64);
-            if holds(log.base(), safe_block(&ledger)) {
+            if holds(log.base(), site.safe_block(&ledger)) {
                 site.has_peer_with_more.store(false, Relaxed);
                 site.note(COPYING, Ok(()));
             } else if Instant::now() >= search_at {
@@ -66,11 +61,12 @@ impl Site {
     /// While there is one, the node counts as a fault for history. An archive that fails has an alarm of its
     /// own, so what was dropped on its word is missed only if some peer still has it.
     pub fn lack_of_history(&self, ledger: &Ledger, log: &LogReader) -> Option<Alarm> {
-        let (base, archived) = (log.base(), ledger.cluster().archives().last_block());
+        let (base, archived) =
+            (log.base(), self.if_shared(ledger.cluster().archives().last_block()));
         (!holds(base, archived) || self.has_peer_with_more.load(Relaxed)).then(|| {
             alarm!(
                 HistoryIncomplete,
-                "this node lacks blocks up to {} that are not safe in archives, and copies them from \
+                "this node lacks blocks up to {} that none of its archives safely holds, and copies them from \
                  any peer that has them",
                 base.block
             )
@@ -83,30 +79,50 @@ impl Site {
         donors.iter().any(|it| it.description.base.index > index)
     }
 
+    pub(crate) fn safe_block(&self, ledger: &Ledger) -> u64 {
+        let state = ledger.cluster();
+        self.if_shared(state.archives().safe_block(state.nodes()))
+    }
+
+    /// A node that could not read a block back keeps it, whatever archives the others have.
+    fn if_shared(&self, block: u64) -> u64 {
+        if self.upkeep.shared_archives().is_empty() { 0 } else { block }
+    }
+
     fn needs(&self, ledger: &Ledger, checked_block: u64) -> Needs {
         // In this order, since a pin that comes later is no older than this.
         let saved = ledger.store().saved();
-        let window = self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64();
         Needs {
-            safe_block: safe_block(ledger),
+            safe_block: self.safe_block(ledger),
             store: self.pins.oldest().map_or(saved, |it| it.min(saved)),
             blocks_before: blocks_before(),
             unfinished_block: checked_block.min(ledger.needs_log_from()),
-            window_segments: window as usize,
+            window_segments: self.window_segments(),
         }
+    }
+
+    /// Opening the log reads the newest sealed segment, so that one always stays.
+    pub(crate) fn window_segments(&self) -> usize {
+        (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize
     }
 
     /// Newest first. What one donor lacks is asked of the next.
     fn copy_history(&self, ledger: &Ledger, log: &LogReader) -> Result<()> {
         let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
         let least = donors.iter().map(|it| it.description.base.index).min().unwrap_or(u64::MAX);
-        let wants = |first| first < log.base().index && !holds(log.base(), safe_block(ledger));
+        let wants = |first| first < log.base().index && !holds(log.base(), self.safe_block(ledger));
         self.has_peer_with_more.store(wants(least), Relaxed);
         let (from, mut outcome) = (log.base().block, Ok(()));
         let mut report =
-            Report::new("copying history", "blocks", from.saturating_sub(safe_block(ledger)));
+            Report::new("copying history", "blocks", from.saturating_sub(self.safe_block(ledger)));
         for mut donor in donors {
             while wants(donor.description.base.index) {
+                // The node's own volume may have no room for history.
+                if log.next_to_archive(self.window_segments()).is_some_and(|it| it.0 == log.base())
+                    && self.upkeep.own_archive().is_some()
+                {
+                    donor.while_busy(|| self.archive_applied(log, ledger))?;
+                }
                 outcome = blocking(copy_back(&mut donor, log));
                 if outcome.is_err() {
                     break;

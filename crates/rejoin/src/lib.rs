@@ -78,6 +78,8 @@ pub struct Site {
     far: Arc<Far>,
     /// Once a copy has archived it, and so may be waiting for the archive.
     copied_log: OnceLock<LogReader>,
+    /// Held while a running node moves segments there.
+    archiving: Mutex<()>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
     pub pins: Arc<Pins>,
@@ -99,6 +101,7 @@ impl Site {
             upkeep,
             far: Arc::default(),
             copied_log: OnceLock::new(),
+            archiving: Mutex::default(),
             failing: Mutex::default(),
             pins: Default::default(),
             has_peer_with_more: false.into(),

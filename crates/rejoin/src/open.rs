@@ -77,11 +77,7 @@ impl Site {
         };
         let (id, members) = (self.peers.id(), self.peers.members());
         let (segment_bytes, blocks_before) = (self.upkeep.segment.as_u64(), blocks_before());
-        let short_log_bytes = match self.upkeep.own_archive() {
-            // Its segments move there oldest first.
-            Some(_) => u64::MAX,
-            None => SHORT_LOG_BYTES,
-        };
+        let short_log_bytes = SHORT_LOG_BYTES;
         let settings =
             Settings { id, members, remembered, segment_bytes, blocks_before, short_log_bytes };
         let manifests =

@@ -83,10 +83,7 @@ impl Restore<'_> {
     /// Makes a log of the entries before block `head + 1`.
     fn copy_log(&self, to: &Path, start: Start) -> Result<(LogWriter, LogReader)> {
         let (disk, (base, shape), head) = (Disk::cached()?, self.base(start)?, self.head);
-        match base.index {
-            0 => Log::create_empty(to)?,
-            _ => Log::create_after(to, &disk, shape, base.block)?,
-        }
+        Log::create_after(to, &disk, shape, base.block)?;
         let (mut writer, log) = Log::open(to, disk)?;
         writer.set_segment_bytes(Upkeep::default().segment.as_u64());
         let (mut report, mut reached) =

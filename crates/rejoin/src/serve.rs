@@ -84,7 +84,7 @@ impl Server {
 
     fn describe(&self, log: Description) -> Description {
         let (standing, position) = ((self.standing)(), self.ledger.position());
-        Description { standing, position, safe_block: crate::base::safe_block(&self.ledger), ..log }
+        Description { standing, position, safe_block: self.site.safe_block(&self.ledger), ..log }
     }
 
     fn stretch(&self, source: &Source, first: u64, last: u64) -> Result<Vec<Entry>> {

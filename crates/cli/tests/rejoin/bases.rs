@@ -64,7 +64,7 @@ impl Chain {
         self.start_with(id, copy_rate);
     }
 
-    fn start_with(&mut self, id: u8, copy_rate: ByteSize) {
+    pub fn start_with(&mut self, id: u8, copy_rate: ByteSize) {
         configure(&self.devnet, id, |upkeep| upkeep.copy_rate = copy_rate);
         self.devnet.start_node(id);
         self.devnet.wait_until_serving(id);
@@ -156,7 +156,7 @@ fn replacing_all_nine_nodes_with_no_archive_loses_no_history() {
     succeeds(&mut chain.devnet.node_command(new.end - 1, &["replay"]));
 }
 
-fn with_two_archives(upkeep: &mut Upkeep, scratch: &Path) {
+pub fn with_two_archives(upkeep: &mut Upkeep, scratch: &Path) {
     let folders = ["one", "other"].map(|it| scratch.join(it));
     folders.iter().for_each(|it| fs::create_dir_all(it).unwrap());
     upkeep.archive = folders.map(Into::into).into();

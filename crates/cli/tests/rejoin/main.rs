@@ -13,6 +13,7 @@ mod last_copies;
 mod members;
 mod missing;
 mod moves;
+mod own_volumes;
 mod periods;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;

@@ -38,7 +38,11 @@ impl LogReader {
         }
         let step = |is_busy: bool| *shared.moving_since.lock() = is_busy.then(Instant::now);
         step(true);
-        let removed = self.remove_superseded(archive, tag, end, committed, || step(true));
+        // Later segments have moved already if this one was added before the base.
+        let later = Vec::from_iter(self.starts().into_iter().filter(|it| *it >= end));
+        let moved = later.get(shared.count_links(&later)).copied();
+        let removed =
+            self.remove_superseded(archive, tag, moved.unwrap_or(end), committed, || step(true));
         let moved = removed.and_then(|()| {
             let moved = self.move_to(archive, tag, after, |bytes| {
                 step(false);
@@ -55,10 +59,8 @@ impl LogReader {
     /// Where the oldest segment in the log's own folder begins and ends, if `kept` sealed ones follow it.
     pub fn next_to_archive(&self, kept: usize) -> Option<(Position, Position)> {
         let sealed = self.shared.catalog.read().sealed.clone();
-        // Segments move in order, so the links are a prefix.
         let movable = &sealed[..sealed.len().saturating_sub(kept)];
-        let after =
-            *movable.get(movable.partition_point(|&after| self.shared.is_archived(after)))?;
+        let after = *movable.get(self.shared.count_links(movable))?;
         Some((after, self.bounds(after.index + 1).end))
     }
 
@@ -214,7 +216,7 @@ impl LogReader {
             let kept = name.and_then(|name| Some(name.split_once(KEPT)?.0));
             let Some(after) = kept.or(name).and_then(segment::parse_name) else { continue };
             let is_segment = || shared.catalog.read().sealed.binary_search(&after).is_ok();
-            if after >= end || kept.is_none() && is_segment() {
+            if !(self.base()..end).contains(&after) || kept.is_none() && is_segment() {
                 continue;
             }
             if let Some(last) = self.last_in(&path)?

@@ -30,7 +30,7 @@ impl LogReader {
     pub fn last_unheld(&self) -> Option<(Position, Position)> {
         let (held, sealed) =
             (self.shared.dir.join(HELD_DIR), self.shared.catalog.read().sealed.clone());
-        let archived = &sealed[..sealed.partition_point(|&after| self.shared.is_archived(after))];
+        let archived = &sealed[..self.shared.count_links(&sealed)];
         let is_held = |after| self.shared.disk.volume().exists(&segment::path(&held, after));
         let after = *archived.iter().rfind(|&&after| !is_held(after).unwrap_or(false))?;
         Some((after, self.bounds(after.index + 1).end))
