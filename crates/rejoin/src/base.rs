@@ -9,6 +9,7 @@ use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_recovery::{Needs, Reach, Standing, copy_back, holds};
+use forewarn_store::Checkpoint;
 use forewarn_types::Position;
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
@@ -49,9 +50,18 @@ impl Site {
                 site.note(COPYING, site.copy_history(&ledger, &log));
                 (trimmed, search_at) = (None, Instant::now() + SEARCH_PAUSE);
             }
-            let floor = site.needs(&ledger, checked_block()).floor(&log.starts());
+            let mut needs = site.needs(&ledger, checked_block());
+            let wanted = needs.floor(&log.starts()).map_or(0, |after| after.block + 1);
+            needs.unfinished_block =
+                needs.unfinished_block.min(ledger.state().needs_log_from(wanted));
+            let floor = needs.floor(&log.starts());
             if let Some(after) = floor.filter(|_| floor != trimmed) {
                 log.trim(after)?;
+                // The genesis state is history too. It is made again by undoing the archives' blocks,
+                // unless one had a wrong old value.
+                if after.block > 0 && ledger.store().tie().is_some_and(|it| it.corrected == 0) {
+                    Checkpoint::hollow(&site.folders.genesis)?;
+                }
                 trimmed = floor;
             }
             Ok(())

@@ -314,6 +314,11 @@ impl<B: Backing> State<B> {
         (sums.is_complete() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())
     }
 
+    /// The first block that the saved sums need. If that is before `floor`, they are soon saved again.
+    pub fn needs_log_from(&self, floor: u64) -> u64 {
+        self.0.sums.as_ref().map_or(u64::MAX, |sums| sums.read().needs_log_from(floor))
+    }
+
     /// For a leader to tell its followers: witnesses may leave out what was written after this block.
     pub fn horizon(&self) -> u64 {
         self.0.sums.as_ref().map_or(u64::MAX, |sums| sums.read().prints.horizon())

@@ -18,6 +18,7 @@ mod periods;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
 mod shaped;
+mod trimmed_state;
 mod uneven;
 
 use std::fs;

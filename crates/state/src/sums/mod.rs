@@ -47,6 +47,10 @@ pub(crate) struct Sums {
     urgency: AtomicU8,
     /// The state's size, once it is too large for these buckets.
     outgrown_at: std::sync::atomic::AtomicU64,
+    /// The oldest block of their file, while a start could use that.
+    filed_from: std::sync::atomic::AtomicU64,
+    /// The log would like to drop the blocks before this.
+    floor: std::sync::atomic::AtomicU64,
     /// Locked while a block is added, so that whoever holds it sees sums between two blocks.
     applied: Mutex<Applied>,
 }
@@ -87,6 +91,8 @@ impl Sums {
             condemned: AtomicBool::new(false),
             urgency: AtomicU8::new(Urgency::Someday as u8),
             outgrown_at: 0.into(),
+            filed_from: u64::MAX.into(),
+            floor: 0.into(),
             applied: Mutex::new(Applied { block, ..Applied::default() }),
         }
     }
@@ -112,6 +118,11 @@ impl Sums {
         }
         // Ever more buckets are then too large for a witness, so the leader's reads rise by degrees.
         upkeep::are_small_enough(state_bytes / 2, self.bits)
+    }
+
+    pub fn needs_log_from(&self, floor: u64) -> u64 {
+        self.floor.store(floor, Ordering::Relaxed);
+        self.filed_from.load(Ordering::Relaxed)
     }
 
     pub fn is_complete(&self) -> bool {

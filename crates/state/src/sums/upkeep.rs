@@ -33,6 +33,8 @@ const GAP_BLOCKS_MAX: u64 = 200_000;
 const GAP_TIME: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LOOK_FOR_COMMIT_EVERY: Duration = Duration::from_millis(10);
+/// A block that cannot be read for so long may have been dropped from the log, and the state is scanned.
+const UNREADABLE_TIME_MAX: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Gives the hash and the writes of a block that the log holds. It may block. It must
@@ -185,6 +187,7 @@ impl Upkeep {
             return Err(io::Error::other("they are too old"));
         }
         saved.check((self.history)(*saved.blocks().end())?.0)?;
+        sums.filed_from.store(*saved.blocks().start(), Relaxed);
         Ok((sums, saved))
     }
 
@@ -197,21 +200,24 @@ impl Upkeep {
         let completed = match opening {
             // A node may start to lead in the middle of a burst, and then has no core to spare.
             // The scan has a thread of its own, because niceness cannot be taken back.
-            Opening::Scan(snapshot) => thread::scope(|scope| {
-                let scanner = start_thread(scope, "sums", || {
-                    let snapshot = snapshot;
-                    Niceness::Spare.set();
-                    let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
-                        // A state that was closed should not be kept waiting for its memory.
-                        if Arc::strong_count(&sums) > 1 {
-                            pace.rest(sums.urgency());
-                        }
-                    });
-                    scanned.map(|()| snapshot.position().block)
-                });
-                scanner.join().expect("a scan does not panic")
-            })
-            .and_then(|block| self.take_back(&sums, block)),
+            Opening::Scan(snapshot) => {
+                self.take_back(&sums, snapshot.position().block).and_then(|_| {
+                    thread::scope(|scope| {
+                        let scanner = start_thread(scope, "sums", || {
+                            let snapshot = snapshot;
+                            Niceness::Spare.set();
+                            let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
+                                // A state that was closed should not be kept waiting for its memory.
+                                if Arc::strong_count(&sums) > 1 {
+                                    pace.rest(sums.urgency());
+                                }
+                            });
+                            scanned.map(|()| 0)
+                        });
+                        scanner.join().expect("a scan does not panic")
+                    })
+                })
+            }
             Opening::Saved(saved) => {
                 self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
             }
@@ -220,7 +226,8 @@ impl Upkeep {
             Ok(weight) => weight,
             // The state was closed, and the file is as good as it was.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return None,
-            Err(error) => return self.give_up(&error),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => return Some(sums.bits),
+            Err(error) => return self.give_up(&sums, &error),
         };
         sums.declare_complete();
         ready.set(1);
@@ -232,7 +239,7 @@ impl Upkeep {
         while let Some(sums) = weak.upgrade() {
             if let Err(error) = sound(&sums) {
                 ready.set(0);
-                return self.give_up(&error);
+                return self.give_up(&sums, &error);
             }
             let outgrown_at = sums.outgrown_at.load(Relaxed);
             let larger = bits(0, self.bytes_max, outgrown_at);
@@ -243,7 +250,8 @@ impl Upkeep {
             let applied = sums.applied.lock();
             let (block, weight) = (applied.block, applied.weight);
             drop(applied);
-            if weight >= due {
+            let floor = sums.floor.load(Relaxed);
+            if weight >= due || (sums.filed_from.load(Relaxed) < floor && floor <= block) {
                 due = weight + period;
                 let pace = |file: &_| saved::slowly(file).map(|()| self.write_changes(&sums));
                 let hash = |block| self.hash(&sums, block);
@@ -252,6 +260,7 @@ impl Upkeep {
                 }
                 // Even if that failed, or they would fill the disk.
                 self.changes.remove_through(block);
+                sums.filed_from.store(block, Relaxed);
             }
             drop(sums);
             thread::sleep(LOOK_EVERY);
@@ -266,7 +275,7 @@ impl Upkeep {
         bits: u8,
         first_bytes: usize,
     ) -> Option<(Weak<Sums>, Opening)> {
-        tracing::info!(bits, "the state has outgrown its buckets; witnesses are off during a scan");
+        tracing::info!(bits, "making new sums; witnesses are off during a scan");
         let inner = state.upgrade()?;
         let bytes = (size_of::<u64>() << bits) + super::prints_bytes(bits, self.room_bytes);
         inner.cache.shrink_by(bytes.saturating_sub(first_bytes));
@@ -275,8 +284,9 @@ impl Upkeep {
         let new = Arc::new(new.within(self.room_bytes));
         let mut sums = inner.sums.as_ref()?.write();
         if let Err(error) = sound(&sums) {
+            let old = sums.clone();
             drop(sums);
-            return self.give_up(&error);
+            return self.give_up(&old, &error);
         }
         self.opened_at = sums.applied.lock().block;
         new.applied.lock().block = self.opened_at;
@@ -297,7 +307,7 @@ impl Upkeep {
         }
     }
 
-    /// A scan of the state at `scanned` has added the blocks since the opening a second time.
+    /// A scan of the state at `scanned` adds the blocks since the opening a second time.
     fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<u64> {
         self.await_applied(sums, scanned)?;
         for block in self.opened_at + 1..=scanned {
@@ -323,7 +333,8 @@ impl Upkeep {
         }
     }
 
-    fn give_up<T>(&self, error: &io::Error) -> Option<T> {
+    fn give_up<T>(&self, sums: &Sums, error: &io::Error) -> Option<T> {
+        sums.filed_from.store(u64::MAX, Relaxed);
         tracing::warn!(%error, "witnessed hints are off until a restart");
         // The next start then scans, and does not meet the same block.
         self.remove_files();
@@ -387,10 +398,14 @@ impl Upkeep {
     fn await_block(&self, sums: &Arc<Sums>, block: u64) -> io::Result<(B256, Vec<Write>)> {
         let mut read = (self.history)(block);
         if let Err(error) = &read {
-            tracing::warn!(%error, block, "witnessed hints are off until it can be read, or a restart");
+            tracing::warn!(%error, block, "witnessed hints are off until it can be read");
             let _ = std::fs::remove_file(&self.file);
         }
+        let began = Instant::now();
         while read.is_err() && Arc::strong_count(sums) > 1 {
+            if began.elapsed() > UNREADABLE_TIME_MAX {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             thread::sleep(RETRY_EVERY);
             read = (self.history)(block);
         }

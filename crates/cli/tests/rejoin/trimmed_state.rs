@@ -1,0 +1,26 @@
+//! What becomes of the genesis state and the sums when the log is trimmed.
+
+use super::bases::{Chain, with_two_archives};
+use super::*;
+
+#[test]
+fn the_genesis_state_goes_and_the_sums_outlast_the_blocks_that_they_were_saved_at() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let stale = fs::read(chain.data(1).join("sums")).unwrap();
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
+    eventually("no node keeps the genesis state", || (0..5).all(has_none).then_some(()));
+    for (id, scanned) in [(0, false), (1, true)] {
+        chain.devnet.end_node(id, Signal::TERM);
+        succeeds(&mut chain.devnet.node_command(id, &["verify"]));
+        if scanned {
+            fs::write(chain.data(id).join("sums"), &stale).unwrap();
+        }
+        let log = chain.devnet.node_dir(id).join("node.log");
+        fs::write(&log, "").unwrap();
+        chain.devnet.start_node(id);
+        let words = format!("ready for witnesses scanned={scanned}");
+        eventually(&words, || fs::read_to_string(&log).ok().filter(|it| it.contains(&words)));
+        chain.devnet.wait_until_serving(id);
+    }
+}
