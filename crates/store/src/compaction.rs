@@ -1,25 +1,16 @@
-//! Merges neighbouring runs of like size, so that their number stays logarithmic.
-//!
-//! A merge commits after each part that it writes: the output gains the part, and the inputs give
-//! up that range of prefixes. So it needs spare disk for only a few parts, and a crash costs only
-//! the part in hand. The half-merged runs that a crash leaves are ordinary runs.
+//! Chooses merges of neighbouring runs of like size, so that their number stays logarithmic.
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::thread;
 use std::time::Duration;
 
-use forewarn_types::Niceness;
 use parking_lot::Mutex;
 
-use crate::Result;
-use crate::entries::ABSENT;
-use crate::filter::Filter;
-use crate::merge::Merge;
-use crate::options::{Budget, INPUT_CHUNKS, MERGES_MAX};
-use crate::prefix::ALL_PREFIXES;
-use crate::run::{PartWriter, Plan, Run};
-use crate::shared::{Shared, extra_reads, index_bytes};
+use crate::options::{Budget, MERGES_MAX};
+use crate::rewrite::Job;
+use crate::run::Run;
+use crate::shared::{Shared, extra_reads};
 
 /// Runs in one merge. Each record is rewritten once for each fourfold growth of its run, or less.
 const WIDTH: Range<usize> = 4..17;
@@ -28,9 +19,6 @@ const WIDTH: Range<usize> = 4..17;
 const WIDE_RUN_BYTES_MIN: u64 = 1 << 20;
 /// With smaller chunks, a wide merge's reads would be too short to keep up.
 const WIDE_CHUNK_BYTES_MIN: usize = 256 << 10;
-
-/// A large run has larger parts, so that open files do not grow in step with history.
-const RUN_PARTS_MAX: u64 = 32;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -41,13 +29,6 @@ const EXTRA_READS_MAX: f64 = 0.05;
 /// Rewriting an oldest run that is shared multiplies the space taken, so it waits until it is at
 /// most this many times the size of the newer ones.
 const SHARED_RATIO: u64 = 4;
-
-/// A merge under way.
-struct Claim {
-    output: u64,
-    inputs: Vec<u64>,
-    bytes: u64,
-}
 
 /// Starts merges until the store closes, each on a thread of its own.
 pub fn run(shared: &Shared) {
@@ -69,7 +50,7 @@ pub fn run(shared: &Shared) {
                 }
                 shared.announce(|progress| {
                     progress.merges -= 1;
-                    claims.lock().retain(|claim: &Claim| claim.output != output);
+                    claims.lock().retain(|claim: &Job| claim.output != output);
                 });
             };
             let start = || forewarn_types::start_thread(scope, "store-merge", work);
@@ -78,7 +59,7 @@ pub fn run(shared: &Shared) {
     });
 }
 
-fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
+fn claim(shared: &Shared, claims: &mut Vec<Job>) -> Option<Job> {
     let runs = &shared.version().runs;
     let is_claimed =
         |run: &Run| claims.iter().any(|it| it.output == run.id || it.inputs.contains(&run.id));
@@ -103,9 +84,8 @@ fn claim(shared: &Shared, claims: &mut Vec<Claim>) -> Option<Job> {
             if is_put_off { paid_for(&sizes[..newer.len()]) } else { Some(chosen) }
         })?;
     let has_oldest = chosen.end == runs.len();
-    let job = Job { output: rand::random(), inputs: runs[chosen].to_vec(), has_oldest };
-    let inputs = job.inputs.iter().map(|run| run.id).collect();
-    claims.push(Claim { output: job.output, inputs, bytes: job.bytes() });
+    let job = Job::new(&runs[chosen], has_oldest);
+    claims.push(job.clone());
     Some(job)
 }
 
@@ -183,89 +163,6 @@ fn fold(
 fn is_shared(run: &Run) -> bool {
     let metadata = run.parts.last().and_then(|part| part.file().file.path().metadata().ok());
     metadata.is_some_and(|metadata| metadata.nlink() > 2)
-}
-
-struct Job {
-    output: u64,
-    inputs: Vec<Run>,
-    has_oldest: bool,
-}
-
-impl Job {
-    fn bytes(&self) -> u64 {
-        self.inputs.iter().map(Run::bytes).sum()
-    }
-
-    fn run(self, shared: &Shared) -> Result<()> {
-        // A large merge can wait for a lull.
-        if self.bytes() > 4 * shared.budget.buffer_bytes() as u64 {
-            Niceness::LargeMerge.set();
-        }
-        shared.save_if_overdue()?;
-        let chunks = (INPUT_CHUNKS + 1) * shared.budget.chunk_bytes();
-        shared.using(chunks, || self.merge(shared))
-    }
-
-    fn merge(self, shared: &Shared) -> Result<()> {
-        let (budget, bytes) = (&shared.budget, self.bytes());
-        let Self { output, inputs, has_oldest } = self;
-        // Below the oldest run there is nothing to hide, and nowhere else to look.
-        let (filtered, keep) = (!has_oldest, |value: &[u8]| !has_oldest || value != ABSENT);
-        let part_bytes = budget.merged_part_bytes().max(bytes / RUN_PARTS_MAX);
-        let parts = inputs.iter().flat_map(|run| &run.parts);
-        let keys: u64 = parts.map(|part| part.summary.filtered_keys).sum();
-        // No filter is built that memory could not keep.
-        let room = budget.filter_bytes(index_bytes(&shared.version().runs));
-        let plan = match filtered && Filter::could_fit(keys, room) {
-            true => shared.plan(Some(keys)),
-            false => Plan { stride: budget.options.stride(bytes), ..shared.plan(None) },
-        };
-        let blocks = inputs.iter().map(|run| run.blocks.clone());
-        let blocks = blocks.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
-        let blocks = blocks.expect("a merge has inputs");
-
-        let mut merge = Merge::new(&shared.disk, &inputs, ALL_PREFIXES, budget.chunk_bytes())?;
-        let inputs: Vec<u64> = inputs.into_iter().map(|run| run.id).collect();
-        loop {
-            let mut writer = PartWriter::new(plan, rand::random());
-            while !merge.is_finished() && !writer.has(part_bytes) {
-                if shared.is_closing() {
-                    return Ok(());
-                }
-                writer.extend(merge.batch().filter(|(_, value)| keep(value)))?;
-                merge.next_batch()?;
-            }
-            // A prefix is never split between parts.
-            while let Some((key, value)) = merge.current()
-                && writer.ends_with(key.prefix)
-            {
-                if shared.is_closing() {
-                    return Ok(());
-                } else if keep(value) {
-                    writer.push(key, value)?;
-                }
-                merge.advance()?;
-            }
-            shared.step("records merged")?;
-            let part = writer.finish()?;
-            let rest = merge.current().map(|(key, _)| key.prefix);
-            shared.edit(None, |runs| {
-                let is_input = |run: &Run| inputs.contains(&run.id);
-                let at = runs.iter().position(|run| run.id == output).unwrap_or_else(|| {
-                    let at = 1 + runs.iter().rposition(is_input).expect("inputs are claimed");
-                    runs.insert(at, Run { id: output, blocks: blocks.clone(), parts: Vec::new() });
-                    at
-                });
-                runs[at].parts.extend(part);
-                runs.iter_mut().filter(|run| is_input(run)).for_each(|run| run.trim(rest));
-            })?;
-            if rest.is_none() {
-                return Ok(());
-            }
-            // Only a save frees the input that has been passed.
-            shared.save()?;
-        }
-    }
 }
 
 #[cfg(test)]

@@ -15,14 +15,14 @@ use crate::run::Run;
 
 /// Well below the load at which witnesses are withheld, since a merge takes time. An idler disk
 /// can afford the reads, and is spared the merges.
-const LOAD_MIN: f32 = 0.5;
+pub const LOAD_MIN: f32 = 0.5;
 /// One bucket in so many is counted, so that readers seldom meet at the lock.
 const SAMPLE: u64 = 64;
+/// From here on, a read counts for more than its CPU, since the disk is running out of them.
+const LOAD_SCARCE: f32 = 0.62;
+const SCARCE_PRICE: u64 = 16;
 /// Rewriting a page takes about as much of the processor as this many reads.
-const READS_PER_PAGE: u64 = 4;
-/// Runs other than the oldest are merged so much sooner. They pass the horizon one after another, and
-/// would fill the disk before they had paid in full.
-const NEWER_DISCOUNT: u64 = 32;
+const READS_PER_PAGE: u64 = 1;
 
 /// By each run's id, the reads of it for buckets that a newer run has some of too.
 #[derive(Default)]
@@ -34,7 +34,8 @@ impl Crowding {
     pub fn charge(&self, load: f32, place: u64, holders: impl Iterator<Item = u64>) {
         if load >= LOAD_MIN && place.is_multiple_of(SAMPLE) {
             let mut reads = self.0.lock();
-            holders.skip(1).for_each(|id| *reads.entry(id).or_default() += SAMPLE);
+            let price = if load < LOAD_SCARCE { 1 } else { SCARCE_PRICE };
+            holders.skip(1).for_each(|id| *reads.entry(id).or_default() += SAMPLE * price);
         }
     }
 
@@ -54,8 +55,7 @@ impl Crowding {
             let (start, bytes) = (end - free.clone().count(), free.sum::<u64>());
             let older = runs[start..end].iter().skip(1);
             let spent: u64 = older.filter_map(|run| reads.get(&run.id)).sum();
-            let discount = if end < runs.len() { NEWER_DISCOUNT } else { 1 };
-            let is_paid = spent * discount > READS_PER_PAGE * bytes / BLOCK_BYTES as u64;
+            let is_paid = spent > READS_PER_PAGE * bytes / BLOCK_BYTES as u64;
             (is_paid && may_start(bytes)).then_some(start..end)
         })
     }

@@ -83,33 +83,21 @@ fn word_bytes(shape: u8) -> usize {
 }
 
 /// An entry whose key is not yet put together, which most that a look-up passes never need.
-struct RawEntry<'a> {
+pub struct RawEntry<'a> {
+    pub prefix: u32,
     shape: u8,
-    address: u64,
+    address: &'a [u8; 20],
     /// The bytes of the page that end with the word.
     through_word: &'a [u8],
-    value: &'a [u8],
+    /// Those that begin with it, and how many of them are the entry's.
+    tail: (&'a [u8], usize),
+    pub value: &'a [u8],
 }
 
-impl<'a> RawEntry<'a> {
+impl RawEntry<'_> {
     #[inline(always)]
-    fn decode(
-        bytes: &'a [u8],
-        reader: &mut Reader<'a>,
-        prefix: &mut u32,
-    ) -> Result<Self, DecodeError> {
-        *prefix = prefix.wrapping_add(reader.erratic_varint()? as u32);
-        let (shape, address) = (reader.byte()?, reader.varint()?);
-        reader.take(word_bytes(shape))?;
-        let through_word = &bytes[..bytes.len() - reader.remaining()];
-        Ok(Self { shape, address, through_word, value: reader.bytes()? })
-    }
-
-    #[inline(always)]
-    fn key(&self, prefix: u32, addresses: &[[u8; 20]]) -> Result<Placed, DecodeError> {
+    pub fn key(&self) -> Placed {
         const MASKS: &[u8] = [[0; 32], [u8::MAX; 32]].as_flattened();
-        let address =
-            *addresses.get(self.address as usize).ok_or(DecodeError("no such address"))?;
         // Masking the last 32 bytes needs no branch on the word's length.
         let padded;
         let last = match self.through_word.last_chunk::<32>() {
@@ -125,48 +113,113 @@ impl<'a> RawEntry<'a> {
         for (word, (last, mask)) in word.as_chunks_mut().0.iter_mut().zip(pieces) {
             *word = (u128::from_ne_bytes(*last) & u128::from_ne_bytes(*mask)).to_ne_bytes();
         }
-        Ok(Placed { prefix, address, shape: self.shape, word })
+        Placed { prefix: self.prefix, address: *self.address, shape: self.shape, word }
     }
 }
 
-/// A payload's addresses, and whatever follows them.
-#[inline]
-fn addresses(payload: &[u8]) -> &[[u8; 20]] {
-    payload.get(2..).unwrap_or_default().as_chunks().0
+/// Steps through a page's entries.
+pub struct Walk<'a> {
+    bytes: &'a [u8],
+    addresses: &'a [[u8; 20]],
+    at: usize,
+    /// Of the entry before.
+    prefix: u32,
 }
 
-/// A reader at a payload's first entry.
-fn skip_addresses(payload: &[u8]) -> Result<Reader<'_>, DecodeError> {
-    let mut reader = Reader::new(payload);
-    let count = u16::from_le_bytes(reader.array()?);
-    reader.take(20 * usize::from(count))?;
-    Ok(reader)
+/// What an entry's numbers say. Offsets are from its start.
+struct Outline {
+    step: u32,
+    shape: u8,
+    address: usize,
+    word_at: usize,
+    value: Range<usize>,
 }
 
-/// Steps over entries before `wanted` for as long as their numbers are short, but never to the
-/// page's end. A look-up passes half a page, and needs nothing of those entries but their lengths.
-#[inline(always)]
-fn skip_common(reader: &mut Reader, prefix: &mut u32, wanted: u32) {
-    let mut rest = reader.take(reader.remaining()).expect("that much is left");
-    while let Some(head) = rest.first_chunk::<40>() {
+impl Outline {
+    /// Unless one of its numbers is long, or the page ends soon.
+    #[inline(always)]
+    fn of_common(rest: &[u8]) -> Option<Self> {
+        let head = rest.first_chunk::<40>()?;
         let (first, second) = (u32::from(head[0]), u32::from(head[1]));
         let is_long = first >> 7;
-        let next = prefix.wrapping_add(first & 0x7f | ((second << 7) * is_long));
-        let (shape, address) = (head[1 + is_long as usize], head[2 + is_long as usize]);
+        let (step, word_at) = (first & 0x7f | ((second << 7) * is_long), 3 + is_long as usize);
+        let (shape, address) = (head[word_at - 2], head[word_at - 1]);
         // Nearly every slot is a hash. As a branch, that keeps the shape's load off the loop's path.
-        let mut value_at = 3 + is_long as usize + 32;
+        let mut length_at = word_at + 32;
         if shape != 32 {
             std::hint::cold_path();
-            value_at -= 32 - word_bytes(shape);
+            length_at -= 32 - word_bytes(shape);
         }
-        let length = head[value_at];
-        let are_short = second * is_long < 0x80 && address | length < 0x80;
-        match rest.get(value_at + 1 + usize::from(length)..) {
-            Some(later @ [_, ..]) if are_short && next < wanted => (rest, *prefix) = (later, next),
-            _ => break,
-        }
+        let length = head[length_at];
+        let value = length_at + 1..length_at + 1 + usize::from(length);
+        let are_short = (second * is_long) | u32::from(address | length) < 0x80;
+        are_short.then_some(Self { step, shape, address: address.into(), word_at, value })
     }
-    *reader = Reader::new(rest);
+
+    #[inline(never)]
+    fn of_any(rest: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(rest);
+        let (step, shape) = (reader.erratic_varint()? as u32, reader.byte()?);
+        let (address, word_at) = (reader.varint()? as usize, rest.len() - reader.remaining());
+        reader.take(word_bytes(shape))?;
+        let (length, end) = (reader.bytes()?.len(), rest.len() - reader.remaining());
+        Ok(Self { step, shape, address, word_at, value: end - length..end })
+    }
+}
+
+impl<'a> Walk<'a> {
+    /// From a [`Self::place`] in `payload`, or with zeros from its start.
+    #[inline(always)]
+    pub fn resume(payload: &'a [u8], (at, prefix): (usize, u32)) -> Result<Self, DecodeError> {
+        if payload.is_empty() {
+            return Ok(Self { bytes: payload, addresses: &[], at, prefix });
+        }
+        let mut reader = Reader::new(payload);
+        let length = 20 * usize::from(u16::from_le_bytes(reader.array()?));
+        let addresses = reader.take(length)?.as_chunks().0;
+        Ok(Self { bytes: payload, addresses, at: at.max(2 + length), prefix })
+    }
+
+    #[inline(always)]
+    pub fn place(&self) -> (usize, u32) {
+        (self.at, self.prefix)
+    }
+
+    #[inline(always)]
+    pub fn is_finished(&self) -> bool {
+        self.at >= self.bytes.len()
+    }
+
+    /// It must not be finished.
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<RawEntry<'a>, DecodeError> {
+        let rest = &self.bytes[self.at..];
+        let Outline { step, shape, address, word_at, value } = match Outline::of_common(rest) {
+            Some(outline) => outline,
+            None => Outline::of_any(rest)?,
+        };
+        let (end, address) = (value.end, self.addresses.get(address));
+        let (address, value) =
+            address.zip(rest.get(value)).ok_or(DecodeError("an entry is malformed"))?;
+        let through_word = &self.bytes[..self.at + word_at + word_bytes(shape)];
+        (self.at, self.prefix) = (self.at + end, self.prefix.wrapping_add(step));
+        let tail = (&rest[word_at..], end - word_at);
+        Ok(RawEntry { prefix: self.prefix, shape, address, through_word, tail, value })
+    }
+
+    /// Steps over common entries before `wanted`, but never to the page's end. A look-up passes half a
+    /// page, and needs nothing of those entries but their lengths.
+    #[inline(always)]
+    fn skip_common(&mut self, wanted: u32) {
+        let mut rest = &self.bytes[self.at..];
+        while let Some(Outline { step, value, .. }) = Outline::of_common(rest)
+            && let Some(later @ [_, ..]) = rest.get(value.end..)
+            && self.prefix.wrapping_add(step) < wanted
+        {
+            (rest, self.prefix) = (later, self.prefix.wrapping_add(step));
+        }
+        self.at = self.bytes.len() - rest.len();
+    }
 }
 
 /// Checks the pages in `bytes`, read at `offset`, and visits their entries within `prefixes`.
@@ -178,23 +231,24 @@ pub fn visit_pages(
     mut visit: impl FnMut(&Placed, &[u8]) -> Result<(), DecodeError>,
 ) -> Result<()> {
     let mut visit_page = |payload| {
-        let (mut reader, mut prefix) = (skip_addresses(payload)?, 0);
-        while reader.remaining() > 0 {
-            if prefix < *prefixes.start() {
-                skip_common(&mut reader, &mut prefix, *prefixes.start());
+        let mut walk = Walk::resume(payload, (0, 0))?;
+        while !walk.is_finished() {
+            if walk.prefix < *prefixes.start() {
+                walk.skip_common(*prefixes.start());
             }
-            let entry = RawEntry::decode(payload, &mut reader, &mut prefix)?;
-            if prefix > *prefixes.end() {
-                break;
-            } else if prefix >= *prefixes.start() {
-                visit(&entry.key(prefix, addresses(payload))?, entry.value)?;
+            let entry = walk.next()?;
+            if entry.prefix > *prefixes.end() {
+                return Ok(false);
+            } else if entry.prefix >= *prefixes.start() {
+                visit(&entry.key(), entry.value)?;
             }
         }
-        Ok(())
+        Ok(true)
     };
-    while !bytes.is_empty() {
+    let mut has_more = true;
+    while has_more && !bytes.is_empty() {
         let payload = file.payload(offset, bytes)?;
-        visit_page(payload).map_err(file.damaged(offset))?;
+        has_more = visit_page(payload).map_err(file.damaged(offset))?;
         bytes = &bytes[page_bytes(payload.len())..];
         offset += page_bytes(payload.len()) as u64;
     }
@@ -217,40 +271,73 @@ pub struct Entries {
 
 impl Entries {
     #[inline(always)]
-    fn encode(&mut self, key: &Placed, value: &[u8]) {
+    fn encode_head(&mut self, prefix: u32, shape: u8, address: &[u8; 20]) {
+        if prefix != self.last {
+            self.group_start = (self.addresses.len(), self.body.len(), self.last);
+        }
         if self.body.is_empty() {
-            (self.first, self.last) = (key.prefix, 0);
+            (self.first, self.last) = (prefix, 0);
         }
-        let tail = u64::from_le_bytes(*key.address.last_chunk().expect("20 bytes"));
+        let tail = u64::from_le_bytes(*address.last_chunk().expect("20 bytes"));
         let guess = &mut self.address_guesses[(tail.wrapping_mul(MIX) >> 54) as usize];
-        if self.addresses.get(usize::from(*guess)) != Some(&key.address) {
+        if self.addresses.get(usize::from(*guess)) != Some(address) {
             *guess = u16::try_from(self.addresses.len()).expect("few keys share a prefix");
-            self.addresses.push(key.address);
+            self.addresses.push(*address);
         }
-        put_erratic_varint(&mut self.body, (key.prefix - self.last).into());
-        self.body.push(key.shape);
-        put_varint(&mut self.body, (*guess).into());
-        match word_bytes(key.shape) {
+        let step = prefix.checked_sub(self.last).expect("entries must ascend");
+        if step < 1 << 14 && *guess < 0x80 {
+            let is_long = u32::from(step >= 0x80);
+            let rest = (u32::from(shape) | u32::from(*guess) << 8) << (8 + 8 * is_long);
+            let head = step & 0x7f | is_long << 7 | step >> 7 << 8 | rest;
+            let end = self.body.len() + 3 + is_long as usize;
+            self.body.extend_from_slice(&head.to_le_bytes());
+            self.body.truncate(end);
+        } else {
+            put_erratic_varint(&mut self.body, step.into());
+            self.body.push(shape);
+            put_varint(&mut self.body, (*guess).into());
+        }
+        self.last = prefix;
+    }
+
+    #[inline(always)]
+    fn encode_raw(&mut self, entry: &RawEntry) {
+        self.encode_head(entry.prefix, entry.shape, entry.address);
+        let ((tail, length), start) = (entry.tail, self.body.len());
+        match tail.first_chunk::<80>().filter(|it| length <= it.len()) {
             // A copy of fixed length needs no call.
+            Some(more) => self.body.extend_from_slice(more),
+            None => self.body.extend_from_slice(&tail[..length]),
+        }
+        self.body.truncate(start + length);
+    }
+
+    #[inline(always)]
+    fn encode(&mut self, key: &Placed, value: &[u8]) {
+        self.encode_head(key.prefix, key.shape, &key.address);
+        match word_bytes(key.shape) {
             32 => self.body.extend_from_slice(&key.word),
             bytes => self.body.extend_from_slice(&key.word[32 - bytes..]),
         }
         put_bytes(&mut self.body, value);
-        self.last = key.prefix;
+    }
+
+    #[inline(always)]
+    fn turn_page_if_full(&mut self, pages: &mut PageWriter) -> Result<()> {
+        let is_full = self.payload_bytes() > PAYLOAD_BYTES && self.group_start.1 > 0;
+        if is_full { self.move_group(pages) } else { Ok(()) }
     }
 
     /// Closes the page before the entries with the newest prefix, and starts the next with them.
     #[inline(never)]
     fn move_group(&mut self, pages: &mut PageWriter) -> Result<()> {
-        let (addresses, body, mut prefix) = std::mem::take(&mut self.group_start);
+        let (addresses, body, prefix) = std::mem::take(&mut self.group_start);
         let (table, moved) = (self.addresses.clone(), self.body.split_off(body));
         self.addresses.truncate(addresses);
         self.close_page(pages)?;
-        let mut reader = Reader::new(&moved);
-        while reader.remaining() > 0 {
-            let entry =
-                RawEntry::decode(&moved, &mut reader, &mut prefix).expect("it was just encoded");
-            self.encode(&entry.key(prefix, &table).expect("and its address kept"), entry.value);
+        let mut walk = Walk { bytes: &moved, addresses: &table, at: 0, prefix };
+        while !walk.is_finished() {
+            self.encode_raw(&walk.next().expect("it was just encoded"));
         }
         Ok(())
     }
@@ -287,25 +374,6 @@ impl Entries {
         Probe { spot: u64::from(key.prefix) << 32 | hash >> 32, mark: member ^ (hash >> 26) as u8 }
     }
 
-    /// Decodes the record at `at` in a page's payload, steps past it, and says where its value
-    /// is. `key` holds the record before, unless `at` is zero.
-    #[inline(always)]
-    pub fn decode(
-        payload: &[u8],
-        at: &mut usize,
-        key: &mut Placed,
-    ) -> Result<Option<Range<usize>>, DecodeError> {
-        let (mut reader, mut prefix) = match *at {
-            at if at == payload.len() => return Ok(None),
-            0 => (skip_addresses(payload)?, 0),
-            at => (Reader::new(&payload[at..]), key.prefix),
-        };
-        let entry = RawEntry::decode(payload, &mut reader, &mut prefix)?;
-        *key = entry.key(prefix, addresses(payload))?;
-        *at = payload.len() - reader.remaining();
-        Ok(Some(*at - entry.value.len()..*at))
-    }
-
     pub fn new() -> Self {
         Self {
             group_start: (0, 0, 0),
@@ -324,14 +392,15 @@ impl Entries {
     pub fn push(&mut self, key: &Placed, value: &[u8], pages: &mut PageWriter) -> Result<()> {
         assert!(self.previous.as_ref().is_none_or(|it| it < key), "entries must ascend");
         self.previous = Some(*key);
-        if key.prefix != self.last {
-            self.group_start = (self.addresses.len(), self.body.len(), self.last);
-        }
         self.encode(key, value);
-        if self.payload_bytes() > PAYLOAD_BYTES && self.group_start.1 > 0 {
-            self.move_group(pages)?;
-        }
-        Ok(())
+        self.turn_page_if_full(pages)
+    }
+
+    /// The same for an entry of another page.
+    #[inline(always)]
+    pub fn copy(&mut self, entry: &RawEntry, pages: &mut PageWriter) -> Result<()> {
+        self.encode_raw(entry);
+        self.turn_page_if_full(pages)
     }
 
     /// Writes what is left, and returns the index.
@@ -353,14 +422,15 @@ mod tests {
             bytes in prop::collection::vec(prop_oneof![6 => 0..36u8, 1 => any::<u8>()], 1..600),
             wanted in 0..30_000u32,
         ) {
-            let (mut skipped, mut prefix) = (Reader::new(&bytes), 0);
-            skip_common(&mut skipped, &mut prefix, wanted);
-            let (mut decoded, mut expected) = (Reader::new(&bytes), 0);
-            while decoded.remaining() > skipped.remaining() {
-                RawEntry::decode(&bytes, &mut decoded, &mut expected).unwrap();
-                prop_assert!(expected < wanted);
+            let mut skipped = Walk { bytes: &bytes, addresses: &[], at: 0, prefix: 0 };
+            skipped.skip_common(wanted);
+            let (mut at, mut prefix) = (0, 0);
+            while at < skipped.at {
+                let Outline { step, value, .. } = Outline::of_any(&bytes[at..]).unwrap();
+                (at, prefix) = (at + value.end, prefix + step);
+                prop_assert!(prefix < wanted && at < bytes.len());
             }
-            prop_assert_eq!((decoded.remaining().max(1), expected), (skipped.remaining(), prefix));
+            prop_assert_eq!((at, prefix), skipped.place());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Gives arbitrary bytes to every decoder here, for a property test and for `fuzz/`. They get past
 //! the checksums, which random bytes never would.
 
-use crate::entries::{Entries, Placed};
+use crate::entries::{Entries, Placed, Walk};
 use crate::fences::Fences;
 use crate::filter::{Probe, Whole};
 use crate::legacy;
@@ -26,9 +26,9 @@ pub fn decode(bytes: &[u8], spot: u64) {
 }
 
 fn decode_page(payload: &[u8]) {
-    let (mut at, mut key) = (0, Placed::default());
-    while let Ok(Some(value)) = Entries::decode(payload, &mut at, &mut key) {
-        assert!(payload.get(value).is_some());
+    let (mut walk, mut key) = (Walk::resume(payload, (0, 0)).ok(), Placed::default());
+    while let Some(Ok(entry)) = walk.as_mut().filter(|it| !it.is_finished()).map(Walk::next) {
+        key = entry.key();
         Entries::probe(&key);
     }
     for stride in [1, 3] {

@@ -14,6 +14,7 @@
 
 mod annex;
 mod buffer;
+mod bulk;
 mod checkpoint;
 mod compaction;
 mod crowding;
@@ -34,6 +35,7 @@ mod options;
 mod page;
 mod prefix;
 mod read;
+mod rewrite;
 mod run;
 mod salt;
 mod save;

@@ -216,7 +216,14 @@ impl Lookups {
         let (version, prefixes) =
             (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
         let (horizon, search) = (self.shared.horizon.load(Relaxed), &job.search);
-        let is_wanted = |number, run: &Run| !run.is_after(horizon) || search.may_be_in(number, run);
+        let oldest = version.runs.last().expect("the search has found a run");
+        let through = oldest.overlaps(prefixes.clone()).next().filter(|it| it.1 == prefixes);
+        let through = through.map_or(0, |(part, _)| part.through);
+        let is_wanted = |number, run: &Run| {
+            let is_printed = run.is_after(horizon) || through > horizon;
+            let is_taken_in = *run.blocks.end() < through;
+            run.id == oldest.id || !is_taken_in && (!is_printed || search.may_be_in(number, run))
+        };
         let reads: SmallVec<[_; 8]> =
             holders(&self.shared, version, prefixes.clone(), is_wanted).collect();
         let runs = reads.iter().map(|(spot, _)| spot.run(version).id);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use forewarn_disk::Disk;
 use forewarn_types::wire::DecodeError;
 
-use crate::entries::{Entries, Placed};
+use crate::entries::{Placed, Walk};
 use crate::options::INPUT_CHUNKS;
 use crate::page::{BLOCK_BYTES, PageReader};
 use crate::prefix::Prefixes;
@@ -32,8 +32,8 @@ struct Cursor {
     later: VecDeque<(Part, Prefixes)>,
     pages: PageReader,
     chunk_bytes: usize,
-    /// Where decoding goes on in the page, and the key before that.
-    decoded: (usize, Placed),
+    /// Where decoding goes on in the page.
+    decoded: (usize, u32),
     /// Keys of `part`, and where their values are in `values`.
     records: Vec<(Placed, Range<u32>)>,
     values: Vec<u8>,
@@ -78,7 +78,7 @@ impl Cursor {
                 continue;
             }
             if self.pages.advance(disk, self.part.file(), self.chunk_bytes)? {
-                self.decoded.0 = 0;
+                self.decoded = (0, 0);
             } else if self.records.is_empty()
                 && let Some(next) =
                     Self::new(std::mem::take(&mut self.later), self.chunk_bytes, self.quota)
@@ -94,23 +94,23 @@ impl Cursor {
     /// Fills `records` from the current page. False if that ran out first.
     #[inline(never)]
     fn decode(&mut self) -> Result<bool, DecodeError> {
-        let (payload, (mut at, mut key)) = (self.pages.payload(), self.decoded);
+        let payload = self.pages.payload();
+        let mut walk = Walk::resume(payload, self.decoded)?;
         let (first, last) = self.prefixes.clone().into_inner();
         // Values are copied in one piece, with whatever lies between them.
-        let (from, mut to, start) = (at, at, self.values.len());
+        let (from, mut to, start) = (walk.place().0, walk.place().0, self.values.len());
         let moved = |at: usize| (start + at).wrapping_sub(from) as u32;
         // On the stack, its length can stay in a register.
         let (mut records, quota) = (std::mem::take(&mut self.records), self.quota);
-        while records.len() < quota
-            && let Some(value) = Entries::decode(payload, &mut at, &mut key)?
-        {
-            if (first..=last).contains(&key.prefix) {
-                to = value.end;
-                records.push((key, moved(value.start)..moved(value.end)));
+        while records.len() < quota && !walk.is_finished() {
+            let entry = walk.next()?;
+            if (first..=last).contains(&entry.prefix) {
+                to = walk.place().0;
+                records.push((entry.key(), moved(to - entry.value.len())..moved(to)));
             }
         }
         self.values.extend_from_slice(&payload[from..to]);
-        (self.records, self.decoded) = (records, (at, key));
+        (self.records, self.decoded) = (records, walk.place());
         Ok(self.records.len() == self.quota)
     }
 

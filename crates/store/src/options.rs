@@ -5,7 +5,7 @@
 //! ```text
 //! 1/3   the chunks that merges read and write; in what is left, three write buffers (one active,
 //!       two waiting for the disk)
-//! 2/3   the directory of flushed runs and the indexes' growth, then filters in what is left
+//! 2/3   the directory of flushed runs, the oldest run's larger chunks and the indexes' growth, then filters in what is left
 //! ```
 
 use crate::fences::Fences;
@@ -90,6 +90,11 @@ impl Budget {
         (self.writing_bytes / 64 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
     }
 
+    /// The same for the merge that rewrites the oldest run, which mostly waits for the disk. It takes eight.
+    pub fn bulk_chunk_bytes(&self) -> usize {
+        (self.options.memory_bytes / 64 / BLOCK_BYTES).clamp(4, 512) * BLOCK_BYTES
+    }
+
     /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
     /// beside memory.
     pub fn merged_part_bytes(&self) -> u64 {
@@ -97,7 +102,8 @@ impl Budget {
     }
 
     pub fn filter_bytes(&self, index_bytes: u64) -> u64 {
-        let rest = self.options.memory_bytes - self.writing_bytes;
+        let bulk_bytes = 8 * (self.bulk_chunk_bytes() - self.chunk_bytes());
+        let rest = self.options.memory_bytes - self.writing_bytes - bulk_bytes;
         // With no filters, a cold key would take a read from every run.
         let index_bytes = index_bytes.min(self.options.memory_bytes as u64 / 2);
         (rest as u64).saturating_sub(self.directory_bytes() as u64 + index_bytes)

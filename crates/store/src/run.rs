@@ -14,7 +14,7 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_types::wire::DecodeError;
 
 use crate::Result;
-use crate::entries::{Entries, Placed};
+use crate::entries::{Entries, Placed, RawEntry};
 use crate::fences::Fences;
 use crate::filter::{Column, Columns, Filter, Whole};
 use crate::page::{PageFile, PageWriter};
@@ -71,6 +71,12 @@ impl Run {
             Some(filter) if !filter.may_hold(Entries::probe(key)) => None,
             _ => Some(part),
         }
+    }
+
+    /// Its [bare](Part::bare) parts that have some of `prefixes`, if any do.
+    pub fn bare_within(&self, prefixes: &Prefixes) -> Option<Self> {
+        let parts = Vec::from_iter(self.overlaps(prefixes.clone()).map(|(part, _)| part.bare()));
+        (!parts.is_empty()).then(|| Self { id: self.id, blocks: self.blocks.clone(), parts })
     }
 
     /// Gives up the records before `prefix`, or with `None` all of them.
@@ -133,6 +139,9 @@ pub struct Part {
     pub filter: Option<Arc<Filter>>,
     /// Only a flushed part has one.
     pub column: Option<Column>,
+    /// If it is of the oldest run, it has all writes up to this block, though newer runs have some too.
+    /// A restart forgets that.
+    pub through: u64,
 }
 
 pub struct OpenPart {
@@ -145,12 +154,18 @@ impl Part {
     pub fn open(disk: &Disk, dir: &Path, summary: Summary, stride: usize) -> Result<Self> {
         let (file, index) = summary.open(disk, dir, EXTENSION)?;
         let open = Arc::new(OpenPart { file, fences: Fences::new(&index, stride) });
-        Ok(Self { summary, open, filter: None, column: None })
+        Ok(Self { summary, open, filter: None, column: None, through: 0 })
     }
 
     /// The part without its filter and column, which it would keep from others.
     pub fn bare(&self) -> Self {
-        Self { summary: self.summary, open: self.open.clone(), filter: None, column: None }
+        Self {
+            summary: self.summary,
+            open: self.open.clone(),
+            filter: None,
+            column: None,
+            through: 0,
+        }
     }
 
     pub fn file(&self) -> &PageFile {
@@ -206,16 +221,35 @@ impl<'a> PartWriter<'a> {
         }
     }
 
-    pub fn has(&self, bytes: u64) -> bool {
-        self.pages.as_ref().is_some_and(|pages| pages.offset() >= bytes)
-    }
-
-    pub fn ends_with(&self, prefix: u32) -> bool {
-        self.summary.last == prefix
-    }
-
     pub fn push(&mut self, key: &Placed, value: &[u8]) -> Result<()> {
         self.extend([(key, value)].into_iter())
+    }
+
+    /// For a part without a filter.
+    #[inline(always)]
+    pub fn copy(&mut self, entry: &RawEntry) -> Result<()> {
+        let Self { plan, table, pages, summary, .. } = self;
+        let pages = Self::pages(pages, plan, summary, entry.prefix)?;
+        (summary.last, summary.filtered_keys) = (entry.prefix, summary.filtered_keys + 1);
+        table.copy(entry, pages)
+    }
+
+    #[inline(always)]
+    fn pages<'p>(
+        pages: &'p mut Option<PageWriter>,
+        plan: &Plan,
+        summary: &mut Summary,
+        prefix: u32,
+    ) -> Result<&'p mut PageWriter> {
+        Ok(match pages {
+            Some(pages) => pages,
+            None => {
+                std::hint::cold_path();
+                let path = plan.dir.join(summary.file_name(EXTENSION));
+                summary.first = prefix;
+                pages.insert(PageWriter::create(plan.disk, path, summary.id, plan.chunk_bytes)?)
+            }
+        })
     }
 
     /// Keys must ascend.
@@ -227,14 +261,7 @@ impl<'a> PartWriter<'a> {
         let Self { plan, table, pages, filter, summary } = self;
         let mut records = records;
         let Some(first) = records.next() else { return Ok(()) };
-        let pages = match pages {
-            Some(pages) => pages,
-            None => {
-                let path = plan.dir.join(summary.file_name(EXTENSION));
-                summary.first = first.0.prefix;
-                pages.insert(PageWriter::create(plan.disk, path, summary.id, plan.chunk_bytes)?)
-            }
-        };
+        let pages = Self::pages(pages, plan, summary, first.0.prefix)?;
         let mut next = Some(first);
         while let Some((key, value)) = next {
             summary.last = key.prefix;
@@ -264,6 +291,6 @@ impl<'a> PartWriter<'a> {
         let fences = Fences::new(&index, self.plan.stride);
         let open = Arc::new(OpenPart { file: pages.finish(self.plan.disk)?, fences });
         let filter = filter.map(|whole| Filter::Whole(whole).into());
-        Ok(Some(Part { summary, open, filter, column: None }))
+        Ok(Some(Part { summary, open, filter, column: None, through: 0 }))
     }
 }
