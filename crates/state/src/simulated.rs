@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use forewarn_disk::Priority;
-use forewarn_store::{Ask, Found, Salt};
+use forewarn_store::{Ask, Found, Gathered, Salt};
 use forewarn_types::{Bucket, Key, Position, Value, Write};
 use parking_lot::Mutex;
 
@@ -24,7 +24,7 @@ pub struct Simulated {
 struct Read {
     ask: Ask,
     value: Result<Value>,
-    bucket: Option<Vec<(Key, Value)>>,
+    bucket: Option<Gathered>,
 }
 
 /// One reader's.
@@ -99,7 +99,7 @@ impl Backing for Simulated {
     fn start(&self, ended: &mut Ended, asks: &[Ask], _: impl FnMut(u32, Value)) {
         for &ask @ Ask { key, place, bucket_bits, .. } in asks {
             let bits = bucket_bits.filter(|bits| *bits <= 32);
-            let bucket = bits.map(|bits| self.bucket(Bucket::of(place, bits)));
+            let bucket = bits.map(|bits| Gathered::from_iter(self.bucket(Bucket::of(place, bits))));
             let read = Read { ask, value: Ok(self.value(&key)), bucket };
             self.reads.lock().push((read, ended.clone()));
         }
@@ -108,7 +108,7 @@ impl Backing for Simulated {
     fn poll(ended: &mut Ended, mut found: impl FnMut(Found)) {
         let reads = std::mem::take(&mut *ended.0.lock());
         for Read { ask, value, bucket } in reads {
-            found(Found { tag: ask.tag, value, bucket: bucket.as_deref().map(|it| (&ask, it)) });
+            found(Found { tag: ask.tag, value, bucket: bucket.as_ref().map(|it| (&ask, it)) });
         }
     }
 

@@ -140,9 +140,11 @@ impl Outline {
     #[inline(always)]
     fn of_common(rest: &[u8]) -> Option<Self> {
         let head = rest.first_chunk::<40>()?;
-        let (first, second) = (u32::from(head[0]), u32::from(head[1]));
-        let is_long = first >> 7;
-        let (step, word_at) = (first & 0x7f | ((second << 7) * is_long), 3 + is_long as usize);
+        let word = u32::from_le_bytes([head[0], head[1], head[2], head[3]]);
+        // The top bit of the step's last byte, or of the fourth.
+        let end = (!word & 0x0080_8080 | 1 << 31).trailing_zeros();
+        let (own, word_at) = (word & u32::MAX >> (31 - end), 3 + end as usize / 8);
+        let step = own & 0x7f | own >> 1 & 0x7f << 7 | own >> 2 & 0x7f << 14;
         let (shape, address) = (head[word_at - 2], head[word_at - 1]);
         // Nearly every slot is a hash. As a branch, that keeps the shape's load off the loop's path.
         let mut length_at = word_at + 32;
@@ -152,7 +154,7 @@ impl Outline {
         }
         let length = head[length_at];
         let value = length_at + 1..length_at + 1 + usize::from(length);
-        let are_short = (second * is_long) | u32::from(address | length) < 0x80;
+        let are_short = end < 31 && address | length < 0x80;
         are_short.then_some(Self { step, shape, address: address.into(), word_at, value })
     }
 
@@ -285,11 +287,12 @@ impl Entries {
             self.addresses.push(*address);
         }
         let step = prefix.checked_sub(self.last).expect("entries must ascend");
-        if step < 1 << 14 && *guess < 0x80 {
-            let is_long = u32::from(step >= 0x80);
-            let rest = (u32::from(shape) | u32::from(*guess) << 8) << (8 + 8 * is_long);
-            let head = step & 0x7f | is_long << 7 | step >> 7 << 8 | rest;
-            let end = self.body.len() + 3 + is_long as usize;
+        if step < 1 << 21 && *guess < 0x80 {
+            let more = u32::from(step >= 1 << 7) + u32::from(step >= 1 << 14);
+            let digits = step & 0x7f | step << 1 & 0x7f << 8 | step << 2 & 0x7f << 16;
+            let rest = (u64::from(shape) | u64::from(*guess) << 8) << (8 + 8 * more);
+            let head = u64::from(digits | 0x8080 >> (16 - 8 * more)) | rest;
+            let end = self.body.len() + 3 + more as usize;
             self.body.extend_from_slice(&head.to_le_bytes());
             self.body.truncate(end);
         } else {

@@ -11,8 +11,8 @@ use crate::page::BLOCK_BYTES;
 use crate::prefix::Prefixes;
 
 pub enum Fences {
-    /// For each block, the first prefix on its page.
-    Dense(Box<[u32]>),
+    /// For each block, the first prefix on its page. And the first and last of those.
+    Dense(Box<[u32]>, Prefixes),
     /// Some of the pages, and the number of blocks.
     Sparse(Box<[Mark]>, u32),
 }
@@ -28,7 +28,9 @@ impl Fences {
     pub fn new(index: &[u8], stride: usize) -> Self {
         let fences = index.as_chunks().0.iter().copied().map(u32::from_le_bytes);
         if stride * size_of::<u32>() <= size_of::<Mark>() {
-            return Self::Dense(fences.collect());
+            let covered =
+                fences.clone().next().unwrap_or(0)..=fences.clone().next_back().unwrap_or(0);
+            return Self::Dense(fences.collect(), covered);
         }
         let (blocks, mut marks, mut due, mut previous) = (fences.len(), Vec::new(), 0, None);
         for (block, prefix) in fences.enumerate() {
@@ -48,17 +50,16 @@ impl Fences {
 
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Dense(fences) => size_of_val(&**fences),
+            Self::Dense(fences, _) => size_of_val(&**fences),
             Self::Sparse(marks, _) => size_of_val(&**marks),
         }
     }
 
-    /// Starts loading what [`Self::span`] will read, if the part covers about `covered`.
+    /// Starts loading what [`Self::span`] will read.
     #[inline]
-    pub fn prefetch(&self, covered: &Prefixes, prefix: u32) {
-        if let Self::Dense(fences) = self {
+    pub fn prefetch(&self, prefix: u32) {
+        if let Self::Dense(fences, covered) = self {
             prefetch(&fences[fences_near(fences.len(), covered, prefix)]);
-            [fences.first(), fences.last()].into_iter().flatten().for_each(prefetch);
         }
     }
 
@@ -66,8 +67,8 @@ impl Fences {
     pub fn span(&self, prefixes: &Prefixes) -> Range<u64> {
         let (first, last) = (*prefixes.start(), *prefixes.end());
         let (start, end) = match self {
-            Self::Dense(fences) => {
-                let through = fences_through(fences, first);
+            Self::Dense(fences, covered) => {
+                let through = fences_through(fences, covered, first);
                 let more = fences[through..].iter().take_while(|fence| **fence <= last).count();
                 let mut start = through.saturating_sub(1);
                 while start > 0 && fences[start - 1] == fences[start] {
@@ -98,11 +99,9 @@ fn fences_near(count: usize, covered: &Prefixes, prefix: u32) -> Range<usize> {
 }
 
 /// How many fences are at most `prefix`.
-fn fences_through(fences: &[u32], prefix: u32) -> usize {
+fn fences_through(fences: &[u32], covered: &Prefixes, prefix: u32) -> usize {
     let through = |fence: &u32| *fence <= prefix;
-    let [first, .., last] = fences else { return fences.partition_point(through) };
-    let covered = *first..=*last;
-    let Range { mut start, mut end } = fences_near(fences.len(), &covered, prefix);
+    let Range { mut start, mut end } = fences_near(fences.len(), covered, prefix);
     while start > 0 && !through(&fences[start]) {
         (start, end) = (start.saturating_sub(2 * (end - start)), start);
     }
@@ -128,7 +127,7 @@ mod tests {
             fences.sort_unstable();
             for prefix in fences.iter().copied().chain([prefix >> (9 * shift), 0, u32::MAX]) {
                 let expected = fences.partition_point(|fence| *fence <= prefix);
-                prop_assert_eq!(fences_through(&fences, prefix), expected);
+                prop_assert_eq!(fences_through(&fences, &(0..=u32::MAX >> shift), prefix), expected);
             }
         }
     }

@@ -25,6 +25,7 @@ mod filter;
 mod flush;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod gathered;
 mod graft;
 mod import;
 mod legacy;
@@ -44,6 +45,7 @@ mod shared;
 mod snapshot;
 mod sparse;
 mod store;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -51,6 +53,7 @@ mod workers;
 pub use annex::Tie;
 pub use checkpoint::{Checkpoint, check_part};
 pub use error::{Conflict, Error, Result};
+pub use gathered::Gathered;
 pub use graft::Graft;
 pub use import::{ImportWriter, Importer};
 #[cfg(any(test, feature = "testing"))]

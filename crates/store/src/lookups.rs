@@ -3,22 +3,23 @@
 //! A page never changes, so a batch's look-ups that need it share one read: the same key twice, the
 //! fields of one struct, or a key and its bucket.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::map::HashMap;
 use forewarn_disk::{Priority, Ring};
-use forewarn_types::{Bucket, Key, Value, prefetch};
+use forewarn_types::{Key, Value, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::entries::Placed;
+use crate::gathered::Gathered;
 use crate::page::length;
-use crate::prefix::{Prefixes, prefix, prefix_range};
-use crate::read::{Gathered, Search, Spot, holders, prefetch_searches};
-use crate::run::Run;
+use crate::prefix::Prefixes;
+use crate::read::{Holder, Search, Spot};
 use crate::shared::{Shared, Version};
+use crate::survey::{Covers, Reads, Sought, survey};
 use crate::{Result, Store};
 
 /// Keys whose misses of the processor's cache overlap.
@@ -43,7 +44,7 @@ pub struct Found<'a> {
     pub value: Result<Value>,
     /// The ask, and its bucket's accounts and slots. A block that was being applied may be seen in part,
     /// as may all after [the horizon](Store::set_horizon).
-    pub bucket: Option<(&'a Ask, &'a [(Key, Value)])>,
+    pub bucket: Option<(&'a Ask, &'a Gathered)>,
 }
 
 /// One count for a batch, so that threads do not share the version's for each key.
@@ -126,10 +127,9 @@ pub struct Lookups {
     pages: Pages,
     /// Pages that are about to be handed over.
     ended: Vec<u32>,
-    /// Searches that a filter misled, on their way to the next run.
+    /// Reads that are about to start.
     onward: Vec<Visit>,
     spare: Vec<Gathered>,
-    live: Vec<(Key, Value)>,
 }
 
 impl Store {
@@ -148,30 +148,35 @@ impl Store {
 
     pub fn lookups(&self) -> Lookups {
         let shared = self.shared().clone();
-        let (jobs, gatherings, pages, ended, onward, spare, live) = Default::default();
-        Lookups {
-            ring: shared.disk.ring(),
-            shared,
-            jobs,
-            gatherings,
-            pages,
-            ended,
-            onward,
-            spare,
-            live,
-        }
+        let (jobs, gatherings, pages, ended, onward, spare) = Default::default();
+        Lookups { ring: shared.disk.ring(), shared, jobs, gatherings, pages, ended, onward, spare }
     }
 }
 
 /// A bucket takes a read from each run that has some of it, where its key alone takes one. So as
 /// the disk fills, the dearest buckets are left out, until [`crate::crowding`] has had the runs merged.
-fn bucket_reads_max(load: f32) -> usize {
-    match load {
-        ..0.7 => usize::MAX,
-        ..0.8 => 3,
-        ..0.9 => 2,
-        _ => 1,
+#[inline]
+fn is_affordable(
+    shared: &Shared,
+    version: &Version,
+    place: u64,
+    reads: &[&Holder],
+    load: impl Fn() -> f32,
+) -> bool {
+    if reads.len() > 1 {
+        shared.crowding.charge(load(), place, reads.iter().map(|it| it.spot.run(version).id));
+        let reads_max = match load() {
+            ..0.8 => usize::MAX,
+            ..0.85 => 3,
+            ..0.9 => 2,
+            _ => 1,
+        };
+        if reads.len() > reads_max {
+            return false;
+        }
     }
+    let bytes = reads.iter().map(|it| length(&it.part.span(&it.prefixes)));
+    !reads.is_empty() && bytes.sum::<usize>() <= BUCKET_BYTES_MAX
 }
 
 impl Lookups {
@@ -180,73 +185,52 @@ impl Lookups {
         if asks.is_empty() {
             return;
         }
-        let (held, mut load) = (Arc::new(Held(self.shared.version())), None);
-        let version = &*held.0;
+        let Self { shared, ring, jobs, gatherings, pages, onward, spare, .. } = self;
+        let (held, horizon) = (Arc::new(Held(shared.version())), shared.horizon.load(Relaxed));
+        let (version, load) = (&*held.0, LazyCell::new(|| shared.disk_load()));
+        let (mut sought, mut covers) = (SmallVec::<[_; GROUP]>::new(), Covers::new());
         for asks in asks.chunks(GROUP) {
-            let keys = asks.iter().map(|ask| Placed::with_prefix(prefix(ask.place), &ask.key));
-            let keys: SmallVec<[_; GROUP]> = keys.collect();
-            prefetch_searches(&self.shared, version, &keys);
-            for (ask, key) in asks.iter().zip(keys) {
-                let (search, spot) = match Search::start(&self.shared, version, key) {
+            sought.extend(asks.iter().map(|ask| Sought::new(&ask.key, ask.place, ask.bucket_bits)));
+            survey(shared, version, &mut sought, &mut covers);
+            for (ask @ &Ask { tag, priority, .. }, sought) in asks.iter().zip(sought.drain(..)) {
+                let first = match sought.start(version, &covers) {
                     Ok(value) => {
-                        known(ask.tag, value);
+                        known(tag, value);
                         continue;
                     }
-                    Err(begun) => begun,
+                    Err(first) => first,
                 };
-                let (tag, priority) = (ask.tag, ask.priority);
-                let job = Job { tag, version: held.clone(), priority, search, gathering: None };
-                let at = self.jobs.insert(job);
-                if let Some(bits) = ask.bucket_bits.filter(|bits| *bits <= 32 && !key.is_code()) {
-                    let load = *load.get_or_insert_with(|| self.shared.disk_load());
-                    if self.start_bucket(at, ask, Bucket::of(ask.place, bits), load) {
-                        continue;
-                    }
+                let (job, mut reads) = (jobs.vacant_key() as u32, Reads::new());
+                let mut visit = |holder: &Holder, prefixes: Prefixes| {
+                    holder.part.fences().prefetch(*prefixes.start());
+                    onward.push(Visit { job, spot: holder.spot, prefixes });
+                };
+                sought.bucket_reads(version, &covers, horizon, &mut reads);
+                let gathering =
+                    is_affordable(shared, version, ask.place, &reads, || *load).then(|| {
+                        reads.iter().for_each(|holder| visit(holder, holder.prefixes.clone()));
+                        let mut entries: Gathered = spare.pop().unwrap_or_default();
+                        if version.flushed.block < horizon {
+                            entries.add_buffers(version, sought.prefixes.clone());
+                        }
+                        let (ask, reads_left) = (*ask, reads.len());
+                        gatherings.insert(Gathering { ask, entries, reads_left, result: Ok(()) })
+                            as u32
+                    });
+                if gathering.is_none() {
+                    visit(first, sought.key.prefix..=sought.key.prefix);
                 }
-                let visit = Visit { job: at as u32, spot, prefixes: key.prefix..=key.prefix };
-                self.pages.read(&mut self.ring, &self.jobs[at], visit);
+                let search = Search::at(sought.key, first.spot);
+                jobs.insert(Job { tag, version: held.clone(), priority, search, gathering });
             }
+            onward.drain(..).for_each(|visit| pages.read(ring, &jobs[visit.job as usize], visit));
         }
-        self.pages.submit(&mut self.ring);
-    }
-
-    /// False if it is too dear.
-    fn start_bucket(&mut self, at: usize, ask: &Ask, bucket: Bucket, load: f32) -> bool {
-        let job = &mut self.jobs[at];
-        let (version, prefixes) =
-            (&*job.version.0, prefix_range(bucket.number.into(), bucket.bits.into()));
-        let (horizon, search) = (self.shared.horizon.load(Relaxed), &job.search);
-        let oldest = version.runs.last().expect("the search has found a run");
-        let through = oldest.overlaps(prefixes.clone()).next().filter(|it| it.1 == prefixes);
-        let through = through.map_or(0, |(part, _)| part.through);
-        let is_wanted = |number, run: &Run| {
-            let is_printed = run.is_after(horizon) || through > horizon;
-            let is_taken_in = *run.blocks.end() < through;
-            run.id == oldest.id || !is_taken_in && (!is_printed || search.may_be_in(number, run))
-        };
-        let reads: SmallVec<[_; 8]> =
-            holders(&self.shared, version, prefixes.clone(), is_wanted).collect();
-        let runs = reads.iter().map(|(spot, _)| spot.run(version).id);
-        self.shared.crowding.charge(load, ask.place, runs);
-        let bytes = |(spot, some): &(Spot, Prefixes)| length(&spot.part(version).span(some));
-        if !(1..=bucket_reads_max(load)).contains(&reads.len())
-            || reads.iter().map(bytes).sum::<usize>() > BUCKET_BYTES_MAX
-        {
-            return false;
-        }
-        let mut entries = self.spare.pop().unwrap_or_default();
-        entries.add_buffers(version, prefixes);
-        let gathering = Gathering { ask: *ask, entries, reads_left: reads.len(), result: Ok(()) };
-        job.gathering = Some(self.gatherings.insert(gathering) as u32);
-        for (spot, prefixes) in reads {
-            self.pages.read(&mut self.ring, job, Visit { job: at as u32, spot, prefixes });
-        }
-        true
+        pages.submit(ring);
     }
 
     /// Answers the asks whose reads have ended.
     pub fn poll(&mut self, mut found: impl FnMut(Found)) {
-        let Self { shared, ring, jobs, gatherings, pages, ended, onward, spare, live } = self;
+        let Self { shared, ring, jobs, gatherings, pages, ended, onward, spare } = self;
         // The pages that were read meanwhile have pushed all this out of the processor's cache.
         ring.collect(|page| {
             prefetch(&pages.all[page as usize]);
@@ -271,12 +255,12 @@ impl Lookups {
                         continue;
                     }
                     let Gathering { ask, mut entries, result, .. } = gatherings.remove(number);
-                    entries.drain_live(live);
+                    entries.settle();
+                    let value = result.and_then(|()| entries.value(&job.search.key));
+                    let bucket = value.is_ok().then_some((&ask, &entries));
+                    found(Found { tag, value: value.map_err(noticed), bucket });
+                    entries.clear();
                     spare.push(entries);
-                    let bucket = result.is_ok().then_some((&ask, &live[..]));
-                    let entry = live.iter().find(|(key, _)| *key == ask.key);
-                    let value = entry.map(|(_, value)| value.clone()).unwrap_or_default();
-                    found(Found { tag, value: result.map(|()| value).map_err(noticed), bucket });
                 } else {
                     let value =
                         bytes.and_then(|it| job.search.look(spot.part(version), offset, it));

@@ -6,24 +6,24 @@ use std::sync::Arc;
 use forewarn_disk::Priority;
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
-use crate::entries::{Entries, Placed, decode_value, visit_pages};
+use crate::entries::{Placed, decode_value, visit_pages};
 use crate::filter::Columns;
+use crate::gathered::Gathered;
 use crate::page::length;
 use crate::prefix::{Prefixes, prefix_range};
 use crate::run::{Part, Run};
 use crate::shared::{Shared, Version};
 use crate::{Result, Store};
 
-fn buffered(bytes: &[u8]) -> Value {
+pub(crate) fn buffered(bytes: &[u8]) -> Value {
     decode_value(bytes).expect("the buffer holds what it encoded")
 }
 
 /// A part of the entries, in some version.
 #[derive(Clone, Copy)]
 pub(crate) struct Spot {
-    run: u32,
+    pub run: u32,
     part: u32,
 }
 
@@ -47,7 +47,7 @@ impl Spot {
 
 /// The search for one key in one version, from the newest run to the oldest.
 pub(crate) struct Search {
-    key: Placed,
+    pub key: Placed,
     columns: Columns,
     /// The run to look in next.
     run: usize,
@@ -75,10 +75,10 @@ impl Search {
         })
     }
 
-    /// Whether the run that it has stopped at, or a later one, may hold the key.
+    /// One that has come as far as `spot`.
     #[inline]
-    pub fn may_be_in(&self, number: usize, run: &Run) -> bool {
-        number + 1 >= self.run && run.is_among(self.columns) && run.part_for(&self.key).is_some()
+    pub fn at(key: Placed, spot: Spot) -> Self {
+        Self { key, columns: Columns::ALL, run: spot.run as usize + 1 }
     }
 
     fn span(&self, part: &Part) -> Range<u64> {
@@ -140,87 +140,45 @@ impl Search {
     }
 }
 
-/// A bucket's accounts and slots as they come in, each with the age of its source.
-#[derive(Default)]
-pub(crate) struct Gathered(Vec<(Placed, usize, Value)>);
+/// A part that covers some wanted prefixes.
+pub(crate) struct Holder<'a> {
+    pub spot: Spot,
+    pub part: &'a Part,
+    pub prefixes: Prefixes,
+}
 
-impl Gathered {
-    pub fn add_buffers(&mut self, version: &Version, prefixes: Prefixes) {
-        for (age, buffer) in version.buffers().enumerate() {
-            let wanted = buffer.range(prefixes.clone()).filter(|(key, _)| !key.is_code());
-            self.0.extend(wanted.map(|(key, value)| (*key, age, buffered(value))));
-        }
-    }
-
-    pub fn add_pages(
-        &mut self,
-        version: &Version,
-        spot: Spot,
-        offset: u64,
-        bytes: &[u8],
-        prefixes: &Prefixes,
-    ) -> Result<()> {
-        let age = 1 + version.frozen.len() + spot.run as usize;
-        visit_pages(spot.part(version).file(), offset, bytes, prefixes, |key, value| {
-            if !key.is_code() {
-                self.0.push((*key, age, decode_value(value)?));
-            }
-            Ok(())
-        })
-    }
-
-    /// Fills `live` with the newest value of each key, unless it is absent.
-    pub fn drain_live(&mut self, live: &mut Vec<(Key, Value)>) {
-        self.0.sort_unstable_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
-        self.0.dedup_by(|older, newer| older.0 == newer.0);
-        let present = self.0.drain(..).filter(|(_, _, value)| !value.is_absent());
-        live.clear();
-        live.extend(present.map(|(key, _, value)| (key.key(), value)));
+impl Holder<'_> {
+    #[inline]
+    pub fn may_hold_any(&self) -> bool {
+        self.part.filter.as_ref().is_none_or(|it| it.may_hold_any(&self.prefixes))
     }
 }
 
-/// The parts that may hold an entry with one of `prefixes`, newest first, and which of them.
-pub(crate) fn holders<'a, F: Fn(usize, &Run) -> bool>(
+/// Visits the parts that cover some of `prefixes`, newest first, but for those that the directory rules out.
+#[inline(always)]
+pub(crate) fn visit_covers<'a>(
+    shared: &Shared,
+    version: &'a Version,
+    prefixes: &Prefixes,
+    mut visit: impl FnMut(Holder<'a>),
+) {
+    let columns = shared.directory.columns(prefixes);
+    for (number, run) in version.runs.iter().enumerate().filter(|it| it.1.is_among(columns)) {
+        for (part, prefixes) in run.overlaps(prefixes.clone()) {
+            visit(Holder { spot: Spot::of(number, run, part), part, prefixes });
+        }
+    }
+}
+
+/// The parts that may hold an entry with one of `prefixes`, newest first.
+pub(crate) fn holders<'a>(
     shared: &Shared,
     version: &'a Version,
     prefixes: Prefixes,
-    is_wanted: F,
-) -> impl Iterator<Item = (Spot, Prefixes)> + use<'a, F> {
-    let columns = shared.directory.columns(&prefixes);
-    let runs = version.runs.iter().enumerate();
-    let runs = runs.filter(move |(number, run)| is_wanted(*number, run) && run.is_among(columns));
-    runs.flat_map(move |(number, run)| {
-        run.overlaps(prefixes.clone())
-            .filter(|(part, some)| part.filter.as_ref().is_none_or(|it| it.may_hold_any(some)))
-            .map(move |(part, some)| (Spot::of(number, run, part), some))
-    })
-}
-
-/// Brings what a [`Search`] will look at into the processor's cache, for a few dozen keys.
-/// Buffers, filters and indexes are all far larger than it, and this way their misses overlap.
-pub(crate) fn prefetch_searches(shared: &Shared, version: &Version, keys: &[Placed]) {
-    let runs = &version.runs;
-    for key in keys {
-        shared.directory.prefetch(key.prefix);
-        version.buffers().for_each(|buffer| buffer.prefetch_head(key));
-        // The oldest run is the largest, and has most of the keys that the cache lacks.
-        let oldest = runs.last().and_then(|run| run.overlaps(key.prefix..=key.prefix).next());
-        oldest.inspect(|(part, _)| part.fences().prefetch(&part.prefixes(), key.prefix));
-    }
-    let mut probes = SmallVec::<[_; 128]>::new();
-    for key in keys {
-        version.buffers().for_each(|buffer| buffer.prefetch_chain(key));
-        let (probe, prefixes) = (Entries::probe(key), key.prefix..=key.prefix);
-        let columns = shared.directory.columns(&prefixes);
-        for run in runs.iter().filter(|run| run.is_among(columns)) {
-            let part = run.overlaps(prefixes.clone()).next();
-            if let Some(filter) = part.and_then(|(part, _)| part.filter.as_deref()) {
-                filter.prefetch_first(probe);
-                probes.push((filter, probe));
-            }
-        }
-    }
-    probes.iter().for_each(|(filter, probe)| filter.prefetch_second(*probe));
+) -> Vec<Holder<'a>> {
+    let mut holders = Vec::new();
+    visit_covers(shared, version, &prefixes, |it| holders.extend(it.may_hold_any().then_some(it)));
+    holders
 }
 
 impl Store {
@@ -268,21 +226,15 @@ impl Store {
     ) {
         assert!(bits <= 32 && prefix >> bits == 0, "{prefix} is no bucket of {bits} bits");
         let (version, prefixes) = (self.shared().version(), prefix_range(prefix, bits.into()));
-        let live = |gathered: &mut Gathered| {
-            let mut live = Vec::new();
-            gathered.drain_live(&mut live);
-            live
-        };
         let mut gathered = Gathered::default();
         gathered.add_buffers(&version, prefixes.clone());
-        let reads: Vec<_> = holders(self.shared(), &version, prefixes, |_, _| true).collect();
+        let reads = holders(self.shared(), &version, prefixes);
         if reads.is_empty() {
-            return done(Ok(live(&mut gathered)));
+            return done(gathered.finish());
         }
         // The callback is taken by the last read, or the first to fail.
         let gathering = Arc::new(Mutex::new((gathered, reads.len(), Some(done))));
-        for (spot, some) in reads {
-            let part = spot.part(&version);
+        for Holder { spot, part, prefixes: some } in reads {
             let (span, file) = (part.span(&some), &part.file().file);
             let (version, shared, gathering) =
                 (version.clone(), self.shared().clone(), gathering.clone());
@@ -293,7 +245,7 @@ impl Store {
                     bytes.map_err(Into::into).and_then(add).map_err(|it| shared.noticed(it));
                 *reads_left -= 1;
                 if let Some(done) = done.take_if(|_| added.is_err() || *reads_left == 0) {
-                    done(added.map(|()| live(gathered)));
+                    done(added.and_then(|()| gathered.finish()));
                 }
             });
         }

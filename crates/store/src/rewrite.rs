@@ -64,7 +64,8 @@ impl Job {
             true => shared.plan(Some(self.keys)),
             false => Plan { stride: budget.options.stride(self.bytes), ..shared.plan(None) },
         };
-        let chunk_bytes = if self.has_oldest { budget.bulk_chunk_bytes() } else { plan.chunk_bytes };
+        let chunk_bytes =
+            if self.has_oldest { budget.bulk_chunk_bytes() } else { plan.chunk_bytes };
         let plan = Plan { chunk_bytes, ..plan };
         let count = self.bytes.div_ceil(budget.merged_part_bytes()).min(RUN_PARTS_MAX);
         let (start, mut done) = (|number: u64| (number << 32) / count, 0);
@@ -85,7 +86,8 @@ impl Job {
 
     /// Each on a thread of its own.
     fn write_parts(&self, shared: &Shared, plan: Plan, ranges: &[Prefixes]) -> Result<Vec<Part>> {
-        let (parts, chunks) = (Mutex::new(Vec::new()), INPUT_CHUNKS + usize::from(!self.has_oldest));
+        let (parts, chunks) =
+            (Mutex::new(Vec::new()), INPUT_CHUNKS + usize::from(!self.has_oldest));
         let write = |(): &mut (), task: usize| {
             let write = || self.write_part(shared, plan, ranges[task].clone());
             let part = shared.using(chunks * plan.chunk_bytes, write)?;

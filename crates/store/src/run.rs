@@ -52,7 +52,12 @@ impl Run {
     #[inline]
     pub fn overlaps(&self, prefixes: Prefixes) -> impl Iterator<Item = (&Part, Prefixes)> {
         let (first, last) = prefixes.into_inner();
-        let start = self.parts.partition_point(|part| part.summary.last < first);
+        // Most runs' parts have equal ranges.
+        let guess = ((u64::from(first) * self.parts.len() as u64) >> 32) as usize;
+        let start = match self.parts.get(guess) {
+            Some(part) if part.prefixes().contains(&first) => guess,
+            _ => self.parts.partition_point(|part| part.summary.last < first),
+        };
         let parts = self.parts[start..].iter().take_while(move |part| part.summary.first <= last);
         parts.map(move |part| (part, first.max(part.summary.first)..=last.min(part.summary.last)))
     }

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use forewarn_store::{Ask, Salt};
-use forewarn_types::wire::Wire;
+use forewarn_store::{Ask, Gathered, Salt};
+use forewarn_types::wire::Reader;
 use forewarn_types::{Family, Key, Value, Witness};
 use smallvec::SmallVec;
 
@@ -33,25 +33,17 @@ pub(crate) struct Drafts {
 }
 
 impl Drafts {
-    /// Begins a witness for the key of `ask` from all the `entries` of its bucket, unless the key is
-    /// absent and no witness could show that. The caller knows it by `number`.
-    pub fn push(&mut self, number: usize, salt: &Salt, ask: &Ask, entries: &[(Key, Value)]) {
-        let (Some((own, asked)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else {
-            return;
-        };
-        let members =
-            || entries.iter().filter_map(|(key, value)| Some((Family::of(key)?, key, value)));
-        if entries.iter().all(|(key, _)| *key != ask.key)
-            && members().any(|((family, member), ..)| family.mark(member) == own.mark(asked))
-        {
-            return;
-        }
+    /// Begins a witness for the key of `ask` from the `entries` of its bucket. The caller knows it by `number`.
+    pub fn push(&mut self, number: usize, salt: &Salt, ask: &Ask, entries: &Gathered) {
+        let (Some((own, _)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else { return };
         let (opened, closed) = (self.opened.len(), self.tokens.len());
-        for ((family, member), key, value) in members() {
+        for (key, value) in entries.iter() {
+            let (family, member) = Family::of(&key).expect("a bucket has no code");
             if family == own {
-                self.opened.push((member, value.clone()));
+                self.opened.extend(Reader::new(value).read().map(|value| (member, value)));
             } else {
-                self.tokens.push_with(salt, family.mark(member), key, |bytes| value.encode(bytes));
+                self.tokens
+                    .push_with(salt, family.mark(member), &key, |it| it.extend_from_slice(value));
             }
         }
         let (opened, closed) = (opened..self.opened.len(), closed..self.tokens.len());

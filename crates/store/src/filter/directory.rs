@@ -47,6 +47,8 @@ impl Drop for Claim {
 }
 
 impl Columns {
+    pub const ALL: Self = Self(u16::MAX);
+
     #[inline]
     pub fn include(self, column: &Column) -> bool {
         self.0 & column.bit != 0
@@ -89,7 +91,7 @@ impl Directory {
     pub fn columns(&self, prefixes: &Prefixes) -> Columns {
         let cells = self.cell(*prefixes.start())..self.cell(*prefixes.end()) + 1;
         if cells.len() > RANGE_CELLS_MAX {
-            return Columns(u16::MAX);
+            return Columns::ALL;
         }
         let cells = cells.map(|cell| self.word(cell));
         Columns(cells.fold(0, |all, (word, shift)| all | (word.load(Relaxed) >> shift) as u16))

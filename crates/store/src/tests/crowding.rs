@@ -3,6 +3,7 @@
 use super::*;
 use crate::prefix::prefix_range;
 use crate::read::holders;
+use crate::survey::{Covers, Reads, Sought, survey};
 
 const BITS: u8 = 12;
 const KEYS: u64 = 20_000;
@@ -14,8 +15,7 @@ fn slot(number: u64) -> Key {
 /// The mean over all buckets.
 fn reads_per_bucket(store: &Store) -> f64 {
     let (shared, version) = (store.shared(), store.shared().version());
-    let reads =
-        |bucket| holders(shared, &version, prefix_range(bucket, BITS.into()), |_, _| true).count();
+    let reads = |bucket| holders(shared, &version, prefix_range(bucket, BITS.into())).len();
     (0..1 << BITS).map(reads).sum::<usize>() as f64 / f64::from(1 << BITS)
 }
 
@@ -56,4 +56,36 @@ fn a_busy_disk_merges_the_runs_that_witnesses_pay_for_and_an_idle_one_does_not()
         reads_per_bucket(&store) <= 1.0
     });
     assert_eq!(scan(&store).unwrap(), before);
+}
+
+#[test]
+fn a_rewritten_part_needs_no_run_that_was_flushed_before_it() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(2));
+    let mut model = Model::import(dir.path(), random);
+    let store = open(dir.path(), Options { memory_bytes: 64 << 20, part_bytes: 8 << 10 });
+    let mut write = |model: &mut Model| {
+        model.apply(&store, 60, random).unwrap();
+        store.flush().unwrap();
+    };
+    write(&mut model);
+    let job = crate::rewrite::Job::new(&store.shared().version().runs, true);
+    write(&mut model);
+    let taken_in = store.shared().version().runs[0].id;
+    model.apply(&store, 0, &mut seeded(0)).unwrap();
+    store.flush().unwrap();
+    job.run(store.shared()).unwrap();
+    write(&mut model);
+
+    let version = store.shared().version();
+    let is_read = |number: &u64| {
+        let (key, mut covers, mut reads) = (key(*number), Covers::new(), Reads::new());
+        let mut sought = [Sought::new(&key, SALT.place(&key), Some(16))];
+        survey(store.shared(), &version, &mut sought, &mut covers);
+        sought[0].bucket_reads(&version, &covers, u64::MAX, &mut reads);
+        reads.iter().any(|it| it.spot.run(&version).id == taken_in)
+    };
+    // But for buckets at the edges of parts.
+    assert!(version.runs[1].id == taken_in && (0..Model::KEYS).filter(is_read).count() < 60);
+    (0..100).for_each(|seed| model.check_lookups(&store, &mut seeded(seed)));
+    model.check_all(&store);
 }

@@ -71,3 +71,19 @@ fn a_hollow_store_takes_no_room_and_is_never_taken_for_an_empty_one() {
     assert!(matches!(Sparse::open(&copy, disk(), 1 << 20), Err(Error::Hollow(_))));
     model.check_all(&open(&store, SMALL));
 }
+
+#[test]
+fn a_bucket_never_skips_a_run_that_lies_over_one_with_later_blocks() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut model = Model::import(dir.path(), &mut seeded(1));
+    let store = open(dir.path(), Options::default());
+    let oldest = crate::rewrite::Job::new(&store.shared().version().runs, true);
+    for seed in [2, 3] {
+        model.apply(&store, 150, &mut seeded(seed)).unwrap();
+        store.flush().unwrap();
+    }
+    let swap = |runs: &mut Vec<crate::run::Run>| (runs[0].blocks, runs[1].blocks) = (0..=1, 1..=2);
+    store.shared().edit(None, swap).unwrap();
+    oldest.run(store.shared()).unwrap();
+    (0..100).for_each(|seed| model.check_lookups(&store, &mut seeded(seed)));
+}

@@ -195,7 +195,12 @@ impl Model {
                 let top = |place: u64| place >> 32 >> (32 - bucket_bits.unwrap());
                 let all = self.entries.iter().filter(|(key, _)| !matches!(key, Key::Code(_)));
                 let expected = all.filter(|(key, _)| top(SALT.place(key)) == top(place));
-                assert!(sorted(entries.to_vec()).iter().map(|(key, it)| (key, it)).eq(expected));
+                assert!(
+                    sorted(entries.decoded().unwrap())
+                        .iter()
+                        .map(|(key, it)| (key, it))
+                        .eq(expected)
+                );
             });
         }
         assert!(values.into_values().eq(asks.iter().map(|ask| self.value(&ask.key))));
