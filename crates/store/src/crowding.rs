@@ -15,7 +15,7 @@ use crate::run::Run;
 
 /// Well below the load at which witnesses are withheld, since a merge takes time. An idler disk
 /// can afford the reads, and is spared the merges.
-pub const LOAD_MIN: f32 = 0.5;
+const LOAD_MIN: f32 = 0.3;
 /// One bucket in so many is counted, so that readers seldom meet at the lock.
 const SAMPLE: u64 = 64;
 /// From here on, a read counts for more than its CPU, since the disk is running out of them.

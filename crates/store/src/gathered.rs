@@ -15,7 +15,7 @@ use crate::shared::Version;
 #[derive(Default)]
 pub struct Gathered {
     /// Each with the age of its source, and where it is in `values`.
-    entries: Vec<(Placed, u32, Range<u32>)>,
+    entries: Vec<(Key, u32, Range<u32>)>,
     values: Vec<u8>,
 }
 
@@ -25,7 +25,7 @@ impl Gathered {
         if !key.is_code() {
             let start = self.values.len() as u32;
             self.values.extend_from_slice(value);
-            self.entries.push((*key, age as u32, start..self.values.len() as u32));
+            self.entries.push((key.key(), age as u32, start..self.values.len() as u32));
         }
     }
 
@@ -68,7 +68,7 @@ impl Gathered {
         &self.values[at.start as usize..at.end as usize]
     }
 
-    pub(crate) fn value(&self, key: &Placed) -> Result<Value> {
+    pub(crate) fn value(&self, key: &Key) -> Result<Value> {
         let entry = self.entries.iter().find(|it| it.0 == *key);
         entry.map_or(Ok(Value::Absent), |it| decode(self.bytes(&it.2)))
     }
@@ -80,13 +80,13 @@ impl Gathered {
 
     /// The present entries, each with its value's `Wire` encoding.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (Key, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
         let all = self.entries.iter().map(|(key, _, at)| (key, self.bytes(at)));
-        all.filter(|(_, value)| *value != ABSENT).map(|(key, value)| (key.key(), value))
+        all.filter(|(_, value)| *value != ABSENT)
     }
 
     pub fn decoded(&self) -> Result<Vec<(Key, Value)>> {
-        self.iter().map(|(key, value)| Ok((key, decode(value)?))).collect()
+        self.iter().map(|(key, value)| Ok((*key, decode(value)?))).collect()
     }
 }
 

@@ -62,7 +62,8 @@ struct Job {
 /// A job that brings a whole bucket.
 struct Gathering {
     ask: Ask,
-    entries: Gathered,
+    /// Taken as late as can be, so that it is still in the processor's cache.
+    entries: Option<Gathered>,
     reads_left: usize,
     /// Of the first read to fail.
     result: Result<()>,
@@ -209,8 +210,10 @@ impl Lookups {
                 let gathering =
                     is_affordable(shared, version, ask.place, &reads, || *load).then(|| {
                         reads.iter().for_each(|holder| visit(holder, holder.prefixes.clone()));
-                        let mut entries: Gathered = spare.pop().unwrap_or_default();
+                        let mut entries = None;
                         if version.flushed.block < horizon {
+                            let entries: &mut Gathered =
+                                entries.insert(spare.pop().unwrap_or_default());
                             entries.add_buffers(version, sought.prefixes.clone());
                         }
                         let (ask, reads_left) = (*ask, reads.len());
@@ -236,9 +239,11 @@ impl Lookups {
             prefetch(&pages.all[page as usize]);
             ended.push(page);
         });
-        for page in ended.drain(..).map(|page| &pages.all[page as usize]) {
-            page.visits.iter().for_each(|visit| prefetch(&jobs[visit.job as usize]));
-        }
+        let visits = ended.iter().flat_map(|page| &pages.all[*page as usize].visits);
+        let waiting = visits.map(|visit| &jobs[visit.job as usize]);
+        waiting.clone().for_each(prefetch);
+        waiting.filter_map(|job| job.gathering).for_each(|it| prefetch(&gatherings[it as usize]));
+        ended.clear();
         ring.reap(|page, bytes| {
             let Page { offset, visits, .. } = pages.all.remove(page as usize);
             let bytes: Result<&[u8]> = bytes.map_err(Into::into);
@@ -248,15 +253,17 @@ impl Lookups {
                 let noticed = |error| shared.noticed(error);
                 if let Some(number) = job.gathering.map(|it| it as usize) {
                     let Gathering { entries, reads_left, result, .. } = &mut gatherings[number];
+                    let entries = entries.get_or_insert_with(|| spare.pop().unwrap_or_default());
                     let add = |it| entries.add_pages(version, spot, offset, it, &prefixes);
                     (*reads_left, *result) =
                         (*reads_left - 1, result.clone().and(bytes.and_then(add)));
                     if *reads_left > 0 {
                         continue;
                     }
-                    let Gathering { ask, mut entries, result, .. } = gatherings.remove(number);
+                    let Gathering { ask, entries, result, .. } = gatherings.remove(number);
+                    let mut entries = entries.expect("a page has come");
                     entries.settle();
-                    let value = result.and_then(|()| entries.value(&job.search.key));
+                    let value = result.and_then(|()| entries.value(&ask.key));
                     let bucket = value.is_ok().then_some((&ask, &entries));
                     found(Found { tag, value: value.map_err(noticed), bucket });
                     entries.clear();

@@ -47,7 +47,7 @@ impl Spot {
 
 /// The search for one key in one version, from the newest run to the oldest.
 pub(crate) struct Search {
-    pub key: Placed,
+    key: Placed,
     columns: Columns,
     /// The run to look in next.
     run: usize,

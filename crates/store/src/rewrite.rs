@@ -20,10 +20,13 @@ use crate::options::INPUT_CHUNKS;
 use crate::prefix::Prefixes;
 use crate::run::{Part, PartWriter, Plan, Run};
 use crate::shared::{Shared, index_bytes, parts};
-use crate::{Result, crowding, workers};
+use crate::{Result, workers};
 
 /// A large run has larger parts, so that open files do not grow in step with history.
 const RUN_PARTS_MAX: u64 = 32;
+
+/// With a disk so busy, witnesses will soon be withheld unless merges keep up.
+const URGENT_LOAD: f32 = 0.5;
 
 #[derive(Clone)]
 pub struct Job {
@@ -52,7 +55,7 @@ impl Job {
 
     pub fn run(self, shared: &Shared) -> Result<()> {
         let budget = &shared.budget;
-        let is_urgent = || shared.disk_load() >= crowding::LOAD_MIN;
+        let is_urgent = || shared.disk_load() >= URGENT_LOAD;
         // A large merge can wait for a lull, unless witnesses wait for it.
         if self.bytes > 4 * budget.buffer_bytes() as u64 {
             if is_urgent() { Niceness::Upkeep } else { Niceness::LargeMerge }.set();
@@ -67,7 +70,7 @@ impl Job {
         let chunk_bytes =
             if self.has_oldest { budget.bulk_chunk_bytes() } else { plan.chunk_bytes };
         let plan = Plan { chunk_bytes, ..plan };
-        let count = self.bytes.div_ceil(budget.merged_part_bytes()).min(RUN_PARTS_MAX);
+        let count = (self.bytes / budget.merged_part_bytes()).clamp(1, RUN_PARTS_MAX);
         let (start, mut done) = (|number: u64| (number << 32) / count, 0);
         loop {
             // One thread spends half of its time waiting for the disk.

@@ -82,7 +82,33 @@ impl Family {
     /// share a mark only go without witnesses, so the hash need not be strong.
     #[inline]
     pub fn mark(&self, member: u8) -> u16 {
-        let words = self.address[4..].as_chunks().0.iter().chain(self.first_slot.as_chunks().0);
+        Self::mix(&self.address, &self.first_slot, member)
+    }
+
+    /// The same for a key. `None` for code.
+    #[inline]
+    pub fn mark_of(key: &Key) -> Option<u16> {
+        match key {
+            Key::Account(address) => Some(Self::mix(address, &B256::ZERO, Self::ACCOUNT)),
+            Key::Slot(address, slot) => Some(Self::mix(address, slot, slot[31] % Self::ACCOUNT)),
+            Key::Code(_) => None,
+        }
+    }
+
+    /// Which member `key` is, if it is one.
+    #[inline]
+    pub fn member(&self, key: &Key) -> Option<u8> {
+        if matches!(key, Key::Slot(_, slot) if slot[16..24] != self.first_slot[16..24]) {
+            return None;
+        }
+        Self::of(key).filter(|(family, _)| family == self).map(|(_, member)| member)
+    }
+
+    #[inline]
+    fn mix(address: &Address, slot: &B256, member: u8) -> u16 {
+        let [a, b, c, last] = slot.as_chunks().0 else { unreachable!("it has 32 bytes") };
+        let last = (u64::from_be_bytes(*last) & !u64::from(Self::ACCOUNT - 1)).to_be_bytes();
+        let words = address[4..].as_chunks().0.iter().chain([a, b, c, &last]);
         let mix = |hash: u64, word: &[u8; 8]| {
             (hash.rotate_left(29) ^ u64::from_be_bytes(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };

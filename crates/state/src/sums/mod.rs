@@ -71,10 +71,10 @@ struct Applied {
     unwritten: Unwritten,
 }
 
-/// Half of what the sums leave of `room_bytes`, or twice their own size if that is less.
+/// Half of what the sums leave of `room_bytes`, or four times their own size if that is less.
 fn prints_bytes(bits: u8, room_bytes: usize) -> usize {
     let sums_bytes = size_of::<u64>() << bits;
-    (room_bytes.saturating_sub(sums_bytes) / 2).min(2 * sums_bytes)
+    (room_bytes.saturating_sub(sums_bytes) / 2).min(4 * sums_bytes)
 }
 
 impl Sums {

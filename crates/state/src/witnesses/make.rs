@@ -7,7 +7,7 @@ use forewarn_types::wire::Reader;
 use forewarn_types::{Family, Key, Value, Witness};
 use smallvec::SmallVec;
 
-use super::Tokens;
+use super::{Tokens, mark};
 
 /// For a key that the leader has a print of. No bare witness shows absence.
 #[inline]
@@ -38,12 +38,10 @@ impl Drafts {
         let (Some((own, _)), Some(bits)) = (Family::of(&ask.key), ask.bucket_bits) else { return };
         let (opened, closed) = (self.opened.len(), self.tokens.len());
         for (key, value) in entries.iter() {
-            let (family, member) = Family::of(&key).expect("a bucket has no code");
-            if family == own {
+            if let Some(member) = own.member(key) {
                 self.opened.extend(Reader::new(value).read().map(|value| (member, value)));
             } else {
-                self.tokens
-                    .push_with(salt, family.mark(member), &key, |it| it.extend_from_slice(value));
+                self.tokens.push_with(salt, mark(key), key, |it| it.extend_from_slice(value));
             }
         }
         let (opened, closed) = (opened..self.opened.len(), closed..self.tokens.len());

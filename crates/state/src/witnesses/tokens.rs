@@ -8,8 +8,7 @@ use forewarn_types::{Family, Key, Token, Value};
 
 #[inline]
 pub(crate) fn mark(key: &Key) -> u16 {
-    let (family, member) = Family::of(key).expect("code has no token");
-    family.mark(member)
+    Family::mark_of(key).expect("code has no token")
 }
 
 #[inline]

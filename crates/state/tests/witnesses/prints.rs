@@ -87,7 +87,7 @@ fn replay_history(node: &Node, numbers: impl Iterator<Item = u64> + Clone) {
 #[test]
 fn no_earlier_value_passes_whether_prints_are_live_evicted_or_refilled() {
     // The smaller has room for a part of these writes.
-    for bits in [6, BITS] {
+    for bits in [5, BITS] {
         let chain = Chain::new();
         let mut node = node(&chain, bits).saved();
         for round in 1..=6 {

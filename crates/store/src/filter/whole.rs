@@ -9,6 +9,8 @@
 //! payload   cell bits u8 | first cell u32 | start count u32 | starts u32... | remainders u16...
 //! ```
 
+use std::ops::Range;
+
 use forewarn_types::prefetch;
 use forewarn_types::wire::{DecodeError, Reader};
 
@@ -16,6 +18,8 @@ use super::Probe;
 use crate::prefix::Prefixes;
 
 const CELL_KEYS: u64 = 16;
+/// So many are compared at once.
+const LOOK_KEYS: usize = 24;
 const SPOT_BITS: u32 = 10;
 const MARK_BITS: u32 = 6;
 
@@ -81,13 +85,15 @@ impl Whole {
     /// Every key, as its [`Grid`] splits it.
     pub fn prints(&self) -> impl Iterator<Item = (u32, u16)> {
         let cells = (self.first_cell..=u32::MAX).take(self.starts.len());
-        cells.flat_map(|cell| self.cell(cell).iter().map(move |&remainder| (cell, remainder)))
+        cells.flat_map(|cell| {
+            self.remainders[self.cell(cell)].iter().map(move |&remainder| (cell, remainder))
+        })
     }
 
     #[inline]
     pub fn may_hold(&self, probe: Probe) -> bool {
         let (cell, remainder) = self.grid.split(probe);
-        self.cell(cell).contains(&remainder)
+        self.has_any(cell, remainder, remainder)
     }
 
     /// Starts loading the first thing that [`Self::may_hold`] reads.
@@ -100,7 +106,8 @@ impl Whole {
     /// Waits for that, and starts loading the second.
     #[inline]
     pub fn prefetch_cell(&self, probe: Probe) {
-        prefetch(self.cell(self.grid.split(probe).0));
+        let rest = &self.remainders[self.cell(self.grid.split(probe).0).start..];
+        [rest.first(), rest.get(LOOK_KEYS - 1)].into_iter().flatten().for_each(prefetch);
     }
 
     pub fn may_hold_any(&self, prefixes: &Prefixes) -> bool {
@@ -108,8 +115,23 @@ impl Whole {
         let high =
             self.grid.split(Probe { spot: !(u64::from(!*prefixes.end()) << 32), mark: u8::MAX });
         (low.0.max(self.first_cell)..=high.0).take(self.starts.len()).any(|cell| {
-            self.cell(cell).iter().any(|&remainder| (low..=high).contains(&(cell, remainder)))
+            let least = if cell == low.0 { low.1 } else { 0 };
+            self.has_any(cell, least, if cell == high.0 { high.1 } else { u16::MAX })
         })
+    }
+
+    #[inline(always)]
+    fn has_any(&self, cell: u32, least: u16, most: u16) -> bool {
+        let (own, is_within) = (self.cell(cell), |it: &u16| it.wrapping_sub(least) <= most - least);
+        match self.remainders[own.start..].first_chunk::<LOOK_KEYS>() {
+            // A loop of the cell's own length would end in a mispredicted branch.
+            Some(some) if own.len() <= LOOK_KEYS => {
+                const MASKS: &[u16] = [[1; LOOK_KEYS], [0; LOOK_KEYS]].as_flattened();
+                let masked = some.iter().zip(&MASKS[LOOK_KEYS - own.len()..][..LOOK_KEYS]);
+                masked.fold(0, |any, (it, mask)| any | u16::from(is_within(it)) & mask) != 0
+            }
+            _ => self.remainders[own].iter().any(is_within),
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -139,13 +161,13 @@ impl Whole {
     }
 
     #[inline]
-    fn cell(&self, cell: u32) -> &[u16] {
+    fn cell(&self, cell: u32) -> Range<usize> {
         let starts =
             cell.checked_sub(self.first_cell).and_then(|at| self.starts.get(at as usize..));
         match starts {
-            Some(&[start, end, ..]) => &self.remainders[start as usize..end as usize],
-            Some(&[start]) => &self.remainders[start as usize..],
-            _ => &[],
+            Some(&[start, end, ..]) => start as usize..end as usize,
+            Some(&[start]) => start as usize..self.remainders.len(),
+            _ => 0..0,
         }
     }
 }
