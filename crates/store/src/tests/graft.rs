@@ -78,8 +78,12 @@ fn a_bucket_never_skips_a_run_that_lies_over_one_with_later_blocks() {
     let mut model = Model::import(dir.path(), &mut seeded(1));
     let store = open(dir.path(), Options::default());
     let oldest = crate::rewrite::Job::new(&store.shared().version().runs, true);
-    for seed in [2, 3] {
-        model.apply(&store, 150, &mut seeded(seed)).unwrap();
+    for block in [1, 2] {
+        let new = Value::slot(U256::from(block));
+        let write = |it: u64| Write { key: key(16 * it + 8), old: Value::Absent, new: new.clone() };
+        let writes = Vec::from_iter((0..100).map(write));
+        store.apply(at(block), &writes).unwrap();
+        model.entries.extend(writes.into_iter().map(|it| (it.key, it.new)));
         store.flush().unwrap();
     }
     let swap = |runs: &mut Vec<crate::run::Run>| (runs[0].blocks, runs[1].blocks) = (0..=1, 1..=2);
