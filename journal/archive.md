@@ -50,6 +50,8 @@ Two earlier runs had stopped at a cold start that took a member which had just r
 
 ## What is left
 
+This list is as it stood then. [Old history](old-history.md) did 1, 2, 4, 5 and 6 of the first part, and 5 of the second.
+
 Before anything leaves a node:
 
 1. **The index is stored, but never read from an archive.** Searches use the node's own pieces and summaries, which still grow. A lost piece is made from the log alone, so if both are lost its blocks give an error. A seal has the digests of 16 MiB objects, so a ranged read of a page has only the page's CRC. Summaries are not stored.

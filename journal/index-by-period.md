@@ -97,6 +97,8 @@ The process tests' helper that cuts five logs unevenly failed once the log had o
 
 ## What is left
 
+This list is as it stood then. [Old history](old-history.md) took up all four.
+
 - **A new node rebuilds the index, and so does the first start after an upgrade.** On this busy machine that ran at 40-100 MB of log a second. Until it ends, old and unknown hashes get an error. Pieces are equal on all nodes, so they could be fetched.
 - **Summaries are local, and grow with history**: 235 GB of hashes and 1.1-2 TB of other tags for 30 days. They are the same bytes on every node too. For a bounded disk the large ones must go to the archive, and the hashes need a span.
 - A summary is one file. Merging it needs its size in free room, and one bad page has all of it made again from its pieces. Past 512 periods, searches fail meanwhile. Cutting it by ranges of tags would bound both.

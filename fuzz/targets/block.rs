@@ -22,10 +22,12 @@ fn assert_refused(version: u8, contents: &[u8], gateways: Option<&[u8]>) {
     gateways.inspect(|gateways| put_bytes(&mut frame, gateways));
     frame.extend([0; 2 * 32 + 8]);
     assert!(Block::decode(&SPEC, &frame).is_err(), "a block passed with a made-up hash");
+    assert!(Block::thin(&frame).and_then(|it| Block::decode_archived(&SPEC, &it)).is_err());
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let _ = Block::decode(&SPEC, input);
+    let _ = Block::decode_archived(&SPEC, &[b"FT\x01", input].concat());
     assert_refused(1, input, None);
     // One empty transaction, and no writes.
     assert_refused(4, &[&[1][..], &[0; 26]].concat(), Some(input));

@@ -45,6 +45,9 @@ pub(crate) enum Kind {
     /// A seal leads to many periods, so it is stored twice, in different folders.
     #[n(6)]
     SpareSeal,
+    /// What is left of a thinned object, under that object's digest.
+    #[n(7)]
+    Thin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +86,7 @@ impl Display for Name {
             Kind::Blocks => "blocks",
             Kind::Index => "index",
             Kind::Seal | Kind::SpareSeal => "seal",
+            Kind::Thin => "thin",
             Kind::State => "state",
             Kind::Checkpoint => "checkpoint",
             Kind::Tail => "tail",
@@ -228,7 +232,9 @@ impl Archive {
         counter!("forewarn_archive_read_bytes_total").increment(length as u64);
         let damaged = || Error::Damaged(format!("{}/{}", self.objects, self.path(name)));
         let bytes = bytes.ok_or_else(damaged)?;
-        if digest(&bytes).starts_with(expected) {
+        let is_thin =
+            name.kind == Kind::Thin && crate::thin::source_of(&bytes) == Some(name.digest);
+        if is_thin || digest(&bytes).starts_with(expected) {
             return Ok(bytes);
         }
         cipher::refuse_encrypted(&bytes)?;

@@ -17,7 +17,7 @@ use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Payload};
 use parking_lot::Mutex;
 
-use crate::archive::{Kind, digest, from_any};
+use crate::archive::{Kind, Name, digest, from_any};
 use crate::part::{self, OBJECT_BYTES, Row};
 use crate::seal::walk;
 use crate::{Archive, Error, Result, Seal};
@@ -31,7 +31,7 @@ const MISPLACED: DecodeError = DecodeError("something is not where its seal says
 #[derive(Default)]
 pub struct History {
     seals: Recent<Seal>,
-    tables: Recent<Vec<Row>>,
+    tables: Recent<(Name, Vec<Row>)>,
     pages: Recent<Bytes>,
     /// It is asked first, so that one which hangs costs only one read its deadline.
     last_to_answer: Mutex<Option<ArchiveId>>,
@@ -105,13 +105,20 @@ impl History {
         let holders = self.holders_of_period(state, archives, seal.period)?;
         let part = seal.parts.iter().find(|it| it.last_block >= number).ok_or(MISPLACED)?;
         let (name, table) = (part.object.name(seal.period, Kind::Blocks), part.table);
-        let read = |range: Range<u64>, digest: &[u8]| {
-            holders.ask(name, |it| it.read_range(&name, range.clone(), digest))
+        let full = || {
+            let read = |it: &Archive| it.read_range(&name, 0..table.bytes.into(), &table.digest);
+            Ok((name, part::blocks(&holders.ask(name, read)?)?))
         };
-        let rows = || Ok(part::blocks(&read(0..table.bytes.into(), &table.digest)?)?);
-        let rows = self.tables.get(table.digest, rows)?;
-        let row = rows.iter().nth_back((part.last_block - number) as usize).ok_or(MISPLACED)?;
-        match Entry::from_bytes(&read(row.range.clone(), &row.digest)?)?.payload {
+        let thin = || holders.ask(name, |it| it.thin_rows(seal.period, part));
+        let read = |is_thin: bool| {
+            let (name, rows) = &*match is_thin {
+                true => self.tables.get(name.digest, thin),
+                false => self.tables.get(table.digest, full),
+            }?;
+            let row = rows.iter().nth_back((part.last_block - number) as usize).ok_or(MISPLACED)?;
+            holders.ask(name, |it| it.read_range(name, row.range.clone(), &row.digest))
+        };
+        match Entry::from_bytes(&thin_or_full(state, seal.period, read)?)?.payload {
             Payload::Block { number: found, bytes } if found == number => Ok(bytes),
             _ => Err(MISPLACED.into()),
         }
@@ -148,8 +155,8 @@ impl History {
                 })?
             }
         };
-        let read = |archive: &Archive| {
-            let (mut all, places) = (Vec::new(), table.places(archive, &bytes));
+        let read_as = |archive: &Archive, is_thin| {
+            let (mut all, places) = (Vec::new(), table.places(archive, &bytes, is_thin));
             for (path, range) in &places {
                 all.extend_from_slice(
                     &archive.objects.get(path, range.clone())?.unwrap_or_default(),
@@ -159,10 +166,14 @@ impl History {
             let damaged = || Error::Damaged(format!("{}/{path}", archive.objects));
             is_sound(&all).then(|| all.into()).ok_or_else(damaged)
         };
+        let read = |archive: &Archive| match table {
+            Table::Piece(seal) => thin_or_full(state, seal.period, |it| read_as(archive, it)),
+            Table::Shard(..) => read_as(archive, false),
+        };
         if bytes.end - bytes.start > CACHED_PAGES_BYTES_MAX {
             return holders.ask("the index", read);
         }
-        let key = digest(format!("{:?}", table.places(holders.all[0].0, &bytes)).as_bytes());
+        let key = digest(format!("{:?}", table.places(holders.all[0].0, &bytes, false)).as_bytes());
         self.pages.get(key, || holders.ask("the index", read)).map(|it| Bytes::clone(&it))
     }
 
@@ -191,20 +202,35 @@ impl History {
     }
 }
 
+/// Archives are thinned each at its own pace, so a read tries the likelier form, and then the other.
+fn thin_or_full<T>(state: &Archives, period: u64, read: impl Fn(bool) -> Result<T>) -> Result<T> {
+    let is_thin = state.thinned().is_some_and(|it| period <= it.period);
+    match read(is_thin) {
+        Err(damage @ Error::Damaged(_)) => read(!is_thin).or(Err(damage)),
+        outcome => outcome,
+    }
+}
+
 impl Table {
     /// The objects that have those bytes, and where in each.
-    fn places(&self, archive: &Archive, bytes: &Range<u64>) -> Vec<(String, Range<u64>)> {
+    fn places(
+        &self,
+        archive: &Archive,
+        bytes: &Range<u64>,
+        is_thin: bool,
+    ) -> Vec<(String, Range<u64>)> {
         let seal = match self {
             Self::Piece(seal) => seal,
             Self::Shard(summary, shard) => {
                 return vec![(archive.shard_path(summary, *shard), bytes.clone())];
             }
         };
+        let kind = if is_thin { Kind::Thin } else { Kind::Index };
         let objects = (0..).step_by(OBJECT_BYTES).zip(&seal.index);
         let places = objects.filter_map(|(start, object): (u64, _)| {
             let [from, to] = [bytes.start, bytes.end]
                 .map(|it| it.saturating_sub(start).min(object.bytes.into()));
-            (from < to).then(|| (archive.path(&object.name(seal.period, Kind::Index)), from..to))
+            (from < to).then(|| (archive.path(&object.name(seal.period, kind)), from..to))
         });
         places.collect()
     }

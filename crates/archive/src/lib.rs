@@ -32,6 +32,7 @@ mod summaries;
 mod tail;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod thin;
 mod visit;
 
 use std::io;
@@ -83,6 +84,12 @@ pub enum Error {
     /// The node that a backup is copied from has failed, or the call to it.
     #[error("{0}")]
     Donor(String),
+    #[error("the summary of periods {:?} has lost many shards, and will be made anew", .0.range())]
+    Unsummarised(forewarn_cluster::archives::Summary),
+    #[error(
+        "the write sets of period {0} were dropped. A backup that lacks them is restored with --as-archive"
+    )]
+    Thinned(u64),
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,

@@ -207,7 +207,7 @@ impl Retention {
                     reach
                 ));
             }
-            let failure = [Task::Mend, Task::Add, Task::Make]
+            let failure = [Task::Mend, Task::Add, Task::Make, Task::Summarise, Task::Thin]
                 .iter()
                 .find_map(|it| place.lanes[it.lane()].failure.as_ref());
             let alarm = match holding.suspects.keys().next() {
@@ -295,6 +295,10 @@ fn next_job(
         return None;
     } else if lane == Task::Add.lane() {
         return Some(job(Task::Add, holding.periods())).filter(|it| it.period < view.ready_periods);
+    } else if lane == Task::Thin.lane() {
+        let limit = view.state.archives().thinning_limit();
+        let is_due = limit.is_some() && limit != holding.thinning.stopped_at;
+        return is_due.then(|| job(Task::Thin, holding.thinning.periods));
     } else if lane == Task::Summarise.lane() {
         let work = holding.summaries.next(holding.periods());
         return work.map(|_| job(Task::Summarise, holding.summaries.batches));
@@ -340,6 +344,7 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
     let key = |&node: &NodeId| {
         let has_had_its_say = match job.task {
             Task::Add => holding.offers.contains_key(&node),
+            Task::Thin => holding.thinning.offer == Some(node),
             Task::Summarise => holding.summaries.offers.contains_key(&node),
             Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
             Task::Make | Task::Check | Task::Review => {

@@ -184,7 +184,7 @@ impl Saved {
         for period in self.periods_through(block)?..self.periods() {
             let seal = self.seal(period)?;
             let mut rest = seal.names().filter(|it| it.kind != Kind::Blocks);
-            rest.try_for_each(|it| self.archive.read(&it).map(drop))?;
+            rest.try_for_each(|it| self.archive.read_either(&it).map(drop))?;
         }
         Ok(())
     }
@@ -292,7 +292,10 @@ impl Saved {
 
     /// If the whole cannot be read, each entry is read by itself, as far as they are sound.
     fn read_part(&self, (name, part): (Name, Part), entries: &mut Vec<Recorded>) -> Result<()> {
-        let whole = self.archive.read(&name).ok();
+        let whole = match self.archive.read_either(&name) {
+            Ok((found, _)) if found != name => return Err(Error::Thinned(name.number)),
+            read => read.ok().map(|it| it.1),
+        };
         let read = |range: std::ops::Range<u64>, digest: &[u8]| match &whole {
             Some(whole) if range.end > whole.len() as u64 => Err(GAP.into()),
             Some(whole) => Ok(whole.slice(range.start as usize..range.end as usize)),

@@ -19,6 +19,9 @@ use crate::archive::OBJECT_BYTES_MAX;
 use crate::parallel::in_parallel;
 use crate::{Archive, Error, Result, Visit};
 
+/// A summary with no more is not worth threads.
+const SERIAL_SHARDS_MAX: u64 = 8;
+
 /// What a node's index does for the archives. Every node gives the same results.
 pub trait Summariser: Sync {
     fn describe(&self, periods: Range<u64>) -> io::Result<Summary>;
@@ -29,6 +32,9 @@ pub trait Summariser: Sync {
 
     fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool;
 
+    /// How much of the start of that piece serves every search but that for a key.
+    fn bytes_without_keys(&self, period: u64) -> io::Result<u64>;
+
     /// Whether the archive should still have it. A job's own state may be from before it was merged.
     fn is_kept(&self, archive: ArchiveId, summary: &Summary) -> bool;
 }
@@ -36,7 +42,8 @@ pub trait Summariser: Sync {
 impl Archive {
     pub(crate) fn shard_path(&self, summary: &Summary, shard: u64) -> String {
         let Summary { periods: (first, last), link, .. } = summary;
-        format!("{}/summaries/{:03}/{first}-{last}-{link:x}-{shard}.shard", self.home, shard >> 12)
+        let home = summary.maker.map_or_else(|| self.home.to_string(), |tag| format!("{tag:016x}"));
+        format!("{home}/summaries/{:03}/{first}-{last}-{link:x}-{shard}.shard", shard >> 12)
     }
 
     fn shard(&self, summary: &Summary, shard: u64) -> Result<Option<Bytes>> {
@@ -69,6 +76,12 @@ impl<'a> Workshop<'a> {
         Ok(archive.shard(summary, shard)?.filter(|it| self.index.is_sound(summary, shard, it)))
     }
 
+    /// Making a shard reads some of every piece, so with many lost it is quicker to merge the summary anew.
+    fn has_lost_much(&self, summary: &Summary, shard: u64) -> Result<bool> {
+        let others = [1, 2].map(|bit| shard ^ bit).map(|it| self.sound(self.target, summary, it));
+        others.into_iter().try_fold(summary.shards() >= 4, |all, it| Ok(all && it?.is_none()))
+    }
+
     /// A shard that the target should have, and whether it had to be mended: from another archive, or else
     /// from its part of each of its periods' pieces.
     fn mended(&self, summary: &Summary, shard: u64) -> Result<(Bytes, bool)> {
@@ -86,6 +99,9 @@ impl<'a> Workshop<'a> {
         let mut others = self.archives.iter().filter(|it| it.id() != self.target.id());
         let bytes = match others.find_map(|it| self.sound(it, summary, shard).ok()?) {
             Some(bytes) => bytes,
+            None if self.has_lost_much(summary, shard)? => {
+                return Err(Error::Unsummarised(*summary));
+            }
             None => self.index.make(summary, shard, &[])?,
         };
         check_kept()?;
@@ -163,5 +179,7 @@ fn for_each<U: Send>(
     work: impl Fn(u64) -> Result<U> + Sync,
     take: impl FnMut(U) -> Result<()>,
 ) -> Result<()> {
-    in_parallel(work, take, |push| shards.try_for_each(|shard| push(shard, summary.shards() > 1)))
+    in_parallel(work, take, |push| {
+        shards.try_for_each(|shard| push(shard, summary.shards() > SERIAL_SHARDS_MAX))
+    })
 }

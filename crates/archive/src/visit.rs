@@ -9,7 +9,7 @@ use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
 use crate::archive::{Name, from_any};
 use crate::parallel::in_parallel;
 use crate::seal::{copies, walk};
-use crate::{Archive, Error, Result, Seal, Source, checkpoint, period, summaries};
+use crate::{Archive, Error, Result, Seal, Source, checkpoint, period, summaries, thin};
 
 /// The most periods that are made from the log to get one lost seal back. Their seals stay in memory.
 const REMADE_MAX: u64 = 4096;
@@ -51,14 +51,20 @@ impl Visit<'_> {
         let holding = self.state.get(&target.id()).expect("it gave the job");
         let outcome = match (self.job.task, holding.checkpoints.offer) {
             (Task::Add, _) => visitor.add()?.map(left),
-            (Task::Scrub | Task::Mend, _) => {
-                let mended = visitor.mend()?;
-                if mended.is_ok() && summaries::scrub(self, target, holding)? {
-                    visitor.has_written.set(true);
-                }
-                mended.map(left)
+            (Task::Scrub | Task::Mend, _) => match visitor.mend()? {
+                Err(_) if self.state.lost().contains(&self.job.period) => Ok(Finding::Damaged),
+                Err(why) => Err(why),
+                Ok(seal) => Ok(or_given_up(summaries::scrub(self, target, holding).map(
+                    |is_new| {
+                        if is_new { Finding::Written(seal) } else { left(seal) }
+                    },
+                ))?),
+            },
+            (Task::Summarise, _) => Ok(or_given_up(summaries::work(self, target, holding))?),
+            (Task::Thin, _) => {
+                let limit = self.state.thinning_limit().expect("it gave the job");
+                Ok(thin::work(self, target, holding, limit)?)
             }
-            (Task::Summarise, _) => Ok(summaries::work(self, target, holding)?),
             (Task::Review, _) => Ok(checkpoint::review(self, target, holding)?),
             // A failure is reported too. That ends the step, so the next job deletes what this one left.
             (_, None) => checkpoint::make(self, target, holding).map(Finding::Made),
@@ -76,6 +82,24 @@ impl Visit<'_> {
     }
 }
 
+fn or_given_up(outcome: Result<Finding>) -> Result<Finding> {
+    match outcome {
+        Err(why @ Error::Unsummarised(summary)) => {
+            tracing::warn!("{why}");
+            Ok(Finding::Unsummarised(summary))
+        }
+        outcome => outcome,
+    }
+}
+
+/// Reads all of a period's object, or of what thinning has left. `None` if it is missing or wrong.
+fn held_bytes(archive: &Archive, name: &Name) -> Result<Option<usize>> {
+    match archive.read_either(name) {
+        Err(Error::Damaged(_)) => Ok(None),
+        read => read.map(|it| Some(it.1.len())),
+    }
+}
+
 type Push<'a> = &'a mut dyn FnMut((Name, Option<Bytes>), bool) -> Result<()>;
 
 /// The inner error is why damage stays.
@@ -85,6 +109,9 @@ impl Visitor<'_> {
     fn add(&self) -> Outcome {
         let Visit { job, source, .. } = *self.visit;
         let previous = match self.tip(self.target).map(|it| self.target.seal(it)) {
+            Some(Err(Error::Damaged(_))) if self.visit.state.lost().contains(&(job.period - 1)) => {
+                return self.copy().map(Ok);
+            }
             Some(Err(damage @ Error::Damaged(_))) => return Ok(Err(damage)),
             read => read.transpose()?,
         };
@@ -96,7 +123,7 @@ impl Visitor<'_> {
         });
         let seal = match made {
             Err(Error::Io(_)) if self.holders().next().is_some() => {
-                return self.copy(previous.as_ref()).map(Ok);
+                return self.copy().map(Ok);
             }
             made => made?.after(previous.as_ref()),
         };
@@ -106,14 +133,19 @@ impl Visitor<'_> {
     }
 
     /// Adds a period that the node lacks, from archives that hold it.
-    fn copy(&self, previous: Option<&Seal>) -> Result<SealId> {
-        let period = self.visit.job.period;
-        let seal = self.seal_from_holders()?;
-        if seal.earlier.last().copied() != previous.map(Seal::id) {
+    fn copy(&self) -> Result<SealId> {
+        let (period, previous) = (self.visit.job.period, self.tip(self.target));
+        let (id, seal) = self.seal_from_holders()?;
+        let is_lost = self.visit.state.lost().contains(&period);
+        let seal = match seal {
+            Err(Error::Damaged(_)) if is_lost => return Ok(id),
+            seal => seal?,
+        };
+        if seal.earlier.last().copied() != previous {
             return Err(Error::Differs(period));
         }
         self.ensure(|push| seal.names().try_for_each(|it| push((it, None), seal.parts.len() > 1)))?;
-        Ok(seal.id())
+        Ok(id)
     }
 
     fn mend(&self) -> Outcome {
@@ -142,8 +174,8 @@ impl Visitor<'_> {
                 if !self.holds(&name)? {
                     note(&name);
                     let is_seal = copies(seal.id()).contains(&name);
-                    match if is_seal { Ok(seal.encode()) } else { self.borrow(&name) } {
-                        Ok(bytes) => self.write(&name, bytes)?,
+                    match if is_seal { Ok((name, seal.encode())) } else { self.borrow(&name) } {
+                        Ok((name, bytes)) => self.write(&name, bytes)?,
                         Err(_) => lost.push(name),
                     }
                 }
@@ -200,41 +232,49 @@ impl Visitor<'_> {
         self.others().filter(|it| self.tip(it).is_some_and(|it| it.period >= self.visit.job.period))
     }
 
-    fn seal_from_holders(&self) -> Result<Seal> {
+    /// A later seal names it, even if it cannot be read itself.
+    fn seal_from_holders(&self) -> Result<(SealId, Result<Seal>)> {
         let period = self.visit.job.period;
         from_any(self.holders(), format_args!("period {period}"), |holder| {
-            let tip = self.tip(holder).expect("it holds a period");
-            walk(
-                tip,
+            let mut last = self.tip(holder).expect("it holds a period");
+            let seal = walk(
+                last,
                 |it| it.period >= period,
-                |id| from_any(self.others(), Name::from(id), |it| it.seal(id)),
-            )
+                |id| {
+                    last = id;
+                    from_any(self.others(), Name::from(id), |it| it.seal(id))
+                },
+            );
+            match seal {
+                Err(error) if last.period != period => Err(error),
+                seal => Ok((last, seal)),
+            }
         })
     }
 
-    fn borrow(&self, name: &Name) -> Result<Bytes> {
-        from_any(self.others(), name, |archive| archive.read(name))
+    fn borrow(&self, name: &Name) -> Result<(Name, Bytes)> {
+        from_any(self.others(), name, |archive| archive.read_either(name))
     }
 
     fn holds(&self, name: &Name) -> Result<bool> {
-        Ok(self
-            .target
-            .check(name)?
-            .map(|bytes| (self.visit.pace)(bytes as u64))
-            .transpose()?
-            .is_some())
+        let length = held_bytes(self.target, name)?;
+        (self.visit.pace)(length.unwrap_or(0) as u64).map(|()| length.is_some())
     }
 
     /// Reads each object that `feed` names, and writes it if it is missing or wrong. One that comes without
     /// its bytes is taken from another archive.
     fn ensure<R>(&self, feed: impl FnOnce(Push) -> Result<R>) -> Result<R> {
         let (target, others) = (self.target, Vec::from_iter(self.others()));
+        let is_lost = self.visit.state.lost().contains(&self.visit.job.period);
         let work = |(name, bytes): (Name, Option<Bytes>)| {
-            if let Some(length) = target.check(&name)? {
+            if let Some(length) = held_bytes(target, &name)? {
                 return Ok((length, false));
             }
-            let borrow = || from_any(others.iter().copied(), name, |it| it.read(&name));
-            let bytes = bytes.map_or_else(borrow, Ok)?;
+            let borrow = || from_any(others.iter().copied(), name, |it| it.read_either(&name));
+            let (name, bytes) = match bytes.map_or_else(borrow, |it| Ok((name, it))) {
+                Err(Error::Damaged(_)) if is_lost => return Ok((0, false)),
+                found => found?,
+            };
             target.write(&name, bytes.clone()).map(|()| (bytes.len(), true))
         };
         let note = |(length, is_new): (usize, bool)| {

@@ -34,6 +34,8 @@ pub struct Block {
     pub lattice: Option<Box<Lattice>>,
     /// The size of its encoding.
     pub encoded_bytes: usize,
+    /// An archive has dropped its write set, so `writes` is empty.
+    pub is_thin: bool,
     pub(crate) trail: Box<[u8]>,
     /// If it is empty, it only marks the time.
     is_idle: bool,
@@ -115,6 +117,7 @@ impl Block {
             trail,
             lattice,
             encoded_bytes,
+            is_thin: false,
             is_idle,
             preceding,
             memory_bytes,

@@ -20,6 +20,7 @@ mod scratch;
 mod seal;
 mod shares;
 mod stretch;
+mod thin;
 mod trail;
 mod trie;
 mod writes;

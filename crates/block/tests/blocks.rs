@@ -173,6 +173,17 @@ proptest! {
     }
 
     #[test]
+    fn its_thin_form_keeps_all_that_clients_see_and_passes_for_no_full_one(steps in steps()) {
+        let bytes = genesis().tip().seal(shared_body(1, &steps)).1;
+        let (full, thin) = (Block::decode_archived(&SPEC, &bytes).unwrap(), Block::thin(&bytes).unwrap());
+        prop_assert!(Block::decode(&SPEC, &thin).is_err());
+        let thin = Block::decode_archived(&SPEC, &thin).unwrap();
+        prop_assert!(thin.is_thin && thin.writes.is_empty() && !full.is_thin);
+        let seen = |it: Block| (it.header, it.hash, it.timestamp_ms, it.encoded_bytes, it.transactions);
+        prop_assert_eq!(seen(thin), seen(full));
+    }
+
+    #[test]
     fn its_trail_gives_each_transactions_writes_back(steps in steps()) {
         let block = Block::decode(&SPEC, &genesis().tip().seal(shared_body(1, &steps)).1).unwrap();
         let trail = Trail::unfold(&block).unwrap();

@@ -49,6 +49,10 @@ enum Command {
     Restart(restart::Args),
     /// End an upgrade, once every node runs the new program. The old one cannot run after that.
     FinalizeUpgrade(operate::ClusterDir),
+    /// Shrink the archives by two thirds, by giving up old state and traces for good.
+    DropWriteSets(operate::history::DropArgs),
+    /// End the alarm about a period of history that no archive can mend.
+    AcceptLoss(operate::history::LossArgs),
     /// List the latest changes to what the cluster agrees on, and who ordered each.
     Orders(operate::ClusterDir),
     /// Let a client use the cluster, and print its key.
@@ -98,6 +102,8 @@ fn main() {
         Command::MoveLeader(args) => status::move_leader(&args),
         Command::Resume(args) => resume::run(&args),
         Command::Restart(args) => restart::run(&args),
+        Command::DropWriteSets(args) => operate::history::drop_write_sets(&args),
+        Command::AcceptLoss(args) => operate::history::accept_loss(&args),
         Command::FinalizeUpgrade(dir) => orders::finalize_upgrade(&dir),
         Command::Orders(dir) => orders::list(&dir),
         Command::AddClient(args) => clients::add(&args),

@@ -3,11 +3,12 @@
 //! An archive *holds* a period once one node has stored it, and another has made the same seal from its
 //! own log and has read every object back. Seals lead to all earlier ones, so only the newest is kept.
 //!
-//! An archive has four *lanes* of work: adding periods, looking after those that it holds, checkpoints and summaries.
+//! An archive has five *lanes* of work: adding periods, looking after them, checkpoints, summaries and thinning.
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
 
 mod checkpoints;
 mod inheritance;
+mod losses;
 mod safe;
 mod summaries;
 
@@ -17,6 +18,7 @@ pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
 pub use inheritance::{Ancestor, Inheritance};
+pub use losses::{Limit, Thinning};
 pub use summaries::{Batch, Shards, Summaries, Summary, Work, binomial_cover};
 
 use crate::{Nodes, Orderer, Stamp};
@@ -27,7 +29,7 @@ pub type Digest = [u8; 32];
 /// was emptied is another.
 pub type ArchiveId = Raw<[u8; 16]>;
 
-pub const LANES: usize = 4;
+pub const LANES: usize = 5;
 /// Each of 32 voters may have four of its own, as when no shared volume is mounted.
 const ARCHIVES_MAX: usize = 160;
 /// With this many, the scrub waits for some to be mended.
@@ -73,6 +75,9 @@ pub enum Task {
     /// [`Summaries::next`].
     #[n(6)]
     Summarise,
+    /// The period after the thin ones.
+    #[n(7)]
+    Thin,
 }
 
 /// How a job ended.
@@ -98,6 +103,9 @@ pub enum Finding {
     /// With whether it wrote any shard.
     #[n(6)]
     Summarised(#[n(0)] Batch, #[n(1)] bool),
+    /// It has lost too much to be mended.
+    #[n(7)]
+    Unsummarised(#[n(0)] Summary),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -153,6 +161,8 @@ pub struct Holding {
     pub is_inherited: bool,
     #[cbor(n(12), default)]
     pub summaries: Summaries,
+    #[cbor(n(13), default)]
+    pub thinning: Thinning,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -167,6 +177,13 @@ pub struct Archives {
     /// For the next founding.
     #[n(3)]
     bequest: Option<Inheritance>,
+    /// The last block whose write set an operator has given up.
+    #[cbor(n(12), default)]
+    thin_through: u64,
+    #[n(13)]
+    thinned: Option<SealId>,
+    #[cbor(n(14), default)]
+    lost: Vec<u64>,
 }
 
 impl Task {
@@ -176,6 +193,7 @@ impl Task {
             Self::Scrub | Self::Mend => 1,
             Self::Make | Self::Check | Self::Review => 2,
             Self::Summarise => 3,
+            Self::Thin => 4,
         }
     }
 }
@@ -222,13 +240,16 @@ impl Holding {
             Task::Make | Task::Review => self.checkpoints.offer.is_none(),
             Task::Check => self.checkpoints.offer.is_some(),
             Task::Summarise => job.period == self.summaries.batches,
+            Task::Thin => job.period == self.thinning.periods,
         };
         let fits = match (job.task, finding) {
-            (Task::Add | Task::Scrub | Task::Mend, Finding::Whole(it) | Finding::Written(it)) => {
-                it.period == job.period
-            }
+            (
+                Task::Add | Task::Scrub | Task::Mend | Task::Thin,
+                Finding::Whole(it) | Finding::Written(it),
+            ) => it.period == job.period,
             (Task::Make, Finding::Made(it)) => it.step == job.step,
-            (Task::Summarise, Finding::Summarised(..)) => true,
+            (Task::Summarise, Finding::Summarised(..)) | (Task::Thin, Finding::Sound) => true,
+            (Task::Summarise | Task::Scrub | Task::Mend, Finding::Unsummarised(_)) => true,
             (Task::Review, Finding::Sound | Finding::Lost(_)) => true,
             (Task::Check, Finding::Sound) | (_, Finding::Damaged) => true,
             _ => false,
@@ -310,6 +331,7 @@ impl Archives {
     }
 
     pub(crate) fn note(&mut self, job: &Job, finding: Finding, stamp: &Stamp) {
+        let limit = self.thinning_limit();
         let Orderer::Node(by) = stamp.by else { return };
         let Some(holding) = self.holdings.get_mut(&job.archive) else { return };
         if !holding.nodes.contains_key(&by) || !holding.expects(job, finding) {
@@ -321,7 +343,17 @@ impl Archives {
             Finding::Damaged => lane.done_at.remove(&by),
             _ => lane.done_at.insert(by, lane.step),
         };
+        if let Finding::Unsummarised(summary) = finding {
+            return holding.summaries.give_up(summary);
+        }
         match (job.task, holding.tip) {
+            (Task::Thin, _) => {
+                let thin = holding.thinning.note(by, finding, limit);
+                self.thinned = thin.into_iter().chain(self.thinned).max_by_key(|it| it.period);
+            }
+            (Task::Scrub | Task::Mend, _) if self.lost.contains(&job.period) => {
+                holding.suspects.remove(&job.period);
+            }
             (Task::Add, _) => holding.note_next(by, finding, stamp.at_ms),
             (Task::Make | Task::Check | Task::Review, tip) => {
                 if let (Finding::Damaged, Some((_, maker))) = (finding, holding.checkpoints.offer) {

@@ -60,6 +60,12 @@ pub enum Command {
     /// A backup holds the chain up to this block, and took so many milliseconds.
     #[n(23)]
     NoteBackup(#[n(0)] u64, #[n(1)] u64),
+    /// The archives may drop the write sets of the blocks up to this one.
+    #[n(27)]
+    DropWriteSets(#[n(0)] u64),
+    /// No archive can be mended for this period.
+    #[n(28)]
+    AcceptLoss(#[n(0)] u64),
     #[n(10)]
     AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
     #[n(11)]
@@ -93,10 +99,10 @@ impl Command {
             Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
                 Versions::FIRST
             }
-            Self::SetPeriod(_) => Versions::FIRST,
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => Versions::NEXT,
+            Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
             Self::Bequeath(_) | Self::NoteBackup(..) => Versions::FIRST,
             Self::AddClient(..)
@@ -115,6 +121,7 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => true,
+            Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
             Self::Bequeath(_) | Self::NoteBackup(..) => false,
             Self::AddClient(..)
@@ -131,10 +138,10 @@ impl Command {
             Self::Announce(_) | Self::RaiseVersion(_) => true,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) => false,
-            Self::SetPeriod(_) => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => false,
+            Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => false,
             Self::Bequeath(_) | Self::NoteBackup(..) => false,
             // A key that has been ended stays so, and those in use go on working.
@@ -172,6 +179,8 @@ impl fmt::Display for Command {
             #[cfg(feature = "next-version")]
             Self::SetLabel(label) => write!(out, "set a node's label to {label}"),
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
+            Self::DropWriteSets(block) => write!(out, "drop the write sets up to block {block}"),
+            Self::AcceptLoss(period) => write!(out, "accept the loss of period {period}"),
             Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
             Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),
             Self::Bequeath(_) => write!(out, "leave the restored history in its archives"),

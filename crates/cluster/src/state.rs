@@ -220,6 +220,8 @@ impl ClusterState {
             Command::SetPeriod(bytes) => next.periods.set(*bytes)?,
             Command::ReachArchives(reach) => next.archives.set_reach(reach, stamp, nodes),
             Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),
+            Command::DropWriteSets(through) => next.archives.drop_write_sets(*through),
+            Command::AcceptLoss(period) => next.archives.accept_loss(*period, nodes)?,
             Command::Bequeath(inheritance) => next.archives.bequeath(inheritance),
             &Command::NoteBackup(block, took_ms) => {
                 let began_ms = stamp.at_ms.saturating_sub(took_ms);

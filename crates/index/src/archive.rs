@@ -12,6 +12,12 @@ pub trait Archive: Send + Sync {
     /// The newest period that any archive holds, be it in reach or not.
     fn tip(&self) -> Option<SealId>;
 
+    /// How many of the first periods have lost their postings of keys.
+    fn thinned(&self) -> u64;
+
+    /// The periods that are lost for good, which summaries leave out. Ascending.
+    fn lost(&self) -> Vec<u64>;
+
     fn period_of(&self, block: u64) -> io::Result<u64>;
 
     /// A piece, and its first page less the zeros at the end. The cluster's log vouches for that page.

@@ -24,8 +24,8 @@ const KINDS: [Kind; 6] =
 
 fn plan(summary: &Summary, number: u64) -> Plan {
     let (bits, link) = (summary.bits(), summary.link);
-    // The pages' checksums cover the first link, and must tell histories apart.
-    let [after, last] = [summary.blocks.0 - 1, summary.blocks.1].map(|block| Edge { block, link });
+    // Periods stand for blocks. The pages' checksums cover the first link, and must tell histories apart.
+    let [after, last] = [summary.periods.0, summary.range().end].map(|block| Edge { block, link });
     Plan {
         role: Role::Summary(Family::Tags),
         periods: summary.periods,
@@ -57,11 +57,14 @@ impl Index {
     /// Describes a summary of `periods`, of which there is at least one.
     pub fn describe(&self, periods: Range<u64>) -> Result<Summary> {
         let describe = |period| {
+            if self.archive()?.lost().contains(&period) {
+                return Ok(Summary { periods: (period, period), ..Summary::default() });
+            }
             let piece = self.piece_for_archive(period)?;
             let (span, pages) = (piece.span(), piece.tree_pages());
             Ok(Summary {
                 periods: (period, period),
-                blocks: span.blocks().into_inner(),
+                maker: None,
                 link: span.last.link,
                 transactions: piece.plan().hashes.saturating_sub(span.length()),
                 pages: pages.end - pages.start,
@@ -97,7 +100,7 @@ impl Index {
             self.persist(|| self.add_piece(period, &mut slices))?;
             period += 1;
         }
-        let mut bytes = Vec::new();
+        let (mut bytes, thinned) = (Vec::new(), self.archive()?.thinned());
         let mut out = Writer::new(&self.folder.medium, Sink::Memory(&mut bytes), plan);
         for (tags, mut postings) in slices {
             postings.iter_mut().for_each(|it| it.tag = as_stored(it.tag));
@@ -105,6 +108,7 @@ impl Index {
                 let tags = as_stored(*tags.start())..=as_stored(*tags.end());
                 self.heed(table, table.scan_tags(tags, |it| postings.push(it)))?;
             }
+            postings.retain(|it| it.at >= thinned || !Kind::Key.marks(it.tag));
             // A stable sort merges what is already in order.
             postings.sort();
             postings.dedup();
@@ -112,6 +116,12 @@ impl Index {
         }
         out.finish()?;
         Ok(bytes.into())
+    }
+
+    /// How much of the start of a period's piece serves every search but that for a key.
+    pub fn bytes_without_keys(&self, period: u64) -> Result<u64> {
+        let piece = self.piece_for_archive(period)?;
+        self.heed(&piece, piece.bytes_before(Posting { tag: Kind::Key.exact(0), at: 0 }))
     }
 
     pub fn is_shard(&self, summary: &Summary, number: u64, bytes: &Bytes) -> bool {
@@ -124,12 +134,16 @@ impl Index {
         period: u64,
         slices: &mut [(RangeInclusive<u64>, Vec<Posting>)],
     ) -> Result<()> {
+        let archive = self.archive()?;
+        if archive.lost().contains(&period) {
+            return Ok(());
+        }
         let piece = self.piece_for_archive(period)?;
         for (tags, postings) in slices {
             if Kind::Time.marks(*tags.start()) {
                 postings
                     .push(Posting { tag: Kind::Time.exact(piece.header.last_time_ms), at: period });
-            } else {
+            } else if !Kind::Key.marks(*tags.start()) || period >= archive.thinned() {
                 self.heed(&piece, summarise_tags(&piece, tags.clone(), postings))?;
             }
         }

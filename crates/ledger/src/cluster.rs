@@ -49,6 +49,7 @@ impl Ledger {
         check_version(&state)?;
         self.store().set_annex(state.to_bytes());
         advance()?;
+        self.0.thinned.store(thinned(&state), std::sync::atomic::Ordering::SeqCst);
         self.0.cluster.send_replace(state);
         Ok(())
     }
@@ -62,6 +63,10 @@ pub(crate) fn load(store: &Store, log: &LogReader) -> Result<watch::Sender<Arc<C
     };
     state.set_nodes(nodes_at(log, index));
     check_version(&state).map(|()| watch::Sender::new(state.into()))
+}
+
+pub(crate) fn thinned(state: &ClusterState) -> u64 {
+    state.archives().thinned().map_or(0, |it| it.last_block)
 }
 
 fn nodes_at(log: &LogReader, index: u64) -> Nodes {

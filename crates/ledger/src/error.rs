@@ -25,6 +25,11 @@ pub enum Error {
     Doubted { number: u64 },
     #[error("this node's records disagree about {key:?}, and its log cannot decide: {cause}")]
     Unconfirmed { key: Key, cause: Box<Error> },
+    #[error(
+        "historical state before block {through} is not available: an operator has dropped the write \
+         sets up to there"
+    )]
+    Thinned { through: u64 },
     #[error("entry {index} does not follow entry {applied}")]
     EntryOutOfOrder { index: u64, applied: u64 },
     #[error(

@@ -10,7 +10,7 @@ use forewarn_index::Order;
 use forewarn_types::Outline;
 
 use crate::tags::Subject;
-use crate::{Ledger, Result};
+use crate::{Error, Ledger, Result};
 
 impl Ledger {
     pub fn block_by_hash(&self, hash: B256) -> Result<Option<Arc<Block>>> {
@@ -91,7 +91,7 @@ impl Ledger {
         Ok(low)
     }
 
-    /// The first answer that `check` gives for a block of `range`, in `order`, that is posted under `tag`.
+    /// The first answer that `check` gives for a block of `range`, in `order`, that is posted under a key's `tag`.
     pub(crate) fn find<T>(
         &self,
         tag: u64,
@@ -100,7 +100,10 @@ impl Ledger {
         check: impl Fn(Arc<Block>) -> Option<T>,
     ) -> Result<Option<T>> {
         while let Some(&number) = self.index().find(tag, range.clone(), order, 1)?.first() {
-            if let Some(answer) = check(self.committed_block(number)?) {
+            let block = self.committed_block(number)?;
+            if block.is_thin {
+                return Err(Error::Thinned { through: number });
+            } else if let Some(answer) = check(block) {
                 return Ok(Some(answer));
             }
             range = match order {

@@ -6,6 +6,8 @@
 //! the read returns its value. In this order, whichever block's value the read meets was staged
 //! before the state changed, so the search finds it, or an earlier one.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use alloy_primitives::B256;
 use forewarn_disk::Priority;
 use forewarn_evm::{StateView, Unavailable};
@@ -54,11 +56,16 @@ impl Ledger {
 
     /// The oldest block whose state is served.
     pub fn oldest_state(&self) -> u64 {
-        self.0.history_blocks.map_or(0, |blocks| self.head_number().saturating_sub(blocks))
+        let window =
+            self.0.history_blocks.map_or(0, |blocks| self.head_number().saturating_sub(blocks));
+        window.max(self.0.thinned.load(SeqCst))
     }
 
     fn check_window(&self, number: u64) -> Result<()> {
-        let oldest = self.oldest_state();
+        let (oldest, through) = (self.oldest_state(), self.0.thinned.load(SeqCst));
+        if number < through {
+            return Err(Error::Thinned { through });
+        }
         if number >= oldest { Ok(()) } else { Err(Error::OutsideWindow { number, oldest }) }
     }
 

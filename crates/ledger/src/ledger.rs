@@ -78,6 +78,8 @@ pub(crate) struct Shared {
     _indexers: Option<Workers>,
     pub tagger: Tagger,
     pub history_blocks: Option<u64>,
+    /// The last block whose write set an archive has dropped. A copy, since every read asks.
+    pub thinned: std::sync::atomic::AtomicU64,
     pub doubt: Doubt,
     pub confirming: crate::confirm::Confirming,
     pub extracts: Extracts,
@@ -154,6 +156,7 @@ impl Ledger {
 
         let state = State::start(store, disk, options.cache_bytes, witnessing)?;
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
+        let thinned = crate::cluster::thinned(&cluster.borrow());
         let shared = Shared {
             genesis_block,
             genesis,
@@ -163,6 +166,7 @@ impl Ledger {
             tagger,
             state,
             history_blocks: options.history_blocks,
+            thinned: thinned.into(),
             doubt,
             confirming: Default::default(),
             extracts,

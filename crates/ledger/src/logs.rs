@@ -16,6 +16,8 @@ use crate::{Asset, Direction, Leave, Ledger, Result, Selection, TRANSFER, Tagger
 
 /// Pages begin as long as the caller needs, and double up to this.
 const PAGE_POSTINGS_MAX: usize = 512;
+/// In an archive each may cost three requests, and a search must get somewhere before its deadline.
+const ARCHIVED_POSTINGS_MAX: usize = 8;
 /// Each tag costs several disk reads in turn, so many tags are shared among threads.
 const THREADS_MAX: usize = 32;
 const TAGS_PER_THREAD_MIN: usize = 4;
@@ -154,7 +156,8 @@ impl Candidates {
 
     /// Its blocks are in no order, and may go past its end.
     fn read(&self, tags: &[u64]) -> Result<Page> {
-        let Self { order, page_postings, .. } = *self;
+        let most = if Leave::current() == Leave::None { usize::MAX } else { ARCHIVED_POSTINGS_MAX };
+        let (order, page_postings) = (self.order, self.page_postings.min(most));
         let mut page = Page { blocks: Vec::new(), through: *self.unsearched.end() };
         for &tag in tags {
             let range = ranks(order, *self.unsearched.start()..=page.through);

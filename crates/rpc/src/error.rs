@@ -111,9 +111,11 @@ impl Error {
 
 impl From<forewarn_ledger::Error> for Error {
     fn from(error: forewarn_ledger::Error) -> Self {
-        use forewarn_ledger::Error::{Doubted, Future, OutsideWindow};
+        use forewarn_ledger::Error::{Doubted, Future, OutsideWindow, Thinned};
         match error {
-            Future { .. } | OutsideWindow { .. } | Doubted { .. } => Self::failed(error),
+            Future { .. } | OutsideWindow { .. } | Doubted { .. } | Thinned { .. } => {
+                Self::failed(error)
+            }
             _ if error.is_unindexed() => {
                 Self::unavailable(format_args!("{error}; try another node"))
             }

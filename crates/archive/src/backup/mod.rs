@@ -57,6 +57,7 @@ pub struct Update<'a> {
     /// What the backup will be.
     saved: Saved,
     has_genesis: bool,
+    has_gaps: bool,
 }
 
 impl<'a> Run<'a> {
@@ -72,11 +73,11 @@ impl<'a> Run<'a> {
         }
         let mut head =
             old.unwrap_or(Head { cluster: self.cluster.into(), id: self.fresh, ..Head::default() });
-        let Description { ancestors, has_genesis, .. } = self.describe(&head)?;
+        let Description { ancestors, has_genesis, has_gaps, .. } = self.describe(&head)?;
         head.ancestors = ancestors;
         head.notes.wrong_block = wrong_block.into_iter().chain(head.notes.wrong_block).min();
         let saved = Saved::new(self.objects.clone(), BACKUP_HOME, head);
-        let update = Update { run: self, step, saved, has_genesis };
+        let update = Update { run: self, step, saved, has_genesis, has_gaps };
         update.publish(step).map(|()| update)
     }
 
@@ -99,7 +100,8 @@ impl Update<'_> {
     /// The block after which no check has been, and the checkpoints that none has seen.
     pub fn unchecked(&self) -> (u64, Vec<CheckpointId>) {
         let Head { checkpoints, checked: (block, step), .. } = &self.saved.head;
-        (*block, checkpoints.iter().copied().filter(|it| it.step >= *step).collect())
+        let first = checkpoints.first().filter(|_| self.has_gaps).map_or(0, |it| it.block);
+        (first.max(*block), checkpoints.iter().copied().filter(|it| it.step >= *step).collect())
     }
 
     pub fn copy(&mut self) -> Result<()> {
@@ -258,9 +260,7 @@ impl Update<'_> {
     fn fetch_period(&self, period: u64, previous: Option<&Seal>) -> Result<Seal> {
         let archive = &self.saved.archive;
         let last = self.fetch(&Question::Period(period), |gift| match gift {
-            Gift::Object(kind, bytes) => {
-                Some((Object::of(bytes).name(period, *kind), bytes.clone()))
-            }
+            Gift::Object(kind, bytes) => Some((Name::of(period, *kind, bytes), bytes.clone())),
             _ => None,
         })?;
         let Some(Gift::Seal(seal)) = last else { return Err(failed("it sent no seal")) };

@@ -66,6 +66,9 @@ pub struct Description {
     pub has_genesis: bool,
     #[n(3)]
     pub ancestors: Vec<Ancestor>,
+    /// Some old periods are thin or lost.
+    #[cbor(n(9), default)]
+    pub has_gaps: bool,
 }
 
 pub trait Donor {
@@ -73,6 +76,11 @@ pub trait Donor {
 
     /// They have the periods that it has dropped.
     fn archives(&self) -> Vec<Saved>;
+
+    /// Whether an operator has accepted the period's loss.
+    fn is_lost(&self, _period: u64) -> bool {
+        false
+    }
 
     fn describe(&self, is_leaderless: bool) -> io::Result<Description>;
 
@@ -111,7 +119,12 @@ fn answer(
                 seal = seal.or_else(|_| {
                     let seal = saved.seal(period)?;
                     for name in seal.objects() {
-                        send(Gift::Object(name.kind, saved.archive.read(&name)?))?;
+                        match saved.archive.read_either(&name) {
+                            Err(Error::Damaged(_)) if donor.is_lost(period) => {}
+                            read => {
+                                read.and_then(|(name, it)| send(Gift::Object(name.kind, it)))?
+                            }
+                        }
                     }
                     Ok(seal)
                 });

@@ -16,7 +16,7 @@ const RECENT_BLOCKS: u64 = 512;
 impl Update<'_> {
     /// Reads the object, out of `budget`.
     fn is_whole(&self, name: &Name, budget: &mut u64) -> bool {
-        let read = self.saved.archive.read(name);
+        let read = self.saved.archive.read_either(name).map(|it| it.1);
         *budget =
             budget.saturating_sub(REQUEST_BYTES.max(read.as_ref().map_or(0, |it| it.len() as u64)));
         read.inspect_err(|error| tracing::warn!("{error}; it is copied again")).is_ok()

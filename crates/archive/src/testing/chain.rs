@@ -108,7 +108,7 @@ impl Chain {
 impl Summariser for Chain {
     fn describe(&self, Range { start, end }: Range<u64>) -> io::Result<Summary> {
         let link = self.bounds(end - 1)?.last_hash[0].into();
-        Ok(Summary { periods: (start, end - 1), link, pages: 1, ..Summary::default() })
+        Ok(Summary { periods: (start, end - 1), link, pages: 1000, ..Summary::default() })
     }
 
     fn make(&self, summary: &Summary, shard: u64, _: &[(Summary, Bytes)]) -> io::Result<Bytes> {
@@ -117,6 +117,10 @@ impl Summariser for Chain {
 
     fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool {
         self.make(summary, shard, &[]).is_ok_and(|it| it == bytes)
+    }
+
+    fn bytes_without_keys(&self, period: u64) -> io::Result<u64> {
+        Ok(self.bounds(period)?.index_bytes / 2)
     }
 
     fn is_kept(&self, _: ArchiveId, _: &Summary) -> bool {

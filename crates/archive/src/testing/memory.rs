@@ -24,6 +24,8 @@ pub struct Shelf {
     pub drops_writes: bool,
     /// The request of this number takes effect, and its answer is lost.
     pub fails_at: u64,
+    /// How long a get or a put of so many bytes takes.
+    pub delay: Option<fn(usize) -> std::time::Duration>,
     /// No request after this one arrives, as when the asker has lost its power.
     pub ends_at: Option<u64>,
 }
@@ -31,6 +33,11 @@ pub struct Shelf {
 impl Memory {
     pub fn shelf(&self) -> MutexGuard<'_, Shelf> {
         self.0.lock()
+    }
+
+    fn wait(&self, bytes: usize) {
+        let delay = self.shelf().delay;
+        delay.into_iter().for_each(|delay| std::thread::sleep(delay(bytes)));
     }
 
     fn call<T>(&self, request: impl FnOnce(&mut Shelf) -> io::Result<T>) -> io::Result<T> {
@@ -61,9 +68,11 @@ impl Objects for Memory {
             it.slice(it.len().min(range.start as usize)..it.len().min(range.end as usize))
         };
         self.call(|shelf| Ok(shelf.objects.get(name).map(cut)))
+            .inspect(|it| self.wait(it.as_ref().map_or(0, Bytes::len)))
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.wait(bytes.len());
         self.call(|shelf| match shelf.objects.contains_key(name) {
             true => Ok(false),
             false => shelf.put(name, bytes).map(|()| true),

@@ -31,6 +31,7 @@ pub fn decode(input: &[u8]) {
     plain.shelf().objects.insert("other".into(), input.to_vec().into());
     assert_eq!(secret.get("one", 0..1 << 30).ok().flatten().as_deref(), Some(input));
     assert!(secret.get("other", 0..1 << 30).ok().flatten().is_none_or(|it| it.is_empty()));
+    let _ = crate::thin::source_of(input);
     for table in [input, &[b"FWPART\0\x01", input].concat()] {
         let rows = part::blocks(table).unwrap_or_default();
         assert!(rows.is_sorted_by(|one, next| one.range.end <= next.range.start));

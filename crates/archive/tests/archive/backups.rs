@@ -27,7 +27,7 @@ impl Donor for Log {
 
     fn describe(&self, _: bool) -> io::Result<Description> {
         let (last_index, periods) = (self.chain.position(self.head).index, self.head / PERIOD);
-        Ok(Description { last_index, periods, has_genesis: true, ancestors: Vec::new() })
+        Ok(Description { last_index, periods, has_genesis: true, ..Description::default() })
     }
 
     fn hash(&self, _: u64) -> io::Result<Option<[u8; 32]>> {

@@ -2,6 +2,7 @@ mod backups;
 mod checkpoints;
 mod formats;
 mod heads;
+mod losses;
 mod objects;
 mod retention;
 mod storms;

@@ -386,7 +386,8 @@ impl World {
             assert!(newest.is_none_or(|it| self.made_right.contains(&it.digest)), "a wrong state");
             let visits = &self.visits[&(*id, tip.period)];
             assert!(visits.len() >= 2, "one node alone has vouched for {tip:?}");
-            assert!(visits.values().any(|it| *it), "{tip:?} was never there");
+            let is_lost = self.state.archives().lost().contains(&tip.period);
+            assert!(is_lost || visits.values().any(|it| *it), "{tip:?} was never there");
             copies.extend((holding.periods() >= safe).then_some(self.homes[id]));
         }
         assert!(safe == 0 || copies.len() + usize::from(self.is_durable) >= 2, "too few copies");

@@ -4,6 +4,7 @@
 pub mod backup;
 pub mod clients;
 pub mod halt;
+pub mod history;
 pub mod init;
 pub mod members;
 pub mod orders;

@@ -37,8 +37,14 @@ impl Archives {
 
     pub(super) fn refound(&mut self) {
         let Inheritance { ancestors, tips } = self.bequest.take().unwrap_or_default();
-        let held = |tip| Holding { tip: Some(tip), is_inherited: true, ..Holding::default() };
-        self.holdings = tips.into_iter().map(|(id, tip)| (id, held(tip))).collect();
+        let held = |(id, tip): (ArchiveId, SealId)| {
+            let old = self.holdings.get(&id).zip(ancestors.last());
+            let summaries =
+                old.map(|(it, maker)| it.summaries.inherited(&maker.cluster, tip.period));
+            let summaries = summaries.unwrap_or_default();
+            (id, Holding { tip: Some(tip), is_inherited: true, summaries, ..Holding::default() })
+        };
+        self.holdings = tips.into_iter().map(held).collect();
         self.ancestors = ancestors;
     }
 }

@@ -19,6 +19,7 @@ const DEPTH: u64 = 4;
 const SUMMARIES_MAX: usize = 12;
 /// A shard stands for at most this many pages of pieces, and is about half their size.
 const SHARD_PAGES: u64 = 2048;
+const TIER_WIDTH: u64 = 8;
 const BATCH_SHARDS: u64 = 64;
 /// Deleted in one job.
 const CLEARED_SHARDS: u64 = 1024;
@@ -26,11 +27,12 @@ const CLEARED_SHARDS: u64 = 1024;
 /// All that a reader must know to find a tag's page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Summary {
-    /// The first and the last, as for `blocks`.
+    /// The first and the last.
     #[n(0)]
     pub periods: (u64, u64),
+    /// The tag of the earlier cluster in whose folder it is, if it is inherited. It is then never deleted.
     #[n(1)]
-    pub blocks: (u64, u64),
+    pub maker: Option<u64>,
     /// A fingerprint of the last block's hash, which tells histories apart.
     #[n(2)]
     pub link: u64,
@@ -104,11 +106,15 @@ impl Summary {
         shard..self.shards().min(shard + BATCH_SHARDS)
     }
 
+    fn cleared_from(&self, shard: u64) -> Range<u64> {
+        shard..self.shards().min(shard + CLEARED_SHARDS)
+    }
+
     /// Of its periods, and those of the `next`.
     pub fn and(self, next: Self) -> Self {
         Self {
             periods: (self.periods.0, next.periods.1),
-            blocks: (self.blocks.0, next.blocks.1),
+            maker: None,
             link: next.link,
             transactions: self.transactions.saturating_add(next.transactions),
             pages: self.pages.saturating_add(next.pages),
@@ -146,10 +152,17 @@ impl Summaries {
     /// For an archive that holds so many periods. The smallest comes first, so that a merge of days holds up no
     /// other. But with a backlog, merges must keep pace.
     pub fn next(&self, held: u64) -> Option<Work> {
+        // One that was given up may be made again under its name, so it is deleted before anything else.
+        if let Some(&Shards { summary, done }) =
+            self.merged.iter().find(|it| it.summary.periods.1 >= self.periods())
+        {
+            return Some(Work::Delete(summary, summary.cleared_from(done)));
+        }
         let begun = || self.all.iter().copied().filter(|it| !it.is_whole());
-        let merges = binomial_cover(self.periods(), STEP, DEPTH).filter_map(|periods| {
+        let merges = self.cover(held).into_iter().filter_map(|periods| {
             let inputs = self.inputs(&periods);
-            let is_due = inputs.len() > 1 && !begun().any(|it| it.summary.is_within(&periods));
+            let is_due = inputs.len() > 1
+                && !begun().any(|it| inputs.iter().any(|one| one.is_within(&it.summary.range())));
             let summary = inputs.into_iter().reduce(Summary::and).filter(|_| is_due)?;
             Some(Shards { summary, done: 0 })
         });
@@ -165,9 +178,49 @@ impl Summaries {
             return Some(Work::Begin(step));
         }
         smallest.map(|it @ Shards { summary, done }| match is_old(&it) {
-            true => Work::Delete(summary, done..summary.shards().min(done + CLEARED_SHARDS)),
+            true => Work::Delete(summary, summary.cleared_from(done)),
             false => Work::Make(summary, summary.batch_from(done)),
         })
+    }
+
+    /// What the summaries should be. With a backlog they are first merged in tiers, which for a year writes
+    /// each posting six times and not 24.
+    fn cover(&self, held: u64) -> Vec<Range<u64>> {
+        let done = self.periods();
+        if held - done < TIER_WIDTH * STEP {
+            return binomial_cover(done, STEP, DEPTH).collect();
+        }
+        let mut cover =
+            Vec::from_iter(binomial_cover(held, STEP, DEPTH).take_while(|it| it.end <= done));
+        let rest = self.inputs(&(cover.last().map_or(0, |it| it.end)..done));
+        let is_tier = |it: &&[Summary]| it.iter().all(|one| one.length() == it[0].length());
+        let tier = rest.windows(TIER_WIDTH as usize).find(is_tier);
+        cover.extend(tier.and_then(|it| Some(it.iter().copied().reduce(Summary::and)?.range())));
+        cover
+    }
+
+    /// So that it is made anew. If it was whole, so are those after it.
+    pub(super) fn give_up(&mut self, lost: Summary) {
+        let was_whole = self.whole().any(|it| it == lost);
+        self.retire(|it| *it == lost || was_whole && it.periods.1 >= lost.periods.0);
+        (self.offers, self.batches) = (BTreeMap::new(), self.batches + 1);
+    }
+
+    fn retire(&mut self, is_over: impl Fn(&Summary) -> bool) {
+        let over = self.all.extract_if(.., |it| is_over(&it.summary));
+        self.merged.extend(
+            over.filter(|it| it.summary.maker.is_none()).map(|it| Shards { done: 0, ..it }),
+        );
+    }
+
+    /// For a cluster that is restored from `cluster`, with its periods up to `last`.
+    pub(super) fn inherited(&self, cluster: &str, last: u64) -> Self {
+        let kept = self.all.iter().filter(|it| it.is_whole() && it.summary.periods.1 <= last);
+        let inherit = |it: &Shards| {
+            let maker = Some(it.summary.maker.or(u64::from_str_radix(cluster, 16).ok())?);
+            Some(Shards { summary: Summary { maker, ..it.summary }, ..*it })
+        };
+        Self { all: kept.filter_map(inherit).collect(), ..Self::default() }
     }
 
     /// A report of other work than the next is ignored. That may change during a job, as periods are added.
@@ -194,8 +247,7 @@ impl Summaries {
         (self.offers, self.batches) = (BTreeMap::new(), self.batches + 1);
         self.all.retain(|it| it.summary != summary);
         if batch.shards.is_whole() {
-            let inputs = self.all.extract_if(.., |it| it.summary.is_within(&summary.range()));
-            self.merged.extend(inputs.map(|it| Shards { done: 0, ..it }));
+            self.retire(|it| it.is_within(&summary.range()));
         }
         self.all.push(batch.shards);
     }
@@ -216,9 +268,14 @@ pub fn binomial_cover(periods: u64, step: u64, depth: u64) -> impl Iterator<Item
 
 /// Does up to `pace` batches for each period of so many `pages`, and says how often each page was written.
 #[cfg(test)]
-fn run(periods: u64, pages: u64, pace: u64, mut check: impl FnMut(&Summaries, u64)) -> u64 {
+fn run(
+    (first, periods): (u64, u64),
+    pages: u64,
+    pace: u64,
+    mut check: impl FnMut(&Summaries, u64),
+) -> u64 {
     let (mut summaries, mut written) = (Summaries::default(), 0);
-    for held in 0..=periods {
+    for held in first..=periods {
         for _ in 0..pace {
             let (summary, shards) = match summaries.next(held) {
                 None => break,
@@ -250,7 +307,7 @@ fn run(periods: u64, pages: u64, pace: u64, mut check: impl FnMut(&Summaries, u6
 
 #[test]
 fn a_year_has_four_summaries_and_bounded_rewrites() {
-    let rewrites = run(300_000, 100, u64::MAX, |summaries, held| {
+    let rewrites = run((0, 300_000), 100, u64::MAX, |summaries, held| {
         assert!(summaries.all.len() <= DEPTH as usize && held - summaries.periods() < STEP);
     });
     assert!(rewrites <= 25, "{rewrites}");
@@ -259,9 +316,15 @@ fn a_year_has_four_summaries_and_bounded_rewrites() {
 #[test]
 fn new_periods_are_summarised_while_a_long_merge_runs() {
     let mut most = 0;
-    run(20_000, 25_000, 8, |summaries, held| {
+    run((0, 20_000), 25_000, 8, |summaries, held| {
         most = most.max(summaries.whole().count());
         assert!(held - summaries.periods() <= 2 * STEP, "{held}: {summaries:?}");
     });
     assert!((DEPTH as usize + 2..=SUMMARIES_MAX).contains(&most), "{most}");
+}
+
+#[test]
+fn a_backlog_is_merged_in_tiers() {
+    let check = |summaries: &Summaries, _| assert!(summaries.all.len() <= DEPTH as usize);
+    assert!(run((300_000, 300_100), 100, u64::MAX, check) <= 7);
 }

@@ -34,9 +34,16 @@ impl Index {
             && let Some(summary) = self.summary_of(periods.start, later.start().tag, &[])
         {
             match self.find_archived(&summary, later.clone(), Order::Ascending, 1)?[..] {
-                [period] => return Ok(period..period + 1),
+                [period] => {
+                    periods = period..period + 1;
+                    break;
+                }
                 _ => periods.start = periods.end.min(summary.range().end),
             }
+        }
+        let lost = self.archive()?.lost();
+        while periods.start.checked_sub(1).is_some_and(|it| lost.contains(&it)) {
+            periods.start -= 1;
         }
         Ok(periods)
     }
@@ -121,9 +128,13 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         let (first, last) =
             (periods.start.max(summary.periods.0), (periods.end - 1).min(summary.periods.1));
         let postings = Posting::of(self.tag, &(first..=last));
-        let found = self.index.find_archived(summary, postings, order, PERIODS_AT_ONCE)?;
+        let mut found = self.index.find_archived(summary, postings, order, PERIODS_AT_ONCE)?;
         let end = if order == Order::Ascending { last } else { first };
         let through = found.get(PERIODS_AT_ONCE - 1).copied().unwrap_or(end);
-        Ok((found, through))
+        let told = if order == Order::Ascending { first..=through } else { through..=last };
+        found.extend(self.index.archive()?.lost().into_iter().filter(|it| told.contains(it)));
+        found.sort_unstable();
+        found.dedup();
+        Ok((order.arrange(found), through))
     }
 }

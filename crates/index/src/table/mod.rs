@@ -160,6 +160,8 @@ struct Leaf {
     first: Posting,
     /// The first posting of the next leaf.
     next: Option<Posting>,
+    /// The highest page on the way to it.
+    reach: u64,
 }
 
 pub fn damaged(path: &Path, page: u64) -> impl Fn(DecodeError) -> io::Error {
@@ -328,8 +330,13 @@ impl Table {
         Ok(is_within)
     }
 
+    /// The length of a start of the table in which any posting before `end` can be searched for.
+    pub fn bytes_before(&self, end: Posting) -> io::Result<u64> {
+        Ok((self.descend(end, Priority::Background)?.reach + 1) * PAGE_BYTES as u64)
+    }
+
     fn descend(&self, target: Posting, priority: Priority) -> io::Result<Leaf> {
-        let mut leaf = Leaf { page: 0, first: Posting::default(), next: None };
+        let mut leaf = Leaf { page: 0, first: Posting::default(), next: None, reach: 0 };
         for level in 0..=self.header.depth {
             let inner = (level > 0).then(|| self.inner(leaf.page, priority)).transpose()?;
             let fences = inner.as_deref().unwrap_or(&self.header.root).as_chunks().0;
@@ -339,7 +346,7 @@ impl Table {
                 .ok_or(DecodeError("a fence leads nowhere"))
                 .map_err(damaged(self.path(), leaf.page))?;
             let next = fences.get(after).map(|fence| read_fence(fence).0).or(leaf.next);
-            leaf = Leaf { page, first, next };
+            leaf = Leaf { page, first, next, reach: page.max(leaf.reach) };
         }
         Ok(leaf)
     }

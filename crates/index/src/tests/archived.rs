@@ -25,6 +25,7 @@ struct Shelf {
     pieces: Mutex<Vec<(u64, Bytes)>>,
     summaries: Mutex<Summaries>,
     shards: Mutex<BTreeMap<ShardName, Bytes>>,
+    lost: Mutex<Vec<u64>>,
     line: Arc<Line>,
 }
 
@@ -56,6 +57,14 @@ impl Archive for Shelf {
         let pieces = self.pieces.lock();
         let last_block = pieces.last()?.0;
         Some(SealId { period: pieces.len() as u64 - 1, last_block, digest: [0; 32] })
+    }
+
+    fn thinned(&self) -> u64 {
+        0
+    }
+
+    fn lost(&self) -> Vec<u64> {
+        self.lost.lock().clone()
     }
 
     fn period_of(&self, block: u64) -> io::Result<u64> {
@@ -211,6 +220,11 @@ fn without_the_archive_only_what_needs_it_fails() {
     let mut node = shelf.open(node.memory, &model);
     assert_eq!((node.unknown_hashes_refused(), node.index.lacking()), (0, 0));
     assert!(node.refusals(&model, 300) > 300);
+    // The cluster may also forget an archive, or have an empty one put in its place.
+    let pieces = std::mem::take(&mut *shelf.pieces.lock());
+    let _ = node.index.follow_base(&model, &mut None);
+    assert_eq!((node.unknown_hashes_refused(), node.index.lacking()), (0, 0));
+    *shelf.pieces.lock() = pieces;
     model.grow(400, 10);
     model.blocks[node.index.head() as usize..].iter().for_each(|it| node.index.add(it));
     node.index.flush_through(model.head()).unwrap();
@@ -318,4 +332,19 @@ fn a_damaged_shard_fails_only_its_own_tags_and_is_the_same_from_the_pieces() {
         node.refusals(&model, 300);
         shelf.shards.lock().insert((summary.periods, number), sound);
     }
+}
+
+#[test]
+fn a_period_that_summaries_leave_out_as_lost_is_never_passed_over() {
+    let (mut model, mut node, shelf) = grown(7, 5);
+    let blocks = node.index.period(3).unwrap().unwrap().blocks;
+    shelf.lost.lock().push(3);
+    shelf.grow(&mut model, &mut node, 150);
+    assert_eq!(node.refusals(&model, 300), 0);
+    shelf.pieces.lock()[3].1.truncate(4096);
+    for Posted { edge, tags, .. } in model.blocks.iter().filter(|it| !it.tags.is_empty()) {
+        let expected = (!blocks.contains(&edge.block)).then_some(Some(edge.block));
+        assert_eq!(node.block_with(tags[1]).ok(), expected);
+    }
+    assert!(node.refusals(&model, 300) > 0);
 }

@@ -32,7 +32,7 @@ impl Index {
             }
             let floor = self.floor_for(now)?;
             // Before the pieces, of which there may be a day's: until then no hash can be called unknown.
-            self.find_span_before(floor)?;
+            self.find_span_before(floor.max(self.first_period()))?;
             let has_moved = self.move_floor(floor, now.0)?;
             *settled = (!has_moved).then_some(now);
             Ok(has_moved)
@@ -45,15 +45,16 @@ impl Index {
 
     /// Takes the archive's periods for frozen, if the log cannot give the blocks that would lead to them.
     fn adopt(&self, chain: &dyn Chain) -> Result<bool> {
-        let (view, head) = (self.view(), self.head());
-        let is_cut_off = view.gaps().any(|gap| gap.after.block < chain.base());
+        let (view, base) = (self.view(), chain.base());
+        let is_cut_off = view.gaps().any(|gap| gap.after.block < base);
         let archive = self.archive().ok().filter(|_| is_cut_off);
         let Some((archive, tip)) = archive.and_then(|it| Some((it, it.tip()?))) else {
             return Ok(false);
         };
-        let periods = match tip.last_block <= head {
+        // No more than that, so that the node's own blocks never depend on the archive.
+        let periods = match tip.last_block <= base {
             true => tip.period + 1,
-            false => archive.period_of(head + 1).map_err(Error::Archive)?,
+            false => archive.period_of(base).map_err(Error::Archive)? + 1,
         };
         if periods <= view.periods {
             return Ok(false);
@@ -83,7 +84,7 @@ impl Index {
 
     /// The first period whose piece the node should keep.
     fn floor_for(&self, (base, frozen, archived): (u64, u64, u64)) -> Result<u64> {
-        let most = archived.min(frozen.saturating_sub(KEPT_MIN));
+        let most = archived.max(self.first_period()).min(frozen.saturating_sub(KEPT_MIN));
         if base == 0 || most == 0 {
             return Ok(0);
         }

@@ -43,6 +43,10 @@ impl Donor for Giver<'_> {
         reached.iter().flatten().filter_map(held).collect()
     }
 
+    fn is_lost(&self, period: u64) -> bool {
+        self.archiver.own.ledger.cluster().archives().lost().contains(&period)
+    }
+
     fn describe(&self, is_leaderless: bool) -> io::Result<Description> {
         let (ledger, log) = (&self.archiver.own.ledger, &self.archiver.own.log);
         let archived = self.archives().iter().map(Saved::periods).max().unwrap_or(0);
@@ -50,10 +54,13 @@ impl Donor for Giver<'_> {
         // A node that is still starting has applied less than it knows to be committed. But if others
         // lead without it, a forced start may have given that up.
         let released = is_leaderless.then(|| forewarn_recovery::last_released(log, applied));
+        let has_gaps = !ledger.cluster().archives().is_whole();
         Ok(Description {
+            has_gaps,
             last_index: released.transpose().map_err(Error::other)?.unwrap_or(0).max(applied),
             periods,
-            has_genesis: forewarn_audit::is_genesis_state(&Folders::new(&self.data).genesis),
+            has_genesis: !has_gaps
+                && forewarn_audit::is_genesis_state(&Folders::new(&self.data).genesis),
             ancestors: ledger.cluster().archives().ancestors().into(),
         })
     }

@@ -199,6 +199,7 @@ impl Archiver {
             gauge!("forewarn_archive_periods", &labels).set(held.sound_periods() as f64);
             gauge!("forewarn_archive_summarised_periods", &labels)
                 .set(held.summaries.periods() as f64);
+            gauge!("forewarn_archive_thinned_periods", &labels).set(held.thinning.periods as f64);
             gauge!("forewarn_archive_last_block", &labels)
                 .set(held.tip.map_or(0, |it| it.last_block) as f64);
             gauge!("forewarn_archive_checkpoint_block", &labels)

@@ -50,8 +50,15 @@ impl Reads {
 impl IndexArchive for Reads {
     fn tip(&self) -> Option<SealId> {
         let state = self.0.own.ledger.cluster();
-        let counted = state.archives().iter().filter(|it| it.1.counts(state.nodes()));
-        counted.filter_map(|it| it.1.tip).max_by_key(|it| it.period)
+        state.archives().iter().filter_map(|it| it.1.tip).max_by_key(|it| it.period)
+    }
+
+    fn thinned(&self) -> u64 {
+        self.0.own.ledger.cluster().archives().thinned().map_or(0, |it| it.period + 1)
+    }
+
+    fn lost(&self) -> Vec<u64> {
+        self.0.own.ledger.cluster().archives().lost().into()
     }
 
     fn period_of(&self, block: u64) -> io::Result<u64> {
@@ -103,6 +110,12 @@ impl Summariser for Own {
 
     fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool {
         self.ledger.index().is_shard(summary, shard, bytes)
+    }
+
+    fn bytes_without_keys(&self, period: u64) -> io::Result<u64> {
+        Leave::Always
+            .during(|| self.ledger.index().bytes_without_keys(period))
+            .map_err(io::Error::other)
     }
 
     fn is_kept(&self, archive: ArchiveId, summary: &Summary) -> bool {

@@ -26,7 +26,7 @@ pub struct Own {
 impl Own {
     pub fn period(&self, number: u64) -> io::Result<Period> {
         let period = self.ledger.index().period(number).map_err(Error::other)?;
-        period.ok_or_else(|| Error::other(format!("this node has not frozen period {number}")))
+        period.ok_or_else(|| Error::other(format!("this node does not hold period {number}")))
     }
 
     fn entry_of(&self, block: u64) -> io::Result<u64> {

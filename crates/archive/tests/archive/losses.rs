@@ -1,0 +1,144 @@
+//! Summaries that are lost, and what an operator gives up.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forewarn_archive::testing::{Chain, Memory};
+use forewarn_cluster::archives::{Ancestor, Inheritance};
+use forewarn_cluster::{Command, Order, Orderer};
+use forewarn_types::alarm::Code;
+
+use crate::world::{TIMING, World};
+
+const PERIODS: u64 = 80;
+const BLOCKS: u64 = 20;
+
+fn settled(seed: u64, stores: usize) -> (World, Vec<Arc<Memory>>) {
+    let (mut world, stores) =
+        World::in_memory(seed, 5, (stores, true), Chain::new(PERIODS, BLOCKS, 10));
+    world.run_until(World::is_settled);
+    world.run_for(3 * TIMING.checkpoint);
+    (world, stores)
+}
+
+fn order(world: &mut World, command: Command) -> Result<(), String> {
+    world.entries += 1;
+    let order = Order { by: Orderer::Operator, at_ms: world.now_ms, command };
+    Rc::make_mut(&mut world.state).apply(world.entries, &order)
+}
+
+fn named(store: &Memory, part: &str) -> BTreeMap<String, Bytes> {
+    store.shelf().objects.clone().into_iter().filter(|it| it.0.contains(part)).collect()
+}
+
+fn lose(store: &Memory, is_lost: impl Fn(&str) -> bool) {
+    store.shelf().objects.retain(|name, _| !is_lost(name));
+}
+
+fn unreadable_blocks(world: &World) -> Vec<u64> {
+    let read = |(number, block)| world.nodes[0].block(number).inspect(|it| assert_eq!(it, block));
+    (1..).zip(&world.chain.blocks).filter(|it| read(*it).is_err()).map(|it| it.0).collect()
+}
+
+#[test]
+fn one_lost_shard_is_mended_and_all_are_made_anew() {
+    let (mut world, stores) = settled(1, 1);
+    let batches = |it: &World| it.state.archives().iter().next().unwrap().1.summaries.batches;
+    let (sound, before) = (named(&stores[0], ".shard"), batches(&world));
+    // Periods 0 to 39, 40 to 71, and 72 to 79. All that were merged are gone.
+    assert_eq!(sound.len(), 4 + 2 + 1);
+    stores[0].shelf().objects.insert(sound.keys().next().unwrap().clone(), "rot".into());
+    world.run_until(|_| named(&stores[0], ".shard") == sound);
+    assert_eq!(batches(&world), before);
+    lose(&stores[0], |it| it.ends_with(".shard"));
+    world.run_until(|it| {
+        named(&stores[0], ".shard") == sound && batches(it) > before && it.is_settled()
+    });
+}
+
+#[test]
+fn a_restored_cluster_reads_the_summaries_that_it_inherits_and_deletes_none() {
+    let (mut world, _) = settled(1, 1);
+    let id = *world.state.archives().iter().next().unwrap().0;
+    let ancestors = vec![Ancestor { cluster: "00000000000000ab".into(), periods: 75 }];
+    let tips = [(id, world.truth[74].0)].into();
+    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips })).unwrap();
+    world.log_members(9);
+    let summaries = &world.state.archives().get(&id).unwrap().summaries;
+    assert!(summaries.periods() == 72 && summaries.whole().all(|it| it.maker == Some(0xab)));
+}
+
+#[test]
+fn one_copy_of_each_seal_is_enough_with_no_log() {
+    for folder in ["/periods/", "/seals/"] {
+        let (mut world, stores) = settled(1, 1);
+        world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+        lose(&stores[0], |it| it.contains(folder) && it.ends_with(".seal"));
+        assert_eq!(unreadable_blocks(&world), [0; 0]);
+        world.run_until(|it| (0..PERIODS).all(|period| it.has(0, period)) && it.is_settled());
+    }
+}
+
+#[test]
+fn an_accepted_loss_ends_the_alarm_and_a_new_archive_copies_the_rest() {
+    for with_seals in [false, true] {
+        let (mut world, stores) = settled(2, 2);
+        world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+        assert!(order(&mut world, Command::AcceptLoss(3)).unwrap_err().contains("no damage"));
+        assert!(order(&mut world, Command::AcceptLoss(PERIODS)).is_err());
+        let is_lost =
+            |it: &str| world.truth[3].1.contains_key(it) && (with_seals || it.ends_with(".blocks"));
+        stores.iter().for_each(|it| lose(it, is_lost));
+        world.run_for(3 * TIMING.scrub);
+        assert!(world.safe_periods() == 3 && world.alarms().contains(&Code::ArchiveDamaged));
+
+        order(&mut world, Command::AcceptLoss(3)).unwrap();
+        world.run_until(World::is_settled);
+        for _ in 0..3 * TIMING.scrub / 1000 {
+            world.run_for(1000);
+            assert!(world.safe_periods() == PERIODS && world.alarms().is_empty());
+        }
+        lose(&stores[0], |_| true);
+        world.run_until(|it| it.has(0, PERIODS - 1) && it.is_settled());
+        assert!((0..PERIODS).all(|period| world.has(0, period) == (period != 3)));
+        assert_eq!(unreadable_blocks(&world), Vec::from_iter(3 * BLOCKS + 1..=4 * BLOCKS));
+    }
+}
+
+#[test]
+fn thinning_loses_no_block_at_any_moment_and_stops_short_of_what_a_restore_needs() {
+    for seed in 0..4 {
+        let (mut world, stores) = settled(seed, 2);
+        world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+        world.is_lossy = true;
+        // The second order is past the checkpoints, less 512 blocks and 17 periods.
+        for (through, thin) in [(10 * BLOCKS + 7, 10), (PERIODS * BLOCKS, 37)] {
+            order(&mut world, Command::DropWriteSets(through)).unwrap();
+            let is_done = |it: &Arc<Memory>| named(it, ".blocks").len() as u64 == PERIODS - thin;
+            world.run_until(|world| {
+                stores[0].shelf().drops_writes = world.now_ms % 20_000 < 3000;
+                let thinned = world.state.archives().thinned().map_or(1, |it| it.last_block);
+                for number in [1, thinned, thinned + 1] {
+                    assert_eq!(
+                        world.nodes[0].block(number).unwrap(),
+                        world.chain.blocks[number as usize - 1]
+                    );
+                }
+                stores.iter().all(is_done)
+            });
+            stores[0].shelf().drops_writes = false;
+            world.run_for(2 * TIMING.scrub);
+            assert!(
+                stores.iter().all(|it| is_done(it) && named(it, ".thin").len() as u64 == 2 * thin)
+            );
+        }
+        let sound = named(&stores[0], "/periods/");
+        stores[0]
+            .shelf()
+            .objects
+            .insert(named(&stores[1], ".thin").pop_first().unwrap().0, "rot".into());
+        world.run_until(|it| named(&stores[0], "/periods/") == sound && it.is_settled());
+    }
+}

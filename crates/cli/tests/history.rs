@@ -1,0 +1,372 @@
+//! Nodes that have dropped old history, and still answer for it.
+
+mod harness;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, TxKind, U256, hex, keccak256};
+use forewarn_archive::testing::S3Server;
+use forewarn_config::{ByteSize, Location, NodeFolder, Upkeep};
+use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use rustix::process::{Pid, kill_process};
+use serde_json::{Value, json};
+
+const NODES: u8 = 4;
+/// Code that writes one log, and stops.
+const LOGGER: [u8; 6] = hex!("60076000a000");
+const REQUESTS: &str = "forewarn_archive_history_requests_total";
+/// The first 16 periods have these payments.
+const OLD: std::ops::Range<usize> = 0..120;
+
+type Question = (&'static str, Value);
+
+struct Cluster {
+    devnet: Devnet,
+    wallet: Wallet,
+    sent: Vec<(String, Value)>,
+    periods: u64,
+    /// About one old payment, with the answers of a node that had all history.
+    answers: Vec<(Question, Result<Value, Value>)>,
+}
+
+fn number(hex: &Value) -> u64 {
+    u64::from_str_radix(&hex.as_str().unwrap()[2..], 16).unwrap()
+}
+
+impl Cluster {
+    /// Its periods are 256 KiB. Every node has dropped the first 16.
+    fn start(mut devnet: Devnet, archive: Location) -> Self {
+        devnet.stop();
+        let (wallet, sent, answers) = (Wallet::new(0), Vec::new(), Vec::new());
+        let mut cluster = Self { devnet, wallet, sent, periods: 0, answers };
+        for id in 0..NODES {
+            cluster.configure(id, |it| {
+                (it.segment, it.archive_after) = (ByteSize::kib(64), ByteSize::kib(256));
+                (it.archive, it.archive_is_durable) = (vec![archive.clone()], true);
+            });
+        }
+        cluster.devnet.open(&[]);
+        let is_ordered = || succeeds(&mut cluster.devnet.command(&["orders"])).find("end periods");
+        eventually("periods are small", is_ordered);
+        cluster.fill(2);
+        let answer = |it: Question| (it.clone(), cluster.ask(0, &it));
+        cluster.answers = cluster.questions(12).into_iter().map(answer).collect();
+        let (raw, receipt) = cluster.sent[12].clone();
+        cluster.answers.push((("eth_sendRawTransactionSync", json!([raw])), Ok(receipt)));
+        cluster.fill(32);
+        cluster.pay(300);
+        cluster.fill(2);
+        for id in 0..NODES {
+            cluster.await_metric(id, "forewarn_index_first_period", 16);
+            cluster.await_metric(id, r#"forewarn_archive_summarised_periods{archive="1"}"#, 32);
+        }
+        cluster
+    }
+
+    fn with_folder() -> (Self, PathBuf) {
+        let devnet = Devnet::start(NODES, &[]);
+        let folder = devnet.scratch().join("archive");
+        fs::create_dir(&folder).unwrap();
+        (Self::start(devnet, folder.clone().into()), folder)
+    }
+
+    fn configure(&self, id: u8, change: impl FnOnce(&mut Upkeep)) {
+        let folder = NodeFolder::new(self.devnet.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        change(&mut config.upkeep);
+        folder.save_config(&config).unwrap();
+    }
+
+    fn send(&mut self, raw: &[u8]) {
+        let receipt = self.devnet.client(0).send_unrefused(raw);
+        self.sent.push((hex::encode_prefixed(raw), receipt));
+    }
+
+    fn fill(&mut self, periods: u64) {
+        let noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it))).flatten();
+        let input = Vec::from_iter(LOGGER.into_iter().chain(noise.take(32 << 10)));
+        for _ in 0..8 * periods {
+            let raw = self.wallet.sign(TxKind::Create, U256::ONE, &input);
+            self.send(&raw);
+        }
+        self.periods += periods;
+    }
+
+    fn pay(&mut self, blocks: u64) {
+        for _ in 0..blocks {
+            let raw = self.wallet.pay(Address::ZERO, 1);
+            self.send(&raw);
+        }
+    }
+
+    fn questions(&self, nth: usize) -> Vec<Question> {
+        let ((raw, receipt), mut rival) = (&self.sent[nth], Wallet::new(0));
+        let (block, hash) = (&receipt["blockNumber"], &receipt["transactionHash"]);
+        let (address, sender) = (&receipt["contractAddress"], self.wallet.address);
+        rival.nonce = nth as u64;
+        let rival = hex::encode_prefixed(rival.pay(Address::ZERO, 2));
+        vec![
+            ("eth_getTransactionReceipt", json!([hash])),
+            ("eth_getTransactionByHash", json!([hash])),
+            ("eth_getBlockByNumber", json!([block, true])),
+            ("eth_getBlockByHash", json!([receipt["blockHash"], false])),
+            ("eth_getBlockReceipts", json!([block])),
+            ("eth_getLogs", json!([{"fromBlock": "0x1", "address": address}])),
+            (
+                "forewarn_getLogs",
+                json!([{"fromBlock": "0x1", "address": address, "order": "desc"}]),
+            ),
+            ("forewarn_getTransfers", json!([{"account": address, "order": "asc"}])),
+            ("eth_getFilterLogs", json!([{"fromBlock": "0x1", "address": address}])),
+            ("forewarn_transactionStatus", json!([raw])),
+            ("forewarn_transactionStatus", json!([rival])),
+            ("eth_sendRawTransaction", json!([rival])),
+            ("eth_getBalance", json!([sender, block])),
+            ("debug_traceTransaction", json!([hash, {"tracer": "prestateTracer"}])),
+        ]
+    }
+
+    /// It leaves out what moves with the head: a page's last cursor, and all but an error's first words.
+    fn ask(&self, id: u8, (method, params): &Question) -> Result<Value, Value> {
+        let client = self.devnet.client(id);
+        let params = match *method {
+            "eth_getFilterLogs" => {
+                client.try_call("eth_newFilter", params.clone()).map(|it| json!([it]))
+            }
+            _ => Ok(params.clone()),
+        };
+        let mut answer = params.and_then(|it| client.try_call(method, it));
+        if let Ok(Value::Object(page)) = &mut answer {
+            page.remove("endCursor");
+        }
+        answer.map_err(|it| json!(it["message"].as_str().and_then(|it| it.split(':').next())))
+    }
+
+    fn unknown_hash(&self, id: u8) -> Result<Value, Value> {
+        self.ask(id, &("eth_getTransactionReceipt", json!([keccak256([id])])))
+    }
+
+    /// It comes to give each answer, and meanwhile only errors that say nothing of the chain.
+    #[track_caller]
+    fn await_answers(&self, id: u8) {
+        for (question, expected) in &self.answers {
+            let mut last = Value::Null;
+            eventually(question.0, || match self.ask(id, question) {
+                answer if answer == *expected => Some(()),
+                Err(error) if error != "nonce too low" => {
+                    if std::mem::replace(&mut last, error) != last {
+                        println!("{}: {last}", question.0);
+                    }
+                    None
+                }
+                answer => panic!("{}: {answer:?}", question.0),
+            });
+        }
+        assert_eq!(eventually("it has its span", || self.unknown_hash(id).ok()), Value::Null);
+    }
+
+    fn assert_only_old_history_fails(&mut self) {
+        std::thread::scope(|scope| {
+            for (question, _) in &self.answers {
+                let cluster = &*self;
+                scope.spawn(move || {
+                    assert_ne!(cluster.ask(0, question).expect_err(question.0), "nonce too low")
+                });
+            }
+        });
+        self.pay(1);
+        let (_, receipt) = self.sent.last().unwrap();
+        let recent = ("eth_getTransactionReceipt", json!([receipt["transactionHash"]]));
+        assert_eq!(self.ask(0, &recent).as_ref(), Ok(receipt));
+        assert_eq!(self.unknown_hash(0), Ok(Value::Null));
+    }
+
+    fn metric(&self, id: u8, name: &str) -> u64 {
+        let (metrics, name) = (self.devnet.client(id).metrics(), format!("{name} "));
+        metrics.lines().find_map(|it| it.strip_prefix(&name)).map_or(0, |it| it.parse().unwrap())
+    }
+
+    #[track_caller]
+    fn await_metric(&self, id: u8, name: &str, least: u64) {
+        eventually(name, || (self.metric(id, name) >= least).then_some(()));
+    }
+
+    #[track_caller]
+    fn await_calm(&self) {
+        eventually("nothing is wrong", || self.devnet.problems().is_empty().then_some(()));
+    }
+
+    /// Node 0 forgets what it has read.
+    fn restart(&mut self, meanwhile: impl FnOnce(&Self, &Path)) {
+        self.devnet.end_node(0, Signal::TERM);
+        meanwhile(self, &self.devnet.node_dir(0).join("data"));
+        self.devnet.start_node(0);
+        self.devnet.wait_until_serving(0);
+    }
+
+    /// The most requests that node 0 makes of the archive for one of these old receipts.
+    fn requests_for(&self, first: usize, question: impl Fn(&str, &Value) -> Question) -> u64 {
+        let count = |(raw, receipt): &(String, Value)| {
+            let before = self.metric(0, REQUESTS);
+            let question = question(raw, &receipt["transactionHash"]);
+            assert_eq!(&eventually(question.0, || self.ask(0, &question).ok()), receipt);
+            self.metric(0, REQUESTS) - before
+        };
+        let counts = Vec::from_iter(self.sent[OLD].iter().skip(first).step_by(16).map(count));
+        println!("requests: {counts:?}");
+        counts.into_iter().max().unwrap()
+    }
+
+    fn check_reads_and_a_new_node(&mut self) {
+        self.restart(|_, _| {});
+        let by_hash = self.requests_for(3, |_, hash| ("eth_getTransactionReceipt", json!([hash])));
+        assert!((1..=12).contains(&by_hash), "{by_hash}");
+        let before = self.metric(0, REQUESTS);
+        for seed in 0..200u8 {
+            let question = ("eth_getTransactionByHash", json!([keccak256([seed; 2])]));
+            assert_eq!(self.ask(0, &question), Ok(Value::Null));
+        }
+        // The index may meanwhile have read a seal or two for itself.
+        assert!(self.metric(0, REQUESTS) <= before + 4);
+        self.await_answers(0);
+
+        self.restart(|_, data| fs::remove_dir_all(data).unwrap());
+        self.pay(1);
+        self.await_answers(0);
+        self.fill(9);
+        self.await_metric(0, "forewarn_index_periods", self.periods - 1);
+        self.await_calm();
+        assert!(self.metric(0, "forewarn_index_fetched_pieces_total") > 0);
+        assert!(self.metric(0, "forewarn_index_first_period") >= 16);
+    }
+}
+
+#[test]
+fn a_folder_gives_all_that_nodes_have_dropped_and_its_absence_only_errors() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let is_empty =
+        |it: &Value| [it, &it["logs"], &it["transfers"]].contains(&&json!([])) || it.is_null();
+    assert!(
+        cluster
+            .answers
+            .iter()
+            .all(|it| it.1.as_ref().map_or_else(|it| it == "nonce too low", |it| !is_empty(it)))
+    );
+    cluster.check_reads_and_a_new_node();
+
+    let away = archive.with_extension("away");
+    cluster.restart(|_, _| fs::rename(&archive, &away).unwrap());
+    cluster.assert_only_old_history_fails();
+    fs::rename(&away, &archive).unwrap();
+    cluster.await_answers(0);
+
+    cluster.restart(|it, _| it.configure(0, |it| it.hash_span = Duration::ZERO));
+    let last_old = number(&cluster.sent[OLD.end - 24].1["blockNumber"]);
+    let span = || cluster.devnet.client(0).call("forewarn_status", json!([]))["hashSpan"].clone();
+    let span = eventually("old hashes go", || {
+        Some(span()).filter(|it| it["fromBlock"].as_u64() > Some(last_old))
+    });
+    assert!(span["complete"] == true && span["seconds"] == 0, "{span}");
+    assert_eq!(cluster.ask(0, &cluster.answers[0].0), Ok(Value::Null));
+    cluster.await_calm();
+    let resent = cluster.requests_for(5, |raw, _| ("eth_sendRawTransactionSync", json!([raw])));
+    assert!((1..=12).contains(&resent), "{resent}");
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn so_does_s3_and_when_it_hangs_only_old_reads_wait() {
+    let (server, mut devnet) = (S3Server::start(), Devnet::start(NODES, &[]));
+    devnet
+        .env
+        .extend(server.variables().into_iter().map(|(name, it)| (&*name.leak(), &*it.leak())));
+    let bucket = Location::Bucket { name: S3Server::BUCKET.into(), prefix: "ledger".into() };
+    let mut cluster = Cluster::start(devnet, bucket);
+    cluster.check_reads_and_a_new_node();
+
+    let signal =
+        |signal| kill_process(Pid::from_raw(server.pid() as i32).unwrap(), signal).unwrap();
+    cluster.restart(|_, _| {});
+    cluster.requests_for(OLD.end - 1, |_, hash| ("eth_getTransactionReceipt", json!([hash])));
+    signal(Signal::STOP);
+    cluster.assert_only_old_history_fails();
+    cluster.restart(|_, _| {});
+    cluster.assert_only_old_history_fails();
+    signal(Signal::CONT);
+    cluster.await_answers(0);
+}
+
+/// Those of a period's objects that have that extension.
+fn objects(archive: &Path, period: u64, extension: &str) -> Vec<PathBuf> {
+    let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+    let all =
+        list(archive.into()).flat_map(|it| list(it.join(format!("periods/0000/{period:03}"))));
+    all.filter(|it| it.extension().is_some_and(|it| it == extension)).collect()
+}
+
+#[test]
+fn an_operator_gives_up_write_sets_and_a_lost_period_and_all_else_stays() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let refusal = fails(&mut cluster.devnet.command(&["drop-write-sets", "--through", "9999999"]));
+    assert!(refusal.contains("the archives hold blocks 1 to"), "{refusal}");
+    let through = number(&cluster.sent[36].1["blockNumber"]).to_string();
+    succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
+    cluster.pay(100);
+    while cluster.metric(0, r#"forewarn_archive_thinned_periods{archive="1"}"#) < 4 {
+        assert!(cluster.periods < 200, "the checkpoints never pass");
+        cluster.fill(2);
+        cluster.await_metric(0, "forewarn_archive_safe_periods", cluster.periods - 2);
+    }
+    eventually("four are thin", || objects(&archive, 3, "index").is_empty().then_some(()));
+    assert!((0..6).all(|it| objects(&archive, it, "blocks").is_empty() == (it < 4)));
+    cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
+    let needs_state =
+        |it: &mut (Question, _)| ["eth_getBalance", "debug_traceTransaction"].contains(&it.0.0);
+    for (question, _) in Vec::from_iter(cluster.answers.extract_if(.., needs_state)) {
+        let is_clear =
+            |it: &Value| it.as_str().unwrap().starts_with("historical state before block");
+        eventually(question.0, || Some(cluster.ask(0, &question).unwrap_err()).filter(is_clear));
+    }
+    cluster.await_answers(0);
+    let later = cluster.questions(60);
+    eventually("later state stays", || cluster.ask(0, later.last().unwrap()).ok());
+
+    let accept = || cluster.devnet.command(&["accept-loss", "--period", "7"]);
+    assert!(fails(&mut accept()).contains("no damage is known"));
+    objects(&archive, 7, "blocks").iter().for_each(|it| fs::remove_file(it).unwrap());
+    eventually("it is missed", || cluster.devnet.problems().find("in doubt from period 7"));
+    succeeds(&mut accept());
+    cluster.await_calm();
+    let base = cluster.metric(1, "forewarn_log_base_block");
+    cluster.pay(300);
+    cluster.fill(4);
+    cluster.await_metric(1, "forewarn_log_base_block", base + 1);
+    cluster.restart(|_, _| {});
+    cluster.await_answers(0);
+    for question in &later {
+        assert_ne!(cluster.ask(0, question).expect_err(question.0), "nonce too low");
+    }
+
+    let backup = cluster.devnet.scratch().join("backup");
+    for _ in 0..2 {
+        succeeds(cluster.devnet.command(&["backup"]).arg("--to").arg(&backup));
+    }
+    assert_eq!(objects(&backup, 0, "thin").len(), 2);
+
+    cluster.devnet.stop();
+    let _old = std::mem::replace(&mut cluster.devnet, Devnet::unstarted());
+    let hosts = Vec::from_iter((0..NODES).map(|id| cluster.devnet.host(id))).join(",");
+    let mut restore =
+        cluster.devnet.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
+    let refusal = fails(restore.arg("--from").arg(&backup));
+    assert!(refusal.contains("is restored with --as-archive"), "{refusal}");
+    succeeds(restore.arg("--as-archive"));
+    (0..NODES).for_each(|id| cluster.devnet.start_node(id));
+    succeeds(&mut cluster.devnet.command(&["resume"]));
+    cluster.devnet.wait_until_serving(0);
+    cluster.await_answers(0);
+    cluster.await_metric(0, r#"forewarn_archive_summarised_periods{archive="1"}"#, 32);
+    cluster.await_calm();
+}

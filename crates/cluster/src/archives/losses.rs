@@ -1,0 +1,105 @@
+//! What an operator has given up of history: the write sets of old blocks, and periods that no archive can mend.
+//!
+//! An archive *thins* a period by storing its objects again without write sets and postings of keys. The full
+//! ones are deleted once a second node has made the same, and has read them back.
+
+use forewarn_types::NodeId;
+
+use super::{Archives, Finding, Holding, SealId, Task};
+use crate::{Nodes, Outcome};
+
+const LOST_MAX: usize = 1024;
+
+/// How far an archive may be thinned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Limit {
+    /// The last block of the operator's order.
+    #[n(0)]
+    pub ordered: u64,
+    /// That of the oldest checkpoint of any archive. A restore applies the write sets after it.
+    #[n(1)]
+    pub checkpoint: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Thinning {
+    /// How many are thin. The next job deletes the full objects of the last.
+    #[n(0)]
+    pub periods: u64,
+    /// The node that has made the next.
+    #[n(1)]
+    pub offer: Option<NodeId>,
+    /// The next is past this limit.
+    #[n(2)]
+    pub stopped_at: Option<Limit>,
+}
+
+impl Archives {
+    /// The last period that any archive has thinned. No node serves the state from before its end.
+    pub fn thinned(&self) -> Option<SealId> {
+        self.thinned
+    }
+
+    pub fn thinning_limit(&self) -> Option<Limit> {
+        let used = self.holdings.values().filter(|it| it.tip.is_some() && !it.nodes.is_empty());
+        let checkpoint = used.map(|it| it.checkpoints.kept().map(|it| it.block).min()).min()??;
+        (self.thin_through > 0).then_some(Limit { ordered: self.thin_through, checkpoint })
+    }
+
+    /// The periods whose loss an operator has accepted, ascending.
+    pub fn lost(&self) -> &[u64] {
+        &self.lost
+    }
+
+    /// Whether the chain can still be replayed from its genesis.
+    pub fn is_whole(&self) -> bool {
+        self.thin_through == 0 && self.lost.is_empty()
+    }
+
+    pub(crate) fn drop_write_sets(&mut self, through: u64) {
+        if through > self.thin_through {
+            self.thin_through = through;
+            // A job under way would report that it had reached the limit.
+            self.holdings.values_mut().for_each(|it| it.lanes[Task::Thin.lane()].step += 1);
+        }
+    }
+
+    pub(crate) fn accept_loss(&mut self, period: u64, nodes: &Nodes) -> Outcome {
+        let Err(place) = self.lost.binary_search(&period) else { return Ok(()) };
+        let holds = |it: &&Holding| it.counts(nodes) && period < it.periods();
+        let holders = Vec::from_iter(self.holdings.values().filter(holds));
+        if holders.is_empty() {
+            return Err(format!("no archive has stored period {period}"));
+        } else if holders.iter().any(|it| it.suspects.get(&period) != Some(&None)) {
+            return Err(format!("an archive holds period {period}, and no damage is known there"));
+        } else if holders.iter().any(|it| it.checkpoints.periods <= period + 1) {
+            return Err(format!("an archive has no checkpoint from after period {period} yet"));
+        } else if self.lost.len() == LOST_MAX {
+            return Err(format!("the loss of {LOST_MAX} periods has been accepted"));
+        }
+        self.lost.insert(place, period);
+        self.holdings.values_mut().for_each(|it| _ = it.suspects.remove(&period));
+        Ok(())
+    }
+}
+
+impl Thinning {
+    /// Returns the period, if it is now thin.
+    pub(super) fn note(
+        &mut self,
+        by: NodeId,
+        finding: Finding,
+        limit: Option<Limit>,
+    ) -> Option<SealId> {
+        match finding {
+            Finding::Whole(seal) if self.offer.is_some_and(|it| it != by) => {
+                *self = Self { periods: self.periods + 1, ..Self::default() };
+                return Some(seal);
+            }
+            Finding::Whole(_) | Finding::Written(_) => self.offer = Some(by),
+            Finding::Sound => self.stopped_at = limit,
+            _ => {}
+        }
+        None
+    }
+}
