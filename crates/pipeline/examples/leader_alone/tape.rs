@@ -148,6 +148,7 @@ fn hint(
             testify: ledger.state().bucket_bits(),
         });
     }
+    ledger.state().set_leaders_horizon(ledger.state().horizon());
     while warmer.in_hand() > 0 {
         warmer.turn(head, |mut warmed| hints.push((warmed.tag, warmed.hint())));
     }
