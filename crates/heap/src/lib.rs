@@ -12,6 +12,7 @@
 //! each of a hundred threads would own one for each of eleven sizes. A busy thread gives up its empty
 //! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
+mod arena;
 mod spares;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -72,12 +73,13 @@ fn tidy_if_due() {
 
 /// Gives up the calling thread's spare objects and empty pages.
 pub fn tidy() {
+    arena::leave();
     spares::give_up();
     mi_collect(false);
 }
 
 // None is inlined, since LLVM 22 then crashes in link-time optimisation.
-// SAFETY: each method is that of `Spares`.
+// SAFETY: each block goes back to whichever of the arena and `Spares` it came from.
 #[allow(clippy::undocumented_unsafe_blocks, reason = "the comment above is about them all")]
 unsafe impl GlobalAlloc for Allocator {
     #[inline(never)]
@@ -85,7 +87,8 @@ unsafe impl GlobalAlloc for Allocator {
         if layout.size() >= TIDYING_BYTES_MIN {
             tidy_if_due();
         }
-        unsafe { Spares.alloc(layout) }
+        let brief = forewarn_types::is_brief().then(|| arena::allocate(layout));
+        brief.flatten().unwrap_or_else(|| unsafe { Spares.alloc(layout) })
     }
 
     #[inline(never)]
@@ -95,12 +98,17 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { Spares.dealloc(block, layout) }
+        unsafe {
+            if arena::owns(block) { arena::free(block) } else { Spares.dealloc(block, layout) }
+        }
     }
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe { Spares.realloc(block, layout, size) }
+        match arena::owns(block) {
+            true => unsafe { spares::move_to_new(self, block, layout, size) },
+            false => unsafe { Spares.realloc(block, layout, size) },
+        }
     }
 }
 
@@ -139,6 +147,7 @@ fn return_lazily(cache_bytes: u64) {
 /// Returns about how many bytes that was.
 fn return_freed() -> u64 {
     let before = resident_bytes();
+    arena::shrink();
     mi_collect(true);
     RETURNS.fetch_add(1, Relaxed);
     before.saturating_sub(resident_bytes())

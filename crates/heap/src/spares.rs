@@ -119,15 +119,28 @@ unsafe impl GlobalAlloc for Spares {
         match (kept(layout), kept(wanted)) {
             (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
             (old, new) if old == new => block,
-            _ => unsafe {
-                let new = self.alloc(wanted);
-                if !new.is_null() {
-                    new.copy_from_nonoverlapping(block, layout.size().min(size));
-                    self.dealloc(block, layout);
-                }
-                new
-            },
+            _ => unsafe { move_to_new(self, block, layout, size) },
         }
+    }
+}
+
+/// # Safety
+/// As for [`GlobalAlloc::realloc`].
+#[inline]
+pub unsafe fn move_to_new(
+    heap: &impl GlobalAlloc,
+    block: *mut u8,
+    layout: Layout,
+    size: usize,
+) -> *mut u8 {
+    // SAFETY: the caller vouches for the block and for the new layout.
+    unsafe {
+        let new = heap.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+        if !new.is_null() {
+            new.copy_from_nonoverlapping(block, layout.size().min(size));
+            heap.dealloc(block, layout);
+        }
+        new
     }
 }
 

@@ -12,7 +12,7 @@ use alloy_primitives::{Address, B256};
 use bytes::Bytes;
 use forewarn_evm::Inputs;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Key, NodeId, Proof, Refusal, Value, Witnesses};
+use forewarn_types::{Key, NodeId, Proof, Refusal, Value, Witnesses, briefly};
 
 use crate::cost::{Cost, Function};
 
@@ -289,7 +289,7 @@ impl Wire for Forward {
                 .get(usize::from(reader.byte()?))
                 .ok_or(DecodeError("unknown kind of hinting"))?,
             // Copied, because a job that waits must not keep a whole message of hints alive.
-            raw: Bytes::copy_from_slice(reader.bytes()?),
+            raw: briefly(|| reader.bytes().map(Bytes::copy_from_slice))?,
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
 
 pub mod alarm;
+mod brief;
 mod certificate;
 mod chain;
 mod clock;
@@ -23,6 +24,7 @@ pub mod wire;
 mod witness;
 mod witnesses;
 
+pub use brief::{briefly, is_brief};
 pub use certificate::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp};
 pub use chain::{BlockEnv, ChainSpec, Fork};
 pub use clock::{AgreedClock, Moment};

@@ -9,7 +9,7 @@ use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
 use forewarn_evm::{Digests, Rehearsal, Run};
-use forewarn_types::{Key, NodeId, Proof, Transaction, Value, prefetch};
+use forewarn_types::{Key, NodeId, Proof, Transaction, Value, briefly, prefetch};
 
 use super::ahead::Ahead;
 use super::intake::Intake;
@@ -136,23 +136,25 @@ pub(super) struct Slow {
 
 impl Job {
     pub(super) fn new(label: Label, transaction: Arc<Transaction>, sender: Address) -> Box<Self> {
-        Box::new(Self {
-            tier: label.cost.tier(),
-            is_guessed_slow: label.cost.tier() == Tier::Slow,
-            label,
-            transaction,
-            sender,
-            pack: Some(Pack::default()),
-            ahead: None,
-            warmth: Warmth::Whole,
-            digests: Digests::default(),
-            hinted: 0,
-            codes: 0,
-            set_up: Duration::ZERO,
-            slow: None,
-            stalls: 0,
-            bounces: 0,
-            founded: 0,
+        briefly(|| {
+            Box::new(Self {
+                tier: label.cost.tier(),
+                is_guessed_slow: label.cost.tier() == Tier::Slow,
+                label,
+                transaction,
+                sender,
+                pack: Some(Pack::default()),
+                ahead: None,
+                warmth: Warmth::Whole,
+                digests: Digests::default(),
+                hinted: 0,
+                codes: 0,
+                set_up: Duration::ZERO,
+                slow: None,
+                stalls: 0,
+                bounces: 0,
+                founded: 0,
+            })
         })
     }
 

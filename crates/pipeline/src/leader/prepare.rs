@@ -6,7 +6,9 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use forewarn_evm::{Machine, Rehearser, TOGETHER, precheck};
 use forewarn_state::{Backing, State};
-use forewarn_types::{ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming};
+use forewarn_types::{
+    ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming, briefly,
+};
 
 use super::ahead::Forerunner;
 use super::job::{Job, Label, Parcel};
@@ -104,12 +106,13 @@ impl<B: Backing> Preparer<B> {
     }
 
     fn check(&mut self, parcels: Vec<Parcel>, out: &mut Vec<Prepared>) {
-        let raws: Vec<_> = parcels.iter().map(|it| it.raw.clone()).collect();
+        let raws: Vec<_> = parcels.iter().map(|it| briefly(|| it.raw.clone())).collect();
         let mut valid = Vec::with_capacity(parcels.len());
-        let decoded = Transaction::decode_all_submitted(&raws, self.spec.chain_id);
-        for (Parcel { label, proof, hint, .. }, decoded) in parcels.into_iter().zip(decoded) {
+        let mut decoded = Transaction::decode_all_submitted(&raws, self.spec.chain_id);
+        for Parcel { label, proof, hint, .. } in parcels {
+            let decoded = briefly(|| decoded.next().expect("one for each").map(Arc::new));
             match decoded.and_then(|it| precheck(&self.spec, &it).map(|()| it)) {
-                Ok(transaction) => valid.push((label, Arc::new(transaction), proof, hint)),
+                Ok(transaction) => valid.push((label, transaction, proof, hint)),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
             }
         }

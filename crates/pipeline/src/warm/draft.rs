@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use forewarn_evm::{Digests, Inputs, Run, check_funds};
-use forewarn_types::{Key, Value, Witness};
+use forewarn_types::{Key, Value, Witness, briefly};
 
 use super::code::{self, Permit, is_code};
 use super::{Order, Pack, Tally, Warmed, Warmth, input_bytes_max};
@@ -57,24 +57,26 @@ pub(super) struct Draft<T> {
 
 impl<T> Draft<T> {
     pub fn new(order: Order<T>) -> Box<Self> {
-        Box::new(Self {
-            order,
-            phase: Phase::New,
-            values: HashMap::default(),
-            level: Vec::new(),
-            digests: Digests::default(),
-            inputs: Inputs::default(),
-            awaited: 0,
-            permits: Vec::new(),
-            failed: false,
-            has_met_cold_code: false,
-            passes: 0,
-            took: Default::default(),
-            keys: Vec::new(),
-            output_bytes: 0,
-            hinted: Vec::new(),
-            tally: Tally::default(),
-            witnesses: Vec::new(),
+        briefly(|| {
+            Box::new(Self {
+                order,
+                phase: Phase::New,
+                values: HashMap::default(),
+                level: Vec::new(),
+                digests: Digests::default(),
+                inputs: Inputs::default(),
+                awaited: 0,
+                permits: Vec::new(),
+                failed: false,
+                has_met_cold_code: false,
+                passes: 0,
+                took: Default::default(),
+                keys: Vec::new(),
+                output_bytes: 0,
+                hinted: Vec::new(),
+                tally: Tally::default(),
+                witnesses: Vec::new(),
+            })
         })
     }
 

@@ -13,7 +13,7 @@ mod pass;
 use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
-use forewarn_types::{BlockEnv, Key, Value, prefetch};
+use forewarn_types::{BlockEnv, Key, Value, briefly, prefetch};
 use smallvec::SmallVec;
 
 pub use self::advance::advance_together;
@@ -81,8 +81,8 @@ impl Run {
             stage: Stage::Reading,
             call,
             env,
-            keys: Keys::with_capacity(path.reads.len()),
-            memo: Memo::new(path),
+            keys: briefly(|| Keys::with_capacity(path.reads.len())),
+            memo: briefly(|| Memo::new(path)),
             settled: Settled::default(),
             foreseen: SmallVec::new(),
             order: SmallVec::new(),

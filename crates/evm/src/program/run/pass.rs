@@ -13,7 +13,7 @@ use std::mem::take;
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::U256;
-use forewarn_types::{Account, BlockEnv, Transaction, Value};
+use forewarn_types::{Account, BlockEnv, Transaction, Value, briefly};
 use revm::bytecode::opcode::{ADD, OR, SUB};
 
 use super::keys::{Keys, Name, precedes};
@@ -218,6 +218,7 @@ impl<'a> Pass<'a> {
         let (Run { settled, memo, .. }, words) = (&mut *self.run, &self.bench.words);
         if settled.path != Some(self.path.serial) && self.departure.is_none() {
             settled.words.clear();
+            briefly(|| settled.words.reserve_exact(self.path.carried.len()));
             settled.words.extend(self.path.carried.iter().map(|&at| words[usize::from(at)]));
             // Digests that were recalled have moved the one, and new ones the other.
             settled.next_digest = if self.next_digest == 0 { memo.end() } else { self.next_digest };
