@@ -6,7 +6,10 @@
 use std::mem::replace;
 
 use alloy_primitives::map::{Entry, HashMap};
-use forewarn_types::{Value, Write};
+use forewarn_types::{Value, Write, prefetch};
+
+/// The lists are new for each block, so their memory is fetched this many items ahead.
+const AHEAD: usize = 8;
 
 /// One transaction's write of a key.
 #[derive(Clone, Copy, Debug)]
@@ -40,10 +43,11 @@ impl Changes {
     }
 
     /// Notes the block's first write of a key, and returns the key's place.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, transaction: u32, write: Write) -> u32 {
         self.last_writers.push(Writer { transaction, earlier: None });
         self.writes.push(write);
+        self.writes.spare_capacity_mut().get(AHEAD).into_iter().for_each(prefetch);
         self.writes.len() as u32 - 1
     }
 
@@ -55,6 +59,7 @@ impl Changes {
         if last.transaction != transaction {
             let earlier = Some(self.overwritten.len() as u32);
             self.overwritten.push((replace(last, Writer { transaction, earlier }), before));
+            self.overwritten.spare_capacity_mut().get(AHEAD).into_iter().for_each(prefetch);
         }
     }
 

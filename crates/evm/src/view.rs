@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256, keccak256};
-use forewarn_types::{Key, Value, Write};
+use forewarn_types::{Key, KeyHash, Value, Write};
 use revm::Database;
 use revm::bytecode::Bytecode;
 use revm::database_interface::DBErrorMarker;
@@ -29,6 +29,16 @@ pub trait StateView {
     /// The key's value, unless that is still `seen`, which this view's owner supplied earlier.
     fn changed(&mut self, key: &Key, seen: &Value) -> Result<Option<Value>, Unavailable> {
         Ok(Some(self.get(key)?).filter(|value| value != seen))
+    }
+
+    /// The same, for a caller that has the key's hash.
+    fn changed_by_hash(
+        &mut self,
+        key: &Key,
+        _: KeyHash,
+        seen: &Value,
+    ) -> Result<Option<Value>, Unavailable> {
+        self.changed(key, seen)
     }
 
     /// How much longer the run may take, if there is a limit. At zero it ends as [`Unavailable`].

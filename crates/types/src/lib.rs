@@ -10,6 +10,7 @@ mod deadline;
 mod entry;
 mod hint;
 mod huge_pages;
+mod key_hash;
 mod niceness;
 mod outline;
 mod prefetch;
@@ -34,6 +35,7 @@ pub use entry::{Entry, LogId, Member, Members, NodeId, NodeRole, Payload, Positi
 pub use forewarn_signatures::Proof;
 pub use hint::{HintFault, Warming};
 pub use huge_pages::{on_huge_pages, release_words, zeroed_words};
+pub use key_hash::KeyHash;
 pub use niceness::Niceness;
 pub use outline::Outline;
 pub use prefetch::prefetch;

@@ -368,9 +368,7 @@ fn run(mut leader: Leader, mut host: Machinery, inputs: &Receiver<Input>) {
                     leader.hear(from, message, &mut host);
                 }
                 Input::LinkReset(peer) => leader.link_broke(peer),
-                Input::Prepared(prepared) => {
-                    prepared.into_iter().for_each(|it| leader.prepared(it))
-                }
+                Input::Prepared(prepared) => leader.all_prepared(prepared),
                 Input::Rehearsed(job) => leader.rehearsed(job),
                 Input::Loaded(loaded) => {
                     for ((key, seen_at), value) in loaded {

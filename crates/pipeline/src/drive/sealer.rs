@@ -135,7 +135,7 @@ fn free(spent: Spent) {
     let mut jobs = spent.into_iter();
     while let Some(job) = jobs.next() {
         jobs.as_slice().get(2).inspect(|job| prefetch::<Job>(job));
-        jobs.as_slice().first().inspect(|job| job.prefetch());
+        jobs.as_slice().first().inspect(|job| job.prefetch_parts());
         drop(job);
     }
 }

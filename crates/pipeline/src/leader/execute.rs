@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use forewarn_block::Included;
 use forewarn_evm::{Checks, Conclusion, Executed, Failure, StateView, check_funds};
-use forewarn_types::{Key, Refusal, Transaction, Value, Warming, prefetch};
+use forewarn_types::{Key, Refusal, Value, Warming, prefetch};
 
 use super::admission::{Cause, Outcome};
 use super::job::Job;
 use super::lanes::Retrial;
+use super::pending::Pending;
 use super::slow::{HOLD_UP_MAX, STUCK_MAX, Terms};
 use super::view::{OnMiss, Trace, View};
 use super::windows::{NONCES_MAX, Windows};
@@ -38,6 +39,12 @@ const FOUNDED_PASSED_MAX: u8 = 4;
 /// A precompile cannot make way for a payment. So a long one is begun only after this much quiet.
 const QUIET_FOR: Duration = Duration::from_secs(1);
 
+/// Jobs whose memory is fetched in one go.
+const FETCHED_TOGETHER: usize = 16;
+
+/// What a job's turn looks into.
+type Tables<'a> = (&'a Windows, &'a Pending);
+
 /// Warm jobs, and what the executor keeps between attempts.
 #[derive(Default)]
 pub(super) struct Ready {
@@ -61,15 +68,15 @@ struct Line {
 }
 
 impl Line {
-    fn pop(&mut self, windows: &Windows) -> Option<Box<Job>> {
+    fn pop(&mut self, tables: Tables) -> Option<Box<Job>> {
         if self.released.is_empty() {
-            return take_next(&mut self.warmed, windows);
+            return take_next(&mut self.warmed, tables);
         }
         self.is_turn_of_released ^= true;
         if self.is_turn_of_released || self.warmed.is_empty() {
-            return self.released.pop_front();
+            return take_next(&mut self.released, tables);
         }
-        take_next(&mut self.warmed, windows)
+        take_next(&mut self.warmed, tables)
     }
 }
 
@@ -83,7 +90,6 @@ impl Ready {
     }
 
     pub fn push_released(&mut self, job: Box<Job>) {
-        job.prefetch();
         self.line_of(&job).released.push_back(job);
     }
 
@@ -91,19 +97,36 @@ impl Ready {
         self.owed[kind] > 0 && self.ordinary.warmed.len() + self.ordinary.released.len() > 0
     }
 
-    fn pop_ordinary(&mut self, windows: &Windows) -> Option<Box<Job>> {
+    fn pop_ordinary(&mut self, tables: Tables) -> Option<Box<Job>> {
         self.owed = self.owed.map(|owed| owed.saturating_sub(1));
-        self.ordinary.pop(windows)
+        self.ordinary.pop(tables)
     }
 }
 
-/// Also fetches what the next few will need, each a level further than the one behind it.
-fn take_next(jobs: &mut VecDeque<Box<Job>>, windows: &Windows) -> Option<Box<Job>> {
-    let job = jobs.pop_front()?;
-    let seat = |at: usize| jobs.get(at).map(|job| job.label.seat);
-    windows.prefetch(seat(1), seat(0));
-    jobs.get(1).into_iter().for_each(|job| job.prefetch());
-    jobs.get(2).into_iter().for_each(|job| prefetch(&**job));
+/// Also fetches what the next ones will need. Each step is taken for many jobs, so that its misses overlap.
+fn take_next(jobs: &mut VecDeque<Box<Job>>, (windows, pending): Tables) -> Option<Box<Job>> {
+    let fetch_rest = |job: &Job| {
+        job.prefetch_values();
+        pending.prefetch_entries(job);
+    };
+    if !jobs.front()?.is_near {
+        let count =
+            jobs.len().min(if jobs[0].tier == Tier::Ordinary { FETCHED_TOGETHER } else { 1 });
+        jobs.range(..count).for_each(|job| prefetch::<Job>(job));
+        windows.prefetch(jobs.range(..count).map(|job| job.label.seat));
+        windows.prefetch_senders(jobs.range(..count).map(|job| &job.sender));
+        for job in jobs.range_mut(..count) {
+            job.is_near = true;
+            job.prefetch_parts();
+        }
+        jobs.iter().take(2).for_each(|job| pending.prefetch_heads(job));
+        fetch_rest(&jobs[0]);
+    }
+    let mut job = jobs.pop_front()?;
+    job.is_near = false;
+    let near = |at: usize| jobs.get(at).filter(|job| job.is_near);
+    near(1).inspect(|job| pending.prefetch_heads(job));
+    near(0).inspect(|job| fetch_rest(job));
     Some(job)
 }
 
@@ -131,14 +154,15 @@ impl Leader {
                 let jobs = self.ready.retrial.as_ref().map_or(0, |retrial| retrial.jobs.len());
                 self.ready.owed[1] = jobs.min(TURN_STEPS).div_ceil(4);
             }
+            let is_resting = self.now < self.ready.costly_from && self.has_payments();
+            let tables = (&self.windows, &self.pending);
             // No other job runs in the middle of a retrial, when the plan is only half made.
             let retried =
-                self.ready.retrial.as_mut().and_then(|it| take_next(&mut it.jobs, &self.windows));
+                self.ready.retrial.as_mut().and_then(|it| take_next(&mut it.jobs, tables));
             let job = retried.or_else(|| {
-                let is_resting = self.now < self.ready.costly_from && self.has_payments();
-                let costly = (!self.ready.is_owed(0) && !is_resting)
-                    .then(|| self.ready.costly.pop(&self.windows));
-                costly.flatten().or_else(|| self.ready.pop_ordinary(&self.windows))
+                let costly =
+                    (!self.ready.is_owed(0) && !is_resting).then(|| self.ready.costly.pop(tables));
+                costly.flatten().or_else(|| self.ready.pop_ordinary(tables))
             });
             let Some(job) = job else { return step > 0 };
             if !job.is_costly() {
@@ -236,14 +260,6 @@ impl Leader {
         heeds_plans: bool,
         host: &mut impl Host,
     ) -> Attempt {
-        match &job.pack {
-            Some(Pack::Run(run)) => run.reads().iter().for_each(|it| self.pending.prefetch(&it.0)),
-            Some(_) if let Some(ahead) = &job.ahead => {
-                ahead.rehearsal.reads().iter().for_each(|it| self.pending.prefetch(&it.0))
-            }
-            Some(Pack::Values(values)) => values.keys().for_each(|key| self.pending.prefetch(key)),
-            None => {}
-        }
         let env = self.pending.env(self.unix_ms);
         let (transaction, sender) = (&*job.transaction, job.sender);
         let is_stuck = terms != Terms::Usual;
@@ -417,8 +433,7 @@ impl Leader {
     }
 
     fn include(&mut self, mut job: Box<Job>, executed: Executed) {
-        let Transaction { raw, hash, .. } = &*job.transaction;
-        let next = job.transaction.nonce() + 1;
+        let next = job.nonce + 1;
         self.advance(job.label.seat.window, next);
         // An EIP-7702 authorisation moves a nonce too, and so does an account's code that creates a contract.
         for write in &executed.writes {
@@ -431,12 +446,12 @@ impl Leader {
             }
         }
         let included = Included {
-            raw: raw.clone(),
-            hash: *hash,
+            raw: take(&mut job.raw),
+            hash: job.transaction.hash,
             sender: job.sender,
             outcome: executed.outcome,
         };
-        self.pending.push(included, &job.label, executed.writes);
+        self.pending.push(included, &job.label, &executed.writes);
         self.tallies.end_stage(&mut job.label, Stage::Ready, self.now);
         self.included_at += self.now;
         self.end(job.label.seat, Outcome::Applied);

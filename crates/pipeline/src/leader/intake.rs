@@ -5,7 +5,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use forewarn_types::wire::Wire;
-use forewarn_types::{NodeId, Refusal};
+use forewarn_types::{NodeId, Refusal, briefly, prefetch};
 
 use super::admission::{Cause, Outcome};
 use super::job::{Job, Label, Parcel};
@@ -128,6 +128,9 @@ impl Leader {
         let source = |ticket| Source { node, epoch, ticket };
         // Witnesses are slices of their message. A few must not keep a long one in memory.
         let is_padded = message.bytes() > SHARED_BYTES_MAX;
+        prefetch(&message.forwards[..]);
+        self.windows.prefetch_senders(message.forwards.iter().map(|forward| &forward.sender));
+        self.intake.queue.prefetch_unhinted(epoch, message.forwards.iter().map(|it| it.ticket));
         for forward in message.forwards {
             let (source, bytes) = (source(forward.ticket), 2 * forward.raw.len() + OVERHEAD_BYTES);
             if is_halted {
@@ -142,6 +145,8 @@ impl Leader {
                 self.take_forward(source, message.round.boot, forward, bytes, host);
             }
         }
+        prefetch(&message.hints[..]);
+        self.intake.queue.prefetch_unhinted(epoch, message.hints.iter().map(|(ticket, _)| *ticket));
         for (ticket, hint) in message.hints {
             self.take_hint(source(ticket), hint, is_padded);
         }
@@ -192,7 +197,9 @@ impl Leader {
         let label =
             Label { gateway, bytes, since: self.now, ..Label::new(source, sender, seat, cost) };
         let expects_hint = self.wishes.hints && hinting != Hinting::No;
-        let parcel = Parcel { label, function, raw, proof, hint: Hint::default(), checked: None };
+        let parcel = briefly(|| {
+            Box::new(Parcel { label, function, raw, proof, hint: Hint::default(), checked: None })
+        });
         if self.windows.must_park(seat, self.reach()) {
             return self.park(Parked { parcel, expects_hint });
         } else if hinting == Hinting::IfAdmitted {
@@ -300,7 +307,12 @@ impl Leader {
         if dispatched >= most || self.now < self.intake.batch_due[pool] && !is_full_batch {
             return None;
         }
-        let mut batch = Vec::with_capacity(waiting.min(BATCH_MAX));
+        let room = (most - dispatched).div_ceil(Cost::PAYMENT.0.into()) as usize;
+        let count = waiting.min(BATCH_MAX).min(room);
+        if pool == 0 {
+            self.windows.prefetch(self.intake.queue.prefetch_line(pool, count).iter().copied());
+        }
+        let mut batch = Vec::with_capacity(count);
         while batch.len() < BATCH_MAX
             && self.intake.dispatched[pool] < most
             && let Some((mut parcel, is_unhinted)) = self.intake.queue.pop(pool)
@@ -336,6 +348,16 @@ impl Leader {
         Some(batch)
     }
 
+    /// [`Self::prepared`] for each.
+    pub fn all_prepared(&mut self, all: Vec<Prepared>) {
+        for prepared in &all {
+            if let Prepared::Warm(job, _) = prepared {
+                prefetch::<Job>(job);
+            }
+        }
+        all.into_iter().for_each(|prepared| self.prepared(prepared));
+    }
+
     /// Takes what a [`super::Preparer`] has made of a task.
     pub fn prepared(&mut self, prepared: Prepared) {
         let (mut job, tally) = match prepared {
@@ -357,7 +379,7 @@ impl Leader {
         if charged + tally.hinted + tally.witnessed + tally.doubted > 0 {
             self.origins.get(job.label.source.node).warmed(charged, tally);
         }
-        if (job.label.sender, job.label.seat.nonce) != (job.sender, job.transaction.nonce()) {
+        if (job.label.sender, job.label.seat.nonce) != (job.sender, job.nonce) {
             self.reseat(&mut job);
         }
         match (job.warmth, job.tier) {
@@ -430,7 +452,7 @@ impl Leader {
         let (function, raw) = (Function::of(&transaction), transaction.raw.clone());
         let checked = Some(Box::new((transaction, sender)));
         let parcel = Parcel { label, function, raw, proof: None, hint: Hint::default(), checked };
-        self.intake.queue.push(parcel, turn, false);
+        self.intake.queue.push(Box::new(parcel), turn, false);
     }
 
     /// Takes a job back from [`Host::rehearse`].

@@ -9,7 +9,7 @@ use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
 use forewarn_evm::{Digests, Rehearsal, Run};
-use forewarn_types::{Key, NodeId, Proof, Transaction, Value, briefly, prefetch};
+use forewarn_types::{Key, KeyHash, NodeId, Proof, Transaction, Value, briefly, prefetch};
 
 use super::ahead::Ahead;
 use super::intake::Intake;
@@ -98,6 +98,9 @@ pub struct Parcel {
 pub struct Job {
     pub(super) label: Label,
     pub(super) transaction: Arc<Transaction>,
+    /// Copies of the transaction's, which the executor can reach sooner. The block takes the bytes.
+    pub(super) raw: Bytes,
+    pub(super) nonce: u64,
     pub(super) sender: Address,
     pub(super) tier: Tier,
     /// It is slow only by what other calls cost, or by its follower's word.
@@ -119,6 +122,8 @@ pub struct Job {
     pub(super) bounces: u8,
     /// The lanes that it has founded.
     pub(super) founded: u8,
+    /// The executor has begun to fetch its memory.
+    pub(super) is_near: bool,
 }
 
 /// What a job in [`Tier::Slow`] has besides.
@@ -141,6 +146,8 @@ impl Job {
                 tier: label.cost.tier(),
                 is_guessed_slow: label.cost.tier() == Tier::Slow,
                 label,
+                raw: transaction.raw.clone(),
+                nonce: transaction.nonce(),
                 transaction,
                 sender,
                 pack: Some(Pack::default()),
@@ -154,6 +161,7 @@ impl Job {
                 stalls: 0,
                 bounces: 0,
                 founded: 0,
+                is_near: false,
             })
         })
     }
@@ -197,9 +205,30 @@ impl Job {
         }
     }
 
-    /// Another core wrote it, so each line of it is a slow miss.
-    pub(crate) fn prefetch(&self) {
+    /// Shows `visit` the hashes of the keys that it is likely to read.
+    #[inline(always)]
+    pub(super) fn each_hash(&self, mut visit: impl FnMut(KeyHash)) {
+        match &self.pack {
+            Some(Pack::Run(run)) => run.hashes().iter().for_each(|hash| visit(*hash)),
+            Some(_) if let Some(ahead) = &self.ahead => {
+                ahead.rehearsal.reads().iter().for_each(|it| visit(KeyHash::of(&it.0)));
+            }
+            Some(Pack::Values(values)) => values.keys().for_each(|key| visit(KeyHash::of(key))),
+            None => {}
+        }
+    }
+
+    /// Fetches what it points to. Another core wrote that, so each line is a slow miss.
+    pub(crate) fn prefetch_parts(&self) {
         prefetch(&*self.transaction);
+        match &self.pack {
+            Some(Pack::Run(run)) => prefetch::<Run>(run),
+            _ => self.ahead.as_deref().into_iter().for_each(prefetch),
+        }
+    }
+
+    /// Fetches what those parts point to.
+    pub(super) fn prefetch_values(&self) {
         match &self.pack {
             Some(Pack::Run(run)) => run.prefetch(),
             Some(_) if let Some(ahead) = &self.ahead => ahead.rehearsal.prefetch(),

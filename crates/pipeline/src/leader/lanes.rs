@@ -14,7 +14,7 @@ use std::mem::{replace, swap};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use forewarn_types::{Key, Value};
+use forewarn_types::{Key, KeyHash, Value};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -78,19 +78,14 @@ pub(super) struct Lanes {
 }
 
 #[inline]
-fn mesh(key: &Key) -> u8 {
-    let last = match key {
-        Key::Account(address) => address[19],
-        Key::Slot(address, slot) => address[19].rotate_left(3) ^ slot[31],
-        Key::Code(hash) => hash[31],
-    };
-    last % u128::BITS as u8
+fn mesh(hash: KeyHash) -> u32 {
+    hash.0 % u128::BITS
 }
 
 impl Lanes {
     #[inline]
-    pub fn planned(&self, key: &Key) -> Option<&Planned> {
-        if self.plan.is_empty() || self.sieve >> mesh(key) & 1 == 0 {
+    pub fn planned(&self, key: &Key, hash: KeyHash) -> Option<&Planned> {
+        if self.plan.is_empty() || self.sieve >> mesh(hash) & 1 == 0 {
             None
         } else {
             self.plan.get(key)
@@ -102,7 +97,7 @@ impl Lanes {
         let Some(Pack::Run(run)) = job.pack.as_ref().filter(|_| !self.plan.is_empty()) else {
             return None;
         };
-        let id = run.picking().find_map(|key| self.planned(key))?.lane;
+        let id = run.picking().find_map(|key| self.planned(key, KeyHash::of(key)))?.lane;
         self.has_room(id).then_some(id)
     }
 
@@ -152,7 +147,7 @@ impl Lanes {
         lane.jobs.push_back(job);
         for (key, value) in writes {
             lane.keys.push(key);
-            self.sieve |= 1 << mesh(&key);
+            self.sieve |= 1 << mesh(KeyHash::of(&key));
             self.plan.insert(key, Planned { lane: id, value, picks_keys });
         }
         misses.retain(|key| {
@@ -208,7 +203,7 @@ impl Lanes {
         }
         // A large plan would fill it anyway.
         if self.plan.len() <= u128::BITS as usize {
-            self.sieve = self.plan.keys().fold(0, |sieve, key| sieve | 1 << mesh(key));
+            self.sieve = self.plan.keys().fold(0, |sieve, key| sieve | 1 << mesh(KeyHash::of(key)));
         }
         Some(Retrial { jobs, finished: 0, window, full_since, founded: SmallVec::new() })
     }

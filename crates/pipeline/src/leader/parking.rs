@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use forewarn_types::Key;
+use forewarn_types::{Key, KeyHash};
 
 use super::job::Parcel;
 use super::windows::Seat;
@@ -19,7 +19,7 @@ const REORDERING: Duration = Duration::from_micros(6400);
 const UNPARKED_SECONDS: f32 = 0.025;
 
 pub(super) struct Parked {
-    pub parcel: Parcel,
+    pub parcel: Box<Parcel>,
     pub expects_hint: bool,
 }
 
@@ -34,7 +34,9 @@ impl Leader {
     /// after many more had been warmed.
     pub(super) fn locate(&mut self, seat: Seat, host: &mut impl Host) {
         let Some(key) = self.windows.unlocated(seat).map(Key::Account) else { return };
-        if let Some(value) = self.pending.get(&key).cloned().or_else(|| host.resident(&key)) {
+        if let Some(value) =
+            self.pending.get(&key, KeyHash::of(&key)).cloned().or_else(|| host.resident(&key))
+        {
             self.advance(seat.window, value.account().nonce);
         }
     }

@@ -9,10 +9,10 @@ use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
 use forewarn_block::{Body, Changes, Hands, Shares, Unsealed};
-use forewarn_types::{BlockEnv, Key, NodeId, Transaction, Value, Write};
+use forewarn_types::{BlockEnv, Key, KeyHash, NodeId, Transaction, Value, Write, prefetch};
 
 use super::Options;
-use super::job::Label;
+use super::job::{Job, Label};
 use super::written::Ring;
 
 /// A block ends once it has passed this size, by a rough count.
@@ -101,8 +101,8 @@ impl Pending {
     }
 
     #[inline]
-    pub fn get(&self, key: &Key) -> Option<&Value> {
-        self.ring.get(key)
+    pub fn get(&self, key: &Key, hash: KeyHash) -> Option<&Value> {
+        self.ring.get(key, hash)
     }
 
     /// Whether the value that [`Self::get`] gives is a transaction's result.
@@ -110,9 +110,13 @@ impl Pending {
         self.ring.is_written(key)
     }
 
-    #[inline]
-    pub fn prefetch(&self, key: &Key) {
-        self.ring.prefetch(key);
+    /// The first of two steps that bring a job's keys near.
+    pub fn prefetch_heads(&self, job: &Job) {
+        job.each_hash(|hash| self.ring.prefetch_head(hash));
+    }
+
+    pub fn prefetch_entries(&self, job: &Job) {
+        job.each_hash(|hash| self.ring.prefetch_entry(hash));
     }
 
     /// Every write of a later block is here.
@@ -165,12 +169,13 @@ impl Pending {
         self.owes_block
     }
 
-    pub fn push(&mut self, included: Unsealed, label: &Label, writes: Vec<Write>) {
+    pub fn push(&mut self, included: Unsealed, label: &Label, writes: &[Write]) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
         self.gas_used += included.outcome.gas_used;
         let index = self.transactions.len() as u32;
         self.transactions.push(included);
+        self.transactions.spare_capacity_mut().get(1).into_iter().for_each(prefetch);
         self.gateways.push(label.gateway);
         self.origins.push(label.checker);
         for write in writes {
@@ -180,12 +185,12 @@ impl Pending {
             match entry.write {
                 Some(place) => {
                     self.bytes += 16;
-                    self.changes.overwrite(index, place, write.new);
+                    self.changes.overwrite(index, place, write.new.clone());
                 }
                 None => {
                     self.bytes +=
                         64 + if let Value::Code(code) = &write.new { code.len() } else { 0 };
-                    entry.write = Some(self.changes.add(index, write));
+                    entry.write = Some(self.changes.add(index, write.clone()));
                 }
             }
         }
@@ -195,7 +200,7 @@ impl Pending {
     pub fn remember(&mut self, key: &Key, value: Value, seen_at: u64) {
         // The state keeps code that was just read. Here it would count as one key.
         let is_code = matches!(value, Value::Code(_));
-        if !is_code && seen_at >= self.fresh_from && self.ring.get(key).is_none() {
+        if !is_code && seen_at >= self.fresh_from && self.get(key, KeyHash::of(key)).is_none() {
             self.ring.entry(key, self.entries).0.value = value;
             self.entries += 1;
         }

@@ -7,18 +7,17 @@ use alloy_primitives::Address;
 use forewarn_evm::{Machine, Rehearser, TOGETHER, precheck};
 use forewarn_state::{Backing, State};
 use forewarn_types::{
-    ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming, briefly,
+    ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming, briefly, prefetch,
 };
 
 use super::ahead::Forerunner;
-use super::job::{Job, Label, Parcel};
+use super::job::{Job, Label, PREFETCHED_BYTES_MAX, Parcel};
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::protocol::Hint;
 use crate::warm::{Lessons, Order, Surroundings, Tally, Warmed, Warmer, Warmth};
 
-#[allow(clippy::large_enum_variant, reason = "most are new, and a box would be one more miss")]
 pub enum Task {
-    New(Parcel),
+    New(Box<Parcel>),
     Again(Box<Job>, Hint),
 }
 
@@ -70,12 +69,22 @@ impl<B: Backing> Preparer<B> {
         mut done: impl FnMut(Vec<Prepared>),
     ) {
         let (mut parcels, mut out) = (Vec::with_capacity(tasks.len()), Vec::new());
+        for task in &tasks {
+            if let Task::New(parcel) = task {
+                prefetch::<Parcel>(parcel);
+            }
+        }
         for task in tasks {
             match task {
-                Task::New(Parcel { label, hint, checked: Some(checked), .. }) => {
-                    self.take_up(Job::new(label, checked.0, checked.1), hint, &mut out);
-                }
-                Task::New(parcel) => parcels.push(parcel),
+                Task::New(mut parcel) => match parcel.checked.take() {
+                    Some(it) => {
+                        self.take_up(Job::new(parcel.label, it.0, it.1), parcel.hint, &mut out)
+                    }
+                    None => {
+                        prefetch(&parcel.raw[..parcel.raw.len().min(PREFETCHED_BYTES_MAX)]);
+                        parcels.push(parcel);
+                    }
+                },
                 Task::Again(job, hint) => self.warm(job, hint, false, &mut out),
             }
         }
@@ -105,23 +114,26 @@ impl<B: Backing> Preparer<B> {
         }
     }
 
-    fn check(&mut self, parcels: Vec<Parcel>, out: &mut Vec<Prepared>) {
+    fn check(&mut self, parcels: Vec<Box<Parcel>>, out: &mut Vec<Prepared>) {
         let raws: Vec<_> = parcels.iter().map(|it| briefly(|| it.raw.clone())).collect();
         let mut valid = Vec::with_capacity(parcels.len());
         let mut decoded = Transaction::decode_all_submitted(&raws, self.spec.chain_id);
-        for Parcel { label, proof, hint, .. } in parcels {
+        for parcel in parcels {
             let decoded = briefly(|| decoded.next().expect("one for each").map(Arc::new));
             match decoded.and_then(|it| precheck(&self.spec, &it).map(|()| it)) {
-                Ok(transaction) => valid.push((label, transaction, proof, hint)),
-                Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
+                Ok(transaction) => valid.push((parcel, transaction)),
+                Err(refusal) => out.push(Prepared::Invalid(Box::new(parcel.label), refusal)),
             }
         }
-        let signed = valid.iter().map(|(label, it, proof, _)| (label.source.node, (&**it, *proof)));
+        let signed =
+            valid.iter().map(|(parcel, it)| (parcel.label.source.node, (&**it, parcel.proof)));
         let senders = check_senders(signed.collect(), out);
-        for ((label, transaction, _, hint), sender) in valid.into_iter().zip(senders) {
+        for ((parcel, transaction), sender) in valid.into_iter().zip(senders) {
             match sender {
-                Ok(sender) => self.take_up(Job::new(label, transaction, sender), hint, out),
-                Err(refusal) => out.push(Prepared::Invalid(Box::new(label), refusal)),
+                Ok(sender) => {
+                    self.take_up(Job::new(parcel.label, transaction, sender), parcel.hint, out)
+                }
+                Err(refusal) => out.push(Prepared::Invalid(Box::new(parcel.label), refusal)),
             }
         }
     }

@@ -9,7 +9,9 @@ use std::mem::replace;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use forewarn_types::prefetch;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::job::Parcel;
 use super::windows::Seat;
@@ -33,9 +35,11 @@ pub(super) const PILE_WEIGHT: u32 = 2;
 type Name = (u64, u64);
 
 struct Waiting {
-    parcel: Parcel,
+    parcel: Box<Parcel>,
     turn: u64,
     is_lined_up: bool,
+    /// It was put among the unhinted, and no hint has claimed it.
+    lacks_hint: bool,
 }
 
 /// The hints of one pool's transactions.
@@ -111,9 +115,14 @@ impl Queue {
         self.served[cost.tier().pool()] + wait
     }
 
-    pub fn push(&mut self, parcel: Parcel, turn: u64, expects_hint: bool) {
+    pub fn push(&mut self, parcel: Box<Parcel>, turn: u64, expects_hint: bool) {
         let (name, since, pool) = (name(&parcel), parcel.label.since, pool(&parcel));
-        let slot = self.waiting.insert(Waiting { parcel, turn, is_lined_up: false });
+        let slot = self.waiting.insert(Waiting {
+            parcel,
+            turn,
+            is_lined_up: false,
+            lacks_hint: expects_hint,
+        });
         if !expects_hint {
             return self.line_up(slot);
         }
@@ -124,11 +133,27 @@ impl Queue {
         }
     }
 
+    /// Fetches the parcels that these hints are for, with nothing else to do between, so that the misses overlap.
+    pub fn prefetch_unhinted(&self, epoch: u64, tickets: impl Iterator<Item = u64>) {
+        let slots = tickets.filter_map(|ticket| self.unhinted.get(&(epoch, ticket)).copied());
+        let slots = SmallVec::<[_; 64]>::from_iter(slots);
+        slots.into_iter().for_each(|slot| prefetch::<Parcel>(&self.waiting[slot].parcel));
+    }
+
+    /// Fetches about the next `count` of a pool's line, and gives their seats.
+    pub fn prefetch_line(&self, pool: usize, count: usize) -> Vec<Seat> {
+        let slots = self.lines[pool].iter().take(count);
+        let labels = slots.map(|Reverse((.., slot))| &self.waiting[*slot].parcel.label);
+        labels.clone().for_each(prefetch);
+        labels.map(|label| label.seat).collect()
+    }
+
     /// The slot of the parcel that a hint is for. The caller must then call [`Self::line_up`].
     pub fn claim(&mut self, epoch: u64, ticket: u64, now: Duration) -> Option<usize> {
         let slot = self.unhinted.remove(&(epoch, ticket))?;
-        let Waiting { parcel, is_lined_up, .. } = &self.waiting[slot];
-        if !is_lined_up {
+        let Waiting { parcel, is_lined_up, lacks_hint, .. } = &mut self.waiting[slot];
+        *lacks_hint = false;
+        if !*is_lined_up {
             let awaited = &mut self.awaited[pool(parcel)];
             awaited.note(now - parcel.label.since > awaited.median);
         }
@@ -142,7 +167,7 @@ impl Queue {
     }
 
     pub fn line_up(&mut self, slot: usize) {
-        let Waiting { parcel, turn, is_lined_up } = &mut self.waiting[slot];
+        let Waiting { parcel, turn, is_lined_up, .. } = &mut self.waiting[slot];
         if !replace(is_lined_up, true) {
             self.serial += 1;
             self.lines[pool(parcel)].push(Reverse((*turn, self.serial, slot)));
@@ -165,7 +190,7 @@ impl Queue {
     }
 
     /// The parcel whose turn is first, and whether its hint has yet to come.
-    pub fn pop(&mut self, pool: usize) -> Option<(Parcel, bool)> {
+    pub fn pop(&mut self, pool: usize) -> Option<(Box<Parcel>, bool)> {
         let (line, slot) = loop {
             let is_piles_turn = self.has_pile() && (self.pile_owed > 0 || self.lines[0].is_empty());
             let line = if pool == 0 && is_piles_turn { PILE } else { pool };
@@ -177,14 +202,14 @@ impl Queue {
                 own => self.lines[own].push(Reverse((*turn, serial, slot))),
             }
         };
-        let parcel = self.waiting.remove(slot).parcel;
+        let Waiting { parcel, lacks_hint, .. } = self.waiting.remove(slot);
         self.served[pool] += u64::from(parcel.label.cost.0);
         match line {
             0 => self.pile_owed = PILE_WEIGHT * parcel.label.cost.0,
             PILE => self.pile_owed = self.pile_owed.saturating_sub(parcel.label.cost.0),
             _ => {}
         }
-        let is_unhinted = self.unhinted.get(&name(&parcel)) == Some(&slot);
+        let is_unhinted = lacks_hint && self.unhinted.get(&name(&parcel)) == Some(&slot);
         if is_unhinted {
             self.unhinted.remove(&name(&parcel));
         }
@@ -192,7 +217,7 @@ impl Queue {
     }
 
     /// Takes out the parcels that have ended.
-    pub fn take_if(&mut self, mut has_ended: impl FnMut(&Parcel) -> bool) -> Vec<Parcel> {
+    pub fn take_if(&mut self, mut has_ended: impl FnMut(&Parcel) -> bool) -> Vec<Box<Parcel>> {
         let slots = self.waiting.iter().filter(|(_, waiting)| has_ended(&waiting.parcel));
         let slots = Vec::from_iter(slots.map(|(slot, _)| slot));
         let parcels = slots.into_iter().map(|slot| self.waiting.remove(slot).parcel).collect();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_evm::{Digests, StateView, Unavailable};
-use forewarn_types::{Key, Value, prefetch};
+use forewarn_types::{Key, KeyHash, Value, prefetch};
 
 use super::Host;
 use super::job::PREFETCHED_BYTES_MAX;
@@ -79,18 +79,19 @@ pub(super) struct View<'a, H> {
 
 impl<'a, H: Host> View<'a, H> {
     /// The key's value, if it is planned or may have changed since the job was warmed.
-    #[inline]
-    fn newest(&mut self, key: &Key) -> Option<&'a Value> {
+    #[inline(always)]
+    fn newest(&mut self, key: &Key, hash: KeyHash) -> Option<&'a Value> {
         if let Some(Planned { lane, value, picks_keys }) =
-            self.lanes.and_then(|lanes| lanes.planned(key))
+            self.lanes.and_then(|lanes| lanes.planned(key, hash))
         {
             self.trace.lane.get_or_insert(*lane);
             self.trace.has_picked |= picks_keys;
             return Some(value);
         }
-        self.pending.get(key)
+        self.pending.get(key, hash)
     }
 
+    #[inline(never)]
     fn committed(&mut self, key: &Key) -> Result<Value, Unavailable> {
         if self.on_miss == OnMiss::Block {
             self.time_left().filter(|left| !left.is_zero()).ok_or(Unavailable)?;
@@ -110,11 +111,12 @@ impl<'a, H: Host> View<'a, H> {
 
     #[inline]
     pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
+        let hash = KeyHash::of(key);
         let packed = pack.and_then(|pack| pack.get(key));
         self.trace.packed_reads += u32::from(packed.is_some());
         // No pack keeps code, and the account that picks it has been counted.
         self.trace.stray_reads += u32::from(packed.is_none() && !matches!(key, Key::Code(_)));
-        if let Some(value) = self.newest(key).or(packed.filter(|_| self.is_fresh)) {
+        if let Some(value) = self.newest(key, hash).or(packed.filter(|_| self.is_fresh)) {
             return Ok(value.clone());
         }
         let may_guess = self.on_miss == OnMiss::Guess && self.trace.misses.len() < HINT_KEYS_MAX;
@@ -130,11 +132,21 @@ impl<H: Host> StateView for View<'_, H> {
 
     #[inline]
     fn changed(&mut self, key: &Key, seen: &Value) -> Result<Option<Value>, Unavailable> {
+        self.changed_by_hash(key, KeyHash::of(key), seen)
+    }
+
+    #[inline(always)]
+    fn changed_by_hash(
+        &mut self,
+        key: &Key,
+        hash: KeyHash,
+        seen: &Value,
+    ) -> Result<Option<Value>, Unavailable> {
         // The key is the code's hash, and code is never removed.
         if matches!(seen, Value::Code(_)) {
             return Ok(None);
         }
-        match self.newest(key) {
+        match self.newest(key, hash) {
             Some(value) => Ok((value != seen).then(|| value.clone())),
             None if self.is_fresh => Ok(None),
             None => Ok(Some(self.committed(key)?).filter(|value| value != seen)),

@@ -5,13 +5,15 @@
 //! and only the first may run.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::Address;
-use foldhash::HashMap;
-use forewarn_types::{NodeId, prefetch};
+use forewarn_types::{Key, KeyHash, NodeId, briefly, prefetch};
+use hashbrown::HashTable;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::admission::Cause;
 use super::backlog::Backlog;
@@ -174,11 +176,18 @@ pub(super) struct Ahead {
 #[derive(Default)]
 pub(super) struct Windows {
     windows: Slab<Window>,
-    by_sender: HashMap<Address, usize>,
+    /// Only their indexes, so that it takes few lines.
+    by_sender: HashTable<u32>,
     backlog: Backlog,
     /// Those with parked jobs that have changed since they were last looked at.
     stirred: Vec<usize>,
     serial: u64,
+}
+
+#[inline]
+fn hash_of(sender: &Address) -> u64 {
+    // The table uses both ends of it.
+    u64::from(KeyHash::of(&Key::Account(*sender)).0) * 0x1_0000_0001
 }
 
 impl Windows {
@@ -191,7 +200,8 @@ impl Windows {
     }
 
     pub fn of(&self, sender: &Address) -> Option<usize> {
-        self.by_sender.get(sender).copied()
+        let is_its = |index: &u32| self.windows[*index as usize].sender == *sender;
+        self.by_sender.find(hash_of(sender), is_its).map(|index| *index as usize)
     }
 
     pub fn get(&mut self, window: usize) -> Option<&mut Window> {
@@ -206,9 +216,10 @@ impl Windows {
         (cost, bytes): (Cost, usize),
         now: Duration,
     ) -> Seat {
-        let index = *self.by_sender.entry(sender).or_insert_with(|| {
-            let (next, open, places, cost, queued, moved_at, review_at) = Default::default();
-            self.windows.insert(Window {
+        let index = self.of(&sender).unwrap_or_else(|| {
+            let (next, open, cost, queued, moved_at, review_at) = Default::default();
+            let places = briefly(|| VecDeque::with_capacity(1));
+            let index = self.windows.insert(Window {
                 sender,
                 next,
                 open,
@@ -221,11 +232,17 @@ impl Windows {
                 waits_since: now,
                 review_at,
                 was_shed: false,
-            })
+            });
+            let rehash = |index: &u32| hash_of(&self.windows[*index as usize].sender);
+            self.by_sender.insert_unique(hash_of(&sender), index as u32, rehash);
+            index
         });
         self.serial += 1;
         let (window, serial) = (&mut self.windows[index], self.serial);
-        let at = window.places.partition_point(|place| place.nonce <= nonce);
+        let at = match window.places.back() {
+            Some(last) if nonce < last.nonce => window.first_from(nonce + 1),
+            _ => window.places.len(),
+        };
         if at == 0 && window.next.is_none_or(|next| next <= nonce) {
             window.waits_since = now;
         }
@@ -254,11 +271,22 @@ impl Windows {
         Seat { window: index, nonce, serial }
     }
 
-    /// Fetches a seat's window, and the first place of an `earlier` one's.
-    pub fn prefetch(&self, seat: Option<Seat>, earlier: Option<Seat>) {
-        let window = |seat: Seat| self.windows.get(seat.window);
-        earlier.and_then(|seat| window(seat)?.places.front()).into_iter().for_each(prefetch);
-        seat.and_then(window).into_iter().for_each(prefetch);
+    /// Fetches the seats' windows, and then where their places are likely to be.
+    pub fn prefetch(&self, seats: impl Iterator<Item = Seat> + Clone) {
+        let windows = seats.filter_map(|seat| Some((self.windows.get(seat.window)?, seat.nonce)));
+        windows.clone().for_each(|(window, _)| prefetch(window));
+        for (Window { next, places, .. }, nonce) in windows {
+            let at = next.map_or(0, |next| nonce.saturating_sub(next) as usize);
+            places.get(at).or(places.back()).into_iter().for_each(prefetch);
+        }
+    }
+
+    /// Looks for the senders, with nothing else to do between, so that the misses overlap.
+    pub fn prefetch_senders<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
+        let hashes = SmallVec::<[_; 64]>::from_iter(senders.map(hash_of));
+        hashes
+            .into_iter()
+            .for_each(|hash| _ = black_box(self.by_sender.iter_hash(hash).next().copied()));
     }
 
     /// Its sender, if that has other jobs and its next nonce is not known.
@@ -440,6 +468,11 @@ impl Windows {
                 break;
             }
         }
+        // A run of nonces is released one by one.
+        let held = |at: usize| window.places.get(from + at)?.held.as_deref();
+        held(2).into_iter().for_each(Job::prefetch_parts);
+        held(3).into_iter().for_each(prefetch);
+        window.places.get(from + 4).into_iter().for_each(prefetch);
     }
 
     /// Takes a place away, and hands over the rival that waited behind it.
@@ -452,7 +485,10 @@ impl Windows {
         window.cost -= cost;
         self.backlog.set(&mut window.queued, queued);
         let Some(first) = window.places.front() else {
-            self.by_sender.remove(&self.windows.remove(seat.window).sender);
+            let hash = hash_of(&window.sender);
+            let listed = self.by_sender.find_entry(hash, |index| *index as usize == seat.window);
+            listed.expect("each window is listed").remove();
+            self.windows.remove(seat.window);
             return Some(place);
         };
         window.waits_since = window.waits_since.max(first.came_at);

@@ -4,10 +4,7 @@
 //! for each hash, and each entry the one before. So forgetting is only moving the ring's start, and
 //! nearly every look-up of an absent key ends at one word of the table, which can be fetched ahead.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::RandomState;
-use forewarn_types::{Key, Value, prefetch};
+use forewarn_types::{Key, KeyHash, Value, prefetch};
 
 const CAPACITY_FIRST: usize = 4 * CHUNK;
 /// Entries are allocated so many at a time, and never move. Copying them all would stop the executor
@@ -45,7 +42,6 @@ fn marks(hash: u32) -> u32 {
 }
 
 pub(super) struct Ring {
-    hasher: RandomState,
     heads: Vec<Head>,
     /// By number, modulo their count, which is a power of two.
     links: Vec<Link>,
@@ -58,14 +54,13 @@ pub(super) struct Ring {
 
 impl Default for Ring {
     fn default() -> Self {
-        Self::with_capacity(RandomState::default(), CAPACITY_FIRST)
+        Self::with_capacity(CAPACITY_FIRST)
     }
 }
 
 impl Ring {
-    fn with_capacity(hasher: RandomState, capacity: usize) -> Self {
+    fn with_capacity(capacity: usize) -> Self {
         Self {
-            hasher,
             heads: vec![Head::default(); capacity],
             links: vec![Link::default(); capacity],
             entries: std::iter::repeat_with(|| None).take(capacity / CHUNK).collect(),
@@ -79,11 +74,6 @@ impl Ring {
     }
 
     #[inline]
-    fn hash(&self, key: &Key) -> u32 {
-        self.hasher.hash_one(key) as u32
-    }
-
-    #[inline]
     fn head(&self, hash: u32) -> usize {
         hash as usize & (self.heads.len() - 1)
     }
@@ -94,18 +84,29 @@ impl Ring {
     }
 
     #[inline]
-    pub fn prefetch(&self, key: &Key) {
-        prefetch(&self.heads[self.head(self.hash(key))]);
+    pub fn prefetch_head(&self, KeyHash(hash): KeyHash) {
+        prefetch(&self.heads[self.head(hash)].number);
+    }
+
+    /// Fetches the entry that a search is likeliest to find, if any. The head should have come by now.
+    #[inline]
+    pub fn prefetch_entry(&self, KeyHash(hash): KeyHash) {
+        if let Some(age) = self.first_age(hash).filter(|age| (1..=self.len).contains(age)) {
+            prefetch(&self.links[self.place(age)].hash);
+            prefetch(self.at(self.place(age)));
+        }
+    }
+
+    #[inline(always)]
+    fn first_age(&self, hash: u32) -> Option<u32> {
+        let head = self.heads[self.head(hash)];
+        (head.marks & marks(hash) == marks(hash)).then(|| self.end.wrapping_sub(head.number))
     }
 
     /// The place of the key's newest entry, if that is among the newest `recent`.
     #[inline]
     fn find(&self, key: &Key, hash: u32, recent: u32) -> Option<usize> {
-        let head = self.heads[self.head(hash)];
-        if head.marks & marks(hash) != marks(hash) {
-            return None;
-        }
-        let mut age = self.end.wrapping_sub(head.number);
+        let mut age = self.first_age(hash)?;
         while (1..=recent).contains(&age) {
             let (place, link) = (self.place(age), self.links[self.place(age)]);
             if link.hash == hash && self.at(place).key == *key {
@@ -117,19 +118,19 @@ impl Ring {
     }
 
     #[inline]
-    pub fn get(&self, key: &Key) -> Option<&Value> {
-        Some(&self.at(self.find(key, self.hash(key), self.len)?).value)
+    pub fn get(&self, key: &Key, KeyHash(hash): KeyHash) -> Option<&Value> {
+        Some(&self.at(self.find(key, hash, self.len)?).value)
     }
 
     pub fn is_written(&self, key: &Key) -> bool {
-        self.find(key, self.hash(key), self.len).is_some_and(|it| self.at(it).write.is_some())
+        self.find(key, KeyHash::of(key).0, self.len).is_some_and(|it| self.at(it).write.is_some())
     }
 
     /// The key's entry if it is among the newest `recent`, or else a new one, whose value the
     /// caller must set. Also says whether it is new.
     #[inline]
     pub fn entry(&mut self, key: &Key, recent: usize) -> (&mut Written, bool) {
-        let hash = self.hash(key);
+        let KeyHash(hash) = KeyHash::of(key);
         if let Some(place) = self.find(key, hash, recent as u32) {
             return (self.at_mut(place), false);
         }
@@ -190,7 +191,7 @@ impl Ring {
 
     #[cold]
     fn resize(&mut self, capacity: usize) {
-        let mut old = std::mem::replace(self, Self::with_capacity(self.hasher.clone(), capacity));
+        let mut old = std::mem::replace(self, Self::with_capacity(capacity));
         self.end = old.end.wrapping_sub(old.len);
         for age in (1..=old.len).rev() {
             let (from, to) = (old.place(age), self.place(0));
@@ -223,7 +224,7 @@ proptest::proptest! {
         let (mut model, mut recent) = (std::collections::VecDeque::new(), 0);
         for (serial, (n, choice)) in steps.into_iter().enumerate() {
             let newest = model.iter().rposition(|(other, _)| *other == key(n));
-            proptest::prop_assert_eq!(ring.get(&key(n)), newest.map(|at| &model[at].1));
+            proptest::prop_assert_eq!(ring.get(&key(n), KeyHash::of(&key(n))), newest.map(|at| &model[at].1));
             if choice == 0 {
                 let count = (model.len() - recent) / 3;
                 ring.forget(count);

@@ -19,12 +19,11 @@ const SAMPLED_KEYS_MAX: usize = 48;
 /// The memory of an ordinary transaction's run, at most.
 const RUN_BYTES_ORDINARY: usize = 128 << 10;
 
-#[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
 pub(super) enum Phase {
     New,
     /// Only the sender's account is being read.
     Funds,
-    Program(Run),
+    Program(Box<Run>),
     Hinted,
     Scouting,
 }

@@ -85,10 +85,9 @@ impl<T> Order<T> {
 
 /// Committed values that a transaction is likely to read. It has no code, which would be most of its
 /// memory: [`State::resident`] has that for a while.
-#[allow(clippy::large_enum_variant, reason = "most are runs, and a box would be one more miss")]
 pub enum Pack {
     /// With its program's run on them.
-    Run(Run),
+    Run(Box<Run>),
     Values(HashMap<Key, Value>),
 }
 
@@ -101,7 +100,7 @@ impl Default for Pack {
 impl Pack {
     pub fn get(&self, key: &Key) -> Option<&Value> {
         match self {
-            Self::Run(run) => run.reads().iter().find(|(read, _)| read == key).map(|it| &it.1),
+            Self::Run(run) => run.get(key),
             Self::Values(values) => values.get(key),
         }
     }
@@ -116,7 +115,7 @@ impl Pack {
     /// Roughly.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Run(run) => run.bytes(),
+            Self::Run(run) => size_of::<Run>() + run.bytes(),
             Self::Values(values) => values.capacity() * size_of::<(Key, Value)>(),
         }
     }

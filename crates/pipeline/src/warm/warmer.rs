@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Digests, Executed, Machine, Runner, Stage, TOGETHER};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
-use forewarn_types::{BlockEnv, ChainSpec, Key, prefetch};
+use forewarn_types::{BlockEnv, ChainSpec, Key, briefly, prefetch};
 use slab::Slab;
 
 use super::code::{self, Gate, is_code, note};
@@ -126,7 +126,7 @@ impl<T, B: Backing> Warmer<T, B> {
             }
             transaction.authorities();
             match self.runner.start(transaction, *sender, env) {
-                Some(run) => draft.phase = Phase::Program(run),
+                Some(run) => draft.phase = Phase::Program(briefly(|| Box::new(run))),
                 None => draft.do_without_program(),
             }
         }
@@ -171,7 +171,7 @@ impl<T, B: Backing> Warmer<T, B> {
             if let Some((_, draft)) = drafts.find(|(at, _)| at == slot)
                 && let (Phase::Program(run), false) = (&mut draft.phase, draft.failed)
             {
-                runs.push((run, &*draft.order.transaction));
+                runs.push((&mut **run, &*draft.order.transaction));
             }
         }
         self.runner.advance(&mut runs);

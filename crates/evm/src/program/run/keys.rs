@@ -1,7 +1,7 @@
 //! A run's keys, each once, from all the paths that it has tried, with what was supplied for them.
 
 use alloy_primitives::{Address, U256};
-use forewarn_types::{Key, Value, prefetch};
+use forewarn_types::{Key, KeyHash, Value, prefetch};
 use smallvec::SmallVec;
 
 use crate::program::limits::RUN_KEYS_MAX;
@@ -10,6 +10,7 @@ use crate::program::word::{halves, to_address};
 #[derive(Clone, Debug)]
 pub struct Keys {
     pub entries: Vec<(Key, Value)>,
+    pub hashes: SmallVec<[KeyHash; 32]>,
     pub marks: SmallVec<[Mark; 32]>,
     /// How many workers have wanted. The rest came up at the last turn, and hold no value.
     pub wanted: usize,
@@ -19,7 +20,6 @@ pub struct Keys {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Mark {
-    print: u16,
     pub supplied: bool,
     pub picks_keys: bool,
 }
@@ -53,6 +53,12 @@ impl Name<'_> {
         }
     }
 
+    #[inline(always)]
+    fn hash(self) -> KeyHash {
+        let (high, low) = halves(self.address);
+        KeyHash::of_numbers((high as u32, low), self.slot.map(halves))
+    }
+
     /// Equal keys have equal prints, and none is zero.
     #[inline(always)]
     pub fn print(self) -> u16 {
@@ -82,7 +88,8 @@ pub fn precedes(a: &Key, b: &Key) -> bool {
 
 impl Keys {
     pub fn with_capacity(keys: usize) -> Self {
-        Self { entries: Vec::with_capacity(keys), marks: SmallVec::new(), wanted: 0, supplied: 0 }
+        let (hashes, marks) = Default::default();
+        Self { entries: Vec::with_capacity(keys), hashes, marks, wanted: 0, supplied: 0 }
     }
 
     pub fn prefetch(&self) {
@@ -90,27 +97,25 @@ impl Keys {
     }
 
     pub fn find(&self, key: &Key) -> Option<usize> {
-        let (address, slot) = match key {
-            Key::Account(address) => (address, None),
-            Key::Slot(address, slot) => (address, Some(U256::from_be_bytes(slot.0))),
-            Key::Code(_) => return None,
-        };
-        self.position(Name { address: &address.into_word().into(), slot: slot.as_ref() })
+        self.position(KeyHash::of(key), |other| other == key)
     }
 
     #[inline(always)]
-    fn position(&self, name: Name) -> Option<usize> {
-        let (print, marks) = (name.print(), &self.marks[..]);
-        let is_it = |&index: &usize| marks[index].print == print && name.is(&self.entries[index].0);
-        (0..marks.len()).find(is_it)
+    fn position(&self, hash: KeyHash, is_it: impl Fn(&Key) -> bool) -> Option<usize> {
+        let hashes = &self.hashes[..];
+        // Most keys are new, and this loop has no branch.
+        hashes.iter().fold(false, |has, other| has | (*other == hash)).then_some(())?;
+        (0..hashes.len()).find(|&index| hashes[index] == hash && is_it(&self.entries[index].0))
     }
 
     /// `None` if there is no room.
     #[inline(never)]
     pub fn find_or_add(&mut self, name: Name) -> Option<usize> {
-        self.position(name).or_else(|| {
+        let hash = name.hash();
+        self.position(hash, |key| name.is(key)).or_else(|| {
             (self.entries.len() < RUN_KEYS_MAX).then(|| {
-                self.marks.push(Mark { print: name.print(), supplied: false, picks_keys: false });
+                self.hashes.push(hash);
+                self.marks.push(Mark { supplied: false, picks_keys: false });
                 self.entries.push((name.key(), Value::Absent));
                 self.entries.len() - 1
             })
@@ -131,6 +136,22 @@ impl Keys {
     /// Drops the keys that came up at the last turn.
     pub fn forget_turn(&mut self) {
         self.entries.truncate(self.wanted);
+        self.hashes.truncate(self.wanted);
         self.marks.truncate(self.wanted);
+    }
+}
+
+impl Drop for Keys {
+    /// Only code owns memory, so the thread that frees them need not fetch the values.
+    fn drop(&mut self) {
+        self.entries.drain(..).for_each(std::mem::forget);
+    }
+}
+
+#[test]
+fn a_name_has_its_keys_hash() {
+    let [address, slot] = [1, 2].map(|it| alloy_primitives::keccak256([it]).into());
+    for name in [None, Some(&slot)].map(|slot| Name { address: &address, slot }) {
+        assert_eq!(name.hash(), KeyHash::of(&name.key()));
     }
 }

@@ -13,7 +13,7 @@ mod pass;
 use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
-use forewarn_types::{BlockEnv, Key, Value, briefly, prefetch};
+use forewarn_types::{BlockEnv, Key, KeyHash, Value, briefly, prefetch};
 use smallvec::SmallVec;
 
 pub use self::advance::advance_together;
@@ -124,14 +124,26 @@ impl Run {
     /// Every key that it has wanted, once, with the value that was supplied. Concluding changes
     /// none. Code is never among them, because a path fixes the hash in the account. A new run has
     /// none until it is advanced.
+    #[inline]
     pub fn reads(&self) -> &[(Key, Value)] {
         &self.keys.entries[..self.keys.wanted]
+    }
+
+    /// The value of one of [`Self::reads`].
+    pub fn get(&self, key: &Key) -> Option<&Value> {
+        Some(&self.reads().get(self.keys.find(key)?)?.1)
+    }
+
+    /// One for each of [`Self::reads`], and then for the keys that came up when it was last concluded.
+    #[inline]
+    pub fn hashes(&self) -> &[KeyHash] {
+        &self.keys.hashes
     }
 
     /// Those of [`Self::reads`] that have been supplied.
     pub fn into_reads(mut self) -> Vec<(Key, Value)> {
         self.keys.entries.truncate(self.keys.supplied);
-        self.keys.entries
+        std::mem::take(&mut self.keys.entries)
     }
 
     /// The index of the first read that has no value. The reads from there on are wanted now.
