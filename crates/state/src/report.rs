@@ -27,6 +27,13 @@ pub struct Usage {
 
 pub(crate) struct Totals([(AtomicU64, Counter); 8]);
 
+impl<B: crate::Backing> crate::State<B> {
+    /// Counts further uses of values that [`Self::resident`] gave.
+    pub fn count_hits(&self, hits: u64) {
+        self.0.totals.add(Usage { hits, ..Usage::default() });
+    }
+}
+
 impl Totals {
     pub fn new() -> Self {
         let counters = [

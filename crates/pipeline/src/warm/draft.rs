@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use forewarn_evm::{Digests, Inputs, Run, check_funds};
+use forewarn_state::Use;
 use forewarn_types::{Key, Value, Witness, briefly};
 
 use super::code::{self, Permit, is_code};
+use super::common::Common;
 use super::{Order, Pack, Tally, Warmed, Warmth, input_bytes_max};
 use crate::cost::{Cost, Tier};
 
@@ -103,6 +105,26 @@ impl<T> Draft<T> {
         }
     }
 
+    /// Supplies a program with those of its wanted values that are common.
+    pub fn take_common(
+        &mut self,
+        common: &mut Common,
+        resident: impl Fn(&Key, Use) -> Option<Value>,
+    ) {
+        let Phase::Program(run) = &mut self.phase else { return };
+        for index in run.supplied()..run.reads().len() {
+            let (key, hash) = (&run.reads()[index].0, run.hashes()[index]);
+            if let Some(value) = common.get(key, hash, || resident(key, self.order.usage())) {
+                run.supply(index, value.clone());
+                self.awaited -= 1;
+            }
+        }
+    }
+
+    pub fn has_value(&self, index: usize) -> bool {
+        matches!(&self.phase, Phase::Program(run) if run.is_supplied(index))
+    }
+
     pub fn key(&self, index: usize) -> &Key {
         match &self.phase {
             Phase::Program(run) => &run.reads()[index].0,
@@ -114,9 +136,7 @@ impl<T> Draft<T> {
         let Order { transaction, sender, heeds_funds, .. } = &self.order;
         let key = Key::Account(*sender);
         let account = match &self.phase {
-            Phase::Program(run) => {
-                run.reads()[..run.supplied()].iter().find(|it| it.0 == key).map(|it| &it.1)
-            }
+            Phase::Program(run) => run.get(&key),
             _ => self.values.get(&key),
         };
         let is_poor = |it: &Value| check_funds(transaction, *sender, it.account().balance).is_err();

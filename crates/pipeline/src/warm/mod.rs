@@ -6,6 +6,7 @@
 
 mod budget;
 mod code;
+mod common;
 mod draft;
 mod scout;
 mod warmer;

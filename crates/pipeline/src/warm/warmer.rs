@@ -11,6 +11,7 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, briefly, prefetch};
 use slab::Slab;
 
 use super::code::{self, Gate, is_code, note};
+use super::common::Common;
 use super::draft::{Draft, Phase};
 use super::scout::Pass;
 use super::{Budget, Lessons, Order, Progress, SecondTries, Surroundings, Warmed, Warmth};
@@ -29,6 +30,7 @@ pub struct Warmer<T, B: Backing> {
     tier: Tier,
     pub(super) state: State<B>,
     reader: Reader<B>,
+    common: Common,
     runner: Runner,
     costs: Costs,
     tries: Tries,
@@ -47,6 +49,7 @@ impl<T, B: Backing> Warmer<T, B> {
             tier,
             reader: state.reader(),
             state,
+            common: Common::new(),
             runner: Runner::new(&lessons.programs),
             costs: lessons.costs.clone(),
             tries: lessons.tries.clone(),
@@ -81,6 +84,7 @@ impl<T, B: Backing> Warmer<T, B> {
 
     /// Takes every transaction as far as it can go without waiting for the disk.
     pub fn turn(&mut self, surroundings: &impl Surroundings, mut done: impl FnMut(Warmed<T>)) {
+        self.common.begin_turn();
         let admitted = self.open_gate();
         if !admitted.is_empty() {
             self.read_levels(&admitted, surroundings);
@@ -265,6 +269,10 @@ impl<T, B: Backing> Warmer<T, B> {
             let draft = &mut self.drafts[slot];
             draft.awaited = draft.wanted().len();
             assert!(draft.awaited > 0, "a draft that is not done has a key to read");
+            draft.take_common(&mut self.common, |key, usage| {
+                surroundings.outdated(key).or_else(|| self.state.resident(key, usage))
+            });
+            self.due.extend((draft.awaited == 0).then_some(slot));
         }
         for &slot in slots {
             let draft = &self.drafts[slot];
@@ -272,7 +280,7 @@ impl<T, B: Backing> Warmer<T, B> {
             // A key that is only hinted must not earn a place in the cache by being named twice.
             let is_hinted = matches!(draft.phase, Phase::Hinted);
             let usage = if is_hinted { Use::Speculative } else { draft.order.usage() };
-            for index in draft.wanted() {
+            for index in draft.wanted().filter(|index| !draft.has_value(*index)) {
                 let (key, token) = (*draft.key(index), (slot as u64) << 32 | index as u64);
                 match surroundings.outdated(&key) {
                     None => {
@@ -289,6 +297,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 }
             }
         }
+        self.state.count_hits(take(&mut self.common.hits));
         loaded.reserve(wants.len());
         let maker = |token: u64| self.drafts[(token >> 32) as usize].order.hint.maker;
         let tries = |token| maker(token).map(|node| self.tries.of(node));

@@ -129,9 +129,10 @@ impl Run {
         &self.keys.entries[..self.keys.wanted]
     }
 
-    /// The value of one of [`Self::reads`].
+    /// The value that was supplied for a key.
     pub fn get(&self, key: &Key) -> Option<&Value> {
-        Some(&self.reads().get(self.keys.find(key)?)?.1)
+        let index = self.keys.find(key).filter(|index| self.is_supplied(*index))?;
+        Some(&self.keys.entries[index].1)
     }
 
     /// One for each of [`Self::reads`], and then for the keys that came up when it was last concluded.
@@ -147,8 +148,14 @@ impl Run {
     }
 
     /// The index of the first read that has no value. The reads from there on are wanted now.
+    #[inline]
     pub fn supplied(&self) -> usize {
         self.keys.supplied
+    }
+
+    #[inline]
+    pub fn is_supplied(&self, index: usize) -> bool {
+        self.keys.marks[index].supplied
     }
 
     /// Gives a wanted read its value. A read that has one keeps it.
