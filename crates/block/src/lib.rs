@@ -15,6 +15,7 @@ mod header;
 mod included;
 mod lattice;
 mod order;
+mod rlp;
 mod roots;
 mod scratch;
 mod seal;

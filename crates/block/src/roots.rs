@@ -1,10 +1,11 @@
 //! Ethereum's commitments to a block's transactions and receipts.
 
 use alloy_primitives::{Address, B256, Bloom};
-use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, length_of_length};
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable};
 use forewarn_keccak::hash_all;
 use forewarn_types::Outcome;
 
+use crate::rlp::{put_header, put_string, with_header};
 use crate::trie::ordered_root;
 use crate::{Block, Included, LogRef};
 
@@ -68,7 +69,6 @@ fn hash_bloom_inputs(transactions: &[Included]) -> (Vec<B256>, Vec<u32>) {
     (hash_all(inputs.into_iter()), places)
 }
 
-/// The library's encoder makes a dynamic call for each byte of a header, so it is spelt out here.
 fn put_receipt(out: &mut Vec<u8>, included: &Included, gas_used: u64, bloom: &Bloom) {
     // A legacy transaction starts with an RLP list, any other with its type.
     out.extend(included.raw.first().filter(|&&kind| kind < EMPTY_LIST_CODE));
@@ -89,31 +89,6 @@ fn put_receipt(out: &mut Vec<u8>, included: &Included, gas_used: u64, bloom: &Bl
         put_header(out, EMPTY_LIST_CODE, topics_bytes(log));
         log.topics.iter().for_each(|topic| put_string(out, topic.as_slice()));
         put_string(out, log.data);
-    }
-}
-
-fn with_header(bytes: usize) -> usize {
-    length_of_length(bytes) + bytes
-}
-
-#[inline(always)]
-fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
-    if !matches!(bytes, [0..EMPTY_STRING_CODE]) {
-        put_header(out, EMPTY_STRING_CODE, bytes.len());
-    }
-    out.extend_from_slice(bytes);
-}
-
-/// `empty` is the header of an empty string or list.
-#[inline(always)]
-fn put_header(out: &mut Vec<u8>, empty: u8, bytes: usize) {
-    const SHORT_MAX: u8 = 55;
-    match length_of_length(bytes) - 1 {
-        0 => out.push(empty + bytes as u8),
-        digits => {
-            out.push(empty + SHORT_MAX + digits as u8);
-            (0..digits).rev().for_each(|digit| out.push((bytes >> (8 * digit)) as u8));
-        }
     }
 }
 

@@ -1,10 +1,14 @@
 //! Keccak-256 of many short inputs, eight side by side.
 //!
 //! Outside the EVM, a payment's hashes, signers, blooms and trie nodes all come in batches, and
-//! with AVX-512 eight cost less than one does alone. The code is plain Rust over arrays,
+//! with AVX-512 eight cost less than one does alone. The permutation is plain Rust over arrays,
 //! compiled once for each width of vector.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use std::array::from_fn;
+use std::mem::take;
 use std::ops::Range;
 
 use alloy_primitives::{B256, keccak256};
@@ -20,6 +24,12 @@ const GROUP_MIN: usize = 4;
 /// Each of Keccak's 25 words, in every lane.
 #[repr(align(64))]
 struct States([[u64; LANES]; 25]);
+
+/// For each lane, a whole block of its input, or the shorter end of it.
+type Blocks<'a> = [&'a [u8]; LANES];
+
+/// Clears each lane whose bit is not set, takes in the blocks, and permutes.
+type Step = fn(&mut States, u8, &Blocks);
 
 /// Inputs that are written one after another, to be hashed together.
 pub struct Inputs {
@@ -53,7 +63,7 @@ pub fn hash_all<'a>(inputs: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<B256>
 
 /// Sets each hash to that of its input. Lengths may differ: a lane that ends takes the next input.
 pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
-    let Some(permute) = vector_permutation() else {
+    let Some(step) = vector_step() else {
         return jobs.for_each(|(input, hash)| *hash = keccak256(input));
     };
     let short = |(input, hash): (&'a [u8], &'b mut B256)| {
@@ -69,75 +79,55 @@ pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
     if lanes[GROUP_MIN - 1].is_none() {
         return lanes.into_iter().flatten().for_each(|(input, hash)| *hash = keccak256(input));
     }
-    let mut states = States([[0; LANES]; 25]);
+    let (mut states, mut continuing) = (States([[0; LANES]; 25]), 0);
     while lanes.iter().any(Option::is_some) {
-        for (lane, job) in lanes.iter().enumerate() {
-            match job.as_ref().map(|(rest, _)| rest.first_chunk().ok_or(rest)) {
-                Some(Ok(block)) => states.absorb(lane, block),
-                Some(Err(rest)) => states.absorb(lane, &pad(rest)),
-                None => {}
-            }
-        }
-        permute(&mut states);
+        let rests = lanes.each_ref().map(|job| job.as_ref().map_or(&[][..], |(rest, _)| rest));
+        step(&mut states, take(&mut continuing), &rests.map(|it| &it[..it.len().min(RATE_BYTES)]));
         for (lane, job) in lanes.iter_mut().enumerate() {
             let Some((rest, hash)) = job else { continue };
             if let Some(later) = rest.get(RATE_BYTES..) {
-                *rest = later;
-            } else {
-                **hash = states.finish(lane);
-                *job = jobs.next();
+                (*rest, continuing) = (later, continuing | 1 << lane);
+                continue;
             }
+            for (bytes, words) in hash.0.as_chunks_mut().0.iter_mut().zip(&states.0) {
+                *bytes = words[lane].to_le_bytes();
+            }
+            *job = jobs.next();
         }
     }
-}
-
-impl States {
-    #[inline]
-    fn absorb(&mut self, lane: usize, block: &[u8; RATE_BYTES]) {
-        for (words, bytes) in self.0.iter_mut().zip(block.as_chunks().0) {
-            words[lane] ^= u64::from_le_bytes(*bytes);
-        }
-    }
-
-    /// Takes a lane's hash, and clears the lane.
-    #[inline]
-    fn finish(&mut self, lane: usize) -> B256 {
-        let words: [_; 4] = from_fn(|word| self.0[word][lane].to_le_bytes());
-        self.0.iter_mut().for_each(|words| words[lane] = 0);
-        B256::from_slice(words.as_flattened())
-    }
-}
-
-#[inline]
-fn pad(rest: &[u8]) -> [u8; RATE_BYTES] {
-    let mut block = [0; RATE_BYTES];
-    block[..rest.len()].copy_from_slice(rest);
-    block[rest.len()] = 1;
-    block[RATE_BYTES - 1] |= 0x80;
-    block
 }
 
 /// The widest that this processor has. Without one, the library's assembly is faster.
-fn vector_permutation() -> Option<fn(&mut States)> {
+fn vector_step() -> Option<Step> {
     #[cfg(target_arch = "x86_64")]
-    {
-        #[target_feature(enable = "avx512f")]
-        fn avx512(states: &mut States) {
-            permute(states);
-        }
-        #[target_feature(enable = "avx2")]
-        fn avx2(states: &mut States) {
-            permute(states);
-        }
-        if is_x86_feature_detected!("avx512f") {
-            // SAFETY: the processor has AVX-512.
-            return Some(|states| unsafe { avx512(states) });
-        } else if is_x86_feature_detected!("avx2") {
-            // SAFETY: the processor has AVX2.
-            return Some(|states| unsafe { avx2(states) });
-        }
+    if avx512::is_available() {
+        // SAFETY: the processor has AVX-512.
+        return Some(|states, continuing, blocks| unsafe {
+            avx512::step(states, continuing, blocks)
+        });
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has AVX2.
+        return Some(|states, continuing, blocks| unsafe { avx2_step(states, continuing, blocks) });
     }
     None
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn avx2_step(states: &mut States, continuing: u8, blocks: &Blocks) {
+    for (lane, block) in blocks.iter().enumerate() {
+        let mut padded = [0; 8 * 25];
+        padded[..block.len()].copy_from_slice(block);
+        if block.len() < RATE_BYTES {
+            padded[block.len()] = 1;
+            padded[RATE_BYTES - 1] |= 0x80;
+        }
+        let kept = u64::from(continuing >> lane & 1).wrapping_neg();
+        for (words, bytes) in states.0.iter_mut().zip(padded.as_chunks().0) {
+            words[lane] = words[lane] & kept ^ u64::from_le_bytes(*bytes);
+        }
+    }
+    permute(states);
 }
 
 /// Keccak-f[1600]. The compiler vectorises the loop over lanes, if its body has no loop.
@@ -198,5 +188,21 @@ fn it_agrees_with_the_library_at_every_length_in_every_lane() {
         let inputs: Vec<_> = (0..count).map(|at| &bytes[..(at * 97 + count) % 1299]).collect();
         let hashes = hash_all(inputs.iter().copied());
         assert!(hashes.into_iter().eq(inputs.iter().map(keccak256)), "{count} inputs");
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn the_step_for_avx2_agrees_with_the_widest() {
+    let Some(widest) = vector_step() else { return };
+    let bytes: [u8; 200] = from_fn(|at| 1 + at as u8);
+    let [mut ours, mut its] = [(); 2].map(|()| States([[0; LANES]; 25]));
+    for turn in 0..1000 {
+        let blocks =
+            from_fn(|lane| &bytes[lane..][..(turn + turn / 200 * lane) % (RATE_BYTES + 1)]);
+        widest(&mut its, turn as u8, &blocks);
+        // SAFETY: a processor with either step has AVX2.
+        unsafe { avx2_step(&mut ours, turn as u8, &blocks) };
+        assert_eq!(ours.0, its.0);
     }
 }
