@@ -5,6 +5,7 @@
 //! bits, and all are added up. The group's order is prime, so if one is not infinity, then at most one
 //! of its 2^64 coefficients makes the sum infinity. journal/batch-signatures.md has the full argument.
 
+use alloy_primitives::map::HashMap;
 use alloy_primitives::{U256, uint};
 use rand::RngExt;
 
@@ -66,17 +67,21 @@ fn terms<V: Vector>(
     };
     let inverses = Factor::inverses(proven.iter().map(|((signature, _), _)| signature.s()));
     let mut of_generator = U256::ZERO;
-    for (at, (((signature, hash), _), inverse)) in proven.iter().zip(inverses).enumerate() {
+    // A key's terms are four fifths of a signature's cost, and a busy sender's add up to one pair.
+    let mut of_keys = HashMap::<_, _>::with_capacity_and_hasher(proven.len(), Default::default());
+    for (at, (((signature, hash), proof), inverse)) in proven.iter().zip(inverses).enumerate() {
         let coefficient = coefficient();
         let (magnitude, negative) = (coefficient.unsigned_abs(), coefficient < 0);
         let scalar = if negative { N - U256::from(magnitude) } else { U256::from(magnitude) };
         let over_s = inverse.and(Factor::new(scalar));
         of_generator = of_generator.add_mod(over_s.times(reduced(hash)), N);
         let key = at / V::LANES * 3 * V::LANES + at % V::LANES;
-        push_halves(&mut terms, key, over_s.times(signature.r()))?;
+        let (_, of_key) = of_keys.entry(&proof.0[..64]).or_insert((key, U256::ZERO));
+        *of_key = of_key.add_mod(over_s.times(signature.r()), N);
         let point = key + 2 * V::LANES;
         terms.short.push(Term { point, magnitude: magnitude.into(), negative: !negative });
     }
+    of_keys.into_values().try_for_each(|(key, scalar)| push_halves(&mut terms, key, scalar))?;
     let generator = (terms.points.len() - 2) * V::LANES;
     push_halves(&mut terms, generator, of_generator)?;
     Some(terms)

@@ -1,6 +1,7 @@
 use alloy_primitives::{B256, Signature};
 use proptest::prelude::*;
-use secp256k1::{PublicKey, SecretKey};
+use secp256k1::ecdsa::RecoverableSignature;
+use secp256k1::{Message, PublicKey, SecretKey};
 
 use super::*;
 use crate::wide::tests::{awkward, random};
@@ -98,6 +99,25 @@ fn repeated_and_opposite_points_pass() {
     let opposite = (Signature::new(r, s, !v), (N - reduced(&hash)).into());
     let twin = (Signature::new(r, N - s, !v), hash);
     assert_verdict(&with_proofs([(signature, hash), opposite, twin].repeat(100)), true);
+}
+
+#[test]
+fn one_forgery_among_a_senders_signatures_fails() {
+    let sign = |number: u8| {
+        let secret = SecretKey::from_secret_bytes([1 + number % 3; 32]).unwrap();
+        let hash = B256::repeat_byte(number);
+        let signature =
+            RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(hash.0), &secret);
+        let (id, bytes) = signature.serialize_compact();
+        (Signature::from_bytes_and_parity(&bytes, id.to_u8() == 1), hash)
+    };
+    let right = with_proofs((0..40).map(sign).collect());
+    assert_verdict(&right, true);
+    for at in [0, 20, 39] {
+        for forgery in forgeries(right[at]) {
+            assert_verdict(&[&right[..at], &[forgery], &right[at + 1..]].concat(), false);
+        }
+    }
 }
 
 /// Without secret coefficients, these two would pass.
