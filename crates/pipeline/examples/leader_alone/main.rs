@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! leader_alone record DATA TAPE
-//! leader_alone play DATA TAPE [RATE]
+//! leader_alone play DATA TAPE [RATE [TIMES]]
 //! ```
 //!
 //! `DATA` is a stopped node's `data/`, such as one that `forewarn bench --keep` leaves. `record` hints its
 //! chain's transactions again, and writes the messages that eight followers would send. `play` gives those
 //! to a leader on the same genesis, at `RATE` a second or as fast as it takes them. Plain revm then
-//! executes every block again. There are no links and no log.
+//! executes every block again. There are no links and no log. A second time, as with `inf 2`, shows a
+//! leader that has its programs already.
 
 mod check;
 mod play;
@@ -39,9 +40,12 @@ fn main() -> Result<()> {
     forewarn_heap::watch(CACHE_BYTES as u64)?;
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["record", data, tape] => tape::record(data.as_ref(), tape.as_ref()),
-        ["play", data, tape] => play::play(data.as_ref(), tape.as_ref(), f64::INFINITY),
-        ["play", data, tape, rate] => play::play(data.as_ref(), tape.as_ref(), rate.parse()?),
-        _ => bail!("usage: leader_alone record DATA TAPE | play DATA TAPE [RATE]"),
+        ["play", data, tape] => play::play(data.as_ref(), tape.as_ref(), f64::INFINITY, 1),
+        ["play", data, tape, rate] => play::play(data.as_ref(), tape.as_ref(), rate.parse()?, 1),
+        ["play", data, tape, rate, times] => {
+            play::play(data.as_ref(), tape.as_ref(), rate.parse()?, times.parse()?)
+        }
+        _ => bail!("usage: leader_alone record DATA TAPE | play DATA TAPE [RATE [TIMES]]"),
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::Seek;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,14 +24,15 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, NodeId, Warming};
 use parking_lot::Mutex;
 
-use crate::{FOLLOWERS, TERM, check, fresh_ledger, tape};
+use crate::check::{self, Summary};
+use crate::{FOLLOWERS, TERM, fresh_ledger, tape};
 
 /// From a block's proposal until it has passed.
 const COMMIT_DELAY: Duration = Duration::from_millis(12);
 /// As many transactions may be undecided as were applied in so long, within limits. The leader then refuses
 /// none for load, which would leave gaps in the tape's nonces.
 const UNDER_WAY_TIME: Duration = Duration::from_millis(80);
-const UNDER_WAY: RangeInclusive<u64> = 1000..=8000;
+const UNDER_WAY_MESSAGES: [u64; 2] = [20, 170];
 /// The rates of the tape's first twentieth, while programs are learnt, and until the timing begins.
 const FIRST_RATES: [f64; 2] = [15_000.0, 60_000.0];
 
@@ -93,7 +93,22 @@ impl Cluster for Others {
     }
 }
 
-pub fn play(data: &Path, tape: &Path, rate: f64) -> Result<()> {
+/// Each time begins at the genesis, with the programs that the earlier ones have learnt.
+pub fn play(data: &Path, tape: &Path, rate: f64, times: u32) -> Result<()> {
+    let lessons = Lessons::new(Programs::spawn(&forewarn_ledger::read_genesis(data)?.spec)?);
+    let mut blocks = Vec::new();
+    for _ in 0..times {
+        blocks = play_once(data, tape, rate, lessons.clone())?;
+    }
+    let Summary { transactions, gas, chained_gas } = check::replay(data, &blocks)?;
+    let chained = 100 * chained_gas / gas.max(1);
+    println!(
+        "{transactions} results agree with revm's; {chained}% of a block's gas is one dependent chain"
+    );
+    Ok(())
+}
+
+fn play_once(data: &Path, tape: &Path, rate: f64, lessons: Lessons) -> Result<Vec<Bytes>> {
     let disk = Disk::new(DiskModel::Io2)?;
     let (_dir, ledger) = fresh_ledger(data, &disk)?;
     let (proposals, proposed) = crossbeam_channel::unbounded();
@@ -104,7 +119,7 @@ pub fn play(data: &Path, tape: &Path, rate: f64) -> Result<()> {
         warming: Warming::Hints,
         workers: 8,
         capacity: 0,
-        lessons: Lessons::new(Programs::spawn(ledger.spec())?),
+        lessons,
         barred: Vec::new(),
     };
     let leader = LeaderDriver::start(options, ledger.clone(), ledger.tip()?, disk, others.clone())?;
@@ -121,10 +136,8 @@ pub fn play(data: &Path, tape: &Path, rate: f64) -> Result<()> {
     let [before, after] = link.join().expect("it does not panic")?;
     rig.leader.stop();
     after.print_since(&before);
-    let blocks = rig.others.blocks.lock().clone();
-    let checked = check::replay(data, &blocks)?;
-    println!("{checked} results agree with revm's; {} refused", rig.others.refused.load(Relaxed));
-    Ok(())
+    println!("{} refused", rig.others.refused.load(Relaxed));
+    Ok(std::mem::take(&mut rig.others.blocks.lock()))
 }
 
 struct Rig {
@@ -177,7 +190,8 @@ impl Rig {
             progress.push_back((Instant::now(), applied.load(Relaxed)));
             while progress.pop_front_if(|(at, _)| at.elapsed() > UNDER_WAY_TIME).is_some() {}
             let lately = progress.front().map_or(0, |(_, then)| applied.load(Relaxed) - then);
-            let most = lately.clamp(*UNDER_WAY.start(), *UNDER_WAY.end());
+            let [least, most] = UNDER_WAY_MESSAGES.map(|it| it * upward.forwards.len() as u64);
+            let most = lately.clamp(least, most);
             while Instant::now() < due
                 || sent > applied.load(Relaxed) + refused.load(Relaxed) + most
             {

@@ -29,8 +29,9 @@ use forewarn_types::{BlockEnv, Entry, LogId, NodeId, Payload, Transaction};
 
 use crate::{FOLLOWERS, TERM, fresh_ledger};
 
-/// The transactions in a message, as in a burst. Their hints go in that follower's next one.
-const EACH: usize = 48;
+/// A message's transactions and their bytes, as in a burst. Their hints go in that follower's next one.
+const EACH_MAX: usize = 48;
+const EACH_BYTES: usize = 20_000;
 /// A hint is made on the state as it was so many transactions earlier.
 const LAG: usize = 5000;
 
@@ -80,12 +81,18 @@ pub fn record(data: &Path, path: &Path) -> Result<()> {
     for number in 1..=log.end().block {
         let block = ledger.decode(number, &log.block(number)?)?;
         unsent.extend(block.transactions.iter().map(|it| it.raw.clone()));
-        while unsent.len() >= EACH * FOLLOWERS.len() {
-            let raws = Vec::from_iter(unsent.drain(..EACH * FOLLOWERS.len()));
+        let bytes: usize = unsent.iter().map(Bytes::len).sum();
+        let count = (EACH_BYTES * unsent.len() / bytes.max(1)).clamp(1, EACH_MAX) * FOLLOWERS.len();
+        while unsent.len() >= count {
+            let raws = Vec::from_iter(unsent.drain(..count));
             for (at, from) in FOLLOWERS.into_iter().enumerate() {
                 let own = Vec::from_iter(raws[at..].iter().step_by(FOLLOWERS.len()).cloned());
-                let (forwards, hints) =
-                    hint(&own, sequence * EACH as u64, &mut warmer, &Head(&ledger, block.env()))?;
+                let (forwards, hints) = hint(
+                    &own,
+                    sequence * EACH_MAX as u64,
+                    &mut warmer,
+                    &Head(&ledger, block.env()),
+                )?;
                 let round = Round { term: TERM, boot: from.into(), number: 1 };
                 let hints = replace(&mut owed[at], hints);
                 let upward = Upward { round, sequence, forwards, hints, ..Upward::default() };
