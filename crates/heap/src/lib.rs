@@ -164,6 +164,9 @@ fn resident_bytes() -> u64 {
 mod tests {
     use super::*;
 
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
     #[test]
     fn the_option_is_still_the_purge_delay() {
         assert_eq!(mi_option_get(PURGE_DELAY), 1_000);

@@ -37,7 +37,8 @@ const CACHE_BYTES: usize = 128 << 20;
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
-    forewarn_heap::watch(CACHE_BYTES as u64)?;
+    // The rig keeps more than a node does, which must not make the heap return memory eagerly.
+    forewarn_heap::watch(1 << 40)?;
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["record", data, tape] => tape::record(data.as_ref(), tape.as_ref()),
         ["play", data, tape] => play::play(data.as_ref(), tape.as_ref(), f64::INFINITY, 1),
