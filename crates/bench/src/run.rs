@@ -14,7 +14,7 @@ use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::hardship::{Hardship, Response};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
-use crate::load::{Load, Pace, Phase, SECOND_US, Stream};
+use crate::load::{Confirm, Load, Pace, Phase, SECOND_US, Stream};
 use crate::model::Saved;
 use crate::outage::{Outage, Watch};
 use crate::reads::{Readers, Target};
@@ -153,6 +153,8 @@ struct Run<'a> {
     customers: Customers,
     /// The leader too.
     nodes: Vec<Endpoint>,
+    /// Those that get the payments.
+    paid: Vec<Endpoint>,
 }
 
 impl<'a> Run<'a> {
@@ -187,7 +189,7 @@ impl<'a> Run<'a> {
             Target::All => nodes.clone(),
         };
         let customers = Customers::start(options, &world.wallets, &read, &nodes)?;
-        let (settings, saved) = plan::settings(options, &world, endpoints)?;
+        let (settings, saved) = plan::settings(options, &world, endpoints.clone())?;
         let load = Load::new(world.clone(), settings)?;
         let (phases, series) = Default::default();
         Ok(Self {
@@ -205,6 +207,7 @@ impl<'a> Run<'a> {
             outage_ms: None,
             customers,
             nodes,
+            paid: endpoints,
         })
     }
 
@@ -368,8 +371,25 @@ impl<'a> Run<'a> {
         self.offer(easy, phases).map(drop)
     }
 
+    /// The lead often moves to a fitter machine while the cache fills. The old leader then takes the new one's clients.
+    fn follow_the_lead(&mut self) -> Result<()> {
+        let has_role = |endpoint: &Endpoint, role| Client::new(endpoint).role() == Some(role);
+        let is_spare = |it: &&Endpoint| !self.paid.contains(it) && has_role(it, Role::Follower);
+        if self.load.settings().confirm != Confirm::Poll
+            && let Some(spare) = self.nodes.iter().find(is_spare)
+            && let Some(leader) = self.paid.iter_mut().find(|it| has_role(it, Role::Leader))
+        {
+            *leader = spare.clone();
+            self.load.redirect(&self.paid)?;
+        }
+        Ok(())
+    }
+
     /// Offers a warm-up and a steady phase at `rate`, then `more`. Returns the last phase's p99.
     fn offer(&mut self, rate: f64, more: impl IntoIterator<Item = Phase>) -> Result<f64> {
+        if self.cluster.is_none() {
+            self.follow_the_lead()?;
+        }
         let (options, workload) = (self.options, self.options.workload);
         let mut phases = vec![
             Phase { name: Phase::WARM_UP, workload, rate, seconds: options.warm_up },

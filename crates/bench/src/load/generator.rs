@@ -19,7 +19,8 @@ use super::calls::{each_result, put_calls, put_hex};
 use super::pool::{Answer, Connections, Pool};
 use super::sockets::Sockets;
 use super::traffic::Traffic;
-use super::{Confirm, Phase, SECOND_US, Shared};
+use super::{Confirm, Phase, SECOND_US, Settings, Shared};
+use crate::client::Endpoint;
 use crate::client::{Receipt, RpcError};
 
 /// The wait for the next tick counts as latency, like any other.
@@ -65,6 +66,18 @@ struct Work {
     next_block: u64,
 }
 
+fn connections(
+    settings: &Settings,
+    thread: u32,
+    endpoints: &[Endpoint],
+) -> Result<Box<dyn Connections<Request> + Send>> {
+    let connections_max = settings.connections_max / settings.threads as usize;
+    Ok(match settings.websocket || settings.is_streamed(thread) {
+        true => Box::new(Sockets::new(endpoints)?),
+        false => Box::new(Pool::new(endpoints, connections_max)?),
+    })
+}
+
 impl Generator {
     pub fn new(shared: Arc<Shared>, thread: u32) -> Result<Self> {
         let settings = &shared.settings;
@@ -79,12 +92,7 @@ impl Generator {
             next_block: 0,
             blocks: VecDeque::new(),
         };
-        let connections_max = settings.connections_max / settings.threads as usize;
-        let pool: Box<dyn Connections<Request> + Send> =
-            match settings.websocket || settings.is_streamed(thread) {
-                true => Box::new(Sockets::new(&settings.endpoints)?),
-                false => Box::new(Pool::new(&settings.endpoints, connections_max)?),
-            };
+        let pool = connections(settings, thread, &settings.endpoints)?;
         let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
         let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
         Ok(Self { shared, random, traffic, pool, book, work, raw: Vec::new(), body: Vec::new() })
@@ -111,6 +119,11 @@ impl Generator {
             }
         }
         self.book.roster.retire_stranded();
+        Ok(())
+    }
+
+    pub fn redirect(&mut self, thread: u32, endpoints: &[Endpoint]) -> Result<()> {
+        self.pool = connections(&self.shared.settings, thread, endpoints)?;
         Ok(())
     }
 

@@ -238,6 +238,11 @@ impl Load {
         Ok(start_us)
     }
 
+    /// Sends later runs to as many other endpoints. Not for [`Confirm::Poll`], whose polls outlast a run.
+    pub fn redirect(&mut self, endpoints: &[Endpoint]) -> Result<()> {
+        (0..).zip(&mut self.generators).try_for_each(|(thread, it)| it.redirect(thread, endpoints))
+    }
+
     /// The time at which the records' clock read zero.
     pub fn epoch(&self) -> Instant {
         self.shared.epoch
