@@ -16,14 +16,13 @@ use alloy_primitives::{B256, keccak256};
 const LANES: usize = 8;
 /// The input that one permutation takes in.
 const RATE_BYTES: usize = 136;
-/// A long input could leave the other lanes idle until it ends, so it goes alone.
-const SHORT_BYTES: usize = 8 * RATE_BYTES;
-/// With fewer inputs than this, the idle lanes cost more than the others save.
-const GROUP_MIN: usize = 4;
 
 /// Each of Keccak's 25 words, in every lane.
 #[repr(align(64))]
 struct States([[u64; LANES]; 25]);
+
+/// Where an idle lane points. A load from nowhere takes 100 ns, even with every byte masked.
+static IDLE: [u8; RATE_BYTES] = [0; RATE_BYTES];
 
 /// For each lane, a whole block of its input, or the shorter end of it.
 type Blocks<'a> = [&'a [u8]; LANES];
@@ -63,25 +62,16 @@ pub fn hash_all<'a>(inputs: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<B256>
 
 /// Sets each hash to that of its input. Lengths may differ: a lane that ends takes the next input.
 pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
-    let Some(step) = vector_step() else {
-        return jobs.for_each(|(input, hash)| *hash = keccak256(input));
-    };
-    let short = |(input, hash): (&'a [u8], &'b mut B256)| {
-        if input.len() < SHORT_BYTES {
-            return Some((input, hash));
-        }
-        *hash = keccak256(input);
-        None
-    };
-    let mut jobs = jobs.filter_map(short).fuse();
+    let mut jobs = jobs.fuse();
     // In each lane, the input that is still to be taken in.
     let mut lanes: [_; LANES] = from_fn(|_| jobs.next());
-    if lanes[GROUP_MIN - 1].is_none() {
-        return lanes.into_iter().flatten().for_each(|(input, hash)| *hash = keccak256(input));
-    }
+    let Some((step, _)) = vector_step().filter(|(_, least)| lanes[least - 1].is_some()) else {
+        let jobs = lanes.into_iter().flatten().chain(jobs);
+        return jobs.for_each(|(input, hash)| *hash = keccak256(input));
+    };
     let (mut states, mut continuing) = (States([[0; LANES]; 25]), 0);
     while lanes.iter().any(Option::is_some) {
-        let rests = lanes.each_ref().map(|job| job.as_ref().map_or(&[][..], |(rest, _)| rest));
+        let rests = lanes.each_ref().map(|job| job.as_ref().map_or(&IDLE[..0], |(rest, _)| rest));
         step(&mut states, take(&mut continuing), &rests.map(|it| &it[..it.len().min(RATE_BYTES)]));
         for (lane, job) in lanes.iter_mut().enumerate() {
             let Some((rest, hash)) = job else { continue };
@@ -97,17 +87,15 @@ pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
     }
 }
 
-/// The widest that this processor has. Without one, the library's assembly is faster.
-fn vector_step() -> Option<Step> {
+/// The widest that this processor has, and the inputs from which it beats the library's assembly.
+fn vector_step() -> Option<(Step, usize)> {
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has AVX-512.
-        return Some(|states, continuing, blocks| unsafe {
-            avx512::step(states, continuing, blocks)
-        });
+        return Some((|states, kept, blocks| unsafe { avx512::step(states, kept, blocks) }, 2));
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has AVX2.
-        return Some(|states, continuing, blocks| unsafe { avx2_step(states, continuing, blocks) });
+        return Some((|states, kept, blocks| unsafe { avx2_step(states, kept, blocks) }, 4));
     }
     None
 }
@@ -194,7 +182,7 @@ fn it_agrees_with_the_library_at_every_length_in_every_lane() {
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn the_step_for_avx2_agrees_with_the_widest() {
-    let Some(widest) = vector_step() else { return };
+    let Some((widest, _)) = vector_step() else { return };
     let bytes: [u8; 200] = from_fn(|at| 1 + at as u8);
     let [mut ours, mut its] = [(); 2].map(|()| States([[0; LANES]; 25]));
     for turn in 0..1000 {
