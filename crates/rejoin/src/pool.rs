@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
+use std::thread::ScopedJoinHandle;
 use std::time::Duration;
 use std::{fs, thread};
 
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Folders;
 use forewarn_recovery::{Context, Result};
+use forewarn_types::{NodeId, start_thread};
 use parking_lot::Mutex;
 
 use crate::Report;
@@ -102,14 +104,22 @@ impl<'a> Pool<'a> {
                 }
             };
             let others = others.into_iter().take(DONORS_MAX - 1);
-            let start = |other| forewarn_types::start_thread(scope, "copy", move || assist(other));
+            let start = |other| start_thread(scope, "copy", move || assist(other));
             let others: Vec<_> = others.map(start).collect();
             // The small parts are the recent ones, which no other donor has.
+            let (id, mut checking) = (donor.id, None::<ScopedJoinHandle<Result<()>>>);
             let mut lead = || loop {
                 let is_alone = others.iter().all(|other| other.is_finished());
                 let next = work.lock().lacking.pop_front();
-                match next {
-                    Some(part) => self.fetch(donor, part, &work)?,
+                // Each part is checked while the next arrives.
+                let fetched = next.map_or(Ok(()), |part| self.fetch(donor, part, &work));
+                if let Some(check) = checking.take() {
+                    donor.while_busy(|| check.join()).expect("a check does not panic")?;
+                }
+                match fetched.map(|()| next)? {
+                    Some(part) => {
+                        checking = Some(start_thread(scope, "check", move || self.accept(id, part)))
+                    }
                     None if is_alone => return Result::<()>::Ok(()),
                     None => donor.idle()?,
                 }
@@ -129,7 +139,9 @@ impl<'a> Pool<'a> {
             lacking.remove(lacking.iter().rposition(|&part| offered.contains(part))?)
         };
         while let Some(part) = take() {
-            self.fetch(donor, part, work).inspect_err(|_| work.lock().lacking.push_front(part))?;
+            let (id, fetched) = (donor.id, self.fetch(donor, part, work));
+            let accepted = fetched.and_then(|()| donor.while_busy(|| self.accept(id, part)));
+            accepted.inspect_err(|_| work.lock().lacking.push_front(part))?;
         }
         Ok(())
     }
@@ -142,20 +154,28 @@ impl<'a> Pool<'a> {
             Err(_) => (disk.create(&partial, Priority::Background)?, 0),
         };
         donor.read(part, start, |offset, chunk| {
-            file.write_all_at(chunk, offset)?;
-            if offset % SYNC_BYTES < chunk.len() as u64 {
+            if offset % SYNC_BYTES < chunk.len() as u64 && offset > start {
                 file.sync()?;
             }
+            file.write_all_at(chunk, offset)?;
+            // This starts the write to the disk, which the next sync then hardly waits for.
+            file.uncache_before(offset + chunk.len() as u64);
             let Work { copied, report, .. } = &mut *work.lock();
             *copied += chunk.len() as u64;
             report.show(*copied >> 20);
             Ok(())
         })?;
-        file.sync()?;
-        if let Err(error) = donor.while_busy(|| forewarn_store::check_part(disk, &partial, drop)) {
+        Ok(file.sync()?)
+    }
+
+    /// Checks a part that has been fetched from node `id`, and gives it its name.
+    fn accept(&self, id: NodeId, part: &Part) -> Result<()> {
+        let path = self.dir.join(&part.name);
+        let partial = path.with_added_extension("partial");
+        if let Err(error) = forewarn_store::check_part(self.disk, &partial, drop) {
             folder::remove(self.disk, &partial)?;
             return Err(of_store(error))
-                .context(format_args!("the copy from node {} is unsound", donor.id));
+                .context(format_args!("the copy from node {id} is unsound"));
         }
         Ok(fs::rename(&partial, &path)?)
     }

@@ -57,8 +57,9 @@ impl Earlier {
             let length = format::put_record(&mut records, entry, link, self.table.end());
             self.table.push(entry, length);
         }
-        self.file.write_all_at(&records, start)?;
+        // The last call's records, which went to the disk while these arrived.
         self.file.sync()?;
+        self.file.write_all_at(&records, start)?;
         self.file.uncache_before(self.table.end());
         Ok(())
     }

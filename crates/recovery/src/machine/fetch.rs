@@ -221,6 +221,17 @@ impl Recovery {
     }
 
     fn fetch_from(&mut self, donor @ (id, description): (NodeId, Description)) -> Action {
+        if description.position.index < self.log.base.index {
+            return self.fetch_failed(Failure::from(alarm!(
+                DataIncomplete,
+                "this node's log begins after block {}, and node {} has the state of block {} only. If no \
+                 later state is left, restore the cluster from its archive: a forced start would give up \
+                 the blocks since",
+                self.log.base.block,
+                id,
+                description.position.block
+            )));
+        }
         tracing::info!(donor = id, block = description.position.block, "copying");
         (self.fetch.donor, self.outlook.ballot) = (Some(donor), self.sound_ballot);
         self.fetch_state()
