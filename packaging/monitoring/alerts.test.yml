@@ -184,6 +184,16 @@ tests:
           - {labels: '{alertname="ForewarnNodeBehind", instance="c"}', value: 1}
           - {labels: '{alertname="ForewarnNodeRecovering", instance="d"}', value: 1}
 
+  - name: a node that lacks history
+    interval: 15s
+    input_series:
+      - {series: 'forewarn_alarm_start_time_seconds{job="forewarn", instance="a", code="history-incomplete"}', values: 7x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="ForewarnHistoryIncomplete", instance="a"}', value: 1}
+
   - name: a clock that is behind
     interval: 15s
     input_series:

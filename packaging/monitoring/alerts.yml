@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still recovering, and counts as a failed member until it is done."
 
+      - alert: ForewarnHistoryIncomplete
+        expr: forewarn_alarm_start_time_seconds{code="history-incomplete"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks old blocks. Keep the other nodes' disks until it has copied them."
+
       - alert: ForewarnNodeAlarm
         expr: forewarn_alarm == 1 and forewarn_refusing_payments == 0
         for: 2m

@@ -85,6 +85,7 @@ impl Backend for Node {
             lag: replica.replication.lag(position.block, consensus.heard_committed),
             is_away,
             is_starved: replica.vitals.is_relieved(),
+            is_copying_history: self.site.is_copying_history(),
             is_unlinked: consensus
                 .leader
                 .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),

@@ -40,11 +40,13 @@ impl Site {
         checked_block: impl Fn() -> u64 + Send + 'static,
     ) -> std::io::Result<()> {
         let (ledger, log) = (ledger.clone(), log.with_priority(Priority::Background));
+        // Before the node serves, and so might pass for healthy.
+        self.lack_of_history(&ledger, &log);
         let (mut trimmed, mut search_at) = (None, Instant::now());
         self.repeat("log-base", TRIMMING, POLL, move |site| {
             gauge!("forewarn_log_base_block").set(log.base().block as f64);
             if holds(log.base(), site.safe_block(&ledger)) {
-                site.has_peer_with_more.store(false, Relaxed);
+                *site.has_peer_with_more.lock() = Some(false);
                 site.note(COPYING, Ok(()));
             } else if Instant::now() >= search_at {
                 site.note(COPYING, site.copy_history(&ledger, &log));
@@ -73,7 +75,9 @@ impl Site {
     pub fn lack_of_history(&self, ledger: &Ledger, log: &LogReader) -> Option<Alarm> {
         let (base, archived) =
             (log.base(), self.if_shared(ledger.cluster().archives().last_block()));
-        (!holds(base, archived) || self.has_peer_with_more.load(Relaxed)).then(|| {
+        let (is_lacking, has_donor) = (!holds(base, archived), *self.has_peer_with_more.lock());
+        self.is_copying_history.store(is_lacking && has_donor != Some(false), Relaxed);
+        (is_lacking || has_donor == Some(true)).then(|| {
             alarm!(
                 HistoryIncomplete,
                 "this node lacks blocks up to {} that none of its archives safely holds, and copies them from \
@@ -81,6 +85,11 @@ impl Site {
                 base.block
             )
         })
+    }
+
+    /// Whether a peer could answer reads that this node cannot, as of the last [`Self::lack_of_history`].
+    pub fn is_copying_history(&self) -> bool {
+        self.is_copying_history.load(Relaxed)
     }
 
     /// Whether a peer has dropped the entry after `index`.
@@ -121,7 +130,7 @@ impl Site {
         let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
         let least = donors.iter().map(|it| it.description.base.index).min().unwrap_or(u64::MAX);
         let wants = |first| first < log.base().index && !holds(log.base(), self.safe_block(ledger));
-        self.has_peer_with_more.store(wants(least), Relaxed);
+        *self.has_peer_with_more.lock() = Some(wants(least));
         let (from, mut outcome) = (log.base().block, Ok(()));
         let mut report =
             Report::new("copying history", "blocks", from.saturating_sub(self.safe_block(ledger)));
@@ -141,7 +150,7 @@ impl Site {
                 report.show(from.saturating_sub(log.base().block));
             }
         }
-        self.has_peer_with_more.store(wants(least), Relaxed);
+        *self.has_peer_with_more.lock() = Some(wants(least));
         // The donor may have trimmed what has become safe meanwhile.
         if wants(least) { Ok(outcome?) } else { Ok(()) }
     }

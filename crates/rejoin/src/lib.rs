@@ -83,8 +83,9 @@ pub struct Site {
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
     pub pins: Arc<Pins>,
-    /// Of the history that this node should hold.
-    has_peer_with_more: AtomicBool,
+    /// Of the history that this node should hold. `None` until it has looked.
+    has_peer_with_more: Mutex<Option<bool>>,
+    is_copying_history: AtomicBool,
     pub recovery: Shared,
 }
 
@@ -104,7 +105,8 @@ impl Site {
             archiving: Mutex::default(),
             failing: Mutex::default(),
             pins: Default::default(),
-            has_peer_with_more: false.into(),
+            has_peer_with_more: Mutex::default(),
+            is_copying_history: false.into(),
         }
     }
 

@@ -129,6 +129,9 @@ pub struct Status {
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,
+    /// It lacks old blocks that a peer has, and so gives an error for every unknown hash.
+    #[serde(skip)]
+    pub is_copying_history: bool,
     /// It is about to, and serves until then.
     #[serde(skip)]
     pub is_restarting: bool,

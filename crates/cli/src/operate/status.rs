@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
+use forewarn_types::alarm::Code;
 use serde_json::json;
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
@@ -27,7 +28,7 @@ pub struct MoveLeaderArgs {
     to: Option<NodeId>,
 }
 
-/// Fails if no node leads, or a member is down.
+/// Fails if no node leads, or a member is down or lacks history.
 pub fn status(args: &StatusArgs) -> Result<()> {
     let cluster = Cluster::open(&args.cluster)?;
     let survey = cluster.survey();
@@ -54,6 +55,13 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     ensure!(
         down.is_empty(),
         "the members {down:?} are down, or cut off from the leader, or not in operator/cluster.toml"
+    );
+    let lacking =
+        survey.reports().filter(|(_, it)| it.alarms.get(Code::HistoryIncomplete).is_some());
+    let lacking = Vec::from_iter(lacking.map(|(host, _)| host.id));
+    ensure!(
+        lacking.is_empty(),
+        "the nodes {lacking:?} lack history, so keep the other nodes' disks"
     );
     Ok(())
 }

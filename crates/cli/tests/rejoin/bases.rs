@@ -129,7 +129,9 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
         client.send_unrefused(&chain.wallet.pay(PAYEE, 1));
         let first = json!([chain.receipts[0]["transactionHash"]]);
         client.try_call("eth_getTransactionReceipt", first).unwrap_err();
+        assert!(client.health_problem().is_some());
     }
+    assert!(harness::fails(&mut chain.devnet.command(&["status"])).contains("lack history"));
     assert_eq!(chain.devnet.problems().matches("history-incomplete").count(), 2);
     let refusal = harness::fails(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
     assert!(refusal.contains("no majority would hold all of history"), "{refusal}");
@@ -142,7 +144,9 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
         chain.await_history(id);
     }
     chain.await_calm();
-    assert!((0..5).all(|id| chain.base(id) == Some(0)));
+    let is_whole =
+        |id| chain.base(id) == Some(0) && chain.devnet.client(id).health_problem().is_none();
+    eventually("all have everything", || (0..5).all(is_whole).then_some(()));
     chain.devnet.end_node(one, Signal::TERM);
     succeeds(&mut chain.devnet.node_command(one, &["replay"]));
 }

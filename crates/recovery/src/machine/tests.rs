@@ -182,3 +182,12 @@ fn the_donor_of_half_a_checkpoint_is_awaited_for_as_long_as_that_half_took() {
     scene.fail(Cause::PeerGone(1));
     assert!(matches!(scene.next_copy(), Action::FetchState { donor: 2, .. }));
 }
+
+#[test]
+fn a_state_from_before_the_base_is_not_fetched_and_the_operator_is_told_why() {
+    let mut scene = Scene::new(90, LogId::default());
+    scene.log.base = Position { index: 80, block: 70 };
+    assert_eq!(scene.until(|it| matches!(it, Action::FetchState { .. })), None);
+    let alarm = scene.machine.outlook.waiting.unwrap();
+    assert!(alarm.detail().contains("restore the cluster from its archive"), "{alarm}");
+}

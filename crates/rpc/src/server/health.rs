@@ -53,6 +53,7 @@ impl Server {
                 "it applies blocks late, or not at all".into()
             }
             Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
+            Status { is_copying_history: true, .. } => "copying history".into(),
             Status { is_away: true, .. } => "recovering".into(),
             _ => return None,
         })
