@@ -39,7 +39,7 @@ pub fn table(input: &[u8]) {
     while !unread.is_empty() {
         let _ = table.scan(&mut unread, |it| tags.push(it.tag));
     }
-    let _ = (table.verify(drop), table.load_filter());
+    let _ = (table.verify(drop), table.load_filter(), table.scan_tags(0..=u64::MAX, drop));
     let ranges = tags.iter().step_by(tags.len() / 8 + 1).map(|&it| Posting::of(it, &(0..=!0)));
     for range in ranges.chain([Kind::Time.from(0)]) {
         for order in [Order::Ascending, Order::Descending] {
