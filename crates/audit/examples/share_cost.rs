@@ -1,7 +1,7 @@
 //! What the trail costs a leader, and a share its checker, on one thread with no network.
 //!
-//! `share_cost DATA_DIR TRANSACTIONS_A_BLOCK` cuts a stopped node's transactions into new blocks, and
-//! checks an eighth of each, from values that were read three blocks earlier.
+//! `share_cost DATA_DIR TRANSACTIONS_A_BLOCK [AGE]` cuts a stopped node's transactions into new blocks, and
+//! checks an eighth of each, from values that were read `AGE` blocks earlier, or three.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -20,7 +20,6 @@ use forewarn_store::Store;
 use forewarn_types::{BlockEnv, Key, Transaction, Value, Write, thread_cpu_time};
 
 const FOLLOWERS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
-const HINT_AGE_BLOCKS: u64 = 3;
 
 struct State {
     genesis: Store,
@@ -87,8 +86,10 @@ fn record(steps: Steps, changes: &mut Changes) {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let argument =
-        |at| std::env::args().nth(at).ok_or("usage: share_cost DATA_DIR TRANSACTIONS_A_BLOCK");
+    let argument = |at| {
+        std::env::args().nth(at).ok_or("usage: share_cost DATA_DIR TRANSACTIONS_A_BLOCK [AGE]")
+    };
+    let age: u64 = argument(3).map_or(Ok(3), |it| it.parse())?;
     let (data_dir, size): (PathBuf, usize) = (argument(1)?.into(), argument(2)?.parse()?);
     let (genesis, folders) = (read_genesis(&data_dir)?, Folders::new(&data_dir));
     let (spec, log) = (&genesis.spec, Log::read_only(&folders.log, Disk::cached()?)?);
@@ -103,7 +104,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut totals = Totals { sums: BTreeMap::new(), evictor: vec![0; 8 << 20] };
     let (mut tip, mut bare_tip, mut lattice) =
         (genesis.tip(), genesis.tip(), genesis.lattice.clone());
-    let (mut window, mut machine) = (Window::new(genesis.block().into()), Machine::new(spec));
+    let (mut window, mut machine) =
+        (Window::new(genesis.block().into()), Machine::for_checks(spec));
 
     for (number, chunk) in (1u64..).zip(all.chunks_exact(size)) {
         let env = BlockEnv { number, timestamp: chunk[0].0 };
@@ -121,10 +123,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 );
                 (place, write)
             })));
-            let reads = Some(Reads::new(
-                number.saturating_sub(1 + HINT_AGE_BLOCKS),
-                state.reads.split_off(0),
-            ));
+            let reads = Some(Reads::new(number.saturating_sub(1 + age), state.reads.split_off(0)));
             let groundwork = Groundwork {
                 transaction: transaction.into(),
                 sender,
@@ -154,7 +153,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
         state.open.clear();
         window.applied(number - 1);
-        window.commit(&block);
+        totals.time("µs to take it into the window", 1, || window.commit(&block));
         totals.time("µs to check, for each own transaction", FOLLOWERS.len(), || {
             let lineage = window.lineage(number, block.hash).expect("it was just added");
             for subject in

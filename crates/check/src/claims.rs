@@ -9,6 +9,7 @@ use forewarn_types::Key;
 use hashbrown::HashTable;
 
 use crate::Difference;
+use crate::stamps::{Stamp, Stamps};
 
 /// One for all blocks, so that a search of several hashes its key once. Clients choose keys, so it is
 /// seeded at random. No result depends on it.
@@ -18,7 +19,7 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 const PART_WRITES: usize = 2048;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Hashed<'a>(&'a Key, u64);
+pub(crate) struct Hashed<'a>(&'a Key, pub u64);
 
 impl<'a> Hashed<'a> {
     #[inline]
@@ -38,12 +39,21 @@ pub struct Claims {
     places: OnceLock<HashTable<u32>>,
     trail: OnceLock<Result<Trail, Difference>>,
     changes: Vec<OnceLock<Box<Lattice>>>,
+    /// Its own in its window, and for each write, that of the last before it. See [`Stamps`].
+    pub(crate) stamp: Stamp,
+    pub(crate) earlier: Vec<Stamp>,
 }
 
 impl Claims {
-    pub fn new(block: Arc<Block>) -> Arc<Self> {
+    pub(crate) fn new(block: Arc<Block>) -> Self {
         let changes = vec![OnceLock::new(); block.writes.len().div_ceil(PART_WRITES)];
-        Arc::new(Self { block, places: OnceLock::new(), trail: OnceLock::new(), changes })
+        let (places, trail, stamp, earlier) = Default::default();
+        Self { block, places, trail, changes, stamp, earlier }
+    }
+
+    pub(crate) fn stamped(block: Arc<Block>, stamps: &Stamps, stamp: Stamp) -> Self {
+        let hashes = Vec::from_iter(block.writes.iter().map(|write| Hashed::new(&write.key).1));
+        Self { stamp, earlier: stamps.put(&hashes, stamp), ..Self::new(block) }
     }
 
     pub fn block(&self) -> &Arc<Block> {

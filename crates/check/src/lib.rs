@@ -24,6 +24,7 @@ mod difference;
 mod paces;
 mod roots;
 mod schedule;
+mod stamps;
 mod subject;
 mod tally;
 mod votes;

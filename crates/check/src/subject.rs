@@ -238,16 +238,19 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
         let (lineage, trail, Subject { index, reads, .. }) =
             (self.lineage, self.trail, self.subject);
         let (block, hashed) = (lineage.block(), Hashed::new(key));
-        let place = lineage.claims().place(hashed).or_else(|| trail.place_of_restored(block, key));
+        lineage.prefetch(hashed);
+        let written = lineage.claims().place(hashed);
+        let place = written.or_else(|| trail.place_of_restored(block, key));
         if let Some(left) = place.and_then(|place| trail.left_before(block, place, *index)) {
             return Ok(left.clone());
         }
         let read = reads.as_ref().and_then(|reads| Some((reads.since, reads.get(key)?)));
         let (since, read) = read.unzip();
-        let held = match lineage.written_after(since.unwrap_or(self.applied), hashed).or(read) {
-            Some(held) => held.clone(),
-            None => self.state.get(key)?,
-        };
+        let held =
+            match lineage.written_after(since.unwrap_or(self.applied), hashed, written).or(read) {
+                Some(held) => held.clone(),
+                None => self.state.get(key)?,
+            };
         if let Some(place) = place.filter(|_| self.wrong_old.is_none()) {
             let wrong = check_old(block, trail.net(block, place), &held).err();
             self.wrong_old = wrong.map(|difference| Finding { difference, doubted: Some(*key) });

@@ -9,6 +9,7 @@ use forewarn_block::Block;
 use forewarn_types::Value;
 
 use crate::claims::{Claims, Hashed};
+use crate::stamps::{Stamp, Stamps};
 
 /// Applied blocks are kept for the sake of values that were read before them. This is a fifth of a
 /// second or more, and an older hint's values are read again.
@@ -21,11 +22,16 @@ pub struct Window {
     /// The last block that has passed, and the last that only a withdrawal can replace.
     committed: u64,
     held: u64,
+    stamps: Arc<Stamps>,
+    stamp: Stamp,
 }
 
 impl Window {
     pub fn new(applied: Arc<Block>) -> Self {
-        Self { committed: applied.number(), held: 0, blocks: [Claims::new(applied)].into() }
+        let (committed, stamps, stamp) =
+            (applied.number(), Arc::new(Stamps::new()), Stamp::default().next());
+        let blocks = [Claims::stamped(applied, &stamps, stamp).into()].into();
+        Self { blocks, committed, held: 0, stamps, stamp }
     }
 
     fn first(&self) -> u64 {
@@ -51,7 +57,8 @@ impl Window {
         }
         let Some(parent) = self.place(number - 1, block.header.parent_hash) else { return false };
         self.blocks.truncate(parent + 1);
-        self.blocks.push_back(Claims::new(block.clone()));
+        self.stamp = self.stamp.next();
+        self.blocks.push_back(Claims::stamped(block.clone(), &self.stamps, self.stamp).into());
         true
     }
 
@@ -92,18 +99,19 @@ impl Window {
     }
 
     pub fn lineage(&self, number: u64, hash: B256) -> Option<Lineage> {
-        Some(Lineage(self.blocks.range(..=self.place(number, hash)?).cloned().collect()))
+        let blocks = self.blocks.range(..=self.place(number, hash)?).cloned().collect();
+        Some(Lineage(blocks, Some(self.stamps.clone())))
     }
 }
 
 /// A block to check, and a run of its nearest ancestors. Cheap to clone.
 #[derive(Clone)]
-pub struct Lineage(Arc<[Arc<Claims>]>);
+pub struct Lineage(Arc<[Arc<Claims>]>, Option<Arc<Stamps>>);
 
 impl Lineage {
     /// With no ancestors.
     pub fn alone(block: Arc<Block>) -> Self {
-        Self([Claims::new(block)].into())
+        Self([Claims::new(block).into()].into(), None)
     }
 
     pub fn claims(&self) -> &Claims {
@@ -120,11 +128,30 @@ impl Lineage {
         self.0[0].block().number().saturating_sub(1)
     }
 
-    /// What the newest of the ancestors after block `number` to write the key left.
     #[inline]
-    pub(crate) fn written_after(&self, number: u64, key: Hashed) -> Option<&Value> {
+    pub(crate) fn prefetch(&self, key: Hashed) {
+        self.1.iter().for_each(|stamps| stamps.prefetch(key.1));
+    }
+
+    /// What the newest of the ancestors after block `number` to write the key left. `place` is the key's in
+    /// the block's own write set.
+    #[inline]
+    pub(crate) fn written_after(
+        &self,
+        number: u64,
+        key: Hashed,
+        place: Option<usize>,
+    ) -> Option<&Value> {
         let count = self.block().number().saturating_sub(number + 1) as usize;
-        let mut ancestors = self.0.iter().rev().skip(1).take(count);
+        let (own, ancestors) = self.0.split_last()?;
+        let ancestors = &ancestors[ancestors.len().saturating_sub(count)..];
+        let (oldest, stamps) =
+            (ancestors.first()?, self.1.as_ref().expect("ancestors are stamped"));
+        let last = place.map_or_else(|| stamps.get(key.1), |it| own.earlier[it]);
+        if last.is_before(oldest.stamp) {
+            return None;
+        }
+        let mut ancestors = ancestors.iter().rev().skip_while(|it| last.is_before(it.stamp));
         ancestors.find_map(|claims| Some(&claims.block().writes[claims.place(key)?].new))
     }
 
