@@ -6,18 +6,21 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::sync_channel;
 
 use forewarn_disk::Priority;
 use forewarn_state::{Confirmation, Use};
 use forewarn_types::{Key, Value};
 use metrics::counter;
 
+use crate::readers::Readers;
 use crate::{Error, Ledger, Result};
 
 #[derive(Default)]
 pub(crate) struct Confirming {
     restart: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_unsound: AtomicBool,
+    readers: OnceLock<Readers>,
 }
 
 impl Ledger {
@@ -25,6 +28,7 @@ impl Ledger {
     /// store is [damage](forewarn_store::Store::on_damage).
     pub fn confirm_reads(&self, restart: impl Fn() + Send + Sync + 'static) {
         self.0.confirming.restart.get_or_init(|| Box::new(restart));
+        self.0.confirming.readers.get_or_init(|| Readers::start(self.state().clone()));
     }
 
     pub fn confirms_reads(&self) -> bool {
@@ -55,6 +59,16 @@ impl Ledger {
         }
     }
 
+    /// Has the newest value read and confirmed, together with other clients'. `done` must not block. It is dropped
+    /// unless all goes well at the first try, and the caller then asks a [view](Self::at).
+    pub fn read_soon(&self, key: Key, done: impl FnOnce(Value) + Send + 'static) {
+        if let Some(readers) =
+            self.0.confirming.readers.get().filter(|_| !matches!(key, Key::Code(_)))
+        {
+            readers.read(key, Box::new(done));
+        }
+    }
+
     /// The newest value, if memory holds it. A client's is confirmed.
     pub(crate) fn newest_resident(&self, key: &Key, priority: Priority) -> Option<Value> {
         match priority == Priority::Query && self.confirms_reads() {
@@ -68,8 +82,9 @@ impl Ledger {
         match self.newest_resident(key, priority) {
             Some(value) => Ok(value),
             None if priority == Priority::Query && self.confirms_reads() => {
-                let stored = self.state().stored_confirmed(key, priority);
-                stored.map_or_else(|| self.confirm(*key, priority)(), Ok)
+                let (done, value) = sync_channel(1);
+                self.read_soon(*key, move |value| _ = done.send(value));
+                value.recv().or_else(|_| self.confirm(*key, priority)())
             }
             None => Ok(self.store().get_blocking(key, priority)?),
         }

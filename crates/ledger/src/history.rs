@@ -40,13 +40,23 @@ impl Ledger {
     /// The value after block `number`, if memory holds it. Otherwise ask [`Self::at`], which also
     /// says what is wrong with a block that is too new or too old.
     pub fn resident_at(&self, number: u64, key: &Key) -> Option<Value> {
+        self.recent_at(number, key, || self.newest_resident(key, Priority::Query))
+    }
+
+    /// The same, where `newest` gives the value at some moment since block `number` was applied.
+    pub fn recent_at(
+        &self,
+        number: u64,
+        key: &Key,
+        newest: impl FnOnce() -> Option<Value>,
+    ) -> Option<Value> {
         self.check_committed(number).ok()?;
         self.check_window(number).ok()?;
         #[cfg(feature = "planted-bugs")]
         if let Some(value) = crate::planted::uncommitted_value(self.head_number(), key) {
             return Some(value);
         }
-        let newest = self.newest_resident(key, Priority::Query);
+        let newest = newest();
         let tag = self.0.tagger.tag(Subject::Key(key));
         match self.0.recent.read().before(key, tag, number + 1).ok()? {
             Before::Written { block, old } => (!self.0.doubt.covers(block)).then_some(old),

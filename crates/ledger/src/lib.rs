@@ -27,6 +27,7 @@ mod old;
 mod overlay;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod readers;
 mod recent;
 mod statement;
 mod tags;

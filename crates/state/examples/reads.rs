@@ -171,7 +171,7 @@ fn report(name: &str, payments: usize, work: impl FnOnce() -> Tally) {
     println!("{name:32} {time_us:8.2} {memory:8.2} {witness:8.2} {disk:8.2} {doubted:8.3}");
 }
 
-/// One key at a time, as the API reads them.
+/// As the API reads them.
 fn clients_reads(state: &State) -> forewarn_state::Result<()> {
     const READS: u32 = 10_000;
     let time = |name: &str, read: &dyn Fn(Key) -> forewarn_state::Result<()>| {
@@ -187,7 +187,22 @@ fn clients_reads(state: &State) -> forewarn_state::Result<()> {
     time("hot key, unconfirmed", &|_| found(state.resident(&hot, Use::Speculative)))?;
     time("hot key", &|_| found(state.resident_confirmed(&hot)))?;
     time("cold key, unconfirmed", &|key| state.store().get_blocking(&key, query).map(drop))?;
-    time("cold key", &|key| state.confirm(key, query)().map(drop))
+    time("cold key, alone", &|key| state.confirm(key, query)().map(drop))?;
+    for each_nap in [1, 4, 16] {
+        let (mut confirmer, started) = (state.confirmer(), process_cpu_time());
+        let (mut keys, mut left) =
+            ((0..READS).map(|_| field(rand::random_range(0..RECORDS), 0)), 0);
+        while keys.len() + confirmer.in_flight() > 0 {
+            confirmer.start(keys.by_ref().take(each_nap).map(|key| (key, ())).collect());
+            thread::sleep(Duration::from_micros(280));
+            confirmer.poll(|(), value| left += u32::from(value.is_none()));
+        }
+        let each = (process_cpu_time() - started) / READS;
+        println!(
+            "  a client's cold key, among {each_nap} a nap: {each:.2?}; {left} of {READS} unconfirmed"
+        );
+    }
+    Ok(())
 }
 
 fn import(dir: &Path) -> forewarn_state::Result<()> {

@@ -45,7 +45,7 @@ use crate::cache::{Cache, GROUP, Lease};
 use crate::capacity::Capacity;
 pub use crate::capacity::cache_bytes_for;
 use crate::confirm::Checksums;
-pub use crate::confirm::{Buckets, Confirmation};
+pub use crate::confirm::{Buckets, Confirmation, Confirmer};
 pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;

@@ -30,6 +30,28 @@ fn confirm(state: &State<Simulated>, key: Key) -> Confirmation {
     state.confirm(key, Priority::Query)().unwrap()
 }
 
+fn confirm_in_a_batch(state: &State<Simulated>, key: Key) -> Option<Value> {
+    let (mut confirmer, mut answers) = (state.confirmer(), Vec::new());
+    confirmer.start(vec![(key, ()); 40]);
+    state.store().end_reads(|| true);
+    confirmer.poll(|(), value| answers.push(value));
+    assert_eq!(answers, vec![answers[0].clone(); 40]);
+    answers.swap_remove(0)
+}
+
+#[test]
+fn a_batch_gives_only_what_the_sums_or_a_checksum_confirm() {
+    for (right, wrong) in [(word(1), word(2)), (word(1), Value::Absent), (Value::Absent, word(2))] {
+        let state = state([(key(1), right.clone())]);
+        for _ in ["by the sums", "by the checksum"] {
+            rot(&state, key(1), wrong.clone());
+            assert_eq!(confirm_in_a_batch(&state, key(1)), None);
+            rot(&state, key(1), right.clone());
+            assert_eq!(confirm_in_a_batch(&state, key(1)), Some(right.clone()));
+        }
+    }
+}
+
 #[test]
 fn a_stored_value_that_is_changed_lost_or_invented_is_disputed_even_once_it_is_cached() {
     let (code, other) = (Value::code([1].into()), Value::code([2].into()));
@@ -67,6 +89,7 @@ fn a_wrong_fill_is_laid_to_the_cache() {
     state.load_blocking(key(1), Priority::Needed).unwrap();
     rot(&state, key(1), word(1));
     assert_eq!(state.resident_confirmed(&key(1)), None);
+    assert_eq!(confirm_in_a_batch(&state, key(1)), None);
     assert_eq!(confirm(&state, key(1)), StaleCache(word(1)));
 }
 

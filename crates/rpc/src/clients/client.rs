@@ -20,6 +20,9 @@ use crate::limits::WATCHES_MAX;
 use crate::methods::table::{METHODS, Method};
 use crate::room::Lanes;
 
+/// At 1 ms each, 128,000 a second.
+const COLD_READS_MAX: usize = 128;
+
 /// The same on every node, and new with each key. The default is the anonymous client's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ClientId(pub u64);
@@ -40,6 +43,8 @@ pub(crate) struct Client {
     pub lanes: Arc<Lanes>,
     /// Room for its filters and subscriptions.
     pub watches: Arc<Semaphore>,
+    /// Room among the reads that are made together. Any more wait in its own queue of a pool.
+    pub cold_reads: Arc<Semaphore>,
     /// By the method's row, and last for any other name. A series begins with its first call.
     calls: [OnceLock<Counter>; METHODS.len() + 1],
     /// For each kind of quota, and last for a role.
@@ -62,6 +67,7 @@ impl Client {
             budget: if id == ClientId::default() { budget.clone() } else { budget.share() },
             lanes: Arc::default(),
             watches: Arc::new(Semaphore::new(WATCHES_MAX)),
+            cold_reads: Arc::new(Semaphore::new(COLD_READS_MAX)),
             calls: [const { OnceLock::new() }; _],
             refusals: Default::default(),
             has_ended: AtomicBool::new(false),

@@ -7,6 +7,7 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256};
 use forewarn_types::{Account, Key, Value};
 use futures::future::try_join_all;
+use tokio::sync::oneshot;
 
 use crate::args::{Entries, Slot};
 use crate::error::{Error, Result};
@@ -14,6 +15,9 @@ use crate::json::Json;
 use crate::limits::{CALL_BYTES, INLINE_READS_MAX, STORAGE_VALUES_MAX};
 use crate::protocol::Params;
 use crate::request::{Request, strictly_at};
+
+/// Further back, history may have to be searched, which only a pool's thread can wait for.
+const RECENT_BLOCKS: u64 = 64;
 
 pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     Ok(Json::of(account(request, params, identity).await?.1.balance))
@@ -81,6 +85,16 @@ pub(super) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result
     let ledger = request.ledger()?;
     if let Some(value) = ledger.resident_at(height, &key) {
         return Ok(value);
+    }
+    if ledger.head_number().checked_sub(height).is_some_and(|age| age < RECENT_BLOCKS)
+        && let Ok(place) = request.client.cold_reads.clone().try_acquire_owned()
+    {
+        let (done, newest) = oneshot::channel();
+        ledger.read_soon(key, move |value| drop((done.send(value), place)));
+        let newest = newest.await.ok();
+        if let Some(value) = ledger.recent_at(height, &key, || newest) {
+            return Ok(value);
+        }
     }
     let ledger = ledger.clone();
     let read = move || Ok(ledger.at(height)?.value(&key)?);

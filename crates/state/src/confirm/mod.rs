@@ -10,6 +10,7 @@
 //! Records may disagree only because a block was being applied. So a disagreement counts only if it is
 //! still there between two blocks.
 
+mod batch;
 mod checksums;
 
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -19,6 +20,7 @@ use forewarn_disk::Priority;
 use forewarn_store::Store;
 use forewarn_types::{Bucket, Key, Value};
 
+pub use self::batch::Confirmer;
 pub(crate) use self::checksums::Checksums;
 use crate::witnesses::Tokens;
 use crate::{Backing, Result, State, Usage, Use};
@@ -64,14 +66,6 @@ impl<B: Buckets> State<B> {
         let cached = cache.get(name, Use::Speculative, &mut Usage::default(), None);
         let value = cached.ok().or_else(|| self.0.shelf.get(key))?;
         (checksums.get(name).checksum == Some(checksums.of(&value))).then_some(value)
-    }
-
-    /// The store's value, if it has a checksum. That takes one plain read, on this thread.
-    pub fn stored_confirmed(&self, key: &Key, priority: Priority) -> Option<Value> {
-        let checksum = self.0.checksums.get(self.0.cache.namer.name(key)).checksum?;
-        let (value, _) = self.store().get_blocking(key, priority).ok()?;
-        let is_cache_right = self.resident(key, Use::Speculative).is_none_or(|it| it == value);
-        (is_cache_right && checksum == self.0.checksums.of(&value)).then_some(value)
     }
 
     /// Starts to compare all records of a key. The result waits for the disk. It leaves the cache as it is.
