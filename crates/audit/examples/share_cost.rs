@@ -75,13 +75,10 @@ fn record_net(steps: Steps, writes: &mut Vec<Write>) {
 }
 
 fn record(steps: Steps, changes: &mut Changes) {
-    for (index, steps) in (0..).zip(steps) {
-        for step in steps {
-            match step {
-                (Some(place), write) => changes.overwrite(index, place, write.new),
-                (None, write) => _ = changes.add(index, write),
-            }
-        }
+    for steps in steps {
+        let (places, writes): (Vec<_>, _) = steps.into_iter().unzip();
+        let mut places = places.into_iter();
+        changes.push(writes, |_, next| places.next().flatten().unwrap_or(next));
     }
 }
 

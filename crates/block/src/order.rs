@@ -4,29 +4,25 @@
 use alloy_primitives::map::AddressMap;
 use forewarn_types::{Key, Write};
 
-/// Sorts `writes`, with those that change nothing last, in no order. Returns where each was, and
-/// how many do change something.
-pub(crate) fn sort_changes(writes: &mut [Write]) -> (Vec<u32>, usize) {
-    let index = |rank: &u128| *rank as u32 as usize;
-    let mut ranks = ranks(writes);
+/// Gives the numbers below `count` in the order of their keys, and how many have one. A write that changes
+/// nothing has none, and comes last.
+pub(crate) fn order<'a>(count: usize, key: impl Fn(usize) -> Option<&'a Key>) -> (Vec<u32>, usize) {
+    let key_of = |rank: &u128| key(*rank as u32 as usize);
+    let mut ranks = ranks((0..count).map(&key));
     ranks.sort_unstable();
     for tied in ranks.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
-        tied.sort_unstable_by(|a, b| writes[index(a)].key.cmp(&writes[index(b)].key));
-        let is_distinct = tied.is_sorted_by(|a, b| writes[index(a)].key != writes[index(b)].key);
-        assert!(is_distinct, "a key is written twice");
-    }
-    let mut sources: Vec<_> = ranks.iter().map(index).collect();
-    for start in 0..sources.len() {
-        let mut at = start;
-        while sources[at] != start {
-            let source = std::mem::replace(&mut sources[at], at);
-            writes.swap(at, source);
-            at = source;
-        }
-        sources[at] = at;
+        tied.sort_unstable_by_key(key_of);
+        assert!(tied.is_sorted_by(|a, b| key_of(a) != key_of(b)), "a key is written twice");
     }
     let changed = ranks.partition_point(|rank| (rank >> 96) as u32 != UNCHANGED);
     (ranks.iter().map(|rank| *rank as u32).collect(), changed)
+}
+
+/// Those of `writes` that change something, in order.
+pub(crate) fn sorted(writes: &[Write]) -> Vec<Write> {
+    let key = |at: usize| (writes[at].old != writes[at].new).then_some(&writes[at].key);
+    let (places, changed) = order(writes.len(), key);
+    places[..changed].iter().map(|place| writes[*place as usize].clone()).collect()
 }
 
 const ACCOUNTS: u32 = 0;
@@ -35,18 +31,18 @@ const UNCHANGED: u32 = u32::MAX;
 
 /// For each write: its group (32 bits), the start of the rest of its key (64), and its index (32).
 /// Each contract's slots are a group, since contracts' addresses often differ only at the end.
-fn ranks(writes: &[Write]) -> Vec<u128> {
+fn ranks<'a>(keys: impl Iterator<Item = Option<&'a Key>>) -> Vec<u128> {
     let start = |bytes: &[u8]| u64::from_be_bytes(*bytes.first_chunk().expect("a key is longer"));
     let mut contracts = AddressMap::<u32>::default();
-    let ranks = (0u32..).zip(writes).map(|(index, Write { key, old, new })| {
+    let ranks = (0u32..).zip(keys).map(|(index, key)| {
         let (group, start) = match key {
-            _ if old == new => (UNCHANGED, index.into()),
-            Key::Account(address) => (ACCOUNTS, start(address.as_slice())),
-            Key::Slot(address, slot) => {
+            None => (UNCHANGED, index.into()),
+            Some(Key::Account(address)) => (ACCOUNTS, start(address.as_slice())),
+            Some(Key::Slot(address, slot)) => {
                 let next = contracts.len() as u32 + 1;
                 (*contracts.entry(*address).or_insert(next), start(slot.as_slice()))
             }
-            Key::Code(hash) => (CODE, start(hash.as_slice())),
+            Some(Key::Code(hash)) => (CODE, start(hash.as_slice())),
         };
         u128::from(group) << 96 | u128::from(start) << 32 | u128::from(index)
     });
@@ -94,13 +90,11 @@ mod tests {
         #[test]
         fn it_agrees_with_a_plain_sort(news in prop::collection::hash_map(key(), 0..4u8, 0..60)) {
             let write = |(key, new)| Write { key, old: Value::Absent, new: Value::slot(U256::from(new)) };
-            let mut ours: Vec<_> = news.into_iter().map(write).collect();
+            let ours: Vec<_> = news.into_iter().map(write).collect();
             let mut plain = ours.clone();
             plain.retain(|write| write.old != write.new);
             plain.sort_by_key(|write| write.key);
-            let (_, changed) = sort_changes(&mut ours);
-            ours.truncate(changed);
-            prop_assert_eq!(ours, plain);
+            prop_assert_eq!(sorted(&ours), plain);
         }
     }
 }

@@ -7,11 +7,12 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_types::{BlockEnv, ChainSpec, Write};
 
+use crate::changes::History;
 use crate::contents::Contents;
 use crate::frame::{Link, Packed};
 use crate::gateways::Parties;
 use crate::included::Gatherer;
-use crate::order::sort_changes;
+use crate::order::sorted;
 use crate::scratch::Scratch;
 use crate::{
     Alone, Block, Changes, Hands, Included, Lattice, Roots, Shares, Unsealed, header, trail,
@@ -48,11 +49,10 @@ impl Body {
         env: BlockEnv,
         timestamp_ms: u64,
         transactions: Vec<Unsealed>,
-        mut writes: Vec<Write>,
+        writes: Vec<Write>,
     ) -> Self {
         let is_idle = transactions.is_empty() && writes.is_empty();
-        let (_, changed) = sort_changes(&mut writes);
-        writes.truncate(changed);
+        let writes = sorted(&writes);
         Self::build(
             env,
             timestamp_ms,
@@ -68,14 +68,15 @@ impl Body {
         transactions: Vec<Unsealed>,
         gateways: Vec<u64>,
         shares: Shares,
-        mut changes: Changes,
+        changes: Changes,
         hands: &impl Hands,
     ) -> Self {
         assert!(gateways.len() == transactions.len() && gateways.len() == shares.checkers.len());
-        let (places, changed) = sort_changes(&mut changes.writes);
-        let trail = trail::encode(&changes, &places, changed);
-        let (mut writes, parties) = (changes.writes, Parties { gateways, shares: Some(shares) });
-        writes.truncate(changed);
+        let history = History::of(&changes);
+        let (writes, places) = history.write_set();
+        let trail = trail::encode(&history, places.split_at(writes.len()));
+        let parties = Parties { gateways, shares: Some(shares) };
+        changes.discard(&writes);
         let parts = Parts { transactions, writes, trail, parties, is_idle: true };
         Self::build(env, timestamp_ms, parts, hands)
     }

@@ -17,30 +17,28 @@ use std::ops::Range;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Key, Value, Write};
 
+use crate::Block;
+use crate::changes::History;
 use crate::writes::{fits, put_old, read_old};
-use crate::{Block, Changes};
 
-/// `places` gives where each of the sorted writes was added. The first `changed` are the write set.
-pub(crate) fn encode(changes: &Changes, places: &[u32], changed: usize) -> Box<[u8]> {
-    let mut out = Vec::with_capacity(6 * places.len());
-    let mut all = changes.writes.iter().zip(places);
-    for (write, place) in all.by_ref().take(changed) {
-        put_writers(&mut out, changes, write, *place);
-    }
-    let mut restored = Vec::from_iter(all);
+/// The places are those of the write set, in its order, and those of the other keys.
+pub(crate) fn encode(history: &History, (changed, restored): (&[u32], &[u32])) -> Box<[u8]> {
+    let mut out = Vec::with_capacity(6 * (changed.len() + restored.len()));
+    changed.iter().for_each(|place| put_writers(&mut out, history, *place));
+    let mut restored = Vec::from_iter(restored.iter().map(|place| (history.net(*place), *place)));
     restored.sort_unstable_by_key(|(write, _)| write.key);
     put_varint(&mut out, restored.len() as u64);
     for (write, place) in restored {
         write.key.encode(&mut out);
         write.new.encode(&mut out);
-        put_writers(&mut out, changes, write, *place);
+        put_writers(&mut out, history, place);
     }
     out.into()
 }
 
-fn put_writers(out: &mut Vec<u8>, changes: &Changes, write: &Write, place: u32) {
-    let (last, earlier) = changes.writers(place);
-    let (mut earlier, mut next) = (earlier.peekable(), (last, &write.new));
+fn put_writers(out: &mut Vec<u8>, history: &History, place: u32) {
+    let mut earlier = history.writers(place).peekable();
+    let mut next @ (last, _) = earlier.next().expect("each key has a writer");
     put_varint(out, u64::from(last) << 1 | u64::from(earlier.peek().is_some()));
     while let Some((writer, value)) = earlier.next() {
         let form_at = out.len();

@@ -139,9 +139,8 @@ fn execute(
     let env = BlockEnv { number: env.current_number.to(), timestamp: env.current_timestamp.to() };
     let attempt = Attempt { store, spec, env, prevrandao, transaction, sender };
 
-    let results = |verdict: Result<Cut, Refusal>| {
-        verdict.map(|cut| (cut.transactions, cut.changes.writes().to_vec()))
-    };
+    let results =
+        |verdict: Result<Cut, Refusal>| verdict.map(|cut| (cut.transactions, cut.changes.writes()));
     let (state, unhinted) = attempt.execute(&[]);
     let unhinted = results(unhinted);
     let right = attempt.right_hint();

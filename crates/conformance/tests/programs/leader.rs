@@ -155,8 +155,7 @@ fn judge(world: &mut World, machine: &mut Machine, cut: Cut) -> Vec<Write> {
             net.entry(write.key).and_modify(|net| net.new = write.new.clone()).or_insert(write);
         }
     }
-    let (mut claimed, changes) =
-        (cut.changes.writes().to_vec(), |write: &Write| write.old != write.new);
+    let (mut claimed, changes) = (cut.changes.writes(), |write: &Write| write.old != write.new);
     claimed.retain(changes);
     claimed.sort_by_key(|write| write.key);
     assert_eq!(claimed, net.into_values().filter(changes).collect::<Vec<_>>());

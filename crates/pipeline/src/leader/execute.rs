@@ -451,7 +451,7 @@ impl Leader {
             sender: job.sender,
             outcome: executed.outcome,
         };
-        self.pending.push(included, &job.label, &executed.writes);
+        self.pending.push(included, &job.label, executed.writes);
         self.tallies.end_stage(&mut job.label, Stage::Ready, self.now);
         self.included_at += self.now;
         self.end(job.label.seat, Outcome::Applied);

@@ -169,31 +169,25 @@ impl Pending {
         self.owes_block
     }
 
-    pub fn push(&mut self, included: Unsealed, label: &Label, writes: &[Write]) {
+    pub fn push(&mut self, included: Unsealed, label: &Label, writes: Vec<Write>) {
         let logs = included.outcome.logs.iter().map(|log| 128 + log.data.data.len());
         self.bytes += included.raw.len() + logs.sum::<usize>();
         self.gas_used += included.outcome.gas_used;
-        let index = self.transactions.len() as u32;
         self.transactions.push(included);
         self.transactions.spare_capacity_mut().get(1).into_iter().for_each(prefetch);
         self.gateways.push(label.gateway);
         self.origins.push(label.checker);
-        for write in writes {
+        self.changes.push(writes, |write, next| {
             let (entry, is_new) = self.ring.entry(&write.key, self.entries);
             self.entries += usize::from(is_new);
             entry.value = write.new.clone();
-            match entry.write {
-                Some(place) => {
-                    self.bytes += 16;
-                    self.changes.overwrite(index, place, write.new.clone());
-                }
-                None => {
-                    self.bytes +=
-                        64 + if let Value::Code(code) = &write.new { code.len() } else { 0 };
-                    entry.write = Some(self.changes.add(index, write.clone()));
-                }
-            }
-        }
+            self.bytes += match (entry.write, &write.new) {
+                (Some(_), _) => 16,
+                (None, Value::Code(code)) => 64 + code.len(),
+                (None, _) => 64,
+            };
+            *entry.write.get_or_insert(next)
+        });
     }
 
     /// Keeps a committed value that is as new as block `seen_at`, unless there is a newer one.
