@@ -24,6 +24,7 @@ pub mod leader;
 pub mod planted;
 pub mod protocol;
 mod room;
+mod sparse;
 mod stage;
 #[cfg(feature = "testing")]
 pub mod testing;

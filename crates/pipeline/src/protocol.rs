@@ -15,6 +15,7 @@ use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{Key, NodeId, Proof, Refusal, Value, Witnesses, briefly};
 
 use crate::cost::{Cost, Function};
+use crate::sparse::{put_sparse, read_sparse};
 
 /// Keys in one hint: all that a transaction's gas can pay for.
 pub const HINT_KEYS_MAX: usize = 8192;
@@ -275,7 +276,7 @@ impl Wire for Forward {
         out.push(self.proof.is_some().into());
         self.proof.iter().for_each(|proof| out.extend_from_slice(&proof.0));
         out.push(self.hinting as u8);
-        put_bytes(out, &self.raw);
+        put_sparse(out, &self.raw);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -288,8 +289,7 @@ impl Wire for Forward {
             hinting: *[Hinting::No, Hinting::Begun, Hinting::IfAdmitted]
                 .get(usize::from(reader.byte()?))
                 .ok_or(DecodeError("unknown kind of hinting"))?,
-            // Copied, because a job that waits must not keep a whole message of hints alive.
-            raw: briefly(|| reader.bytes().map(Bytes::copy_from_slice))?,
+            raw: briefly(|| read_sparse(reader))?.into(),
         })
     }
 }
@@ -299,7 +299,7 @@ impl Wire for Hint {
         out.push(self.unfunded.into());
         out.extend_from_slice(&self.cost.0.to_le_bytes());
         self.keys.encode(out);
-        put_bytes(out, &self.inputs.bytes);
+        put_sparse(out, &self.inputs.bytes);
         put_varint(out, self.inputs.gas.into());
         self.witnesses.encode(out);
     }
@@ -310,7 +310,7 @@ impl Wire for Hint {
             cost: Cost(u32::from_le_bytes(reader.array()?)),
             keys: reader.list(HINT_KEYS_MAX)?,
             inputs: Inputs {
-                bytes: reader.bytes()?.to_vec(),
+                bytes: read_sparse(reader)?,
                 gas: reader.varint()?.try_into().map_err(|_| DecodeError("too much gas"))?,
             },
             witnesses: reader.read()?,
