@@ -50,7 +50,9 @@ pub struct Summary {
 pub fn replay(data: &Path, blocks: &[Bytes]) -> Result<Summary> {
     let summary = &Mutex::<Summary>::default();
     let genesis = &read_genesis(data)?;
-    let store = &Store::open(&Folders::new(data).genesis, Disk::cached()?, Default::default())?;
+    let dir = crate::copy_genesis(data)?;
+    let store =
+        &Store::open(&Folders::new(dir.path()).genesis, Disk::cached()?, Default::default())?;
     thread::scope(|scope| {
         let start = |turn| scope.spawn(move || replay_share(genesis, store, blocks, turn, summary));
         let threads = Vec::from_iter((0..THREADS).map(start));

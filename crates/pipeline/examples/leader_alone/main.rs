@@ -50,11 +50,17 @@ fn main() -> Result<()> {
     }
 }
 
-/// A ledger that can check witnesses, at the genesis of `data`, in a folder beside that.
-fn fresh_ledger(data: &Path, disk: &Disk) -> Result<(TempDir, Ledger)> {
+/// A data folder beside `data`, with only its genesis.
+fn copy_genesis(data: &Path) -> Result<TempDir> {
     let dir = tempfile::tempdir_in(data.parent().context("DATA has no parent")?)?;
+    Checkpoint::link(&Folders::new(data).genesis, &Folders::new(dir.path()).genesis)?;
+    Ok(dir)
+}
+
+/// A ledger that can check witnesses, at the genesis of `data`.
+fn fresh_ledger(data: &Path, disk: &Disk) -> Result<(TempDir, Ledger)> {
+    let dir = copy_genesis(data)?;
     let folders = Folders::new(dir.path());
-    Checkpoint::link(&Folders::new(data).genesis, &folders.genesis)?;
     let members = Members([Member::new(0, "alone.invalid:1".into())].into_iter().collect());
     forewarn_ledger::create(dir.path(), &forewarn_ledger::read_genesis(data)?, &members)?;
     let options =
