@@ -15,6 +15,9 @@ use crate::shared::{Shared, extra_reads};
 /// Runs in one merge. Each record is rewritten once for each fourfold growth of its run, or less.
 const WIDTH: Range<usize> = 4..17;
 
+/// A merge that reads have paid for leaves no run behind, if it can.
+const PAID_WIDTH_MAX: usize = 48;
+
 /// Smaller runs cost too little to be worth waiting for a wide merge.
 const WIDE_RUN_BYTES_MIN: u64 = 1 << 20;
 /// With smaller chunks, a wide merge's reads would be too short to keep up.
@@ -73,7 +76,7 @@ fn claim(shared: &Shared, claims: &mut Vec<Job>) -> Option<Job> {
     let width = |oldest: usize, bytes| width(&shared.budget, runs[oldest].id, bytes);
     let extra_reads = extra_reads(runs);
     let is_linked = extra_reads > EXTRA_READS_MAX && is_shared(runs.last()?);
-    let paid_for = |sizes| shared.crowding.choose(runs, sizes, WIDTH.end - 1, may_start);
+    let paid_for = |sizes| shared.crowding.choose(runs, sizes, PAID_WIDTH_MAX, may_start);
     let chosen =
         choose_entries(&sizes, extra_reads, is_linked, width, may_start).or_else(|| {
             let chosen = paid_for(&sizes)?;

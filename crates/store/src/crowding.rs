@@ -21,12 +21,20 @@ const SAMPLE: u64 = 64;
 /// From here on, a read counts for more than its CPU, since the disk is running out of them.
 const LOAD_SCARCE: f32 = 0.62;
 const SCARCE_PRICE: u64 = 16;
-/// Rewriting a page takes about as much of the processor as this many reads.
-const READS_PER_PAGE: u64 = 1;
+/// Merging a page of the newer runs takes about as much of the processor as this many reads. Copying one
+/// of the oldest takes as much as one.
+const READS_PER_NEWER_PAGE: u64 = 3;
 
 /// By each run's id, the reads of it for buckets that a newer run has some of too.
 #[derive(Default)]
-pub struct Crowding(Mutex<HashMap<u64, u64>>);
+pub struct Crowding(Mutex<HashMap<u64, Spent>>);
+
+#[derive(Default)]
+struct Spent {
+    reads: u64,
+    /// The same, with those of a nearly full disk at their price.
+    priced: u64,
+}
 
 impl Crowding {
     /// `holders` are the ids of the runs that the bucket of `place` is in, newest first.
@@ -35,7 +43,10 @@ impl Crowding {
         if load >= LOAD_MIN && place.is_multiple_of(SAMPLE) {
             let mut reads = self.0.lock();
             let price = if load < LOAD_SCARCE { 1 } else { SCARCE_PRICE };
-            holders.skip(1).for_each(|id| *reads.entry(id).or_default() += SAMPLE * price);
+            holders.skip(1).for_each(|id| {
+                let spent = reads.entry(id).or_default();
+                (spent.reads, spent.priced) = (spent.reads + SAMPLE, spent.priced + SAMPLE * price);
+            });
         }
     }
 
@@ -54,8 +65,14 @@ impl Crowding {
             let free = sizes[..end].iter().rev().take(width_max).map_while(|size| *size);
             let (start, bytes) = (end - free.clone().count(), free.sum::<u64>());
             let older = runs[start..end].iter().skip(1);
-            let spent: u64 = older.filter_map(|run| reads.get(&run.id)).sum();
-            let is_paid = spent > READS_PER_PAGE * bytes / BLOCK_BYTES as u64;
+            let spent = older.filter_map(|run| reads.get(&run.id));
+            // Only the oldest is worth hurrying. Any other merge leaves a second read, and takes recent
+            // writes back over the horizon.
+            let pages = match end == runs.len() {
+                true => spent.map(|it| it.priced).sum(),
+                false => spent.map(|it| it.reads).sum::<u64>() / READS_PER_NEWER_PAGE,
+            };
+            let is_paid = pages > bytes / BLOCK_BYTES as u64;
             (is_paid && may_start(bytes)).then_some(start..end)
         })
     }

@@ -27,6 +27,9 @@ pub(crate) const MERGES_MAX: usize = 4;
 /// The chunks that a merge's inputs and its batch share. Its output has one more.
 pub(crate) const INPUT_CHUNKS: usize = 4;
 
+/// The most that rewrite the oldest run.
+pub(crate) const BULK_THREADS: usize = 3;
+
 /// A look-up then reads 128 KiB.
 const STRIDE_MAX: usize = 32;
 
@@ -90,9 +93,9 @@ impl Budget {
         (self.writing_bytes / 64 / BLOCK_BYTES).clamp(4, 128) * BLOCK_BYTES
     }
 
-    /// The same for the merge that rewrites the oldest run, which mostly waits for the disk. It takes eight.
+    /// The same for the merge that rewrites the oldest run, which mostly waits for the disk.
     pub fn bulk_chunk_bytes(&self) -> usize {
-        (self.options.memory_bytes / 64 / BLOCK_BYTES).clamp(4, 512) * BLOCK_BYTES
+        (self.options.memory_bytes / 96 / BLOCK_BYTES).clamp(4, 512) * BLOCK_BYTES
     }
 
     /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
@@ -102,7 +105,8 @@ impl Budget {
     }
 
     pub fn filter_bytes(&self, index_bytes: u64) -> u64 {
-        let bulk_bytes = 8 * (self.bulk_chunk_bytes() - self.chunk_bytes());
+        let bulk_bytes =
+            BULK_THREADS * INPUT_CHUNKS * (self.bulk_chunk_bytes() - self.chunk_bytes());
         let rest = self.options.memory_bytes - self.writing_bytes - bulk_bytes;
         // With no filters, a cold key would take a read from every run.
         let index_bytes = index_bytes.min(self.options.memory_bytes as u64 / 2);

@@ -16,7 +16,7 @@ use crate::bulk::Bulk;
 use crate::entries::ABSENT;
 use crate::filter::Filter;
 use crate::merge::Merge;
-use crate::options::INPUT_CHUNKS;
+use crate::options::{BULK_THREADS, INPUT_CHUNKS};
 use crate::prefix::Prefixes;
 use crate::run::{Part, PartWriter, Plan, Run};
 use crate::shared::{Shared, index_bytes, parts};
@@ -74,7 +74,8 @@ impl Job {
         let (start, mut done) = (|number: u64| (number << 32) / count, 0);
         loop {
             // One thread spends half of its time waiting for the disk.
-            let threads = (1 + u64::from(self.has_oldest && is_urgent())).min(count - done);
+            let threads = if self.has_oldest && is_urgent() { BULK_THREADS as u64 } else { 1 };
+            let threads = threads.min(count - done);
             let range = |number| start(number) as u32..=(start(number + 1) - 1) as u32;
             let parts =
                 self.write_parts(shared, plan, &Vec::from_iter((done..done + threads).map(range)))?;

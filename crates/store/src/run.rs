@@ -89,6 +89,11 @@ impl Run {
         self.parts.retain(|part| prefix.is_some_and(|prefix| prefix <= part.summary.last));
         if let (Some(part), Some(prefix)) = (self.parts.first_mut(), prefix) {
             part.summary.first = part.summary.first.max(prefix);
+            if let Some(Filter::Whole(whole)) = part.filter.as_deref()
+                && let Some(rest) = whole.without_those_before(prefix)
+            {
+                part.filter = Some(Filter::Whole(rest).into());
+            }
         }
     }
 }

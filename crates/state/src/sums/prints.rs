@@ -27,7 +27,7 @@ const SET_BUCKETS_MAX: usize = 256;
 /// The sets whose prints have dates. They stand for all.
 const DATED_SETS: usize = 63;
 /// Sets whose misses of the processor's cache overlap.
-const GROUP: usize = 16;
+const GROUP: usize = 32;
 
 /// Each way's, or zero if it is empty. The last is unused.
 type Tags = [u16; WAYS + 1];
@@ -215,16 +215,19 @@ impl Prints {
         choose: impl Fn(&Tags, u16) -> Option<(usize, usize)>,
     ) {
         let mut dates = self.dates.lock().expect("no holder panics");
-        prints.iter().take(GROUP).for_each(|(class, _)| self.prefetch(*class));
-        for (at, &(class, term)) in prints.iter().enumerate() {
-            prints.get(at + GROUP).inspect(|(class, _)| self.prefetch(*class));
-            let set = &self.sets[class.set as usize];
-            let tags = set.tags();
-            let Some((to, gone)) = choose(&tags, class.tag) else { continue };
-            set.put(tags, (to, gone), class.tag, term);
-            if let Some(blocks) = dates.blocks.get_mut(class.set as usize) {
-                blocks.copy_within(to..gone, to + 1);
-                blocks[to] = block;
+        for prints in prints.chunks(GROUP) {
+            // One line of each first, so that the walks of the page tables overlap too.
+            prints.iter().for_each(|(class, _)| prefetch(&self.sets[class.set as usize].tags[0]));
+            prints.iter().for_each(|(class, _)| prefetch(&self.sets[class.set as usize].terms));
+            for &(class, term) in prints {
+                let set = &self.sets[class.set as usize];
+                let tags = set.tags();
+                let Some((to, gone)) = choose(&tags, class.tag) else { continue };
+                set.put(tags, (to, gone), class.tag, term);
+                if let Some(blocks) = dates.blocks.get_mut(class.set as usize) {
+                    blocks.copy_within(to..gone, to + 1);
+                    blocks[to] = block;
+                }
             }
         }
         dates.writes += prints.len();

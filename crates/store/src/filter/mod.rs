@@ -147,10 +147,12 @@ fn share_room(
 }
 
 fn bytes_at(part: &Part, wanted: usize) -> u64 {
+    let thin_bytes = |keys: u64| (keys * u64::from(GRADES[wanted].0)).div_ceil(512) * 64;
     match &part.filter {
         Some(filter) if wanted == grade(part) => filter.bytes() as u64,
+        Some(filter) if let Filter::Whole(whole) = &**filter => thin_bytes(whole.keys()),
         _ if wanted == 0 => length(&part.summary.filter_page()) as u64,
-        _ => (part.summary.filtered_keys * u64::from(GRADES[wanted].0)).div_ceil(512) * 64,
+        _ => thin_bytes(part.summary.filtered_keys),
     }
 }
 

@@ -70,6 +70,20 @@ impl Whole {
         self.remainders.shrink_to_fit();
     }
 
+    /// A filter for the keys from `prefix` on, if that frees an eighth of the memory.
+    pub fn without_those_before(&self, prefix: u32) -> Option<Self> {
+        let (first_cell, _) = self.grid.split(Probe { spot: u64::from(prefix) << 32, mark: 0 });
+        let starts = self.starts.get(first_cell.checked_sub(self.first_cell)? as usize..)?;
+        let gone = *starts.first().filter(|gone| **gone as usize > self.remainders.len() / 8)?;
+        let starts = starts.iter().map(|start| start - gone).collect();
+        Some(Self {
+            grid: self.grid,
+            first_cell,
+            starts,
+            remainders: self.remainders[gone as usize..].into(),
+        })
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.starts) + size_of_val(&*self.remainders)
     }
