@@ -112,9 +112,10 @@ impl Rig {
             Write { key: key(number), old, new }
         };
         let writes = Vec::from_iter(numbers.iter().map(write));
-        let apply =
-            || self.state.apply(Position { index: block, block }, &writes).expect("a write");
-        timed(&self.counts.apply_ns, apply);
+        let began = Instant::now();
+        self.state.apply(Position { index: block, block }, &writes).expect("a write");
+        // By the clock, since a second thread helps. Its time is among the others'.
+        self.counts.apply_ns.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         // The leader is like this node.
         self.state.set_leaders_horizon(self.state.horizon());
         let versions = numbers.iter().filter_map(|&number| self.versions.get(number as usize));

@@ -30,7 +30,8 @@ mod sync;
 mod witnesses;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
@@ -63,6 +64,9 @@ const STORE_SHARE: usize = 4;
 pub const INDEX_SHARE: usize = 12;
 /// Of the rest, so much goes to the checksums that confirm reads: one for about every four entries.
 const CHECKSUMS_SHARE: usize = 32;
+
+/// About two milliseconds of work. Blocks are so large from about 60,000 payments a second.
+const SHARED_OUT_WRITES_MIN: usize = 3_000;
 
 /// Why a value is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -241,13 +245,40 @@ impl<B: Backing> State<B> {
 
     /// Applies a committed block. One thread at a time. On an error nothing has changed.
     pub fn apply(&self, position: Position, writes: &[Write]) -> Result<()> {
-        let Inner { store, cache, sums, checksums, applying, .. } = &*self.0;
+        let Inner { store, sums, applying, .. } = &*self.0;
         let _applying = applying.lock();
         // Entries come last. Otherwise a lease, taken just after its set was visited, could get
         // the old value from the store or from a witness, and keep it.
         store.apply(position, writes)?;
-        sums.iter().for_each(|sums| sums.read().apply(position.block, writes));
-        let mut names = Vec::new();
+        match sums.as_ref().map(RwLock::read) {
+            Some(sums) => self.write_sums_and_entries(&sums, position.block, writes),
+            None => self.write_entries(writes),
+        }
+        self.0.capacity.lock().note(writes);
+        self.report_bytes();
+        Ok(())
+    }
+
+    /// The sums are half of the work, so for a large block they go ahead on a thread of their own.
+    fn write_sums_and_entries(&self, sums: &Sums, block: u64, writes: &[Write]) {
+        let shared_out = || {
+            thread::scope(|scope| {
+                let (added, pieces) = mpsc::channel();
+                let add =
+                    move || sums.apply_in_pieces(block, writes, |piece| _ = added.send(piece));
+                let helper =
+                    thread::Builder::new().name("apply-sums".into()).spawn_scoped(scope, add);
+                pieces.iter().for_each(|piece| self.write_entries(piece));
+                helper.is_ok()
+            })
+        };
+        if writes.len() < SHARED_OUT_WRITES_MIN || !shared_out() {
+            sums.apply_in_pieces(block, writes, |piece| self.write_entries(piece));
+        }
+    }
+
+    fn write_entries(&self, writes: &[Write]) {
+        let (Inner { cache, checksums, .. }, mut names) = (&*self.0, Vec::new());
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
         for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
             cache.prefetch(names, false);
@@ -266,9 +297,6 @@ impl<B: Backing> State<B> {
             }
         }
         writes.iter().for_each(|write| self.0.shelf.remove(&write.key));
-        self.0.capacity.lock().note(writes);
-        self.report_bytes();
-        Ok(())
     }
 
     fn report_bytes(&self) {

@@ -163,12 +163,26 @@ impl Sums {
         (!matches!(key, Key::Code(_))).then(|| Bucket::of(self.salt.place(key), self.bits))
     }
 
-    /// Adds a block that the store has just taken.
+    #[cfg(test)]
     pub fn apply(&self, block: u64, writes: &[Write]) {
-        let Effects { changes, prints } = self.effects(writes);
-        self.prints.write(block, &prints);
-        let mut applied = self.applied.lock();
-        self.add_all(&changes, Some);
+        self.apply_in_pieces(block, writes, drop);
+    }
+
+    /// Adds a block that the store has just taken, and tells `added` of each piece.
+    pub fn apply_in_pieces<'a>(
+        &self,
+        block: u64,
+        writes: &'a [Write],
+        mut added: impl FnMut(&'a [Write]),
+    ) {
+        let (mut applied, mut changes) = (self.applied.lock(), Vec::with_capacity(writes.len()));
+        for piece in writes.chunks(8 * GROUP) {
+            let effects = self.effects(piece);
+            self.prints.write(block, &effects.prints);
+            self.add_all(&effects.changes, Some);
+            added(piece);
+            changes.extend(effects.changes);
+        }
         // An entry that is no block repeats the last one's number.
         if block != applied.block {
             applied.block = block;
