@@ -145,3 +145,18 @@ fn keys_of_one_class_do_not_share_values_nor_absence() {
         replay_history(&node, [kept, other].into_iter());
     }
 }
+
+#[test]
+fn a_block_that_two_threads_apply_reaches_the_sums_and_the_cache_whole() {
+    let chain = Chain::new();
+    let node = node(&chain, BITS);
+    let numbers = || 0..KEYS + 1000;
+    numbers().for_each(|it| drop(node.state.load_blocking(key(it), Priority::Needed).unwrap()));
+    chain.lock().commit(numbers().map(|number| (number, number % 9)));
+    node.catch_up();
+    for (key, value) in &chain.lock().state {
+        assert_eq!(node.state.load_blocking(*key, Priority::Needed).unwrap(), *value);
+    }
+    let fresh = self::node(&chain, BITS);
+    fresh.assert_every_bucket_is_summed();
+}
