@@ -267,3 +267,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ForewarnBackupOld"}', value: 1}
           - {labels: '{alertname="ForewarnNoBackup"}', value: 1}
+
+  - name: a certificate that is about to expire, until it is renewed
+    interval: 1m
+    input_series:
+      - {series: 'forewarn_alarm_start_time_seconds{job="forewarn", instance="a", code="certificate-expiring"}', values: 5x10 0x10}
+      - {series: 'forewarn_alarm_start_time_seconds{job="forewarn", instance="b", code="certificate-expiring"}', values: 0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ForewarnCertificateExpiring", instance="a"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []

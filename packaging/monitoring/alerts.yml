@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "The cluster has never been backed up."
 
+      - alert: ForewarnCertificateExpiring
+        expr: forewarn_alarm_start_time_seconds{code="certificate-expiring"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires soon, or has. `forewarn keys` gives the dates."
+
       - alert: ForewarnCacheTooSmall
         expr: forewarn_alarm_start_time_seconds{code="cache-too-small"} > 0 or on (job, instance) forewarn_store_extra_reads > 0.5
         for: 1h

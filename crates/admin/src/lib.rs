@@ -102,6 +102,12 @@ pub enum Request {
     ClusterState,
     /// To the leader. Answered by the cluster's version before and after.
     FinalizeUpgrade,
+    /// An encoded `Trust`. Answered once the node has merged it into its own, and saved that.
+    Trust(Encoded),
+    /// Answered by the [`Encoded`] public half of a new key.
+    MakeKey,
+    /// A certificate for that key, as PEM. Answered once the node has saved both, and uses them.
+    Install(Encoded),
 }
 
 /// Bytes that stay out of a node's log.
@@ -253,7 +259,8 @@ pub fn ask<T: DeserializeOwned>(
     request: &Request,
 ) -> Result<(T, Connection), Error> {
     let mut connection = operator.connect(id, address)?;
-    send(&mut connection, request)?;
+    // A node that refuses the certificate hangs up, but has said why.
+    send(&mut connection, request).map_err(|error| connection.receive().err().unwrap_or(error))?;
     let reply: Result<T, Declined> =
         serde_json::from_slice(&connection.receive()?).map_err(io::Error::from)?;
     Ok((reply?, connection))
@@ -300,7 +307,7 @@ mod tests {
     use std::net::TcpListener;
     use std::sync::{Arc, Mutex};
 
-    use forewarn_peers::{Authority, serve_operators};
+    use forewarn_peers::{Authority, Keyring, serve_operators};
 
     use super::*;
 
@@ -310,9 +317,11 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, needed) = (listener.local_addr().unwrap().to_string(), lock.clone());
         let _held = lock.lock();
-        serve_operators(listener, 1, &authority.issue(1).unwrap(), move |mut call| {
-            answer(&mut call, |_| Ok(needed.lock().is_ok().into())).map(drop)
-        })
+        serve_operators(
+            listener,
+            Keyring::new(1, authority.issue(1).unwrap()).unwrap(),
+            move |mut call| answer(&mut call, |_| Ok(needed.lock().is_ok().into())).map(drop),
+        )
         .unwrap();
         let (operator, (sender, reply)) = (Operator::new(&authority).unwrap(), mpsc::channel());
         std::thread::spawn(move || {

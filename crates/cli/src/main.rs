@@ -16,7 +16,7 @@ mod threads;
 
 use clap::Parser;
 
-use crate::operate::{backup, clients, halt, init, members, orders, restart, resume, status};
+use crate::operate::{backup, clients, halt, init, keys, members, orders, restart, resume, status};
 use crate::process::say;
 
 #[global_allocator]
@@ -71,6 +71,10 @@ enum Command {
     ReplaceNode(members::ReplaceArgs),
     /// Take a node out of the cluster.
     RemoveNode(members::RemoveArgs),
+    /// List the certificates of the authority, the nodes and the operators, and when each expires.
+    Keys(operate::ClusterDir),
+    /// Give nodes new keys and certificates while they run. Their old keys stop working.
+    RenewKeys(keys::nodes::Args),
     /// Copy the chain from a running node. Later runs copy only what is new.
     Backup(backup::BackupArgs),
     /// Make the folders of a new cluster from a backup or an archive.
@@ -114,6 +118,8 @@ fn main() {
         Command::AddNode(args) => members::add(&args),
         Command::ReplaceNode(args) => members::replace(&args),
         Command::RemoveNode(args) => members::remove(&args),
+        Command::Keys(dir) => keys::list(&dir),
+        Command::RenewKeys(args) => keys::nodes::renew(&args),
         Command::Backup(args) => backup::backup(&args),
         Command::Restore(args) => backup::restore(&args),
         Command::Export(args) => export::run(&args),

@@ -32,7 +32,15 @@ fn changes_of_members_among_other_faults_break_no_promise() {
 #[test]
 #[ignore = "needs libfaketime"]
 fn wrong_clocks_among_every_other_kind_break_no_promise() {
-    breaks_no_promise("--faults 17 --seed 1", 17);
+    let kinds = "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,\
+                 amnesia,clock,boot-clock,resize,replace";
+    breaks_no_promise(&format!("--faults 17 --seed 1 --fault-kinds {kinds}"), 17);
+}
+
+#[test]
+fn changes_of_keys_among_other_faults_break_no_promise() {
+    let kinds = "renew-keys,blackout,roll-back,empty";
+    breaks_no_promise(&format!("--faults 12 --seed 1 --fault-kinds {kinds}"), 4);
 }
 
 fn breaks_no_promise(flags: &str, kinds: usize) {

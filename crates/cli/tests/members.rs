@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, channel};
 use alloy_primitives::Address;
 use forewarn_admin::{Declined, Request};
 use forewarn_config::{NodeFolder, OperatorFolder};
-use forewarn_peers::{Channel, Credentials, Incoming, Options, Peers, serve_operators};
+use forewarn_peers::{Channel, Credentials, Incoming, Keyring, Options, Peers, serve_operators};
 use forewarn_types::wire::put_varint;
 use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use serde_json::json;
@@ -406,7 +406,12 @@ fn no_folder_is_made_for_a_cluster_that_would_not_log_its_key() {
         };
         forewarn_admin::answer(&mut call, reply).map(drop)
     };
-    serve_operators(TcpListener::bind(("127.0.0.1", admin)).unwrap(), 0, &keys, old_node).unwrap();
+    serve_operators(
+        TcpListener::bind(("127.0.0.1", admin)).unwrap(),
+        Keyring::new(0, keys).unwrap(),
+        old_node,
+    )
+    .unwrap();
     let refusal = fails(add_node(&devnet.dir(), &devnet.host(5)).arg("--create-only"));
     assert!(refusal.contains("runs version 0.3.0"), "{refusal}");
     assert!(!devnet.node_dir(5).exists());

@@ -6,7 +6,7 @@ use forewarn_types::tagged::Raw;
 use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::{Finding, Inheritance, Job, Reach};
-use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms};
+use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms, Trust};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -28,6 +28,9 @@ pub enum Orderer {
     Operator,
     #[n(1)]
     Node(#[n(0)] NodeId),
+    /// An operator with a certificate of their own.
+    #[n(2)]
+    Named(#[n(0)] String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -80,6 +83,8 @@ pub enum Command {
     TakeLeave(#[n(0)] u64, #[n(1)] Vec<NodeId>),
     #[n(31)]
     EndLeave(#[n(0)] u64),
+    #[n(40)]
+    ChangeTrust(#[n(0)] Trust),
     #[cfg(feature = "next-version")]
     #[n(32)]
     SetLabel(#[n(0)] u32),
@@ -100,6 +105,7 @@ impl Command {
                 Versions::FIRST
             }
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
+            Self::ChangeTrust(_) => Versions::FIRST,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => Versions::NEXT,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
@@ -119,6 +125,7 @@ impl Command {
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
+            Self::ChangeTrust(_) => true,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => true,
             Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
@@ -139,6 +146,8 @@ impl Command {
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
+            // A restored cluster has a new authority, and accepts no key of the old one.
+            Self::ChangeTrust(_) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => false,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
@@ -176,6 +185,7 @@ impl fmt::Display for Command {
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
             Self::TakeLeave(..) => write!(out, "take leave to restart"),
             Self::EndLeave(_) => write!(out, "end a leave"),
+            Self::ChangeTrust(change) => change.fmt(out),
             #[cfg(feature = "next-version")]
             Self::SetLabel(label) => write!(out, "set a node's label to {label}"),
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
@@ -197,6 +207,7 @@ impl fmt::Display for Orderer {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Operator => out.pad("operator"),
+            Self::Named(name) => out.pad(name),
             Self::Node(id) => out.pad(&format!("node {id}")),
         }
     }

@@ -29,6 +29,7 @@ mod paths;
 mod periods;
 mod state;
 mod sweep;
+mod trust;
 mod versions;
 
 pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
@@ -39,3 +40,4 @@ pub use paths::{DisabledPaths, PathId, Progress, Reason};
 pub use periods::Periods;
 pub use state::{ClusterState, LastBackup, Outcome, Record, Stamp};
 pub use sweep::{STRIPES, Sweep, Verdict};
+pub use trust::{Anchor, Grant, Holder, OperatorRole, Trust};

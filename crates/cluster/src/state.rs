@@ -6,7 +6,7 @@ use forewarn_types::{NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
 use crate::versions::Versioning;
-use crate::{Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods};
+use crate::{Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Trust};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -39,6 +39,8 @@ pub struct ClusterState {
     labels: Option<std::collections::BTreeMap<NodeId, u32>>,
     #[n(9)]
     backup: Option<LastBackup>,
+    #[cbor(n(11), default)]
+    trust: Trust,
 }
 
 /// The last run of `forewarn backup` that succeeded, wherever it wrote.
@@ -136,6 +138,11 @@ impl ClusterState {
         &self.access
     }
 
+    /// It may be that of a cluster which this one was restored from.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
     pub fn nodes(&self) -> &Nodes {
         &self.nodes
     }
@@ -200,7 +207,7 @@ impl ClusterState {
     fn after(&self, command: &Command, stamp: &Stamp) -> Outcome<Self> {
         if command.since() > self.version() {
             return Err("the cluster's version is too old: run `forewarn finalize-upgrade`".into());
-        } else if stamp.by != Orderer::Operator && !command.is_for_nodes() {
+        } else if matches!(stamp.by, Orderer::Node(_)) && !command.is_for_nodes() {
             return Err("only an operator may order that".into());
         }
         let (mut next, nodes) = (self.clone(), &self.nodes);
@@ -211,6 +218,7 @@ impl ClusterState {
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
             Command::TakeLeave(number, able) => next.leaves.take(*number, able, stamp, nodes)?,
+            Command::ChangeTrust(change) => next.trust.apply(change, &stamp.by)?,
             Command::EndLeave(number) => next.leaves.end(*number, stamp),
             #[cfg(feature = "next-version")]
             Command::SetLabel(label) => match stamp.by {

@@ -4,6 +4,7 @@
 //! forewarn.toml     the configuration
 //! keys/             the node's certificate and key; keys/for-testing allows fault switches
 //! keys/removed      the node has been removed, and never votes again
+//! trust             the authorities and revocations that the node knows of; see `forewarn-peers`
 //! lock/             keeps a second process out, and every release up to 0.4.0; see `lock.rs`
 //! version           keeps out a program that is too old for the cluster; see `version.rs`
 //! added-settings    those that an earlier program may ignore; see `added.rs`

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
-use forewarn_cluster::Orderer;
+use forewarn_cluster::Trust;
 use forewarn_log::LogReader;
-use forewarn_peers::{Connection, Credentials, serve_operators};
+use forewarn_peers::{Connection, Subject, serve_operators};
 use forewarn_replication::{ChangeError, Force};
 use forewarn_rpc::Backend;
 use forewarn_types::alarm::{Audience, Effect};
@@ -15,6 +15,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{AgreedClock, Entry, Moment, Payload, Versions};
 use serde_json::{Value, json};
 
+use crate::operators::orderer;
 use crate::restart::Restart;
 use crate::strength::{Absence, check_newcomer, is_down, remove, spare};
 use crate::vitals::Means;
@@ -22,12 +23,11 @@ use crate::{Node, workers};
 
 /// Opens the admin port, for the life of the process.
 pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
-    let (address, credentials) =
-        (&node.config.listen.admin, Credentials::load(&node.folder.keys())?);
+    let address = &node.config.listen.admin;
     let listener = forewarn_peers::bind(address)
         .with_context(|| format!("cannot listen for operators on {address}"))?;
     let node = node.clone();
-    Ok(serve_operators(listener, node.config.id, &credentials, move |call| {
+    Ok(serve_operators(listener, node.peers.keyring().clone(), move |call| {
         node.serve_operator(call)
     })?)
 }
@@ -47,9 +47,9 @@ fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
 
 impl Node {
     fn serve_operator(&self, mut call: Connection) -> io::Result<()> {
-        let mut restart = None;
+        let (who, mut restart) = (call.peer()?, None);
         let granted =
-            forewarn_admin::answer(&mut call, |request| self.grant(request, &mut restart));
+            forewarn_admin::answer(&mut call, |request| self.grant(&who, request, &mut restart));
         match (granted?, self.replica.get()) {
             (Some(Request::Restart { drain, .. }), _) if let Some(restart) = restart => {
                 restart.carry_out(drain)
@@ -64,13 +64,11 @@ impl Node {
 
     fn grant<'a>(
         &'a self,
+        who: &Subject,
         request: &Request,
         restart: &mut Option<Restart<'a>>,
     ) -> Result<Value, Declined> {
-        use Request::{Backup, BackupNotes, Head, Register, Silenced, Status};
-        if !matches!(request, Status | Register | Silenced(_) | Head | Backup | BackupNotes) {
-            tracing::info!(?request, "an operator asks");
-        }
+        self.authorize(who, request)?;
         let replica = || {
             self.replica
                 .get()
@@ -89,15 +87,31 @@ impl Node {
                 return Ok(json!((head.number(), head.hash)));
             }
             Request::Order(Encoded(command)) => {
-                let changed = replica()?.orders.take(Orderer::Operator, &command.clone().into());
+                let changed = replica()?.orders.take(orderer(who), &command.clone().into());
                 return changed.map(Value::from);
             }
             Request::ClusterState => {
                 replica()?.orders.confirm_lead()?;
                 return Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())));
             }
+            Request::Trust(Encoded(trust)) => {
+                let trust = Trust::from_bytes(&trust.clone().into());
+                let mut trust = trust.map_err(|error| for_good(error.into()))?;
+                // Only the authority's key can change those.
+                if who.holder.is_some() {
+                    (trust.epoch, trust.authorities) = Default::default();
+                }
+                return self.learn_trust(&trust).map(Value::from);
+            }
+            Request::MakeKey => {
+                let key = self.peers.keyring().make_key().map_err(|it| for_good(it.into()))?;
+                return Ok(json!(Encoded(key)));
+            }
+            Request::Install(Encoded(pem)) => {
+                return self.install_certificate(&String::from_utf8_lossy(pem)).map(Value::from);
+            }
             Request::FinalizeUpgrade => {
-                return self.finalize_upgrade(replica()?).map(|it| json!(it));
+                return self.finalize_upgrade(replica()?, orderer(who)).map(|it| json!(it));
             }
             Request::Restart { program, able, .. } => {
                 *restart = Some(Restart::prepare(self, *program, able)?);
@@ -158,7 +172,7 @@ impl Node {
                     .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
             }
             Request::AcknowledgePrograms => {
-                return Ok(json!(replica()?.acknowledge_programs()?));
+                return Ok(json!(replica()?.acknowledge_programs(orderer(who))?));
             }
             Request::BackupNotes => {
                 return replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good);

@@ -60,6 +60,7 @@ impl Node {
     fn holding(&self) -> Vec<Alarm> {
         let mut all = self.site.warnings();
         all.extend(self.is_removed().then(|| alarm!(Removed, "{}", REMOVED)));
+        all.extend(self.certificate_alarm());
         let Some(replica) = self.replica.get() else {
             all.extend(self.site.waiting());
             return all;

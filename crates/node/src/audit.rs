@@ -61,10 +61,10 @@ impl Replica {
 
     /// On the leader. The alarm about retired programs then ends on every node, once all blocks are
     /// checked. Returns it, if there was one.
-    pub fn acknowledge_programs(&self) -> Result<Option<String>, Declined> {
+    pub fn acknowledge_programs(&self, by: Orderer) -> Result<Option<String>, Declined> {
         let seen = self.ledger.cluster().disabled_paths().iter().map(|(id, _)| Raw(*id)).collect();
         let alarm = self.auditor.program_alarm();
-        self.orders.take(Orderer::Operator, &Command::AcknowledgePaths(seen).to_bytes())?;
+        self.orders.take(by, &Command::AcknowledgePaths(seen).to_bytes())?;
         Ok(alarm)
     }
 

@@ -52,6 +52,10 @@ impl Node {
         let age_ms = backup.map(|it| Moment::now().wall_ms.saturating_sub(it.began_ms));
         gauge!("forewarn_backup_age_seconds").set(age_ms.map_or(-1.0, |it| it as f64 / 1000.0));
         gauge!("forewarn_backup_block").set(backup.map_or(0, |it| it.block) as f64);
+        for (whose, validity) in self.validities() {
+            gauge!("forewarn_certificate_expiry_time_seconds", "certificate" => whose)
+                .set(validity.ends as f64);
+        }
         gauge!("forewarn_term").set(status.term as f64);
         gauge!("forewarn_lag_entries").set(status.lag as f64);
         gauge!("forewarn_has_leader").set(u8::from(status.leader.is_some()));

@@ -14,11 +14,13 @@ mod clock;
 mod correction;
 mod filters;
 mod gauges;
+mod keys;
 mod machine;
 mod memory;
 #[cfg(feature = "next-version")]
 mod next_version;
 mod note_file;
+mod operators;
 mod orders;
 mod periods;
 #[cfg(feature = "planted-bugs")]
@@ -101,6 +103,7 @@ struct Node {
     started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
     alarms: alarms::Alarms,
+    looks: operators::Looks,
 }
 
 /// What a run of a node is given, besides its folder.
@@ -163,6 +166,7 @@ impl Node {
         }
         let credentials =
             Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
+        credentials.check(config.id).context("cannot load the node's keys")?;
         let remembered = Arc::new(remembered::read(&folder, config.id, &credentials)?);
         let authority = credentials.authority().into();
         let options = forewarn_peers::Options {
@@ -207,12 +211,21 @@ impl Node {
             started_ms,
             replica: OnceLock::new(),
             alarms: Default::default(),
+            looks: Default::default(),
         })
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
         let Self { program, folder, config, authority, .. } = self;
-        successor::try_out(program, folder.dir(), config, authority, self.cluster_version())?;
+        let names = self.peers.keyring().subject().names();
+        successor::try_out(
+            program,
+            folder.dir(),
+            config,
+            authority,
+            names,
+            self.cluster_version(),
+        )?;
         successor::check_bytes(&self.program, *self.vouched_program.lock())
     }
 }

@@ -42,7 +42,18 @@ impl Orders {
         let orders = Arc::new(Self { ledger, replication, peers, turn, wishes, waker });
         let (server, pursuer) = (orders.clone(), orders.clone());
         orders.peers.serve_for(Service::Orders, move |from, call| {
-            let reply = server.take(Orderer::Node(from), &call.receive()?);
+            let command = call.receive()?;
+            let reply = match Command::from_bytes(&command).ok() {
+                // Or a stolen key could revoke every later one of its node.
+                change @ Some(Command::ChangeTrust(_))
+                    if change != crate::keys::note_of(server.peers.keyring(), &call.peer()?) =>
+                {
+                    Err(Declined::ForNow(
+                        "a node may note only the certificate that it shows".into(),
+                    ))
+                }
+                _ => server.take(Orderer::Node(from), &command),
+            };
             call.send(&[serde_json::to_vec(&reply)?])
         });
         thread::Builder::new().name("orders".into()).spawn(move || pursuer.run(&woken))?;

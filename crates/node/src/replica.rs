@@ -131,6 +131,7 @@ impl Replica {
         });
         let orders = Orders::start(peers.clone(), replication.clone(), ledger.clone())?;
         crate::versions::follow(node, &orders);
+        crate::keys::follow(node, &orders);
         crate::periods::follow(node, &orders, replication.clone());
         let auditor = audit::start(node, &ledger, &replication, &router, &orders)?;
         let archiver = Archiver::start(node, (&ledger, &reader), &replication, &auditor, &orders)?;

@@ -45,6 +45,9 @@ struct Place {
     /// The cluster's certificate.
     authority: String,
     listen_peers: String,
+    /// Those that a certificate needs, to pass for the one in use.
+    #[serde(default)]
+    names: Vec<String>,
 }
 
 fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
@@ -58,10 +61,12 @@ pub(crate) fn try_out(
     dir: &Path,
     config: &NodeConfig,
     authority: &str,
+    names: Vec<String>,
     version: Version,
 ) -> Result<()> {
     let NodeConfig { id, listen, .. } = config;
-    let place = Place { id: *id, authority: authority.into(), listen_peers: listen.peers.clone() };
+    let place =
+        Place { id: *id, authority: authority.into(), listen_peers: listen.peers.clone(), names };
     let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
     let predecessor = Predecessor { protocol: version, ports: ports.collect(), place: Some(place) };
     let trial = || {
@@ -132,10 +137,15 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let config = folder.load_config()?;
     crate::memory::check_cache_and_rest(config.cache)?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
-    keys.check(config.id).context("cannot load the node's keys")?;
-    if let Some(Place { id, authority, listen_peers }) = place {
+    let subject = keys.check(config.id).context("cannot load the node's keys")?;
+    if let Some(Place { id, authority, listen_peers, names }) = place {
         ensure!(id == config.id, "the folder is now that of node {}, not {id}", config.id);
         ensure!(authority == keys.authority(), "the keys are of another cluster");
+        ensure!(
+            names.is_empty() || names == subject.names(),
+            "node.pem would not pass for this member's: it needs the DNS names {}",
+            names.join(" and ")
+        );
         if listen_peers != config.listen.peers {
             check_reachable(&config)?;
         }

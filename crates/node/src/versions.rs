@@ -44,7 +44,11 @@ impl Node {
 
     /// On the leader. Raises the cluster's version to the newest that any node's program has. Returns
     /// the versions before and after.
-    pub(crate) fn finalize_upgrade(&self, replica: &Replica) -> Result<[Version; 2], Declined> {
+    pub(crate) fn finalize_upgrade(
+        &self,
+        replica: &Replica,
+        by: Orderer,
+    ) -> Result<[Version; 2], Declined> {
         replica.orders.confirm_lead()?;
         let state = replica.ledger.cluster();
         if let Some(id) = self.peers.members().ids().find(|&id| state.nodes().get(id).is_none()) {
@@ -56,7 +60,7 @@ impl Node {
             (id == self.config.id).then_some(Versions::SUPPORTED).or(heard.map(|it| it.versions))
         };
         let to = state.version_to_raise_to(running).map_err(Declined::ForNow)?;
-        replica.orders.take(Orderer::Operator, &Command::RaiseVersion(to).to_bytes())?;
+        replica.orders.take(by, &Command::RaiseVersion(to).to_bytes())?;
         Ok([state.version(), to])
     }
 }

@@ -13,11 +13,11 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use bytes::Bytes;
 use metrics::{Counter, counter};
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 
-use crate::MESSAGE_BYTES_MAX;
-use crate::credentials::{member_key, names};
+use crate::handshake::{explain, refused};
+use crate::{MESSAGE_BYTES_MAX, Subject};
 
 const KEEPALIVE: u32 = u32::MAX;
 /// rustls reads 4 KiB at a time, which without a buffer below it would be a system call each.
@@ -188,16 +188,24 @@ impl Connection {
         self.socket.clone()
     }
 
-    pub(crate) fn is_peer_named(&self, name: &ServerName) -> bool {
-        self.peer_certificate().is_some_and(|certificate| names(certificate, name))
+    /// The same at both ends, and at no other connection's.
+    pub(crate) fn id(&self) -> io::Result<[u8; 32]> {
+        let id = self.tls.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
+        id.map_err(io::Error::other)
+    }
+
+    /// Who the other side is.
+    pub fn peer(&self) -> io::Result<Subject> {
+        let subject = self.peer_certificate().and_then(|it| Subject::of(it));
+        subject.ok_or_else(|| refused("the certificate names nobody"))
     }
 
     /// The other side's [`Member::key`](forewarn_types::Member::key).
     pub fn peer_key(&self) -> Option<B256> {
-        self.peer_certificate().and_then(member_key)
+        self.peer().ok()?.member_key
     }
 
-    fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
+    pub(crate) fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.peer_certificates()?.first()
     }
 
@@ -228,7 +236,7 @@ impl Connection {
                     if retry(|| self.tls.read_tls(&mut self.reader))? == 0 {
                         return Err(closed());
                     }
-                    self.tls.process_new_packets().map_err(io::Error::other)?;
+                    self.tls.process_new_packets().map_err(|it| explain(io::Error::other(it)))?;
                 }
                 Err(error) => return Err(error),
             }

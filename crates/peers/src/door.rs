@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, getrlimit};
-use rustls::{ServerConfig, ServerConnection};
+use rustls::ServerConnection;
 
-use crate::SILENCE_MAX;
 use crate::connection::{Connection, Socket};
 use crate::handshake::explain;
+use crate::{Keyring, SILENCE_MAX};
 
 /// Room for every link of the largest cluster to be made at once. Past it the oldest handshake is
 /// ended, so strangers that connect and say nothing cannot keep a member out.
@@ -42,11 +42,13 @@ struct Endings(Arc<Mutex<String>>);
 /// Runs `serve` for each connection that completes its handshake. `listener` must not block.
 pub(crate) fn accept_until(
     listener: &TcpListener,
-    config: &Arc<ServerConfig>,
+    keyring: &Keyring,
     stopped: impl Fn() -> bool,
     serve: impl Fn(Connection) -> io::Result<()> + Clone + Send + 'static,
 ) {
     let (mut handshakes, endings) = (VecDeque::<Handshake>::new(), Endings::default());
+    let watcher = keyring.clone();
+    let serve = move |connection| watcher.watch(&connection).and_then(|()| serve(connection));
     while !stopped() {
         let mut polled: Vec<_> = handshakes.iter().map(Handshake::interest).collect();
         polled.push(PollFd::new(listener, PollFlags::IN));
@@ -67,7 +69,7 @@ pub(crate) fn accept_until(
             endings.note(from, outcome);
         }
         // One at a time, so that a burst of newcomers cannot end a handshake before its turn.
-        match Handshake::accept(listener, config) {
+        match Handshake::accept(listener, keyring) {
             Ok(handshake) => handshakes.push_back(handshake),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) => {
@@ -82,11 +84,11 @@ pub(crate) fn accept_until(
 }
 
 impl Handshake {
-    fn accept(listener: &TcpListener, config: &Arc<ServerConfig>) -> io::Result<Self> {
+    fn accept(listener: &TcpListener, keyring: &Keyring) -> io::Result<Self> {
         let (stream, from) = listener.accept()?;
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
-        let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
+        let tls = ServerConnection::new(keyring.tls().server).map_err(io::Error::other)?;
         Ok(Self { tls, stream, from, began: Instant::now() })
     }
 

@@ -1,7 +1,7 @@
 //! Which holders of the cluster's certificates this node talks to, by what its log says of them.
 //!
-//! A certificate cannot be revoked, and copies of the authority can issue two for one id. So the log
-//! decides: an id belongs to the one certificate that it names, and to none once it is removed.
+//! Copies of the authority can issue certificates to two newcomers with one id. So the log
+//! decides: an id belongs to the one that it names and its renewals, and to none once it is removed.
 
 use std::net::TcpStream;
 use std::sync::{Arc, Weak};

@@ -11,18 +11,17 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{NodeId, NodeRole, Versions, tagged};
 use parking_lot::Mutex;
-use rustls::{AlertDescription, CertificateError, ClientConfig, ServerConfig};
+use rustls::{AlertDescription, CertificateError};
 
+use crate::certificate::node_name;
 use crate::connection::{Connection, Socket};
-use crate::credentials::node_name;
-use crate::{Channel, Credentials, SILENCE_MAX, Service};
+use crate::{Channel, Credentials, Keyring, SILENCE_MAX, Service};
 
 /// Up to 0.4.0, the last byte was lower.
 const MAGIC: [u8; 5] = *b"FWPR\x05";
@@ -34,8 +33,8 @@ pub(crate) struct Identity {
     pub id: NodeId,
     pub profile: Mutex<Profile>,
     genesis: B256,
-    client: Arc<ClientConfig>,
-    pub server: Arc<ServerConfig>,
+    cluster: String,
+    pub keyring: Keyring,
 }
 
 /// What a node says of itself when it dials.
@@ -69,6 +68,9 @@ pub(crate) struct Hello {
     /// The dialler's own. Empty if it is no member.
     #[n(4)]
     pub address: String,
+    /// As its trust names it. Two clusters may have been given one authority.
+    #[n(5)]
+    cluster: Option<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -80,9 +82,9 @@ pub(crate) enum Answer {
 
 impl Identity {
     pub fn new(id: NodeId, genesis: B256, credentials: &Credentials) -> io::Result<Self> {
-        let (client, server) = credentials.tls(&node_name(id))?;
+        let keyring = Keyring::new(id, credentials.clone())?;
         let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Voter }.into();
-        Ok(Self { id, profile, genesis, client: client.into(), server: server.into() })
+        Ok(Self { id, profile, genesis, cluster: keyring.roots().trust.cluster, keyring })
     }
 
     /// Fails with [`ErrorKind::PermissionDenied`] when the two nodes do not belong together, or
@@ -95,14 +97,21 @@ impl Identity {
         own_address: String,
         admit: impl FnOnce(&Connection) -> Result<(), String>,
     ) -> io::Result<Connection> {
-        let tls = rustls::ClientConnection::new(self.client.clone(), node_name(to))
+        let tls = rustls::ClientConnection::new(self.keyring.tls().client, node_name(to))
             .map_err(io::Error::other)?;
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
+        self.keyring.watch(&connection)?;
         admit(&connection).map_err(refused)?;
         let profile = *self.profile.lock();
-        let hello =
-            Hello { profile, from: self.id, purpose, genesis: self.genesis, address: own_address };
+        let hello = Hello {
+            profile,
+            from: self.id,
+            purpose,
+            genesis: self.genesis,
+            address: own_address,
+            cluster: Some(self.cluster.clone()),
+        };
         connection.send(&[hello.to_bytes()])?;
         match receive(&mut connection).map_err(explain)? {
             Answer::Accepted => Ok(connection),
@@ -117,8 +126,11 @@ impl Identity {
         Ok(match receive::<Hello>(connection) {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(error.to_string()),
             Err(error) => return Err(error),
-            Ok(hello) if !connection.is_peer_named(&node_name(hello.from)) => {
+            Ok(hello) if !connection.peer()?.is_node(hello.from) => {
                 Err(format!("the certificate was not issued to node {}", hello.from))
+            }
+            Ok(hello) if hello.cluster.as_ref().is_some_and(|it| *it != self.cluster) => {
+                Err("another cluster: the two nodes' authority.pem differ".into())
             }
             Ok(hello) if hello.genesis != self.genesis => Err(format!(
                 "another genesis: node {} has {}, and node {} has {}",
@@ -161,7 +173,15 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
         Some(
             InvalidCertificate(CertificateError::UnknownIssuer)
             | AlertReceived(AlertDescription::UnknownCA),
-        ) => refused("another cluster: the two nodes' keys come from different authorities"),
+        ) => refused(
+            "another cluster: the two nodes' keys come from different authorities, or from one that has been replaced",
+        ),
+        Some(InvalidCertificate(CertificateError::Revoked)) => {
+            refused("its certificate has been replaced or revoked")
+        }
+        Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
+            refused("the certificate shown to it has been replaced or revoked")
+        }
         Some(InvalidCertificate(cause @ CertificateError::NotValidForNameContext { .. })) => {
             refused(format!("another node answers at that address: {cause}"))
         }
@@ -237,7 +257,7 @@ mod tests {
             let link = Channel::ALL.get(channel).copied().map(Purpose::Link);
             let purpose = link.unwrap_or(Purpose::Call(Service::Orders));
             let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Replica };
-            let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from as u8), address };
+            let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from as u8), address, cluster: None };
             let mut bytes = hello.to_bytes().to_vec();
             prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));
             let at = at % bytes.len();

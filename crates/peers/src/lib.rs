@@ -13,15 +13,20 @@
 
 #![forbid(unsafe_code)]
 
+mod authority;
 mod bind;
+mod certificate;
 mod connection;
 mod credentials;
 mod door;
 mod gate;
 mod handshake;
+mod keyring;
 mod link;
 mod listener;
 mod operator;
+mod renewal;
+mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -30,16 +35,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+pub use authority::Authority;
 pub use bind::{bind, listen_addresses};
 use bytes::Bytes;
+pub use certificate::{Subject, Validity};
 pub use connection::Connection;
-pub use credentials::{Authority, Credentials};
+pub use credentials::{Credentials, Roots};
 use forewarn_types::{Members, Niceness, NodeId, Register};
 use gate::Gate;
 pub use handshake::Profile;
 #[cfg(feature = "fuzzing")]
 pub use handshake::fuzz_handshake;
 use handshake::{Identity, Purpose};
+pub use keyring::Keyring;
 use link::Link;
 pub use link::REDIAL_DELAY_MAX;
 pub use operator::{Operator, serve_operators};
@@ -85,6 +93,9 @@ pub enum Service {
     /// A node's own command, to the leader.
     #[n(1)]
     Orders,
+    /// A node's word that it has a new key.
+    #[n(5)]
+    Renewal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,14 +181,20 @@ impl Peers {
         let shared = Arc::new(Shared { identity, authority, listener, seeds, registry });
         let acceptor = shared.clone();
         spawn("link-accept".into(), move || listener::accept_until_stopped(&acceptor))?;
-        Ok(Self(shared))
+        let (keyring, peers) = (shared.identity.keyring.clone(), Self(shared));
+        peers.serve_for(Service::Renewal, move |_, call| renewal::serve(&keyring, call));
+        Ok(peers)
     }
 
     pub fn id(&self) -> NodeId {
         self.0.identity.id
     }
 
-    /// The certificate of the cluster's authority, which no other cluster has.
+    pub fn keyring(&self) -> &Keyring {
+        &self.0.identity.keyring
+    }
+
+    /// The certificate of the cluster's first authority, which no other cluster has.
     pub fn authority(&self) -> &str {
         &self.0.authority
     }

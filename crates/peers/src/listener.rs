@@ -14,7 +14,7 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
     let server = shared.clone();
     accept_until(
         &shared.listener,
-        &shared.identity.server,
+        &shared.identity.keyring,
         || shared.registry.read().stopped,
         move |connection| serve(&server, connection),
     );

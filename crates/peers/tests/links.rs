@@ -9,7 +9,11 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use bytes::Bytes;
-use forewarn_peers::{Authority, Channel, Credentials, Incoming, Options, Peers, Profile};
+use forewarn_cluster::Holder;
+use forewarn_peers::{
+    Authority, Channel, Connection, Credentials, Incoming, Options, Peers, Profile, Subject,
+    Validity,
+};
 use forewarn_types::{Members, NodeId, NodeRole, Versions};
 use support::members;
 
@@ -268,4 +272,33 @@ fn nodes_link_only_while_their_versions_overlap() {
     a.peers.set_profile(from(newest));
     b.await_link(0);
     assert_eq!(b.peers.profile(0), Some(from(newest)));
+}
+
+#[test]
+fn a_renewal_keeps_the_nodes_own_links_and_ends_those_of_a_copy_of_its_old_key() {
+    let (members, authority) = (members(2), Authority::generate().unwrap());
+    let own = options(1, &members, &authority);
+    let (listen, credentials) = ("127.0.0.1:0".into(), own.credentials.clone());
+    let copy =
+        Peers::start(Options { listen, credentials, ..options(1, &members, &authority) }).unwrap();
+    let [other, renewed] =
+        [options(0, &members, &authority), own].map(|it| Peers::start(it).unwrap());
+    let echo = |_, call: &mut Connection| loop {
+        call.set_timeout(Duration::from_secs(600))?;
+        let message = call.receive()?;
+        call.send(&[message])?;
+    };
+    other.serve(echo);
+    renewed.serve(echo);
+    let works = |call: &mut Connection| call.send(&[b"?"]).and_then(|()| call.receive()).is_ok();
+    let mut calls = [renewed.call(0), other.call(1), copy.call(0)].map(Result::unwrap);
+    assert_eq!(calls.each_mut().map(works), [true; 3]);
+
+    let subject = Subject::node(1, None, Validity { issued: 1 << 31, ends: 1 << 32 });
+    let certificate = authority.certify(&subject, &renewed.keyring().make_key().unwrap()).unwrap();
+    renewed.install(certificate, tempfile::tempdir().unwrap().path()).unwrap();
+    let change = other.keyring().roots().trust.granting(Holder::Node(1), subject.grant());
+    other.keyring().learn(&change).unwrap();
+    assert_eq!(calls.each_mut().map(works), [true, true, false]);
+    assert!(copy.call(0).is_err() && renewed.call(0).is_ok());
 }

@@ -108,6 +108,7 @@ codes! {
         HistoryIncomplete,
         LinksJammed,
         CacheTooSmall,
+        CertificateExpiring,
         /// What a later version's code is read as.
         #[serde(other)]
         Unknown;

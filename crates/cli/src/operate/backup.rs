@@ -255,7 +255,7 @@ impl Cluster {
         let lock = FolderLock::take(dir)?;
         NodeFolder::new(dir).clear_scratch();
         forewarn_audit::clear_scratch(dir);
-        let earlier = Outdated::find(dir, self.authority.certificate())?;
+        let earlier = Outdated::find(dir, self.roots.cluster())?;
         Ok(Some((lock.shut_out_old_releases(dir)?, earlier)))
     }
 }

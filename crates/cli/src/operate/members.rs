@@ -156,7 +156,7 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
 
 /// Makes a folder with no data for a new node, and lists it in `roster`.
 fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Settings) -> Result<Host> {
-    let Cluster { folder, authority, .. } = cluster;
+    let (folder, authority) = (&cluster.folder, cluster.issuer()?);
     let last =
         roster.members().ids().chain(roster.retired.iter().copied()).max().unwrap_or_default();
     // A folder that the roster has forgotten may be the only copy of a member's keys.

@@ -6,6 +6,7 @@ pub mod clients;
 pub mod halt;
 pub mod history;
 pub mod init;
+pub mod keys;
 pub mod members;
 pub mod orders;
 pub mod restart;
@@ -20,10 +21,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use forewarn_admin::{Declined, Error, Report, Request, Role};
 use forewarn_config::{Host, OperatorFolder, Roster};
-use forewarn_peers::{Authority, Connection, Operator};
+use forewarn_peers::{Connection, Operator, Roots};
 use forewarn_types::NodeId;
 use serde::de::DeserializeOwned;
 
+use crate::process::say;
 use crate::progress::ProgressLine;
 
 /// Many elections long.
@@ -41,7 +43,7 @@ pub struct ClusterDir {
 struct Cluster {
     folder: OperatorFolder,
     roster: Roster,
-    authority: Authority,
+    roots: Roots,
     operator: Operator,
 }
 
@@ -51,8 +53,12 @@ struct Survey(Vec<(Host, Result<Report, Error>)>);
 impl Cluster {
     fn open(ClusterDir { dir }: &ClusterDir) -> Result<Self> {
         let folder = OperatorFolder::new(dir);
-        let (roster, authority) = (folder.load_roster()?, Authority::load(&folder.keys())?);
-        Ok(Self { operator: Operator::new(&authority)?, folder, roster, authority })
+        let (roster, roots) = (folder.load_roster()?, Roots::load(&folder.keys())?);
+        let operator = Operator::load(&folder.keys(), &roots)?;
+        if let Some(own) = operator.subject().filter(|it| it.validity.is_ending(keys::now())) {
+            say(format_args!("warning: your certificate {}", keys::expiry(own.validity)));
+        }
+        Ok(Self { operator, folder, roster, roots })
     }
 
     fn host(&self, id: NodeId) -> Result<&Host> {
@@ -112,7 +118,9 @@ impl Cluster {
     fn find_leader(&self) -> Result<(Host, Report), Error> {
         let survey = self.survey();
         let leader = survey.leader().map(|(host, report)| (host.clone(), report.clone()));
-        leader.ok_or_else(|| Declined::ForNow(survey.why_leaderless()).into())
+        leader.ok_or_else(|| {
+            survey.refusal().unwrap_or(Declined::ForNow(survey.why_leaderless())).into()
+        })
     }
 
     fn leader(&self) -> Result<(Host, Report)> {
@@ -170,6 +178,18 @@ impl Survey {
     /// The followers that hear a leader.
     fn led(&self) -> impl Iterator<Item = (&Host, &Report)> {
         self.reports().filter(|(_, report)| report.role == Role::Follower && !report.leaderless)
+    }
+
+    /// Why this operator is turned away, if most nodes do that and none answers.
+    fn refusal(&self) -> Option<Declined> {
+        let errors = self.0.iter().filter_map(|(host, it)| Some((host.id, it.as_ref().err()?)));
+        let refusals = Vec::from_iter(errors.filter(|(_, error)| match error {
+            Error::Unreachable(error) => error.kind() == std::io::ErrorKind::PermissionDenied,
+            Error::Declined(why) => matches!(why, Declined::ForGood(_)),
+        }));
+        let is_sure = 2 * refusals.len() > self.0.len() && self.reports().next().is_none();
+        let (id, error) = refusals.first().filter(|_| is_sure)?;
+        Some(Declined::ForGood(format!("node {id}: {error}")))
     }
 
     fn why_leaderless(&self) -> String {

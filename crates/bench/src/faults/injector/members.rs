@@ -19,10 +19,12 @@ const GROWTH_MAX: usize = 2;
 pub(in crate::faults) const SPARE_SEATS: usize = GROWTH_MAX + 1;
 
 pub(super) struct Change {
-    arguments: Vec<String>,
-    command: Child,
-    began: Instant,
-    leaving: Option<usize>,
+    pub arguments: Vec<String>,
+    pub command: Child,
+    pub began: Instant,
+    /// When the command is to be interrupted.
+    pub kill_at: Option<Instant>,
+    pub leaving: Option<usize>,
     /// The fewest members that the cluster has before, during or after it.
     pub members_min: usize,
 }
@@ -60,13 +62,17 @@ impl Injector {
         }
         let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
         let members_min = seated.len() - usize::from(shrinks);
-        self.change = Some(Change { arguments, command, began, leaving, members_min });
+        self.change =
+            Some(Change { arguments, command, began, kill_at: None, leaving, members_min });
         Ok(leaving.into_iter().chain(joining).collect())
     }
 
     /// Runs a command again if a fault made it fail, as an operator would.
     pub(super) fn tend_change(&mut self) -> Result<()> {
         let Some(change) = &mut self.change else { return Ok(()) };
+        if change.kill_at.take_if(|at| *at <= Instant::now()).is_some() {
+            change.command.kill()?;
+        }
         let (status, command) = (change.command.try_wait()?, change.arguments.join(" "));
         if status.is_some_and(|status| status.success()) {
             if let Some(at) = change.leaving {

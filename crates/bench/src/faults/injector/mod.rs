@@ -3,6 +3,7 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
+mod keys;
 mod members;
 mod upgrade;
 
@@ -73,6 +74,8 @@ pub(crate) enum Kind {
     Resize,
     /// A member is replaced. Then some get disks from before that.
     Replace,
+    /// Every node gets a new key. Then some get disks from before that.
+    RenewKeys,
 }
 
 enum Health {
@@ -170,6 +173,11 @@ impl Injector {
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
+        if matches!(kind, Kind::RenewKeys) {
+            self.finish_change().await?;
+            self.announce(kind, &[], Duration::ZERO);
+            return self.begin_rotation(kind);
+        }
         if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {
             self.finish_change().await?;
         }

@@ -65,7 +65,7 @@ impl Backup<'_> {
         }
         let run = Run {
             objects: &self.objects,
-            cluster: &certificate_stamp(cluster.authority.certificate().as_bytes()),
+            cluster: &certificate_stamp(cluster.roots.cluster().as_bytes()),
             fresh: Raw(rand::random()),
             donor: line,
             is_leaderless: head.is_none(),

@@ -1,0 +1,27 @@
+//! Changes keys with the operator's own commands, while other faults go on. Half are killed on their first
+//! run, and run again.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::RngExt;
+
+use super::{Change, Injector, Kind};
+
+impl Injector {
+    /// No other change may be under way.
+    pub(super) fn begin_rotation(&mut self, kind: Kind) -> Result<()> {
+        let words = match kind {
+            Kind::RenewKeys => vec!["renew-keys"],
+            _ => unreachable!("it changes no key"),
+        };
+        let arguments = Vec::from_iter(words.into_iter().map(String::from));
+        let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
+        let kill_at = began + Duration::from_millis(self.random.random_range(0..1_000));
+        let (kill_at, members_min) =
+            (self.random.random::<bool>().then_some(kill_at), self.all_but(&[]).len());
+        self.change =
+            Some(Change { arguments, command, began, kill_at, leaving: None, members_min });
+        Ok(())
+    }
+}

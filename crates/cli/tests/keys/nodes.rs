@@ -1,0 +1,81 @@
+use crate::*;
+
+#[test]
+fn keys_are_renewed_under_load_and_outlast_a_cold_start() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.add_node(5);
+    pay_through_each(&devnet, &mut wallet);
+    assert_eq!(run(&devnet, "keys").matches("never expires").count(), 7);
+    for _ in 0..2 {
+        run_under_load(&devnet, &mut wallet, "renew-keys --lifetime 90d");
+    }
+    let listed = run(&devnet, "keys");
+    assert_eq!(listed.matches("expires 2").count(), 6, "{listed}");
+    cold_start(&mut devnet);
+    pay_through_each(&devnet, &mut wallet);
+    assert_eq!(run(&devnet, "keys"), listed);
+}
+
+#[test]
+fn a_machine_from_before_its_renewal_is_refused_until_it_is_given_new_keys() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.end_node(2, Signal::TERM);
+    shell(&devnet, "cp -a $CLUSTER/node2 snapshot");
+    // It is down for the others' renewal, and comes back by itself.
+    assert!(fails(&mut from(&devnet.dir(), "renew-keys")).contains("nodes [2] are not done"));
+    devnet.start_node(2);
+    pay_through_each(&devnet, &mut wallet);
+    run(&devnet, "renew-keys 2");
+
+    devnet.end_node(2, Signal::KILL);
+    shell(&devnet, "rm -r $CLUSTER/node2; mv snapshot $CLUSTER/node2");
+    devnet.start_node(2);
+    await_logged(&devnet, 2, "the certificate shown to it has been replaced or revoked");
+    assert!(devnet.problems().contains("its certificate has been replaced or revoked"));
+    assert_eq!(devnet.client(2).role().unwrap(), "recovering");
+    assert!(fails(&mut from(&devnet.dir(), "renew-keys 2")).contains("--out DIR"));
+
+    run(&devnet, "renew-keys 2 --out new");
+    shell(&devnet, "cp new/renewed.key new/trust $CLUSTER/node2/keys/");
+    devnet.end_node(2, Signal::TERM);
+    devnet.start_node(2);
+    pay_through_each(&devnet, &mut wallet);
+}
+
+#[test]
+fn expired_certificates_raise_an_alarm_and_lock_no_member_out() {
+    let mut devnet = Devnet::start(5, &[]);
+    run(&devnet, "renew-keys --lifetime 1s");
+    let expired = |devnet: &Devnet| devnet.problems().contains("certificate has expired");
+    eventually("the alarm comes", || expired(&devnet).then_some(()));
+    cold_start(&mut devnet);
+    pay_through_each(&devnet, &mut Wallet::new(0));
+    let alarm =
+        r#"forewarn_alarm_start_time_seconds{code="certificate-expiring",effect="warning"}"#;
+    assert!(devnet.client(0).metric(alarm) > 0.0);
+    run(&devnet, "renew-keys");
+    assert!(!expired(&devnet));
+}
+
+#[test]
+fn restart_takes_keys_from_openssl_only_if_the_members_will() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.add_node(5);
+    shell(&devnet, "cp -r $CLUSTER/node1/keys first");
+    for id in [1, 5] {
+        let script = format!(
+            "cd $CLUSTER/node{id}/keys; echo subjectAltName=DNS:node-{id}.forewarn > names
+             openssl req -new -newkey rsa:2048 -nodes -keyout node.key -subj /CN=node |
+             openssl x509 -req -days 90 -extfile names -out node.pem -CA authority.pem \
+                 -CAkey $CLUSTER/operator/authority.key"
+        );
+        shell(&devnet, &script);
+    }
+    assert!(fails(&mut from(&devnet.dir(), "restart 5")).contains(".member.forewarn"));
+    run(&devnet, "restart 1 --drain 0s");
+    let has_noted = || devnet.node_dir(1).join("trust").exists().then_some(());
+    eventually("its old key has ended", has_noted);
+    shell(&devnet, "cp first/* $CLUSTER/node1/keys/");
+    assert!(fails(&mut from(&devnet.dir(), "restart 1")).contains("replaced or revoked"));
+    pay_through_each(&devnet, &mut Wallet::new(0));
+}

@@ -1,0 +1,85 @@
+//! Which operator may ask for what, and the log of who did.
+
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
+use std::time::{Duration, Instant};
+
+use forewarn_admin::{Declined, Encoded, Request};
+use forewarn_cluster::{Command, Holder, OperatorRole, Orderer};
+use forewarn_peers::Subject;
+use forewarn_types::Moment;
+use forewarn_types::wire::Wire;
+use parking_lot::Mutex;
+
+use crate::Node;
+
+/// Commands poll, so each operator's look of each kind is logged once in this time.
+const LOOK_INTERVAL: Duration = Duration::from_secs(60);
+
+/// When each was last logged.
+#[derive(Default)]
+pub(crate) struct Looks(Mutex<HashMap<(String, Discriminant<Request>), Instant>>);
+
+pub(crate) fn orderer(operator: &Subject) -> Orderer {
+    match &operator.holder {
+        Some(Holder::Operator(name)) => Orderer::Named(name.clone()),
+        Some(Holder::Node(id)) => Orderer::Node(*id),
+        None => Orderer::Operator,
+    }
+}
+
+/// The least role for a request. `None` if it takes the authority's key: whoever could add an authority
+/// could outlast being revoked.
+fn role_for(request: &Request) -> Option<OperatorRole> {
+    use Request::{Backup, BackupNotes, ClusterState, Head, LastForced, Order, Register, Status};
+    Some(match request {
+        Status | Register | Head | ClusterState | LastForced => OperatorRole::Read,
+        Backup | BackupNotes => OperatorRole::Backup,
+        Order(Encoded(command)) => match Command::from_bytes(&command.clone().into()) {
+            Ok(Command::NoteBackup(..)) => OperatorRole::Backup,
+            Ok(Command::ChangeTrust(change)) if !change.is_of_holders() => return None,
+            _ => OperatorRole::Admin,
+        },
+        _ => OperatorRole::Admin,
+    })
+}
+
+impl Node {
+    /// Logs the request, whether or not it is allowed.
+    pub(crate) fn authorize(&self, who: &Subject, request: &Request) -> Result<(), Declined> {
+        let (operator, needed) = (orderer(who).to_string(), role_for(request));
+        let refusal = match needed {
+            _ if who.validity.ends <= self.time_passed() => {
+                Some(format!("the certificate of {operator} has expired"))
+            }
+            None if who.holder.is_some() => Some("that takes the authority's key".into()),
+            Some(role) if who.role < needed => {
+                Some(format!("that takes the role {role}, which {operator} lacks"))
+            }
+            _ => None,
+        };
+        let is_look = needed.is_some_and(|it| it < OperatorRole::Admin)
+            || matches!(request, Request::Silenced(_));
+        if !is_look || self.looks.is_new(&operator, request) {
+            tracing::info!(%operator, ?request, refusal, "an operator asks");
+        }
+        refusal.map_or(Ok(()), |why| Err(Declined::ForGood(why)))
+    }
+
+    /// A Unix time that has surely come, in seconds. This node's clock alone can make it no later.
+    fn time_passed(&self) -> u64 {
+        let Some(replica) = self.replica.get() else { return 0 };
+        let by_blocks = || replica.ledger.head().timestamp_ms.min(Moment::now().wall_ms);
+        replica.timekeeper.clock.now_ms().unwrap_or_else(by_blocks) / 1000
+    }
+}
+
+impl Looks {
+    fn is_new(&self, operator: &str, request: &Request) -> bool {
+        let (mut logged, now) = (self.0.lock(), Instant::now());
+        logged.retain(|_, at| now < *at + LOOK_INTERVAL);
+        let before = logged.len();
+        logged.entry((operator.into(), discriminant(request))).or_insert(now);
+        logged.len() > before
+    }
+}
