@@ -75,6 +75,10 @@ enum Command {
     Keys(operate::ClusterDir),
     /// Give nodes new keys and certificates while they run. Their old keys stop working.
     RenewKeys(keys::nodes::Args),
+    /// Make a folder with an operator's own certificate, for administering, backing up or reading.
+    AddOperator(keys::operators::AddArgs),
+    /// End the certificate of an operator, or of a node that is not a member.
+    Revoke(keys::operators::RevokeArgs),
     /// Copy the chain from a running node. Later runs copy only what is new.
     Backup(backup::BackupArgs),
     /// Make the folders of a new cluster from a backup or an archive.
@@ -120,6 +124,8 @@ fn main() {
         Command::RemoveNode(args) => members::remove(&args),
         Command::Keys(dir) => keys::list(&dir),
         Command::RenewKeys(args) => keys::nodes::renew(&args),
+        Command::AddOperator(args) => keys::operators::add(&args),
+        Command::Revoke(args) => keys::operators::revoke(&args),
         Command::Backup(args) => backup::backup(&args),
         Command::Restore(args) => backup::restore(&args),
         Command::Export(args) => export::run(&args),

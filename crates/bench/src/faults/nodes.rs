@@ -141,6 +141,10 @@ impl Node {
         self.empty().and_then(|()| remove(&self.dir.join("old-data")))
     }
 
+    pub fn cluster_dir(&self) -> &Path {
+        &self.cluster_dir
+    }
+
     /// Starts an operator's command on the cluster.
     pub fn operate(&self, arguments: &[String]) -> Result<Child> {
         let log = File::options()

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod nodes;
+mod operators;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -14,6 +14,15 @@ fn keys_are_renewed_under_load_and_outlast_a_cold_start() {
     cold_start(&mut devnet);
     pay_through_each(&devnet, &mut wallet);
     assert_eq!(run(&devnet, "keys"), listed);
+
+    assert!(fails(&mut from(&devnet.dir(), "revoke --node 5")).contains("has not been removed"));
+    run(&devnet, "remove-node 5");
+    run(&devnet, "revoke --node 5");
+    devnet.end_node(5, Signal::KILL);
+    fs::write(devnet.node_dir(5).join("node.log"), "").unwrap();
+    shell(&devnet, "rm -r $CLUSTER/node5/keys/removed $CLUSTER/node5/data");
+    devnet.start_node(5);
+    await_logged(&devnet, 5, "has been replaced or revoked");
 }
 
 #[test]

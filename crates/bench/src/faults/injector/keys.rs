@@ -11,9 +11,12 @@ use super::{Change, Injector, Kind};
 impl Injector {
     /// No other change may be under way.
     pub(super) fn begin_rotation(&mut self, kind: Kind) -> Result<()> {
+        let out = self.nodes[0].cluster_dir().join("visitor").display().to_string();
+        self.has_visitor ^= kind == Kind::Operator;
         let words = match kind {
             Kind::RenewKeys => vec!["renew-keys"],
-            _ => unreachable!("it changes no key"),
+            _ if self.has_visitor => vec!["add-operator", "visitor", "--role=read", "--out", &out],
+            _ => vec!["revoke", "visitor"],
         };
         let arguments = Vec::from_iter(words.into_iter().map(String::from));
         let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());

@@ -76,6 +76,8 @@ pub(crate) enum Kind {
     Replace,
     /// Every node gets a new key. Then some get disks from before that.
     RenewKeys,
+    /// An operator gets a certificate, or it is revoked. Then the same.
+    Operator,
 }
 
 enum Health {
@@ -99,6 +101,8 @@ pub(super) struct Injector {
     change: Option<Change>,
     /// A change is done, and no disk has been rolled back since.
     owes_old_disks: bool,
+    /// The operator that [`Kind::Operator`] adds has not been revoked since.
+    has_visitor: bool,
     /// Processes that ended with no cause from us.
     deaths: u32,
     /// Its own, so that asking for status does not queue behind the clients.
@@ -132,6 +136,7 @@ impl Injector {
             founders,
             change: None,
             owes_old_disks: false,
+            has_visitor: false,
             deaths: 0,
             ports,
             network,
@@ -173,7 +178,7 @@ impl Injector {
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
-        if matches!(kind, Kind::RenewKeys) {
+        if matches!(kind, Kind::RenewKeys | Kind::Operator) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
             return self.begin_rotation(kind);

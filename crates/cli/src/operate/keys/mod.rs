@@ -4,6 +4,7 @@
 //! answers, so that it holds there by the time the command ends.
 
 pub mod nodes;
+pub mod operators;
 
 use std::io::ErrorKind;
 use std::thread;

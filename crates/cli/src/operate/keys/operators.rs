@@ -1,0 +1,106 @@
+//! `forewarn add-operator` and `forewarn revoke`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use forewarn_cluster::{Grant, Holder, OperatorRole};
+use forewarn_config::OperatorFolder;
+use forewarn_peers::Subject;
+use forewarn_types::NodeId;
+
+use super::{Lifetime, expiry, now};
+use crate::operate::{Cluster, ClusterDir};
+use crate::process::print;
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// Nodes log it with each command. An earlier certificate with this name stops working
+    #[arg(value_parser = Holder::operator)]
+    name: Holder,
+    /// What the operator may do
+    #[arg(long, value_name = "admin|backup|read")]
+    role: OperatorRole,
+    #[command(flatten)]
+    lifetime: Lifetime,
+    /// The folder to make. The operator gives it as --dir
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// The operator
+    #[arg(value_parser = Holder::operator, required_unless_present = "node")]
+    name: Option<Holder>,
+    /// Instead, a node that has been removed, or never became a member
+    #[arg(long, value_name = "ID", conflicts_with = "name")]
+    node: Option<NodeId>,
+}
+
+pub fn add(AddArgs { cluster, name, role, lifetime, out }: &AddArgs) -> Result<()> {
+    let (mut cluster, folder) = (Cluster::open(cluster)?, OperatorFolder::new(out));
+    // The certificate that is being replaced may be this folder's own, or have expired.
+    cluster.act_as_authority()?;
+    cluster.list_members()?;
+    cluster.follow_trust()?;
+    let issuer = cluster.issuer()?;
+    let validity = cluster.validity(&issuer, name, lifetime);
+    let subject =
+        Subject { holder: Some(name.clone()), role: Some(*role), member_key: None, validity };
+    // First, so that no certificate exists which the cluster does not list.
+    cluster.order_trust(&cluster.roots.trust.granting(name.clone(), subject.grant()))?;
+    issuer.issue_to(&subject)?.save_for_operator(&folder.keys())?;
+    folder.save_roster(&cluster.roster)?;
+    cluster.announce_trust();
+    print(format_args!(
+        "{name} has the role {role}, with a certificate that {}. Hand over {} privately",
+        expiry(validity),
+        out.display()
+    ));
+    Ok(())
+}
+
+pub fn revoke(args: &RevokeArgs) -> Result<()> {
+    let mut cluster = Cluster::open(&args.cluster)?;
+    let holder = args.name.clone().or(args.node.map(Holder::Node)).context("name an operator")?;
+    ensure!(
+        cluster.operator.subject().and_then(|it| it.holder).as_ref() != Some(&holder),
+        "{holder} is this folder's own operator, so another must do that"
+    );
+    let is_led = cluster.follow_log(None)?.is_some();
+    if is_led {
+        cluster.learn(cluster.state()?.trust())?;
+    }
+    let known = cluster.roots.trust.holders.get(&holder).copied();
+    let grant = match holder {
+        Holder::Operator(_) => {
+            let known = known
+                .with_context(|| format!("no operator is named {holder}; see `forewarn keys`"))?;
+            // This folder may not have heard of the newest.
+            Grant { issued: known.issued.max(now()), ..known }
+        }
+        Holder::Node(id) => {
+            ensure!(
+                cluster.roster.retired.contains(&id),
+                "node {id} has not been removed: run `forewarn remove-node {id}`, or give it a new \
+                 key with `forewarn renew-keys {id}`"
+            );
+            // Its id is never used again, and keys may have been written that it never started with.
+            Grant { issued: u64::MAX, ..Grant::default() }
+        }
+    };
+    let change = cluster.roots.trust.granting(holder.clone(), Grant { is_revoked: true, ..grant });
+    if !is_led {
+        cluster.learn(&change)?;
+        let told = cluster.roster.nodes.len() - cluster.spread_trust().len();
+        print(format_args!("no node leads, and {told} nodes have been told directly"));
+    }
+    cluster.order_trust(&change)?;
+    cluster.announce_trust();
+    print(format_args!("{holder} is revoked"));
+    Ok(())
+}

@@ -1,0 +1,86 @@
+use crate::*;
+
+fn add(devnet: &Devnet, name: &str, flags: &str) -> PathBuf {
+    run(devnet, &format!("add-operator {name} --out {name} --role {flags}"));
+    beside(devnet, name)
+}
+
+#[test]
+fn each_role_does_its_own_work_with_the_authoritys_key_offline() {
+    let devnet = Devnet::start(5, &[]);
+    let [alice, nightly, watcher] =
+        [("alice", "admin"), ("nightly", "backup"), ("watcher", "read")]
+            .map(|(name, role)| add(&devnet, name, role));
+    shell(&devnet, "mv $CLUSTER/operator/authority.key safe");
+
+    for line in ["status", "keys", "orders", "clients"] {
+        succeeds(&mut from(&watcher, line));
+    }
+    assert!(fails(&mut from(&watcher, "backup --to stolen")).contains("the role backup"));
+    succeeds(&mut from(&nightly, "backup --to backup"));
+    for line in ["move-leader", "restart", "add-client bank --role monitor", "revoke alice"] {
+        assert!(fails(&mut from(&nightly, line)).contains("the role admin"), "{line}");
+    }
+    for line in ["restart 1 --drain 0s", "add-client bank --role monitor", "revoke watcher"] {
+        succeeds(&mut from(&alice, line));
+    }
+    for line in ["renew-keys", "add-operator bob --role admin --out bob"] {
+        assert!(fails(&mut from(&alice, line)).contains("takes the authority's key"), "{line}");
+    }
+    await_logged(&devnet, 1, "operator=alice request=Restart");
+    await_logged(&devnet, 1, "operator=watcher request=Status");
+    assert!(succeeds(&mut from(&alice, "orders")).contains("alice     revoke watcher"));
+    assert!(fails(&mut from(&alice, "revoke alcie")).contains("no operator is named"));
+}
+
+#[test]
+fn a_certificate_that_is_revoked_or_replaced_never_comes_back() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let [alice, bob] = ["alice", "bob"].map(|name| add(&devnet, name, "admin"));
+    run(&devnet, "backup --to before");
+    devnet.end_node(2, Signal::TERM);
+    pay_through_each(&devnet, &mut wallet);
+    run_under_load(&devnet, &mut wallet, "revoke alice");
+    run_under_load(&devnet, &mut wallet, "add-operator bob --role read --out bob2");
+    let refusals = |dir: &Path, words| {
+        let said = from(dir, "keys").output().unwrap().stdout;
+        String::from_utf8_lossy(&said)
+            .lines()
+            .filter(|it| it.starts_with("node") && it.contains(words))
+            .count()
+    };
+    devnet.start_node(2);
+    eventually("node 2 has caught up", || (refusals(&bob, "revoked") == 5).then_some(()));
+    assert_eq!(refusals(&alice, "revoked"), 5);
+    assert!(fails(&mut from(&alice, "move-leader")).contains("replaced or revoked"));
+    succeeds(&mut from(&beside(&devnet, "bob2"), "orders"));
+
+    // Alone and with no data, a node still knows.
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(devnet.node_dir(3).join("data")).unwrap();
+    devnet.start_node(3);
+    eventually("node 3 refuses", || (refusals(&alice, "revoked") == 1).then_some(()));
+
+    let mut new = Devnet::unstarted();
+    let hosts = Vec::from_iter((0..5).map(|id| new.host(id))).join(",");
+    let mut restore = new.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
+    succeeds(restore.arg("--from").arg(beside(&devnet, "before")));
+    (0..5).for_each(|id| new.start_node(id));
+    pay_through_each(&new, &mut Wallet::new(1));
+    let roster = "operator/cluster.toml";
+    fs::copy(new.dir().join(roster), alice.join(roster)).unwrap();
+    assert_eq!(refusals(&alice, "another cluster"), 5);
+    assert!(!run(&new, "keys").contains("alice"));
+    run(&new, "renew-keys");
+}
+
+#[test]
+fn an_operator_whose_certificate_has_expired_is_refused_until_it_is_renewed() {
+    let devnet = Devnet::start(5, &[]);
+    let brief = add(&devnet, "brief", "admin --lifetime 1s");
+    eventually("it is refused", || {
+        let said = from(&brief, "orders").output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("certificate of brief has expired").then_some(())
+    });
+    succeeds(&mut from(&add(&devnet, "brief", "admin"), "orders"));
+}
