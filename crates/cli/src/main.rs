@@ -79,6 +79,8 @@ enum Command {
     AddOperator(keys::operators::AddArgs),
     /// End the certificate of an operator, or of a node that is not a member.
     Revoke(keys::operators::RevokeArgs),
+    /// Go over to a new certificate authority, or to your own, while the cluster runs.
+    ReplaceAuthority(keys::authority::Args),
     /// Copy the chain from a running node. Later runs copy only what is new.
     Backup(backup::BackupArgs),
     /// Make the folders of a new cluster from a backup or an archive.
@@ -126,6 +128,7 @@ fn main() {
         Command::RenewKeys(args) => keys::nodes::renew(&args),
         Command::AddOperator(args) => keys::operators::add(&args),
         Command::Revoke(args) => keys::operators::revoke(&args),
+        Command::ReplaceAuthority(args) => keys::authority::replace(&args),
         Command::Backup(args) => backup::backup(&args),
         Command::Restore(args) => backup::restore(&args),
         Command::Export(args) => export::run(&args),

@@ -39,8 +39,8 @@ fn wrong_clocks_among_every_other_kind_break_no_promise() {
 
 #[test]
 fn changes_of_keys_among_other_faults_break_no_promise() {
-    let kinds = "renew-keys,operator,blackout,roll-back,empty";
-    breaks_no_promise(&format!("--faults 12 --seed 1 --fault-kinds {kinds}"), 5);
+    let kinds = "renew-keys,operator,replace-authority,blackout,roll-back,empty";
+    breaks_no_promise(&format!("--faults 12 --seed 1 --fault-kinds {kinds}"), 6);
 }
 
 fn breaks_no_promise(flags: &str, kinds: usize) {

@@ -1,5 +1,6 @@
 //! Keys are renewed, revoked and replaced on running clusters, as docs/security.md says.
 
+mod authority;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod nodes;

@@ -15,6 +15,7 @@ impl Injector {
         self.has_visitor ^= kind == Kind::Operator;
         let words = match kind {
             Kind::RenewKeys => vec!["renew-keys"],
+            Kind::ReplaceAuthority => vec!["replace-authority"],
             _ if self.has_visitor => vec!["add-operator", "visitor", "--role=read", "--out", &out],
             _ => vec!["revoke", "visitor"],
         };

@@ -78,6 +78,8 @@ pub(crate) enum Kind {
     RenewKeys,
     /// An operator gets a certificate, or it is revoked. Then the same.
     Operator,
+    /// The certificate authority is replaced. Then the same.
+    ReplaceAuthority,
 }
 
 enum Health {
@@ -178,7 +180,7 @@ impl Injector {
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
-        if matches!(kind, Kind::RenewKeys | Kind::Operator) {
+        if matches!(kind, Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
             return self.begin_rotation(kind);

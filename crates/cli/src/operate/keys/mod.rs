@@ -3,6 +3,7 @@
 //! A change goes to the log, which carries it to nodes that are away. It is then given to each node that
 //! answers, so that it holds there by the time the command ends.
 
+pub mod authority;
 pub mod nodes;
 pub mod operators;
 

@@ -1,0 +1,135 @@
+//! `forewarn replace-authority`.
+//!
+//! 1. Every node saves that it trusts the new authority too.
+//! 2. Every node gets a key from it.
+//! 3. Its key takes the old one's place in `operator/`.
+//! 4. The cluster stops trusting any other.
+//!
+//! No step begins until every node has durably done the last. So any two nodes accept each other at every
+//! moment, whichever crash. A second run finds the step from `operator/` and the log.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use forewarn_admin::{Declined, Report, Request};
+use forewarn_cluster::Anchor;
+use forewarn_config::Host;
+use forewarn_peers::{Authority, Validity};
+
+use super::{Lifetime, SKEW_MS_MAX, expiry, now};
+use crate::operate::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
+use crate::process::print;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// Your own authority's certificate, as PEM: a root, or an intermediate for this cluster [default: a new one]
+    #[arg(long, value_name = "FILE", requires = "key")]
+    certificate: Option<PathBuf>,
+    /// Its private key, as PEM. It is copied to operator/authority.key
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    lifetime: Lifetime,
+}
+
+pub fn replace(args: &Args) -> Result<()> {
+    let mut cluster = Cluster::open(&args.cluster)?;
+    let dir = cluster.folder.keys();
+    // A second command could overwrite the key of an authority that nodes already depend on.
+    let turn = fs::File::open(dir.join(forewarn_types::AUTHORITY_CERTIFICATE))?;
+    turn.try_lock().context("another replace-authority is running in this folder")?;
+    let read = |path: &PathBuf| {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        anyhow::Ok(String::from_utf8_lossy(&bytes).into_owned())
+    };
+    let given = match args.certificate.as_ref().zip(args.key.as_ref()) {
+        Some((certificate, key)) => {
+            Some(Authority::from_pem(cluster.roots.clone(), &[read(certificate)?, read(key)?])?)
+        }
+        None => None,
+    };
+    if let Some(validity) = given.as_ref().and_then(|it| Validity::of(it.certificate())) {
+        ensure!(now() < validity.ends, "the certificate {}", expiry(validity));
+    }
+    cluster.act_as_authority()?;
+    cluster.follow_trust()?;
+    cluster.list_members()?;
+
+    let next = cluster.choose_next(given)?;
+    if let Some(next) = next.as_ref().filter(|it| it.anchor().is_none()) {
+        cluster.tell_every_node()?;
+        // Renewals within one second are dated ahead. A date far ahead must not become every certificate's.
+        let dates = cluster.roots.trust.holders.values().map(|it| it.issued.saturating_add(1));
+        let since = dates.filter(|it| *it < now() + SKEW_MS_MAX / 1000).fold(now(), u64::max);
+        let anchor = Anchor { certificate: next.certificate().into(), since };
+        let all = [cluster.roots.authorities(), vec![anchor]].concat();
+        cluster.order_trust(&cluster.roots.trust.anchoring(all))?;
+    }
+    cluster.tell_every_node()?;
+    print("every node trusts the new authority");
+
+    let issuer = cluster.issuer()?;
+    cluster.renew_each(&cluster.uncertified(&issuer), &issuer, &args.lifetime)?;
+    cluster.list_members()?;
+    if let Some(Host { id, .. }) = cluster.uncertified(&issuer).first() {
+        bail!("node {id} does not show a key from the new authority; run this again");
+    }
+    if next.is_some() {
+        Authority::promote_next(&dir)?;
+        cluster.act_as_authority()?;
+    }
+    cluster.order_trust(&cluster.roots.trust.anchoring(Vec::from_iter(issuer.anchor())))?;
+    cluster.announce_trust();
+    print(format_args!(
+        "the authority is replaced, and nothing that the old one issued works. Back up {}, and run \
+         `forewarn add-operator` again for each operator",
+        dir.display()
+    ));
+    Ok(())
+}
+
+impl Cluster {
+    /// The successor, once its key is saved. `None` if that is already in the old one's place.
+    fn choose_next(&self, given: Option<Authority>) -> Result<Option<Authority>> {
+        let (dir, present, trusted) =
+            (self.folder.keys(), self.authority()?, self.roots.authorities());
+        let next = match (Authority::load_next(&dir)?, given) {
+            (Some(begun), Some(given)) if begun.certificate() != given.certificate() => {
+                ensure!(
+                    begun.anchor().is_none(),
+                    "another replacement has begun: finish it first, by running this with no --certificate"
+                );
+                given
+            }
+            (Some(begun), _) => return Ok(Some(begun)),
+            (None, Some(given)) if given.certificate() == present.certificate() => return Ok(None),
+            (None, Some(given)) => given,
+            (None, None) if trusted.first() != present.anchor().as_ref() => return Ok(None),
+            (None, None) => Authority::from_pem(self.roots.clone(), &Authority::generate_pem()?)?,
+        };
+        next.save_as_next(&dir)?;
+        Ok(Some(next))
+    }
+
+    fn tell_every_node(&self) -> Result<()> {
+        retry("reaching every node", LEADER_PATIENCE, || match self.spread_trust().first() {
+            Some((id, error)) => Err(Declined::ForNow(format!(
+                "node {id} would be locked out ({error}). Start it or remove it, and run this again"
+            ))
+            .into()),
+            None => Ok(()),
+        })
+    }
+
+    /// The nodes that do not show a certificate from `issuer`, with newcomers that are not members yet.
+    fn uncertified(&self, issuer: &Authority) -> Vec<Host> {
+        let lacks = |host: &&Host| {
+            let call = self.call::<Report>(host, &Request::Status);
+            !call.is_ok_and(|(_, call)| issuer.has_certified(&call))
+        };
+        self.roster.nodes.iter().filter(lacks).cloned().collect()
+    }
+}
