@@ -21,6 +21,7 @@ pub(crate) struct Confirming {
     restart: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_unsound: AtomicBool,
     readers: OnceLock<Readers>,
+    is_undecided: AtomicBool,
 }
 
 impl Ledger {
@@ -38,6 +39,18 @@ impl Ledger {
     /// Whether it has found a wrong value of its own, and has asked for the repair.
     pub fn is_unsound(&self) -> bool {
         self.0.confirming.is_unsound.load(SeqCst)
+    }
+
+    /// Whether the log has failed to decide a dispute since the last call. A scan of the state still can.
+    pub fn take_undecided(&self) -> bool {
+        self.0.confirming.is_undecided.swap(false, SeqCst)
+    }
+
+    /// Asks for a peer's store, since the chain contradicts this one.
+    pub fn condemn_store(&self) -> Error {
+        count("store");
+        self.0.confirming.is_unsound.store(true, SeqCst);
+        self.store().condemn("it holds a value that no block gave it").into()
     }
 
     /// Confirms all of `keys`, and returns [`Self::is_unsound`]. It waits for the disk.
@@ -108,15 +121,14 @@ impl Ledger {
             };
             let logged = self.written_before(&key, head + 1, priority).map_err(|cause| {
                 count("unknown");
+                self.0.confirming.is_undecided.store(true, SeqCst);
                 Error::Unconfirmed { key, cause: cause.into() }
             })?;
             if logged == stored {
                 count("elsewhere");
             } else if !self.at(head)?.is_overwritten(&key)? {
-                count("store");
-                self.0.confirming.is_unsound.store(true, SeqCst);
                 tracing::error!("this node's store contradicts its log at {key:?}");
-                return Err(self.store().condemn("it holds a value that no block gave it").into());
+                return Err(self.condemn_store());
             }
             Ok(logged)
         }

@@ -28,6 +28,7 @@ mod makers;
 mod message;
 mod recall;
 mod retirements;
+mod scanner;
 mod shares;
 mod sweeper;
 mod whole;
@@ -200,6 +201,10 @@ impl Auditor {
             let (courier_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
             threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
+            if share >= 1.0 {
+                let (ledger, stopped) = (ledger.clone(), stopped.clone());
+                threads.push(named("audit-scan").spawn(move || scanner::run(&ledger, &stopped))?);
+            }
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
             Ok(threads)

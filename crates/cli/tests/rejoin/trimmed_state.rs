@@ -24,3 +24,19 @@ fn the_genesis_state_goes_and_the_sums_outlast_the_blocks_that_they_were_saved_a
         chain.devnet.wait_until_serving(id);
     }
 }
+
+#[test]
+fn a_wrong_value_that_only_the_genesis_could_contradict_is_repaired() {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let idle = Wallet::new(3).address;
+    let ask =
+        |devnet: &Devnet| devnet.client(1).try_call("eth_getBalance", json!([idle, "latest"]));
+    let right = ask(&chain.devnet).unwrap();
+    chain.devnet.rot(1, &[idle]);
+    chain.devnet.start_node(1);
+    chain.devnet.wait_until_serving(1);
+    ask(&chain.devnet).unwrap_err();
+    let answer = || chain.devnet.client(1).role().and_then(|_| ask(&chain.devnet).ok());
+    assert_eq!(eventually("it has copied a peer's store", answer), right);
+}

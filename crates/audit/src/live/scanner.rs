@@ -1,0 +1,46 @@
+//! Scans the store against the state root once a read has met a value that the log can neither confirm nor
+//! contradict, as when it comes from a genesis that was dropped. A store that fails is copied from a peer.
+//!
+//! It runs only where every block is checked before it is applied. Elsewhere the root itself may be wrong,
+//! and every node would give up a sound store.
+
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use forewarn_ledger::Ledger;
+use forewarn_types::Niceness;
+
+use crate::{Progress, Result, scan_state};
+
+const POLL: Duration = Duration::from_millis(500);
+const THREADS: usize = 2;
+/// Wrong sums make every read of their bucket ask again. So the rest is this many times as long as the scan.
+const REST: u32 = 100;
+
+pub(super) fn run(ledger: &Ledger, stopped: &Receiver<()>) {
+    Niceness::Upkeep.set();
+    let mut rest = Duration::ZERO;
+    while stopped.recv_timeout(POLL + rest) == Err(RecvTimeoutError::Timeout) {
+        rest = Duration::ZERO;
+        if ledger.take_undecided() && !ledger.is_unsound() {
+            let began = Instant::now();
+            match scan(ledger) {
+                Ok(()) => rest = began.elapsed() * REST,
+                Err(error) => tracing::warn!("this node cannot scan its store: {error}"),
+            }
+        }
+    }
+}
+
+fn scan(ledger: &Ledger) -> Result<()> {
+    let snapshot = ledger.store().snapshot()?;
+    // First, since the block may leave the log during the scan.
+    let root = ledger.committed_block(snapshot.position().block)?.header.state_root;
+    if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
+        tracing::warn!("this node's records disagree, and a scan finds its store right");
+    } else if ledger.doubted_by_audit() == 0 {
+        tracing::error!("this node's store contradicts its state root");
+        ledger.condemn_store();
+    }
+    Ok(())
+}
