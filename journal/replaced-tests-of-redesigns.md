@@ -94,3 +94,22 @@ It fits the promise as that now stands, and changes no seed, limit or judge. **I
 - `bring_old_disks` drew a blackout without the wait. It now waits, also when it goes on to draw a plain roll-back.
 
 That wait has since been deleted. The node now reports its own absence, and the injector is 0.4.0's again.
+
+## Confirmed reads, upgrades, feeds and the new backups
+
+A checker that wrote none of these changes read each old test beside its new one. It also listed every test whose name had gone, which showed the backups' tests.
+
+| Old test | Verdict |
+|---|---|
+| `a_halt_during_the_copy_is_noted` | **Weaker, and put back.** It had `restore` refuse a wrong block that no note named. The new form asks only `verify`. `a_wrong_block_that_no_audit_noted_is_not_restored` has the case again, and passes |
+| `a_wrong_old_value_that_the_leaders_own_state_held_retires_no_program`, the lookout's two, and two assertions that no program is retired | **Weaker, on purpose.** [That behaviour is gone](what-halts-still-need.md). It costs speed after a halt, and no answer |
+| Twelve of the backup's store, log and notes | As strict for the new format. Nine kinds of damage and four of unreadable object replace them, and the library's tests end a run at every request, and spoil every object. Those for earlier releases' backups are in `old_backups`. The promise is narrower: a run reads only 64 MiB of old objects, and the tests' backups are smaller |
+| `no_block_has_a_leaders_stale_fill_or_wrong_store` | Stricter: five promises were excused. Its plant [could miss](bugs/T-early-election-plants-nothing.md) |
+| `a_leader_whose_cache_is_stale_ends_…` | As strict. The node must now come back by itself |
+| The harness's `invent`, which now deletes the sums | As strict. Its users would otherwise never get a wrong block |
+| The simulation's refusals and reads | Stricter |
+| `commands_that_run_at_once_…` | Stricter: two changes of leader, and the late command too |
+| `the_state_outlasts_restarts_…`, `a_cluster_with_no_later_version_…` | As strict between them and `mixed`, which runs only with `FOREWARN_OLD_PROGRAM` |
+| `a_subscription_sleeps_until_…` | As strict for matching. It gave the sleepers no ledger, and the new one calls `pass` itself, so the four lines that choose that have no unit test |
+| `larger_sums_that_are_built_beside_writes_…`, the node record's copy | As strict. No assertion changed |
+| The sync call's invalid timeouts, `check_transfers`, `a_dead_founder_is_replaced_…` | As strict. The first expects what EIP-7966 says |

@@ -237,6 +237,19 @@ fn a_halt_during_the_copy_is_noted() {
 }
 
 #[test]
+fn a_wrong_block_that_no_audit_noted_is_not_restored() {
+    let mut devnet = Devnet::start(5, &["--audit-share", "0"]);
+    invent(&mut devnet, 2, &[PAYEE]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
+    let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));
+    succeeds(&mut backup(&devnet, &["--node", "4", "--no-verify"]));
+
+    let error = fails(&mut restore(&devnet, &Devnet::unstarted(), &[]));
+    assert!(error.contains("does not match its state root"), "{error}");
+    assert_eq!(restored_head(&devnet, &["--to-block", &(wrong - 1).to_string()]), wrong - 1);
+}
+
+#[test]
 fn damage_is_reported_and_the_next_run_mends_it() {
     let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let dir = backup_dir(&devnet);
