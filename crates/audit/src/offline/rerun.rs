@@ -6,10 +6,7 @@
 //! So if all match, all inputs were right, and otherwise the first mismatch is a true one.
 
 use std::collections::VecDeque;
-use std::iter;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
@@ -18,9 +15,10 @@ use forewarn_disk::Priority;
 use forewarn_evm::{Machine, StateView, Unavailable};
 use forewarn_store::Store;
 use forewarn_types::{ChainSpec, Key, Position, Value, Write};
+use rayon::prelude::*;
 
+use crate::Result;
 use crate::execute::check_execution;
-use crate::{Error, Result};
 
 pub(super) const BLOCKHASH_REACH: usize = 256;
 /// Values that one thread remembers from the store, so that hot code and slots are read once.
@@ -73,21 +71,19 @@ impl<'a> Rerun<'a> {
                 versions.entry(&write.key).or_default().push((block.number(), write));
             }
         }
+        let start = || {
+            let (remembered, error) = Default::default();
+            let view = Before { rerun: self, versions: &versions, number: 0, remembered, error };
+            (Machine::new(self.spec), view)
+        };
         let executed = &blocks[blocks.partition_point(|block| block.number() < self.from)..];
-        // One machine and one view for each thread, since both keep what they have read.
-        let next = AtomicUsize::new(0);
-        let verdicts = rayon::broadcast(|_| {
-            let (mut machine, (remembered, error)) = (Machine::new(self.spec), Default::default());
-            let mut view =
-                Before { rerun: self, versions: &versions, number: 0, remembered, error };
-            iter::from_fn(|| executed.get(next.fetch_add(1, Relaxed))).find_map(|block| {
+        let verdicts =
+            executed.par_iter().map_init(start, |(machine, view), block| -> Result<()> {
                 view.number = block.number();
-                let difference = check_execution(self.spec, &mut machine, &mut view, block).err();
-                let error = view.error.take().map(Error::from).or(difference.map(Error::from));
-                error.map(|it| (block.number(), it))
-            })
-        });
-        verdicts.into_iter().flatten().min_by_key(|it| it.0).map_or(Ok(()), |it| Err(it.1))?;
+                let verdict = check_execution(self.spec, machine, &mut *view, block);
+                view.error.take().map_or_else(|| Ok(verdict?), |error| Err(error.into()))
+            });
+        verdicts.find_first(Result::is_err).unwrap_or(Ok(()))?;
 
         let net = versions.into_iter().map(|(key, writes)| Write {
             key: *key,
