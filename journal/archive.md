@@ -62,6 +62,8 @@ Before anything leaves a node:
 6. Periods are added one at a time, an object at a time. That needs about 27 MB/s each way for 20,000 payments a second, and a long backlog drains slowly.
 7. Instance roles, a second endpoint in one list, TLS against a real server, and encryption. Objects that no seal names, and the checkpoints of a replaced id, are never deleted.
 
+[Backups](backups.md) has since done what follows for checkpoints, restores, `verify`, `replay` and encryption.
+
 To give the log a base:
 
 1. The floor is the least of `Archives::safe_periods`, the node's window, and a checkpoint that the periods reach. Each archive has checkpoints of its own, so the rule of two must be applied to those as well.
