@@ -77,7 +77,13 @@ impl Namer {
 fn input<T>(key: &Key, hash: impl FnOnce(&[u8]) -> T) -> T {
     match key {
         Key::Account(address) => hash(address.as_slice()),
-        Key::Slot(address, slot) => hash(slot.concat_const::<20, 52>(address.0).as_slice()),
+        Key::Slot(address, slot) => {
+            // `concat_const` copies a byte at a time.
+            let mut bytes = [0; 52];
+            bytes[..32].copy_from_slice(slot.as_slice());
+            bytes[32..].copy_from_slice(address.as_slice());
+            hash(&bytes)
+        }
         Key::Code(code) => hash(code.as_slice()),
     }
 }
