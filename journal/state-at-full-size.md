@@ -51,3 +51,8 @@ An empty store would have been simpler, and would have answered "absent" for eve
 
 It took any chain with a block for a used one, and read all nonces. It now compares the head's state root with the genesis's. On 30 million wallets it starts in 9 s on a busy 32-core machine,
 nearly all of it deriving their addresses.
+
+## Sums and a trimmed log
+
+Saved sums need the blocks since they were saved. Once nodes trimmed, a start waited for dropped blocks for ever, with no witnesses. Now the floor waits for the sums, which are saved again when it asks.
+Sums whose blocks cannot be read for 10 s, as after a rejoin, are made by a scan.

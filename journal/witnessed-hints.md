@@ -6,6 +6,8 @@ trusting them.
 
 ## Why it is sound
 
+This is the argument up to 0.4.0. [Prints](one-read-witnesses.md) came later.
+
 **Construction.** An account or slot with a value is an *entry*: the byte string `key ‖ value`, in the encodings that
 the state commitment uses. Absent keys and code have none. A key's *family* is the keys that share its place in the store: the slots that differ only in
 their low five bits, and with the first 32 their account. Its *bucket* is the top bits of that place. An entry's *token* is 25 bytes, the same on every node:
