@@ -95,3 +95,31 @@ fn a_replacement_outlasts_a_cold_start_in_its_middle_and_leaves_no_node_behind()
     assert!(!run(&devnet, "keys").contains("outgoing authority"));
     assert_old_key_is_refused(&devnet);
 }
+
+#[test]
+fn what_an_authority_issued_for_an_earlier_cluster_is_refused() {
+    let mut earlier = Devnet::start(5, &[]);
+    shell(
+        &earlier,
+        "openssl req -x509 -newkey ed25519 -nodes -keyout ca.key -out ca.pem -subj /CN=Ours",
+    );
+    let adopt = |devnet: &Devnet, [certificate, key]: &[PathBuf; 2]| {
+        let mut command = from(&devnet.dir(), "replace-authority");
+        succeeds(command.arg("--certificate").arg(certificate).arg("--key").arg(key));
+    };
+    let (files, alice) =
+        (["ca.pem", "ca.key"].map(|it| beside(&earlier, it)), beside(&earlier, "alice"));
+    adopt(&earlier, &files);
+    run(&earlier, "add-operator alice --role admin --out alice");
+    earlier.stop();
+    let roots = forewarn_peers::Roots::load(&earlier.dir().join("operator")).unwrap();
+    let issued = roots.trust.holders.values().map(|it| it.issued).max().unwrap();
+    let now = || forewarn_types::Moment::now().wall_ms / 1000;
+    eventually("its second has passed", || (now() > issued).then_some(()));
+
+    let later = Devnet::start(5, &[]);
+    adopt(&later, &files);
+    fs::copy(alice.join("operator/operator.key"), later.dir().join("operator/operator.key"))
+        .unwrap();
+    assert!(fails(&mut from(&later.dir(), "orders")).contains("replaced or revoked"));
+}

@@ -84,3 +84,14 @@ fn an_operator_whose_certificate_has_expired_is_refused_until_it_is_renewed() {
     });
     succeeds(&mut from(&add(&devnet, "brief", "admin"), "orders"));
 }
+
+#[test]
+fn with_no_leader_a_revocation_holds_at_the_nodes_that_answer() {
+    let mut devnet = Devnet::start(5, &[]);
+    let alice = add(&devnet, "alice", "admin");
+    (0..3).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let is_leaderless = |id| devnet.client(id).metric("forewarn_has_leader") == 0.0;
+    eventually("no node leads", || (3..5).all(is_leaderless).then_some(()));
+    assert!(fails(&mut from(&devnet.dir(), "revoke alice")).contains("no node leads"));
+    assert_eq!(succeeds(&mut from(&alice, "keys")).matches("replaced or revoked").count(), 2);
+}

@@ -71,10 +71,9 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
         cluster.operator.subject().and_then(|it| it.holder).as_ref() != Some(&holder),
         "{holder} is this folder's own operator, so another must do that"
     );
-    let is_led = cluster.follow_log(None)?.is_some();
-    if is_led {
-        cluster.learn(cluster.state()?.trust())?;
-    }
+    // Followers may still name a leader that has gone.
+    let state = cluster.follow_log(None)?.and_then(|_| cluster.state().ok());
+    state.iter().try_for_each(|it| cluster.learn(it.trust()))?;
     let known = cluster.roots.trust.holders.get(&holder).copied();
     let grant = match holder {
         Holder::Operator(_) => {
@@ -94,7 +93,7 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
         }
     };
     let change = cluster.roots.trust.granting(holder.clone(), Grant { is_revoked: true, ..grant });
-    if !is_led {
+    if state.is_none() {
         cluster.learn(&change)?;
         let told = cluster.roster.nodes.len() - cluster.spread_trust().len();
         print(format_args!("no node leads, and {told} nodes have been told directly"));
