@@ -50,6 +50,8 @@ Two earlier runs had stopped at a cold start that took a member which had just r
 
 ## What is left
 
+This is the list as it stood then. [The log's base](log-base.md) has since come, and says what remains of it.
+
 This list is as it stood then. [Old history](old-history.md) did 1, 2, 4, 5 and 6 of the first part, and 5 of the second.
 
 Before anything leaves a node:

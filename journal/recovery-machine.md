@@ -65,5 +65,4 @@ had done nothing on real nodes since that rule came. A node now asks the others 
 - Damage found while a node runs is not an input of the machine. Upkeep repairs sealed segments itself, and for anything else restarts the node into the machine.
 - The store's files are behind `Host`, so seeds model them.
 - A node that restarts with half a checkpoint does not remember whose it was. Nor is a whole one reused while the old store has an unreadable part.
-- A base for the log fits between `FetchState` and `CopyLog`: if the candidate is past the log's end and the donor's base is too, mark the loss, begin the log after the checkpoint, and copy from there.
-  `Installing` and the rule that keeps a candidate then stay as they are.
+- [The log's base](log-base.md) came later, between `FetchState` and `CopyLog`.

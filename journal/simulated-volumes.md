@@ -70,7 +70,7 @@ No seed of 2,000 found L17, which a story catches. L2 is in the ledger, which do
 Three are open. None loses anything.
 
 - An old copy of the log's files is put over the newer ones, and has entries that never committed. A segment that is named for such a block is never repaired, so the storms leave those files out. If the copy lands during a repair, the node waits, in 1 seed of 4,000.
-- The sector that the log must write next goes bad while it is out of the cache. Appends and the seal then fail until a restart, which the simulated operator makes.
+- The sector that the log must write next goes bad while it is out of the cache. That is [now fixed](bugs/H-bad-sector-at-the-logs-end.md), but for a truncation.
 - A committed entry in a sealed segment has no sound copy anywhere. No follower gets past it, and a forced start does not give it up.
 
 ## Cost

@@ -107,7 +107,7 @@ async fn copy_up_to<P: Peer>(
     }
     while held < end {
         copied(donor, held)?;
-        let entries = donor.stretch(held + 1..=u64::MAX).await?;
+        let entries = donor.stretch(held + 1..=u64::MAX, true).await?;
         ensure!(!entries.is_empty(), "node {id} sent no entries");
         held = entries[entries.len() - 1].id.index;
         let shared = entries.iter().take_while(|it| shape.contains(it.id)).count();

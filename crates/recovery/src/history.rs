@@ -20,7 +20,8 @@ pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
         Ok(())
     };
     while !segment.lacking().is_empty() {
-        let entries = donor.stretch(segment.lacking()).await?;
+        // The shape shows them to be committed, which a donor that waits for its cluster may not know.
+        let entries = donor.stretch(segment.lacking(), false).await?;
         ensure!(!entries.is_empty(), "node {id} sent no entries");
         for entry in entries.iter().filter(|it| !shape.has_withdrawn(it)) {
             if let Payload::Block { number, bytes } = &entry.payload {

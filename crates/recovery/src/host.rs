@@ -92,9 +92,13 @@ pub trait Peer {
     async fn base_before(&mut self, block: u64) -> Result<Base>;
     async fn segment_start(&mut self, index: u64) -> Result<Position>;
 
-    /// The first few of these committed entries. The rest will be asked for next, so a call may read ahead.
-    async fn stretch(&mut self, wanted: RangeInclusive<u64>) -> Result<Vec<Entry>> {
-        let mut entries = self.entries(*wanted.start(), true).await?;
+    /// The first few of these entries. The rest will be asked for next, so a call may read ahead.
+    async fn stretch(
+        &mut self,
+        wanted: RangeInclusive<u64>,
+        committed: bool,
+    ) -> Result<Vec<Entry>> {
+        let mut entries = self.entries(*wanted.start(), committed).await?;
         entries.retain(|it| wanted.contains(&it.id.index));
         Ok(entries)
     }

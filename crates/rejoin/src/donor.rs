@@ -42,7 +42,7 @@ pub struct Donor {
     pace: Pace,
     copied_bytes: Counter,
     /// The entries that the last stretch left, for which [`READS_AHEAD`] requests are under way.
-    ahead: Option<RangeInclusive<u64>>,
+    ahead: Option<(RangeInclusive<u64>, bool)>,
 }
 
 /// The peers that answer, best first. Equals come in random order.
@@ -279,14 +279,18 @@ impl Peer for Donor {
         self.ask(&Request::SegmentStart { index }).map(|Start(it)| it)
     }
 
-    async fn stretch(&mut self, wanted: RangeInclusive<u64>) -> Result<Vec<Entry>> {
+    async fn stretch(
+        &mut self,
+        wanted: RangeInclusive<u64>,
+        committed: bool,
+    ) -> Result<Vec<Entry>> {
         let (first, last) = wanted.clone().into_inner();
-        let more = Request::Stretch { first: 0, last };
-        if self.ahead.as_ref() != Some(&wanted) {
+        let more = Request::Stretch { first: 0, last, committed };
+        if self.ahead != Some((wanted.clone(), committed)) {
             self.end_stretch()?;
-            self.send(&Request::Stretch { first, last })?;
+            self.send(&Request::Stretch { first, last, committed })?;
             (1..READS_AHEAD).try_for_each(|_| self.send(&more))?;
-            self.ahead = Some(wanted);
+            self.ahead = Some((wanted, committed));
         }
         let (mut entries, began) = (Vec::new(), Instant::now());
         for _ in 0..READS_AHEAD {
@@ -296,7 +300,7 @@ impl Peer for Donor {
             let bytes: usize = next.iter().map(Entry::weight_bytes).sum();
             let is_last = bytes < CHUNK_BYTES / 2 || began.elapsed() >= GATHERING;
             entries.extend(next);
-            self.ahead = Some(first + entries.len() as u64..=last);
+            self.ahead = Some((first + entries.len() as u64..=last, committed));
             if is_last {
                 break;
             }

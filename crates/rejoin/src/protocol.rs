@@ -34,9 +34,9 @@ pub enum Request {
     BaseBefore { block: u64 },
     /// Answered by a [`Start`].
     SegmentStart { index: u64 },
-    /// Answered by committed entries up to `last`. If `first` is 0, they follow those of the call's
+    /// Answered by entries up to `last`. If `first` is 0, they follow those of the call's
     /// previous request of this kind, so several can be under way.
-    Stretch { first: u64, last: u64 },
+    Stretch { first: u64, last: u64, committed: bool },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -101,10 +101,11 @@ impl Wire for Request {
                 out.push(9);
                 put_varint(out, *index);
             }
-            Self::Stretch { first, last } => {
+            Self::Stretch { first, last, committed } => {
                 out.push(10);
                 put_varint(out, *first);
                 put_varint(out, *last);
+                out.push((*committed).into());
             }
         }
     }
@@ -121,7 +122,11 @@ impl Wire for Request {
             7 => Self::HasUnread,
             8 => Self::BaseBefore { block: reader.varint()? },
             9 => Self::SegmentStart { index: reader.varint()? },
-            10 => Self::Stretch { first: reader.varint()?, last: reader.varint()? },
+            10 => Self::Stretch {
+                first: reader.varint()?,
+                last: reader.varint()?,
+                committed: reader.flag()?,
+            },
             _ => return Err(DecodeError("unknown kind of request")),
         })
     }

@@ -69,9 +69,12 @@ impl Server {
             Request::Entries { first, committed: true } => {
                 reply(source.entries(first, Some(self.ledger.position().index)))
             }
-            Request::Stretch { first, last } => {
+            Request::Stretch { first, last, committed } => {
                 next = if first == 0 { next } else { first };
-                reply(self.stretch(&source, next, last).inspect(|it| next += it.len() as u64))
+                reply(
+                    self.stretch(&source, next, last, committed)
+                        .inspect(|it| next += it.len() as u64),
+                )
             }
             Request::BaseBefore { block } => {
                 hold_log();
@@ -87,11 +90,17 @@ impl Server {
         Description { standing, position, safe_block: self.site.safe_block(&self.ledger), ..log }
     }
 
-    fn stretch(&self, source: &Source, first: u64, last: u64) -> Result<Vec<Entry>> {
+    fn stretch(
+        &self,
+        source: &Source,
+        first: u64,
+        last: u64,
+        committed: bool,
+    ) -> Result<Vec<Entry>> {
         if first > last {
             return Ok(Vec::new());
         }
-        let mut entries = source.entries(first, Some(self.ledger.position().index))?;
+        let mut entries = source.entries(first, committed.then(|| self.ledger.position().index))?;
         entries.retain(|it| it.id.index <= last);
         Ok(entries)
     }

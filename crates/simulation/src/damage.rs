@@ -124,7 +124,7 @@ impl World {
                 // The scrub comes by.
                 let _ = self.process(id).map(|it| it.reader.verify());
             }
-            (Harm::LoseSegment, _) if self.setup.has_bases && self.rng.random_ratio(1, 3) => {
+            (Harm::LoseSegment, Some(_)) if self.setup.has_bases && self.rng.random_ratio(1, 3) => {
                 self.swap_disk(id, &self.files(id).without(&Log::base_file(LOG.as_ref())))
             }
             (Harm::LoseSegment, Some((file, _))) => {

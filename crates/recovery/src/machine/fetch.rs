@@ -93,6 +93,17 @@ impl Recovery {
     pub(super) fn fetching(&mut self, done: Action, outcome: Result<Finding>) -> Action {
         match (done, outcome) {
             (done @ Action::Rebase(_), Err(failure)) => self.insist(done, failure),
+            (Action::CopyBack { donor }, Err(failure)) if failure.cause == Cause::Other => {
+                let advice = alarm!(
+                    DataIncomplete,
+                    "this node's log begins after block {}, and node {} has no state that leads there. \
+                     If no other is left, restore the cluster from its archive: a forced start would \
+                     give up the blocks since",
+                    self.log.base.block,
+                    donor
+                );
+                self.fetch_failed(failure.after(&advice.into()))
+            }
             (done, Err(failure)) => {
                 if let (Action::FetchState { .. }, Cause::PeerGone(id)) = (done, &failure.cause) {
                     self.fetch.gone = Some((*id, self.now_ms));
@@ -221,17 +232,6 @@ impl Recovery {
     }
 
     fn fetch_from(&mut self, donor @ (id, description): (NodeId, Description)) -> Action {
-        if description.position.index < self.log.base.index {
-            return self.fetch_failed(Failure::from(alarm!(
-                DataIncomplete,
-                "this node's log begins after block {}, and node {} has the state of block {} only. If no \
-                 later state is left, restore the cluster from its archive: a forced start would give up \
-                 the blocks since",
-                self.log.base.block,
-                id,
-                description.position.block
-            )));
-        }
         tracing::info!(donor = id, block = description.position.block, "copying");
         (self.fetch.donor, self.outlook.ballot) = (Some(donor), self.sound_ballot);
         self.fetch_state()

@@ -184,10 +184,14 @@ fn the_donor_of_half_a_checkpoint_is_awaited_for_as_long_as_that_half_took() {
 }
 
 #[test]
-fn a_state_from_before_the_base_is_not_fetched_and_the_operator_is_told_why() {
+fn the_operator_is_told_when_no_log_joins_a_state_to_the_base() {
     let mut scene = Scene::new(90, LogId::default());
     scene.log.base = Position { index: 80, block: 70 };
-    assert_eq!(scene.until(|it| matches!(it, Action::FetchState { .. })), None);
+    scene.until(|it| matches!(it, Action::FetchState { .. })).unwrap();
+    scene.end_with(Ok(Finding::Candidate(CHECKPOINT)));
+    assert!(matches!(scene.machine.action(), Action::CopyBack { .. }));
+    scene.fail(Cause::Other);
+    scene.until(|it| matches!(it, Action::Sleep { .. })).unwrap();
     let alarm = scene.machine.outlook.waiting.unwrap();
     assert!(alarm.detail().contains("restore the cluster from its archive"), "{alarm}");
 }
