@@ -63,17 +63,22 @@ pub(super) struct Queue<T>(Mutex<Inner<T>>);
 struct Inner<T> {
     items: VecDeque<T>,
     asleep: Vec<Thread>,
+    /// Those that have been woken, and have yet to take an item.
+    waking: usize,
     is_closed: bool,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self(Inner { items: VecDeque::new(), asleep: Vec::new(), is_closed: false }.into())
+        Self(
+            Inner { items: VecDeque::new(), asleep: Vec::new(), waking: 0, is_closed: false }
+                .into(),
+        )
     }
 }
 
 impl<T> Queue<T> {
-    /// Wakes one thread, and each that finds more to do wakes the next. So the caller pays for one wake-up, and
+    /// Wakes two threads, and each that finds more to do wakes two more. So the caller pays for few wake-ups, and
     /// on a busy node few threads do it all.
     pub fn push(&self, items: impl Iterator<Item = T>) {
         let mut inner = self.0.lock();
@@ -82,9 +87,12 @@ impl<T> Queue<T> {
     }
 
     fn wake_next(mut inner: MutexGuard<Inner<T>>) {
-        let sleeper = if inner.items.is_empty() { None } else { inner.asleep.pop() };
+        let sleepers = [(); 2].map(|()| {
+            let is_needed = inner.waking < inner.items.len();
+            inner.asleep.pop_if(|_| is_needed).inspect(|_| inner.waking += 1)
+        });
         drop(inner);
-        sleeper.inspect(Thread::unpark);
+        sleepers.iter().flatten().for_each(Thread::unpark);
     }
 
     /// Waits for an item. `None` once it is closed.
@@ -93,7 +101,10 @@ impl<T> Queue<T> {
         while inner.items.is_empty() && !inner.is_closed {
             inner.asleep.push(own.clone());
             MutexGuard::unlocked(&mut inner, thread::park);
-            inner.asleep.retain(|sleeper| sleeper.id() != own.id());
+            match inner.asleep.iter().position(|sleeper| sleeper.id() == own.id()) {
+                Some(place) => drop(inner.asleep.remove(place)),
+                None => inner.waking -= 1,
+            }
         }
         let item = inner.items.pop_front().filter(|_| !inner.is_closed);
         Self::wake_next(inner);
@@ -105,4 +116,19 @@ impl<T> Queue<T> {
         inner.is_closed = true;
         inner.asleep.iter().for_each(Thread::unpark);
     }
+}
+
+#[test]
+fn as_many_threads_work_at_once_as_there_are_items() {
+    let (queue, all) = (Queue::default(), std::sync::Barrier::new(7));
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| std::iter::from_fn(|| queue.pop()).for_each(|_| _ = all.wait()));
+        }
+        for _ in 0..20 {
+            queue.push(0..6);
+            all.wait();
+        }
+        queue.close();
+    });
 }
