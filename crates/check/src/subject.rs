@@ -45,6 +45,11 @@ impl Reads {
         Self { since, values }
     }
 
+    /// Whether the blocks since they were read are all at hand.
+    pub fn serve(&self, lineage: &Lineage) -> bool {
+        self.since >= lineage.floor()
+    }
+
     pub fn bytes(&self) -> usize {
         self.values.capacity() * size_of::<(Key, Value)>()
     }
@@ -100,7 +105,7 @@ impl Subject {
                 }
             };
             check_deadline(block, &transaction).map_err(|why| invalid(block, index, why))?;
-            let reads = reads.filter(|reads| reads.since >= lineage.floor());
+            let reads = reads.filter(|reads| reads.serve(lineage));
             subjects.push(Self { index, transaction, reads, rehearsal });
         }
         let signed = Vec::from_iter(unknown.iter().map(|at| &*subjects[*at].transaction));

@@ -49,7 +49,8 @@ pub(super) fn cut(
     let mut groundwork = groundwork.into_iter().flatten();
     let (mut pieces, mut hinted, mut unhinted) = (Vec::new(), Vec::new(), Vec::new());
     for index in shares.transactions_of(share) {
-        let groundwork = groundwork.next().flatten();
+        let mut groundwork = groundwork.next().flatten();
+        groundwork.iter_mut().for_each(|it| drop(it.reads.take_if(|it| !it.serve(lineage))));
         let is_costly = block.transactions[index].outcome.gas_used > ORDINARY_GAS_MAX
             || groundwork.as_ref().is_some_and(|it| it.is_costly);
         if is_costly {
