@@ -41,7 +41,7 @@ them in batches after their commit. A value that this term wrote needs nothing, 
 | Applying a write | 340 ns, in an older build | 339 ns |
 
 At 10,000 payments a second on a follower, each cold key that a payment's reads need adds 0.45 of a core. No cluster was timed under such reads. Most of both figures is probably threads waking each other:
-a hinter, which batches its reads, gets a whole bucket and its witness for under 10 µs. Batching clients' reads in that way is untried.
+a hinter, which batches its reads, gets a whole bucket and its witness for under 10 µs. [Clients' reads are now batched too](batched-client-reads.md).
 
 The fault run now breaks no promise with either plant. The node found its own fault and repaired it in both.
 
