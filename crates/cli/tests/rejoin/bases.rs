@@ -247,7 +247,9 @@ fn trimmed_nodes_start_cold_and_tell_lost_files_from_dropped_ones() {
     (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
     let has_met_damage = |chain: &Chain, id| {
         let log = fs::read_to_string(chain.devnet.node_dir(id).join("node.log")).unwrap();
-        log.contains("the log is damaged")
+        // A node also quotes what a damaged donor says.
+        log.lines()
+            .any(|it| it.contains("the log is damaged") && !it.contains("cannot copy from node"))
     };
     eventually("the loss is noticed", || has_met_damage(&chain, 1).then_some(()));
     chain.outgrow(&[0, 1, 2, 3, 4]);
