@@ -39,6 +39,7 @@ const FIRST_RATES: [f64; 2] = [15_000.0, 60_000.0];
 enum Proposal {
     Block(u64),
     Blank(Box<dyn FnOnce() + Send>),
+    End,
 }
 
 /// The rest of the cluster.
@@ -126,7 +127,7 @@ fn play_once(data: &Path, tape: &Path, rate: f64, lessons: Lessons) -> Result<Ve
     let (rig, mut tape) = (Arc::new(Rig { leader, ledger, others }), File::open(tape)?);
     let (applier, link) = (rig.clone(), rig.clone());
     let named = |name: &str| thread::Builder::new().name(name.into());
-    named("applier").spawn(move || {
+    let applier = named("applier").spawn(move || {
         if let Err(error) = applier.apply(&proposed) {
             eprintln!("{error:#}");
             std::process::exit(1);
@@ -135,6 +136,8 @@ fn play_once(data: &Path, tape: &Path, rate: f64, lessons: Lessons) -> Result<Ve
     let link = named("link-in").spawn(move || link.feed(&mut tape, rate))?;
     let [before, after] = link.join().expect("it does not panic")?;
     rig.leader.stop();
+    let _ = rig.others.proposals.send((Instant::now(), Proposal::End));
+    applier.join().expect("it does not panic");
     after.print_since(&before);
     println!("{} refused", rig.others.refused.load(Relaxed));
     Ok(std::mem::take(&mut rig.others.blocks.lock()))
@@ -152,6 +155,7 @@ impl Rig {
         for (at, proposal) in proposed {
             sleep(COMMIT_DELAY.saturating_sub(at.elapsed()));
             match proposal {
+                Proposal::End => break,
                 Proposal::Blank(done) => done(),
                 Proposal::Block(number) => {
                     let block = self.leader.sealed(number).context("a block is lost")?;
