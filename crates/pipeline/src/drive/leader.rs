@@ -245,7 +245,7 @@ fn start_preparers(
             name: "preparer",
             threads,
             niceness: Niceness::Ordinary,
-            batch_max: 128,
+            batch_max: 256,
             wake_at: 32,
         },
         _ => Shape {
