@@ -31,8 +31,8 @@ use crate::{FOLLOWERS, TERM, fresh_ledger, tape};
 const COMMIT_DELAY: Duration = Duration::from_millis(12);
 /// As many transactions may be undecided as were applied in so long, within limits. The leader then refuses
 /// none for load, which would leave gaps in the tape's nonces.
-const UNDER_WAY_TIME: Duration = Duration::from_millis(80);
-const UNDER_WAY_MESSAGES: [u64; 2] = [20, 170];
+const UNDER_WAY_TIME: Duration = Duration::from_millis(150);
+const UNDER_WAY_MESSAGES: [u64; 2] = [20, 250];
 /// The rates of the tape's first twentieth, while programs are learnt, and until the timing begins.
 const FIRST_RATES: [f64; 2] = [15_000.0, 60_000.0];
 
