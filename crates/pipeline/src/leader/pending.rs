@@ -14,6 +14,7 @@ use forewarn_types::{BlockEnv, Key, KeyHash, NodeId, Transaction, Value, Write, 
 use super::Options;
 use super::job::{Job, Label};
 use super::written::Ring;
+use crate::warm::Pack;
 
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
@@ -116,7 +117,10 @@ impl Pending {
     }
 
     pub fn prefetch_entries(&self, job: &Job) {
-        job.each_hash(|hash| self.ring.prefetch_entry(hash));
+        // Other keys would have to be hashed again.
+        if let Some(Pack::Run(run)) = &job.pack {
+            run.hashes().iter().for_each(|hash| self.ring.prefetch_entry(*hash));
+        }
     }
 
     /// Every write of a later block is here.

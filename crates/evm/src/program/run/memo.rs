@@ -1,7 +1,7 @@
 //! The digests that a run has computed, each with its whole input.
 
 use alloy_primitives::U256;
-use forewarn_types::prefetch;
+use forewarn_types::{briefly, prefetch};
 use smallvec::SmallVec;
 
 use crate::program::digest::Digest;
@@ -78,6 +78,9 @@ impl Memo {
     pub fn add(&mut self, step: &Digesting, words: &[U256]) {
         let start = self.words.len();
         if start + step.input.words.len() < WORDS_MAX {
+            if start + step.input.words.len() >= self.words.capacity() {
+                briefly(|| self.words.reserve(1 + step.input.words.len()));
+            }
             let (digest, bytes, print) = (step.digest, step.input.bytes, print(step, words));
             self.entries.push(Entry { digest, bytes, print, start: start as u16 });
             self.words.push(words[usize::from(step.output)]);
