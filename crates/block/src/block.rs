@@ -3,7 +3,7 @@
 use alloy_consensus::Header;
 use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write, free_unread};
 
 use crate::contents::Contents;
 use crate::frame::Frame;
@@ -156,7 +156,7 @@ impl Block {
     pub fn discard(mut self) {
         // Code sorts last, and no other value owns anything.
         while self.writes.pop_if(|write| matches!(write.key, Key::Code(_))).is_some() {}
-        self.writes.drain(..).for_each(std::mem::forget);
+        free_unread(self.writes);
     }
 
     /// About how much memory it keeps alive.

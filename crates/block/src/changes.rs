@@ -6,7 +6,7 @@
 use std::mem::replace;
 
 use alloy_primitives::map::HashMap;
-use forewarn_types::{Key, Value, Write, prefetch};
+use forewarn_types::{Key, Value, Write, free_unread, prefetch};
 
 use crate::order::order;
 
@@ -51,10 +51,10 @@ impl Changes {
     }
 
     /// Frees it without reading each write, where `write_set` shows that none owns anything.
-    pub(crate) fn discard(mut self, write_set: &[Write]) {
+    pub(crate) fn discard(self, write_set: &[Write]) {
         // Only code does, which sorts last, and is never removed.
         if !write_set.last().is_some_and(|write| matches!(write.key, Key::Code(_))) {
-            self.writes.iter_mut().for_each(|writes| writes.drain(..).for_each(std::mem::forget));
+            self.writes.into_iter().for_each(free_unread);
         }
     }
 

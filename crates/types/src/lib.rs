@@ -38,7 +38,7 @@ pub use huge_pages::{on_huge_pages, release_words, zeroed_words};
 pub use key_hash::KeyHash;
 pub use niceness::Niceness;
 pub use outline::Outline;
-pub use prefetch::prefetch;
+pub use prefetch::{free_unread, prefetch};
 pub use refusal::Refusal;
 pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};

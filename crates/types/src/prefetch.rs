@@ -14,6 +14,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Frees a list whose items are known to own nothing. Dropping them, or even iterating, would wait for each.
+#[inline]
+pub fn free_unread<T>(items: Vec<T>) {
+    drop(Vec::from_iter(items.into_iter().map(std::mem::ManuallyDrop::new)));
+}
+
 #[inline]
 fn prefetch_bytes(start: *const i8, bytes: usize) {
     let skew = start.addr() % LINE;

@@ -1,7 +1,7 @@
 //! A run's keys, each once, from all the paths that it has tried, with what was supplied for them.
 
 use alloy_primitives::{Address, U256};
-use forewarn_types::{Key, KeyHash, Value, prefetch};
+use forewarn_types::{Key, KeyHash, Value, free_unread, prefetch};
 use smallvec::SmallVec;
 
 use crate::program::limits::RUN_KEYS_MAX;
@@ -144,7 +144,7 @@ impl Keys {
 impl Drop for Keys {
     /// Only code owns memory, so the thread that frees them need not fetch the values.
     fn drop(&mut self) {
-        self.entries.drain(..).for_each(std::mem::forget);
+        free_unread(std::mem::take(&mut self.entries));
     }
 }
 
