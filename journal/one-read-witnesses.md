@@ -44,6 +44,9 @@ The host was disturbed in the other two, where the new code reached only 88,000-
 | Before | 13.6, which is all that the disk was allowed | 4.0-6.5 | 4.8 | 4.8-7.1 | 1.7-2.4 |
 | Prints, the copying merge, and all merges hurried | 11.8-12.5 | 0.06-0.16 | 6.1 | 10.3-11.8 | 4.8-5.9 |
 
+The final code was not run in that set-up. It hurries only the oldest run, on three threads where this had two, frees filters as it goes, and adds to the sums on a second thread.
+The copying merge was not timed alone.
+
 Each change by itself, on a machine with a load average of 150 to 400, so trust the counts and not the times:
 
 | Change | Set-up | Before | After |

@@ -10,4 +10,4 @@ until none was left for filters. A cold key then read every run.
 **Fix.** [The state at full size](../state-at-full-size.md): an alarm four weeks ahead, a cache that `init` sizes, witnesses that fade, and an index that is thinned.
 
 **Tests.** `a_state_whose_index_would_fill_the_memory_keeps_its_filters` in the store, and `the_alarm_comes_four_weeks_ahead_or_at_three_quarters_and_not_for_a_peak`.
-The tester's script now finds 44% of cold keys witnessed past the limit, where it found none.
+The tester's script now finds 44% and 94% of cold keys witnessed past the limit, where it found none. A third run, on a starved machine, could not set up its case.
