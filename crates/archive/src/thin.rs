@@ -93,7 +93,11 @@ pub(crate) fn work(
     };
     if let Some(before) = period.checked_sub(1).filter(|&it| !stays(it)) {
         for (full, thin) in seal(before)?.names().filter_map(|it| Some((it, it.thin()?))) {
-            (visit.pace)(target.read(&thin)?.len() as u64)?;
+            match target.read(&thin) {
+                // The whole one then stays. If that has gone too, the scrub finds it.
+                Err(Error::Damaged(_)) => continue,
+                read => (visit.pace)(read?.len() as u64)?,
+            }
             target.objects.delete(&target.path(&full))?;
         }
     }

@@ -44,6 +44,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a block was needed whose write set has been dropped.
+    pub fn is_thinned(&self) -> bool {
+        matches!(self, Self::Archive(forewarn_archive::Error::Thinned(_)))
+    }
+
     pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { path: path.into(), cause }
     }

@@ -306,20 +306,49 @@ fn objects(archive: &Path, period: u64, extension: &str) -> Vec<PathBuf> {
     all.filter(|it| it.extension().is_some_and(|it| it == extension)).collect()
 }
 
+/// Drops the write sets of the first `periods`.
+fn thin(cluster: &mut Cluster, archive: &Path, periods: u64) {
+    let through = number(&cluster.sent[8 * periods as usize + 4].1["blockNumber"]).to_string();
+    succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
+    cluster.pay(100);
+    while cluster.metric(0, r#"forewarn_archive_thinned_periods{archive="1"}"#) < periods {
+        assert!(cluster.periods < 200, "the checkpoints never pass");
+        cluster.fill(2);
+        cluster.await_metric(0, "forewarn_archive_safe_periods", cluster.periods - 2);
+    }
+    eventually("they are thin", || objects(archive, periods - 1, "index").is_empty().then_some(()));
+}
+
+#[test]
+fn thinning_passes_a_period_that_was_put_back_and_a_thin_archive_can_be_checked() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let whole = ["blocks", "index"].into_iter().flat_map(|it| objects(&archive, 3, it));
+    let whole = Vec::from_iter(whole.map(|it| (fs::read(&it).unwrap(), it)));
+    thin(&mut cluster, &archive, 4);
+    cluster.devnet.stop();
+    whole.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    objects(&archive, 3, "thin").iter().for_each(|it| fs::remove_file(it).unwrap());
+
+    for check in ["verify", "replay"] {
+        let said = succeeds(harness::forewarn([check, "--dir"]).arg(&archive));
+        assert!(said.contains("from block"), "{said}");
+    }
+    let mut restore = harness::forewarn(["restore", "--lose-later-blocks", "--to-block=60"]);
+    restore.args(["--hosts=a,b,c,d", "--dir"]).arg(archive.with_file_name("restored"));
+    let refusal = fails(restore.arg("--from").arg(&archive));
+    assert!(refusal.contains("must also reach a checkpoint"), "{refusal}");
+
+    cluster.devnet.open(&[]);
+    thin(&mut cluster, &archive, 6);
+    assert!(whole.iter().all(|(_, path)| path.exists()));
+}
+
 #[test]
 fn an_operator_gives_up_write_sets_and_a_lost_period_and_all_else_stays() {
     let (mut cluster, archive) = Cluster::with_folder();
     let refusal = fails(&mut cluster.devnet.command(&["drop-write-sets", "--through", "9999999"]));
     assert!(refusal.contains("the archives hold blocks 1 to"), "{refusal}");
-    let through = number(&cluster.sent[36].1["blockNumber"]).to_string();
-    succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
-    cluster.pay(100);
-    while cluster.metric(0, r#"forewarn_archive_thinned_periods{archive="1"}"#) < 4 {
-        assert!(cluster.periods < 200, "the checkpoints never pass");
-        cluster.fill(2);
-        cluster.await_metric(0, "forewarn_archive_safe_periods", cluster.periods - 2);
-    }
-    eventually("four are thin", || objects(&archive, 3, "index").is_empty().then_some(()));
+    thin(&mut cluster, &archive, 4);
     assert!((0..6).all(|it| objects(&archive, it, "blocks").is_empty() == (it < 4)));
     cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
     let needs_state =

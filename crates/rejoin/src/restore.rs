@@ -5,7 +5,7 @@ mod orders;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_archive::{Recorded, Saved};
 use forewarn_audit::{Progress, Record, Start};
 use forewarn_block::Escrow;
@@ -91,6 +91,11 @@ impl Restore<'_> {
         for entries in self.record.entries_after(base.block) {
             let entries = match entries {
                 Err(_) if reached == head && log.end().index > 0 => break,
+                Err(error) if error.is_thinned() => bail!(
+                    "{error}. The new chain must also reach a checkpoint after them, and those are at \
+                     the blocks {:?}",
+                    self.record.states()
+                ),
                 entries => entries.map_err(|error| anyhow!(
                     "{error}. The backup can be restored only up to block {reached}. With --to-block {reached} \
                      the rest is left out"

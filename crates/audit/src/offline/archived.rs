@@ -41,6 +41,7 @@ impl Archived {
     /// Checks every object and block from the last checkpoint before block `from`, or all if that is 1,
     /// and that they lead to a state which matches the last root. That state is made in the folder
     /// `room`, or else in the temporary folder. With `executes`, the blocks from `from` on are executed again.
+    /// Where write sets were dropped, "all" begins at the first checkpoint after those.
     pub fn check(
         &self,
         from: u64,
@@ -50,7 +51,25 @@ impl Archived {
     ) -> Result<Report> {
         let first =
             self.states().into_iter().rfind(|it| *it < from).unwrap_or(from.saturating_sub(1));
-        let depth = if executes { Depth::Execute(from.max(1)) } else { Depth::Apply };
+        let depth =
+            |first| if executes { Depth::Execute(from.max(first + 1)) } else { Depth::Apply };
+        let mut later = self.states().into_iter().filter(|it| from <= 1 && *it > first);
+        let mut checked = self.check_after(first, depth(first), room, progress);
+        while checked.as_ref().is_err_and(Error::is_thinned)
+            && let Some(first) = later.next()
+        {
+            checked = self.check_after(first, depth(first), room, progress);
+        }
+        checked
+    }
+
+    fn check_after(
+        &self,
+        first: u64,
+        depth: Depth,
+        room: &Path,
+        progress: &Progress,
+    ) -> Result<Report> {
         self.saved.check_the_rest(first)?;
         for &id in self.saved.checkpoints().iter().filter(|it| it.block >= first) {
             self.check_checkpoint(id, progress)?;
