@@ -113,3 +113,8 @@ A checker that wrote none of these changes read each old test beside its new one
 | `a_subscription_sleeps_until_…` | As strict for matching. It gave the sleepers no ledger, and the new one calls `pass` itself, so the four lines that choose that have no unit test |
 | `larger_sums_that_are_built_beside_writes_…`, the node record's copy | As strict. No assertion changed |
 | The sync call's invalid timeouts, `check_transfers`, `a_dead_founder_is_replaced_…` | As strict. The first expects what EIP-7966 says |
+| `a_backup_keeps_its_halt_without_its_notes_…` | Narrower, with no harm. It no longer has a `halted-N` file in a backup, which no release wrote |
+| `replay_names_a_wrong_value_…`, which now adds the pass | Stricter: it also checks the block without one |
+| `a_cold_key_costs_little_more_…`, which now waits for merges | The same limit and workload. It no longer meets a store that was closed in a merge, as it may have by chance. That cause of its one failure is a guess |
+| `skipping_ends_where_…`, `fences_are_found_…`, `a_checker_that_reports_but_…`, `wrong_clocks_among_…` | As strict |
+| The simulation's forced starts, with bases | As strict without bases. With them it excuses a cluster that stays stopped because no kept store meets a kept log. [Real nodes do stay stopped there](history-under-faults.md) |
