@@ -47,14 +47,18 @@ The log's shape still grows, by about ten bytes for each election.
 ### Copying
 
 Each request for entries used to wait for the last one's write and sync. Now four are under way, and what arrives within 10 ms shares a sync. Then two more changes were measured together:
-each write is sent to the disk at once and synced a step later, and a part is checked while the next arrives. Three runs each, from one donor, with no limit on the rate:
+each write is sent to the disk at once and synced a step later, and a part is checked while the next arrives. Optimised builds ran alternately on a quiet machine, which held all four nodes. Each made nine copies from one donor, with no limit on the rate:
 
-| MB/s, on the same busy machine | Before those two | After | MB for a second of the node's CPU |
+| MB/s: the median, and the range | Before those two | After | MB for a second of the node's CPU |
 |---|---|---|---|
-| The state | 174, 163, 192 | 247, 222, 253 | About 640 |
-| History | 179, 193, 174 | 225, 207, 241 | About 290, with the index that is made meanwhile |
+| The state | 338 (198-396) | 433 (329-466) | About 520 |
+| History | 270 (256-294) | 284 (245-318) | About 175, with the index that is made meanwhile |
 
-The machine's load differed, and the first log was a third as long. **This does not show 500 MB/s.**
+**The must of 500 MB/s is missed.** The state's copy is near what one core of the receiver gives, so the next step is several calls to one donor. History gained nothing clear, and was not profiled.
+A guess: the donor decodes one block of each reply to judge it, and this benchmark's blocks are unusually large.
+
+On nine machines at 20,000 payments a second, an emptied node took 10.3 GB from one donor at 152 MB/s, with the default limit of 200 MiB/s, and checked it in 19 s.
+p99 was 50-100 ms meanwhile, but for one stall of 4 s in which 1,241 payments were refused. Its cause is not known.
 
 ## What went wrong
 
@@ -87,4 +91,4 @@ Segments that come back from before the base took minutes of seeds, so the log's
 - Damage in a segment that ends past the safe block, and whose start all peers have dropped, is passed over only while some peer has all that is not safe.
 - With no archive, a lost `base` file has all history copied into one segment.
 - In about one seed of 2,400, two emptied disks and a node that was left behind make a majority, and the cold start waits for a forced one.
-- p99 was not measured while nodes are replaced at 20,000 a second.
+- Replacing all nine nodes was tested under one paying client, and not at 20,000 a second.
