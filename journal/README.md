@@ -45,6 +45,10 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [claimed-fills](claimed-fills.md) | A fill that another node might repeat is claimed from a majority |
 | [clients-and-quotas](clients-and-quotas.md) | Clients, roles and quotas |
 | [deadlines](deadlines.md) | Deadlines and final answers |
+| [feeds-that-resume](feeds-that-resume.md) | Feeds that resume |
+| [follower-cpu](follower-cpu.md) | A follower's CPU |
+| [one-read-witnesses](one-read-witnesses.md) | One read for a witness |
+| [read-level](read-level.md) | A storm of cheap reads |
 
 | The chain | Decision |
 |---|---|
@@ -60,6 +64,10 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [genesis-import](genesis-import.md) | Streaming a state that does not fit in memory |
 | [split-check](split-check.md) | Checking a block in shares |
 | [verified-position](verified-position.md) | A block is shown once its pass has committed |
+| [batched-client-reads](batched-client-reads.md) | Clients' cold reads are made together |
+| [confirmed-reads](confirmed-reads.md) | A read needs a second record |
+| [slowest-share](slowest-share.md) | Every block waits for its slowest share |
+| [what-halts-still-need](what-halts-still-need.md) | What halts still need |
 
 | Replication | Decision |
 |---|---|
@@ -83,6 +91,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [formats-and-versions](formats-and-versions.md) | Formats that a later version can change |
 | [recovery-machine](recovery-machine.md) | Start-up as a state machine |
 | [typed-alarms](typed-alarms.md) | Alarms as a set of typed conditions |
+| [key-rotation](key-rotation.md) | Rotating keys |
+| [rolling-upgrades](rolling-upgrades.md) | Rolling upgrades |
 
 | Storage | Decision |
 |---|---|
@@ -96,6 +106,11 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [index-by-period](index-by-period.md) | The index leaves the store |
 | [statement-index](statement-index.md) | What statements need from the index |
 | [archive](archive.md) | History stored once |
+| [backups](backups.md) | A backup is an archive with a head |
+| [log-base](log-base.md) | The log gets a base |
+| [old-history](old-history.md) | Answering for history that a node has dropped |
+| [state-at-full-size](state-at-full-size.md) | The state at full size |
+| [statements](statements.md) | What a page of a statement costs |
 
 | Checking | Decision |
 |---|---|
@@ -112,11 +127,13 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [versions-compared](versions-compared.md) | 0.2.0, 0.3.0 and 0.4.0, side by side |
 | [replaced-tests-of-redesigns](replaced-tests-of-redesigns.md) | An independent check of the tests that the redesigns replaced |
 | [simulated-volumes](simulated-volumes.md) | The real log and recovery, on simulated volumes |
+| [checks-on-nine-machines](checks-on-nine-machines.md) | Checked results on nine machines |
+| [history-under-faults](history-under-faults.md) | An independent test of trimming, archives and feeds |
 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
@@ -165,6 +182,8 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | L21 | [A sync that had failed was tried again, and believed](bugs/L21-failed-sync-is-believed.md) | Fixed |
 | L22 | [A backup to a URL stayed on the local disk](bugs/L22-url-is-taken-for-a-folder.md) | Fixed |
 | L23 | [A halt was forgotten if every alarm file was damaged and a majority was emptied](bugs/L23-halt-is-forgotten.md) | Fixed |
+| L | [A closed cluster's folder, deployed again, did not count as an empty disk](bugs/L-closed-clusters-folder-passes-for-used.md) | Fixed |
+| L | [Exchanging every disk in turn lost the oldest blocks](bugs/L-disks-exchanged-before-history-is-copied.md) | Fixed |
 | W1 | [A node that is not current answered from its own head](bugs/W1-stale-node-answers-as-if-current.md) | Fixed |
 | W2 | [viem gave ten receipts for ten equal payments, of which one was made](bugs/W2-ten-receipts-for-one-payment.md) | Partly fixed |
 | W3 | [ethers and web3.py threw "try another" for a payment that was made](bugs/W3-trivial-read-fails-beside-a-payment.md) | Partly fixed |
@@ -242,7 +261,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | H | [A bad sector that the archiver met was never repaired](bugs/H-archiver-meets-a-bad-sector.md) | Fixed |
 | H | [Auditing every block delays payments](bugs/H-audit-delays-payments.md) | Partly fixed |
 | H | [One damaged follower failed every backup](bugs/H-backup-keeps-an-unsound-donor.md) | Fixed |
-| H | [A log file with a bad sector in its footer gives none of its sound records](bugs/H-bad-sector-in-a-footer.md) | Open |
+| H | [A log file with a bad sector in its footer gives none of its sound records](bugs/H-bad-sector-in-a-footer.md) | Fixed |
 | H | [A bad sector in `data/alarm` ends every start of its node](bugs/H-bad-sector-in-the-alarm.md) | Fixed |
 | H | [HAProxy closed the WebSockets of nodes that were only behind, or briefly leaderless](bugs/H-balancer-cuts-sockets-of-live-nodes.md) | Fixed |
 | H | [HAProxy gave up when four of nine nodes died together](bugs/H-balancer-gives-up-at-four-dead-nodes.md) | Fixed |
@@ -284,6 +303,12 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | H | [Busy nodes took every aio context, so nothing else on the machine could start](bugs/H-workers-take-every-aio-context.md) | Fixed |
 | H20 | [With a huge `history_blocks`, a backup ended one node after another](bugs/H20-huge-setting-ends-a-donor.md) | Fixed |
 | H22 | [Two errors named no remedy, or the wrong one](bugs/H22-errors-name-the-wrong-remedy.md) | Fixed |
+| H | [A bad sector where the log must write next stops that node's writes](bugs/H-bad-sector-at-the-logs-end.md) | Fixed |
+| H | [A call waits out its timeout at a node that has left](bugs/H-call-waits-at-a-damaged-node.md) | Fixed |
+| H | [H: one flipped bit in the only archive's id ended archiving for good](bugs/H-lost-id-ends-archiving.md) | Fixed |
+| H | [One call has every leader's block withdrawn, or ends every checker](bugs/H-one-call-pauses-payments-again-and-again.md) | Fixed |
+| H | [A call that is brief on the leader holds up the chain on its checker](bugs/H-repeated-hash-holds-up-the-chain.md) | Fixed |
+| H | [A trimmed node kept a store that it had found wrong](bugs/H-trimmed-node-keeps-a-wrong-store.md) | Fixed |
 | P1 | [`status` exited 0 while restarted members were cut off](bugs/P1-status-with-members-cut-off.md) | Fixed |
 | P2 | [`restart` kept the old program behind a symbolic link](bugs/P2-restart-behind-a-link.md) | Fixed |
 | P3 | [ethers' `contract.on` never fired again after `forewarn restart`](bugs/P3-filters-die-at-a-restart.md) | Fixed |
@@ -309,7 +334,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | P | [A refused permission passed for a full disk](bugs/P-permission-passes-for-a-full-disk.md) | Fixed |
 | P | [HAProxy crashed when `-sf` replaced it, with the shipped file](bugs/P-reload-crashes-the-balancer.md) | Fixed |
 | P | [A newcomer with data that was removed while down was never told](bugs/P-removed-newcomer-is-never-told.md) | Fixed |
-| P | [`replace-node` refuses a dead founder of a cluster that grew to an even size](bugs/P-replace-after-growth.md) | Open |
+| P | [`replace-node` refuses a dead founder of a cluster that grew to an even size](bugs/P-replace-after-growth.md) | Fixed |
 | P | [A replacement on its predecessor's host blocked every other addition](bugs/P-replacement-blocks-other-changes.md) | Fixed |
 | P | [`restart` from an old roster left newer members out, and exited 0](bugs/P-restart-leaves-new-members-out.md) | Fixed |
 | P | [An id that the roster had retired stayed a member that no command could see](bugs/P-retired-id-is-a-member.md) | Fixed |
@@ -321,7 +346,9 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | P | [A `--state` of only a line end made a chain without the accounts](bugs/operator-7-blank-state-is-imported.md) | Fixed |
 | P | [A flipped bit in a backup's `notes.json` passed `verify`](bugs/operator-8-damaged-notes-pass-verify.md) | Fixed |
 | P | [viem's estimate used up the payment that followed it](bugs/P-estimate-uses-up-its-payment.md) | Partly fixed |
-| P | [A starved node called a late repeat `undated`, 4 s after it had caught up](bugs/P-undated-on-a-starved-node.md) | Open |
+| P | [A starved node called a late repeat `undated`, 4 s after it had caught up](bugs/P-undated-on-a-starved-node.md) | Partly fixed |
+| P | [Dropped write sets ended the checks of an archive, and thinning could stick](bugs/P-thin-archives-cannot-be-checked.md) | Fixed |
+| P13 | [Tools did not know the words of some errors](bugs/P13-words-of-errors.md) | Partly fixed |
 | T1 | [The test of a duplicate across a restart accepted a second success](bugs/T1-restart-test-took-a-second-success.md) | Fixed |
 | T2 | [The judge excused `undated` for far longer than the manual](bugs/T2-judge-excused-undated.md) | Fixed |
 | T3 | [No script ran `a_retired_call_is_not_left_to_a_preparer`](bugs/T3-test-that-never-ran.md) | Fixed |
@@ -341,6 +368,10 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [The test of a trace's memory limit raced the trace's time limit](bugs/T-trace-races-its-time-limit.md) | Fixed |
 | T7 | [Narrowed tests, and expected failures that proved little](bugs/T7-narrowed-tests-of-recovery.md) | Fixed |
 | T | [In the simulation, a forced start rewrote the settings of added nodes](bugs/T-forced-start-rewrites-simulated-settings.md) | Fixed |
+| T | [An early election left a planted fault with nothing to spoil](bugs/T-early-election-plants-nothing.md) | Fixed |
+| T | [An early nonce was refused sooner than the recorder allows](bugs/T-early-nonce-is-refused-sooner.md) | Fixed |
 | S2 | [A rejoin threw its copy away when the donor restarted](bugs/S2-rejoin-starts-over.md) | Fixed |
 | S4 | [The gauges of room missed the log's volume and the archive's](bugs/S4-gauges-miss-a-volume.md) | Fixed |
+| S1 | [A state that outgrew its cache lost its witnesses in silence, and then its filters](bugs/S1-witnesses-end-in-silence.md) | Fixed |
 | V2 | [The audit fell behind, and waited for a node of another history](bugs/V2-audit-falls-behind.md) | Fixed |
+| short | [A valid 90-day certificate took a node out](bugs/short-certificates.md) | Fixed |

@@ -40,3 +40,29 @@ One machine cannot carry these rates, and its nodes are all equally quick.
 1. Do the changes for slow followers bring the check's cost within 15 ms, and which part of the wait is left?
 2. Do nine nodes go up, back, up again and finalize at 20,000 a second, with no refusal and no pause over 0.5 s?
 3. Do statements and 16,000 subscriptions keep up beside 20,000 a second? How quickly does an emptied node return?
+
+## The second answer
+
+Another set of machines, 1 ms apart, with the same state and commands, and eab73230. Each row is one run. No answer was wrong, and the lead did not move.
+
+| `checkout` | 0.4.0: p50 / p99 | Its mean ms from sealed to shown | Checked: p50 / p99 | The same stage | Of that: sending, checking and voting, passing |
+|---|---|---|---|---|---|
+| 20,000 | 20 / 29 | 3.7 | 29 / 86 | 12.4 | 4.5, 3.3, 4.6 |
+| 40,000 | 30 / 55 | 6.3 | 32 / 48 | 12.0 | 4.2, 3.2, 4.6 |
+| 60,000 | 43 / 71 | 7.9 | 48 / 78 | 17.7 | 5.4, 5.7, 6.6 |
+| 80,000 | 68,100 a second | 12.8 | 71,200 a second | 42.3 | 7.2, 9.7, 25.4 |
+
+At 20,000 one machine was slow for a while: its own clients' p99 was 136, and three others' 41. At 80,000 the applier's one thread is nearly full, which shows as passing.
+
+**The first answer had a flaw.** The generator chose its followers before the lead moved, so the leader served an eighth of the clients, in both builds. Those have no hints, and one follower checked them all, cold.
+So the two answers differ by the machines, by that, and by [the changes](slowest-share.md), and they do not say how much each gave. The generator now follows the lead.
+
+| At 20,000 a second | Result |
+|---|---|
+| `mix` through HAProxy: up, back, up and finalize, 36-41 s for each roll | None of 4.6 million refused or lost. The longest pause was 297 ms, the slowest payment 869 ms, and p99 343 |
+| 2,000 pages of statements a second on one node, of 9 transfers on average | p50 / p99 26 / 43. Payments' p99 was 36 |
+| 16,000 wallets' subscriptions on one node | 11,800 transfers a second, with p99 11 ms after their blocks. Payments' p99 was 59 |
+| `export --follow` | It was within a second of the head after a minute |
+| An emptied follower, with the default `copy_rate` | 10.3 GB came at 152 MB/s from one donor, and took 19 s to check. The load ended before the copy did |
+
+While that node copied, most seconds' p99 was 30-100. **For four seconds it was 237 or more, and 1,241 payments were refused.** No node logged anything, and the cause is not known.
