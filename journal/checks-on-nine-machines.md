@@ -66,3 +66,8 @@ So the two answers differ by the machines, by that, and by [the changes](slowest
 | An emptied follower, with the default `copy_rate` | 10.3 GB came at 152 MB/s from one donor, and took 19 s to check. The load ended before the copy did |
 
 While that node copied, most seconds' p99 was 30-100. **For four seconds it was 237 or more, and 1,241 payments were refused.** No node logged anything, and the cause is not known.
+
+## The third question
+
+The leader's rig says that a payment now costs it a quarter less, but it has no network. What do nine machines carry of `checkout`, `mix`, `pay` and `transfer`, against 0.4.0, and what binds?
+What is the others' p99 now, with a follower starved, frozen or killed?
