@@ -12,6 +12,7 @@ An error was allowed during a fault, and `null` only before the stated span. Fou
 | Promise | Under |
 |---|---|
 | No receipted block is lost, and no false "none" | Power cuts on ext4, pauses, old, empty and damaged disks, lost `base` and index files, cold and forced starts, and withdrawals |
+| The same, in one run each | Nine nodes, of which four lost their disks at once. Clocks that were a year out, beside a span of a day |
 | The same, while archives fail | Away, hung, full, emptied, swapped, rolled back and damaged; a bare mount point; a wrong key; a node with no archive set; power cuts of the archive's volume |
 | Replacing every node loses nothing | With an archive and with none. Also, with some nodes emptied instead, when one of two archives had never worked |
 | A restored cluster has all history up to its block | Three restores in a row from a folder, two from an encrypted bucket, one to an earlier block and then into other archives, and drills beside the old cluster, which went on to drop write sets |
@@ -37,4 +38,4 @@ Most finds lay between two changes, or between a change and an operator's habit.
 | A forced start never ends if the only current log has no store, and the other members are behind its base | Open. That is three faults of five |
 | After all nodes went back to a snapshot, searches by time failed for a while, most likely since the summaries that they named had been merged away | Open. It ended by itself |
 
-Not tested: nine nodes, real sizes, and wrong clocks beside the span of hashes.
+Not tested: real sizes and rates, and a halt in a cluster that trims.
