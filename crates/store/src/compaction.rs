@@ -62,6 +62,13 @@ pub fn run(shared: &Shared) {
     });
 }
 
+/// Whether no merge is under way or due.
+#[cfg(test)]
+pub fn is_idle(shared: &Shared) -> bool {
+    let progress = shared.progress.lock();
+    progress.merges == 0 && claim(shared, &mut Vec::new()).is_none()
+}
+
 fn claim(shared: &Shared, claims: &mut Vec<Job>) -> Option<Job> {
     let runs = &shared.version().runs;
     let is_claimed =

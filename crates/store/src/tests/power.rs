@@ -61,21 +61,31 @@ fn a_power_cut_just_after_a_restart_leaves_the_state_at_one_position() {
     let watch = Watch::new(dir.path());
     let mut history = vec![Model::import(dir.path(), random)];
     watch.take();
-    let (mut store, mut retirements) = (open(dir.path(), SMALL), 0);
-    while retirements < 3 {
-        let floor = store.saved();
-        apply(&store, &mut history, 8, random);
-        let (saving, before) = (store.shared().saved.lock(), named_files(dir.path()));
-        watch.kill_at_next_replacement();
-        drop(saving);
-        assert!(store.flush().is_err());
-        drop(store);
-        retirements += usize::from(!named_files(dir.path()).is_superset(&before));
-
-        watch.restart();
-        store = open(dir.path(), SMALL);
+    let (mut floor, mut retirements) = (history[0].position, 0);
+    loop {
+        let store = open(dir.path(), SMALL);
+        // However long the checks take, it is the fatal save that drops a merge's inputs.
+        let saving = store.shared().saved.lock();
         check(watch.cut().unwrap(), &history, store.saved());
         check(watch.take(), &history, floor);
         history.truncate(store.position().block as usize + 1);
+
+        floor = store.saved();
+        apply(&store, &mut history, 8, random);
+        if retirements == 3 {
+            drop(saving);
+            store.flush().unwrap();
+            return check(watch.take(), &history, floor);
+        }
+        let before = named_files(dir.path());
+        watch.kill_at_next_replacement();
+        drop(saving);
+        eventually("a merge has saved, or none is left", || {
+            named_files(dir.path()) != before || crate::compaction::is_idle(store.shared())
+        });
+        assert!(store.flush().is_err());
+        drop(store);
+        retirements += usize::from(!named_files(dir.path()).is_superset(&before));
+        watch.restart();
     }
 }
