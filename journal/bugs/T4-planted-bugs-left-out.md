@@ -27,3 +27,20 @@ Each has one run, on one seed, and must break the one promise that the manual na
 | `uncommitted-refusal` | 0 | 62 | 114, 70 |
 
 **Cost.** Four more fault runs in `scripts/test`, of 15 to 50 s each.
+
+**The refusal was missed once more,** on a machine with many times more work than cores. The bug was not dead: the pipeline had changed only
+in its witnesses since the last catch, and later builds caught it. A leader stops executing once a block has waited 200 ms to be applied. So
+one that is cut off can refuse on lost blocks for 200 ms at most, and where commits take that long anyway it is often paused already. Two runs
+of one build, side by side at a load average of 250 to 460 on 32 cores:
+
+| Run | Median time to a receipt | Wrong answers |
+|---|---|---|
+| Normal priority | 137 ms | 34 |
+| `nice -n 6` | 346 ms | 2 |
+
+Load costs catches in two more ways. About half of the losers' second sends were shed with "txpool is full", and at 5 or 6 of the 12 faults
+most payers were still waiting on an earlier call. The three causes were not measured apart.
+
+The test runner now gives this test the machine, which adds about 50 s to the suite. Its flags, seed, clients and judge are unchanged, and its
+twin with no bug still runs beside other tests. Load from outside the suite can still make it miss. Clients that repeat a second send that was shed
+should catch more, but that changes the workload, and was not tried.
