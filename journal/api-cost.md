@@ -12,7 +12,7 @@ The floor is one `recv` and one `send` for each request, with its share of `epol
 JSON should add under 2. In a real follower's profile, at 116 µs for a payment's four requests, the kernel was 51%, HTTP 16%, tokio 7%,
 allocation 6%, parsing 4%, finding the receipt 4%, writing it 3%, Keccak 2% and hex 2%.
 
-µs a payment by `examples/costs.rs`: the median of three runs, each the best of ten rounds. Each row adds to the one above.
+µs a payment by `examples/api_costs.rs`: the median of three runs, each the best of ten rounds. Each row adds to the one above.
 
 | | One call | With three look-ups | Batches of 16 | Of 100 |
 |---|---|---|---|---|

@@ -23,7 +23,7 @@ Each reply was a system call, on one thread for each socket. Now both protocols 
 task takes 128 requests and 128 answers a turn, and then yields. Tokio's own budget is switched off meanwhile: once it is spent, every call that is due
 is polled only to be put off, which is quadratic with thousands waiting.
 
-On a swamped machine (`examples/costs.rs`, with the cluster played by a timer) a call over one WebSocket takes 5.1 µs, or 4.8 when half are refused. So one
+On a swamped machine (`examples/api_costs.rs`, with the cluster played by a timer) a call over one WebSocket takes 5.1 µs, or 4.8 when half are refused. So one
 socket carries about 200,000 a second. A lone HTTP request took 15.3 µs against a floor of 7.4, where the manual had 14.5 against 8.1.
 
 ## Closing

@@ -1,6 +1,6 @@
 //! What a payment costs the API's threads, with the cluster played by a timer.
 //!
-//! `cargo run --release -p forewarn-rpc --example costs [THREADS]`. The floor is a server that reads the same
+//! `cargo run --release -p forewarn-rpc --example api_costs [THREADS]`. The floor is a server that reads the same
 //! requests and writes as many bytes back, and does nothing else. Each figure is the best of many
 //! short rounds, which a busy machine disturbs least.
 
