@@ -2,8 +2,8 @@
 #![no_main]
 
 use bytes::Bytes;
-use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Key, Refusal, Value};
+use forewarn_types::wire::{Reader, Wire};
+use forewarn_types::{Entry, Key, Refusal, Value, tagged};
 
 /// Whatever is accepted has an encoding that decodes to itself.
 fn check<T: Wire>(bytes: &Bytes) {
@@ -27,7 +27,7 @@ fn apply_orders(bytes: &Bytes) {
     assert_eq!(Wire::from_bytes(&state.to_bytes()), Ok(state));
 }
 
-const DECODERS: [fn(&Bytes); 13] = [
+const DECODERS: [fn(&Bytes); 16] = [
     check::<Key>,
     check::<Value>,
     check::<forewarn_pipeline::protocol::Forward>,
@@ -41,6 +41,9 @@ const DECODERS: [fn(&Bytes); 13] = [
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
     check::<forewarn_pipeline::protocol::Message>,
+    check::<forewarn_pipeline::protocol::Hint>,
+    |bytes| drop(tagged::read::<forewarn_consensus::LogShape>(&mut Reader::new(bytes))),
+    forewarn_rejoin::decode_each,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -1,7 +1,9 @@
 //! Opens and searches any bytes as a table, behind valid checksums.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use forewarn_disk::Priority::Query;
 use forewarn_disk::simulated::Memory;
 
@@ -34,7 +36,16 @@ pub fn table(input: &[u8]) {
 
     let (disk, path) = (Memory::new(0).disk(), Path::new("/table"));
     disk.replace(path, &pages.concat()).expect("memory takes it");
-    let Ok(table) = Table::open(&Medium::new(disk, 0, 2, 2), path, Query) else { return };
+    let medium = Medium::new(disk, 0, 2, 2);
+    let Ok(table) = Table::open(&medium, path, Query) else { return };
+    // The same as an archive's piece or shard, and as a shard's nonces, which are read with no header.
+    let (medium, object) =
+        (Medium::new(Memory::new(0).disk(), 0, 2, 2), Arc::new(Bytes::from(pages.concat())));
+    let archived =
+        Table::open_archived(&medium, object.clone(), object.clone()).expect("the file opened");
+    let nonces = Table::buckets_of(&medium, *table.plan(), object);
+    let _ = (archived.verify(drop), archived.scan_tags(0..=u64::MAX, drop));
+    let _ = archived.bytes_before(Posting { tag: Kind::Key.exact(0), at: 0 });
     let (mut unread, mut tags) = (1..table.header.pages, vec![0, Kind::Key.tag(0)]);
     while !unread.is_empty() {
         let _ = table.scan(&mut unread, |it| tags.push(it.tag));
@@ -43,8 +54,10 @@ pub fn table(input: &[u8]) {
     let ranges = tags.iter().step_by(tags.len() / 8 + 1).map(|&it| Posting::of(it, &(0..=!0)));
     for range in ranges.chain([Kind::Time.from(0)]) {
         for order in [Order::Ascending, Order::Descending] {
-            let found = table.find(range.clone(), order, 100, Query).unwrap_or_default();
-            assert!(found.len() <= 100 && found.iter().all(|it| range.contains(it)));
+            for table in [&table, &archived, &nonces] {
+                let found = table.find(range.clone(), order, 100, Query).unwrap_or_default();
+                assert!(found.len() <= 100 && found.iter().all(|it| range.contains(it)));
+            }
         }
     }
 }

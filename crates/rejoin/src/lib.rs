@@ -63,6 +63,8 @@ use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
 use parking_lot::Mutex;
 pub use pins::Pins;
+#[cfg(feature = "fuzzing")]
+pub use protocol::decode_each;
 pub use restore::Restore;
 
 /// One node's data folder, and the means to fill it.

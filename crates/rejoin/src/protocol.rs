@@ -213,6 +213,18 @@ fn file_name(reader: &mut Reader) -> Result<String, DecodeError> {
     if plain { Ok(name) } else { Err(DecodeError("not the name of a store's part")) }
 }
 
+/// Takes `bytes` as a request and as each kind of reply. Panics if a decoder does.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn decode_each(bytes: &Bytes) {
+    let _ = Request::from_bytes(bytes);
+    let _ = Reply::<forewarn_recovery::Description>::from_bytes(bytes);
+    let _ = Reply::<Offer>::from_bytes(bytes);
+    let _ = Reply::<Start>::from_bytes(bytes);
+    let _ = Reply::<Chunk>::from_bytes(bytes);
+    let _ = Reply::<Vec<forewarn_types::Entry>>::from_bytes(bytes);
+    let _ = Reply::<Flag>::from_bytes(bytes);
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -248,13 +260,7 @@ mod tests {
 
         #[test]
         fn no_bytes_panic_a_decoder(bytes in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..40)) {
-            let bytes = Bytes::from(bytes);
-            let _ = Request::from_bytes(&bytes);
-            let _ = Reply::<forewarn_recovery::Description>::from_bytes(&bytes);
-            let _ = Reply::<Offer>::from_bytes(&bytes);
-            let _ = Reply::<Start>::from_bytes(&bytes);
-            let _ = Reply::<Chunk>::from_bytes(&bytes);
-            let _ = Reply::<Vec<forewarn_types::Entry>>::from_bytes(&bytes);
+            decode_each(&bytes.into());
         }
     }
 }

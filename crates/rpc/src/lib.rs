@@ -43,6 +43,8 @@ mod seat;
 mod server;
 mod shape;
 
+#[cfg(feature = "fuzzing")]
+pub use args::fuzzing::read_queries;
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use forewarn_pipeline::{Answer, Arrival, Batch, SubmitError};
 pub use limits::Limits;

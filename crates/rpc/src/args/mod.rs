@@ -7,6 +7,8 @@
 
 mod call;
 mod filter;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod page;
 mod trace;
 
