@@ -132,6 +132,11 @@ impl Keyring {
         if subject.member_key != old.member_key || subject.validity.issued <= old.validity.issued {
             return Err(io::Error::other("the certificate does not follow the one in use"));
         }
+        // A replacement that has seen this node's certificate may end all other authorities at any moment.
+        new.roots.trust.authorities = Vec::from_iter(new.roots.authorities().pop());
+        new.accepted().map_err(|_| {
+            refused("the authority that signed is being replaced: let `replace-authority` finish")
+        })?;
         new.save_as(dir, RENEWED_KEY)?;
         let mut current = self.0.current.lock();
         new.roots = current.credentials.roots.clone();

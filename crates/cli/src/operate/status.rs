@@ -1,6 +1,6 @@
 //! `forewarn status` and `forewarn move-leader`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forewarn_admin::{Declined, LastEntry, Report, Request, Role};
 use forewarn_config::Host;
 use forewarn_types::NodeId;
@@ -45,6 +45,9 @@ pub fn status(args: &StatusArgs) -> Result<()> {
         print(row(["node", "role", "term", "head", "lag", "version", "rpc"].map(String::from)));
         survey.0.iter().for_each(|(host, report)| print(describe(host, report.as_ref().ok())));
         problems.iter().for_each(print);
+    }
+    if let Some(why) = survey.refusal() {
+        bail!("the nodes refuse this operator: {why}");
     }
     ensure!(
         leader.is_some(),

@@ -96,6 +96,34 @@ fn a_replacement_outlasts_a_cold_start_in_its_middle_and_leaves_no_node_behind()
     assert_old_key_is_refused(&devnet);
 }
 
+/// Such a key, if it came just before the last step, would end with its authority.
+#[test]
+fn no_node_takes_a_key_from_an_outgoing_authority() {
+    let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let other = beside(&devnet, "other");
+    let assert_cannot_renew = |dir: &Path| {
+        let said = fails(&mut from(dir, "renew-keys 0"));
+        assert!(said.contains("is being replaced"), "{said}");
+    };
+    // Node 4 cannot save a key, so each replacement stops halfway.
+    shell(
+        &devnet,
+        "mkdir other $CLUSTER/node4/keys/renewed.key.new; cp -r $CLUSTER/operator other",
+    );
+    fails(&mut from(&devnet.dir(), "replace-authority"));
+    shell(&devnet, "cp $CLUSTER/operator/trust other/operator/");
+    assert_cannot_renew(&other);
+
+    fails(&mut from(&other, "replace-authority"));
+    shell(&devnet, "cp other/operator/trust $CLUSTER/operator/");
+    assert_cannot_renew(&devnet.dir());
+
+    shell(&devnet, "rmdir $CLUSTER/node4/keys/renewed.key.new");
+    run_under_load(&devnet, &mut wallet, "replace-authority");
+    assert!(!run(&devnet, "keys").contains("outgoing authority"));
+    pay_through_each(&devnet, &mut wallet);
+}
+
 #[test]
 fn what_an_authority_issued_for_an_earlier_cluster_is_refused() {
     let mut earlier = Devnet::start(5, &[]);

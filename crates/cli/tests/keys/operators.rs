@@ -53,6 +53,7 @@ fn a_certificate_that_is_revoked_or_replaced_never_comes_back() {
     eventually("node 2 has caught up", || (refusals(&bob, "revoked") == 5).then_some(()));
     assert_eq!(refusals(&alice, "revoked"), 5);
     assert!(fails(&mut from(&alice, "move-leader")).contains("replaced or revoked"));
+    assert!(fails(&mut from(&alice, "status")).contains("the nodes refuse this operator"));
     succeeds(&mut from(&beside(&devnet, "bob2"), "orders"));
 
     // Alone and with no data, a node still knows.

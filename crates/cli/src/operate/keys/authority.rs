@@ -1,6 +1,6 @@
 //! `forewarn replace-authority`.
 //!
-//! 1. Every node saves that it trusts the new authority too.
+//! 1. Every node saves that it trusts the new authority too. From then on it takes keys from no other.
 //! 2. Every node gets a key from it.
 //! 3. Its key takes the old one's place in `operator/`.
 //! 4. The cluster stops trusting any other.
@@ -68,10 +68,13 @@ pub fn replace(args: &Args) -> Result<()> {
         let all = [cluster.roots.authorities(), vec![anchor]].concat();
         cluster.order_trust(&cluster.roots.trust.anchoring(all))?;
     }
+    let issuer = cluster.issuer()?;
+    cluster.make_newest(&issuer)?;
+    // Made now, so that the log refuses it if another replacement comes between.
+    let last_step = cluster.roots.trust.anchoring(Vec::from_iter(issuer.anchor()));
     cluster.tell_every_node()?;
     print("every node trusts the new authority");
 
-    let issuer = cluster.issuer()?;
     cluster.renew_each(&cluster.uncertified(&issuer), &issuer, &args.lifetime)?;
     cluster.list_members()?;
     if let Some(Host { id, .. }) = cluster.uncertified(&issuer).first() {
@@ -81,7 +84,7 @@ pub fn replace(args: &Args) -> Result<()> {
         Authority::promote_next(&dir)?;
         cluster.act_as_authority()?;
     }
-    cluster.order_trust(&cluster.roots.trust.anchoring(Vec::from_iter(issuer.anchor())))?;
+    cluster.order_trust(&last_step)?;
     cluster.announce_trust();
     print(format_args!(
         "the authority is replaced, and nothing that the old one issued works. Back up {}, and run \
@@ -112,6 +115,16 @@ impl Cluster {
         };
         next.save_as_next(&dir)?;
         Ok(Some(next))
+    }
+
+    /// Takes over from a replacement that another copy of `operator/` has begun since.
+    fn make_newest(&mut self, issuer: &Authority) -> Result<()> {
+        let mut all = self.roots.authorities();
+        all.sort_by_key(|it| it.certificate == issuer.certificate());
+        if all != self.roots.authorities() {
+            self.order_trust(&self.roots.trust.anchoring(all))?;
+        }
+        Ok(())
     }
 
     fn tell_every_node(&self) -> Result<()> {
