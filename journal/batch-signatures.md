@@ -15,6 +15,8 @@ secret coefficient `a` for each signature, and tests with one multi-scalar multi
 R's scalar is `a` itself, so it is short. Q's is split into two halves of 128 bits, and G is one term for the whole batch. That is five
 additions of vectors for a signature at the widest window, where its share of a recovery is 13 additions, 16 doublings and 70 other multiplications.
 
+Signatures whose proofs have the same bytes for Q share its term, with the sum of their scalars. The whole sum is the same point, so the argument below is unchanged.
+
 If the test fails, every key is recovered as before, and the proofs are compared with the true ones. So `spoiled` is never a guess.
 
 ## The chance that a forgery passes

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const CHUNK_BYTES: usize = 64 << 10;
-/// A leader in a burst has about half of them in use.
+/// Room for about 5,000 prepared payments.
 const CHUNKS: usize = 1024;
 const BYTES: usize = CHUNKS * CHUNK_BYTES;
 const OBJECT_BYTES_MAX: usize = CHUNK_BYTES / 4;

@@ -1,4 +1,4 @@
-//! Bytes on the wire without their runs of zeros. A call's arguments are padded to words, so a third of most
+//! Bytes on the wire without their runs of zeros. A call's arguments are padded to words, so much of most
 //! transactions is zeros, and each byte that the leader receives costs it CPU.
 //!
 //! ```text
