@@ -1,7 +1,7 @@
 # A renewal beside `replace-authority` locked nodes out
 
 **Seen** by a model that read the code and then ran both commands at once on five nodes. In three of seven tries, `renew-keys` took nodes back to the old authority, and the replacement's own check noticed.
-With the replacement stopped between that check and its last order, both commands reported success, and all five nodes refused each other and the operator.
+With the replacement stopped between that check and its last order, both commands reported success, and all five nodes were left with keys from the ended authority, so that `status` reached none.
 Without that pause the window is one order long, and longer during an election. A renewal from a timer is the likely trigger.
 
 **Cause.** `renew-keys` loads its authority once, and a node took a certificate from any that it trusted. So "every node shows a key from the new authority" could stop being true after it was checked.
