@@ -156,8 +156,9 @@ fn start_with_faults() -> (Devnet, ReadFaults) {
     (devnet, faults)
 }
 
+/// Large between nodes too, as forwards leave zeros out.
 fn large_payment(wallet: &mut Wallet) -> Vec<u8> {
-    wallet.sign(Address::repeat_byte(7).into(), U256::ZERO, &[0; 10_000]).into()
+    wallet.sign(Address::repeat_byte(7).into(), U256::ZERO, &[1; 10_000]).into()
 }
 
 #[test]
