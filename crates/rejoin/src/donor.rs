@@ -28,8 +28,8 @@ const READS_AHEAD: usize = 4;
 /// Entries that arrive within this time share one write and one sync.
 const GATHERING: Duration = Duration::from_millis(10);
 
-/// How long a search waits for any peer, for a follower once another peer has answered, and for the
-/// rest once a follower has. Every start searches, so a dead host must not hold it up for long. But
+/// How long a search waits for any peer, for enough followers once a peer has answered, and for the
+/// rest once those have. Every start searches, so a dead host must not hold it up for long. But
 /// when nobody answers, the slow one is likelier this node, and the leader would pay for its haste.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
 const FOLLOWER_PATIENCE: Duration = Duration::from_secs(1);
@@ -45,12 +45,15 @@ pub struct Donor {
     ahead: Option<(RangeInclusive<u64>, bool)>,
 }
 
-/// The peers that answer, best first. Equals come in random order.
-pub fn find(site: &Site, applied: u64) -> Vec<Donor> {
-    search(site, applied, Standing::Recovering, Reach::Near)
+/// Up to `count` peers to share a copy with donor `first`, best first. The leader is spared.
+pub fn find_more(site: &Site, first: NodeId, count: usize) -> Vec<Donor> {
+    // `first` answers too.
+    let found = search_for(site, u64::MAX, Standing::Recovering, Reach::Near, count + 1);
+    let is_other = |it: &Donor| it.id != first && it.description.standing != Standing::Leader;
+    found.into_iter().filter(is_other).take(count).collect()
 }
 
-/// The same, with the peers that can give nothing but entries of their logs.
+/// A [`search`] that also finds the peers that can give nothing but entries of their logs.
 pub fn find_logs(site: &Site, reach: Reach) -> Vec<Donor> {
     search(site, u64::MAX, Standing::Opening, reach)
 }
@@ -79,7 +82,18 @@ impl Turns {
     }
 }
 
+/// The peers that answer, best first. Equals come in random order.
 pub fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor> {
+    search_for(site, applied, worst, reach, 1)
+}
+
+fn search_for(
+    site: &Site,
+    applied: u64,
+    worst: Standing,
+    reach: Reach,
+    mut followers: usize,
+) -> Vec<Donor> {
     let (sender, answers) = mpsc::channel();
     for id in site.peers.known() {
         let (peers, sender, rate) = (site.peers.clone(), sender.clone(), site.upkeep.copy_rate);
@@ -106,7 +120,8 @@ pub fn search(site: &Site, applied: u64, worst: Standing, reach: Reach) -> Vec<D
     let (mut donors, mut deadline) = (Vec::<Donor>::new(), Instant::now() + SEARCH_PATIENCE);
     while let Ok(donor) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
         let is_follower = donor.description.standing == Standing::Follower;
-        let patience = if is_follower { STRAGGLER_PATIENCE } else { FOLLOWER_PATIENCE };
+        followers = followers.saturating_sub(is_follower.into());
+        let patience = if followers == 0 { STRAGGLER_PATIENCE } else { FOLLOWER_PATIENCE };
         if reach == Reach::Near {
             deadline = deadline.min(Instant::now() + patience);
         }

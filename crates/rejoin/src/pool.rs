@@ -89,12 +89,16 @@ impl<'a> Pool<'a> {
         &self,
         donor: &mut Donor,
         wanted: &BTreeSet<Part>,
-        find_others: impl FnOnce() -> Vec<Donor>,
+        find_others: impl FnOnce(usize) -> Vec<Donor>,
     ) -> Result<()> {
         let mut lacking: Vec<&Part> = wanted.iter().filter(|it| !holds(&self.dir, it)).collect();
         lacking.sort_by_key(|part| part.bytes);
         let total: u64 = lacking.iter().map(|part| part.bytes).sum();
-        let others = if donor.time_for(total) > LONG_COPY { find_others() } else { Vec::new() };
+        let others = if donor.time_for(total) > LONG_COPY {
+            find_others(DONORS_MAX - 1)
+        } else {
+            Vec::new()
+        };
         let report = Report::new("copying state", "MB", total >> 20);
         let work = Mutex::new(Work { lacking: lacking.into(), copied: 0, report });
         thread::scope(|scope| {
@@ -103,9 +107,8 @@ impl<'a> Pool<'a> {
                     tracing::warn!("going on without node {}: {error:#}", other.id);
                 }
             };
-            let others = others.into_iter().take(DONORS_MAX - 1);
             let start = |other| start_thread(scope, "copy", move || assist(other));
-            let others: Vec<_> = others.map(start).collect();
+            let others: Vec<_> = others.into_iter().map(start).collect();
             // The small parts are the recent ones, which no other donor has.
             let (id, mut checking) = (donor.id, None::<ScopedJoinHandle<Result<()>>>);
             let mut lead = || loop {

@@ -9,7 +9,7 @@ use forewarn_audit::{Progress, check_store};
 use forewarn_block::Genesis;
 use forewarn_ledger::{decode_block, read_genesis};
 use forewarn_log::LogReader;
-use forewarn_recovery::{Failure, Result, Standing, ensure};
+use forewarn_recovery::{Failure, Result, ensure};
 use forewarn_store::{Checkpoint, Graft, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, Position, alarm, start_thread};
@@ -65,9 +65,7 @@ impl Start<'_> {
             )?;
         }
         let id = donor.id;
-        let is_other = |it: &Donor| it.id != id && it.description.standing != Standing::Leader;
-        let find_others = || donor::find(site, u64::MAX).into_iter().filter(is_other).collect();
-        pool.fill(donor, &wanted, find_others)?;
+        pool.fill(donor, &wanted, |count| donor::find_more(site, id, count))?;
         if !own.genesis_is_whole || !unreadable.is_empty() {
             folder::assemble(disk, &pool.dir, &folders.genesis, &genesis)?;
         }

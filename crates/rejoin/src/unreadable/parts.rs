@@ -144,7 +144,7 @@ impl Site {
         }
         let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
         pool.distrust(&Vec::from_iter(wanted.iter().flat_map(|part| self.files_of(part))))?;
-        pool.fill(&mut donor, &wanted, Vec::new)?;
+        pool.fill(&mut donor, &wanted, |_| Vec::new())?;
         self.note_unreadable(parts)
     }
 
