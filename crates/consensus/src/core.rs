@@ -28,6 +28,8 @@ pub struct Core {
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
     pub(crate) deadline_ms: u64,
+    /// When it last heard a leader, or [showed its log](Self::showing_due_ms).
+    pub(crate) shown_ms: u64,
     pub(crate) term: u64,
     pub(crate) log: LogShape,
     pub(crate) writes: Writes,
@@ -82,6 +84,7 @@ impl Core {
         let marked = commit_mark.filter(|id| log.contains(*id)).map_or(0, |id| id.index);
         let mut core = Self {
             deadline_ms: now_ms + config.turn_ms,
+            shown_ms: now_ms,
             config,
             id: voter.id,
             copied: copied || log.last() < voter.past.remembered,
@@ -120,11 +123,14 @@ impl Core {
                 _ => self.time_out(),
             }
         }
+        if self.showing_due_ms() == Some(now_ms) {
+            self.ask_others();
+        }
     }
 
     /// When `tick` is next needed.
     pub fn deadline_ms(&self) -> u64 {
-        self.deadline_ms
+        self.showing_due_ms().map_or(self.deadline_ms, |it| it.min(self.deadline_ms))
     }
 
     pub fn output(&mut self) -> Option<Output> {

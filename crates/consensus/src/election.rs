@@ -18,8 +18,8 @@ use crate::{Force, Shown, Wait};
 const DOUBLINGS_MAX: u32 = 4;
 /// A refusal cuts only so many elections short. One that is always there would leave no time for slow votes.
 const HASTY_ELECTIONS_MAX: u32 = 4;
-/// For so long a stranger is heeded after its last poll. One that cannot stand polls seldom, and one that
-/// has finished its copy says nothing until its first timeout.
+/// For so long a stranger is heeded after its last poll. One that is busy, or is starting after a copy, may
+/// fall silent for a while.
 const STRANGER_MS: u64 = 3_000;
 
 /// What lasts from losing one leader to finding the next.
@@ -71,6 +71,16 @@ impl Core {
             None => self.draw(timeout_ms / 2),
         };
         self.deadline_ms = self.now_ms + timeout_ms + spread_ms + self.handicap_ms();
+        if self.following.leader.is_some() {
+            self.shown_ms = self.now_ms;
+        }
+    }
+
+    /// A muster of disks from before this node joined does not ask it, and listens for less than an
+    /// election's timeout. So while it hears no leader, it polls to show what it knows to be committed.
+    pub(crate) fn showing_due_ms(&self) -> Option<u64> {
+        (matches!(self.seat, Seat::Follower) && self.has_joined())
+            .then(|| self.now_ms.max(self.shown_ms + crate::Voter::POLL_MS))
     }
 
     /// Gives up a leader that is known to be gone, without waiting for a timeout.

@@ -85,14 +85,18 @@ impl Core {
     /// removal, from a member that did not yet know it to be committed. A newcomer's log ends before
     /// its bar. A member whose disk fails may have joined after the others' disks were copied.
     pub(crate) fn ask_without_standing(&mut self) {
-        let has_joined = self.log.rosters().iter().any(|(_, members)| !members.contains(self.id));
-        if !self.log.voters().contains(self.id) || has_joined && !self.is_healthy() {
+        if !self.log.voters().contains(self.id) || self.has_joined() && !self.is_healthy() {
             self.ask_others();
         }
     }
 
+    pub(crate) fn has_joined(&self) -> bool {
+        self.log.rosters().iter().any(|(_, members)| !members.contains(self.id))
+    }
+
     /// Each that knows this node to be removed says so.
     pub(crate) fn ask_others(&mut self) {
+        self.shown_ms = self.now_ms;
         let poll = self.voter.poll(self.log.id_at(self.known_commit())).body;
         self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
     }
