@@ -123,6 +123,7 @@ pub struct World {
 impl World {
     /// A cluster as set-up leaves it. No node runs yet.
     pub fn new(setup: Setup) -> Self {
+        forewarn_types::KeyHash::fix_seed();
         PLANTED.set(match setup.wiring_bug {
             Some(WiringBug::Pipeline(bug)) => Some(bug),
             _ => None,

@@ -1,9 +1,9 @@
 //! A short hash of a key, which one thread computes and others use in their tables.
 
 use std::hash::{BuildHasher, Hasher};
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
-use alloy_primitives::map::DefaultHashBuilder;
+use alloy_primitives::map::foldhash::fast::SeedableRandomState;
 
 use crate::Key;
 
@@ -11,9 +11,16 @@ use crate::Key;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeyHash(pub u32);
 
-static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(Default::default);
+static HASHER: OnceLock<SeedableRandomState> = OnceLock::new();
 
 impl KeyHash {
+    /// For the simulation, before its first hash. Which keys collide decides which are read from the cache,
+    /// and a run must repeat exactly.
+    #[cfg(feature = "planted-bugs")]
+    pub fn fix_seed() {
+        HASHER.get_or_init(SeedableRandomState::fixed);
+    }
+
     #[inline(always)]
     pub fn of(key: &Key) -> Self {
         let number =
@@ -30,7 +37,7 @@ impl KeyHash {
     /// The same from an address and a slot as numbers, each with its high part first.
     #[inline(always)]
     pub fn of_numbers(address: (u32, u128), slot: Option<(u128, u128)>) -> Self {
-        let mut hasher = HASHER.build_hasher();
+        let mut hasher = HASHER.get_or_init(SeedableRandomState::random).build_hasher();
         hasher.write_u128(address.1);
         if let Some((high, low)) = slot {
             hasher.write_u128(high);
