@@ -118,3 +118,17 @@ A checker that wrote none of these changes read each old test beside its new one
 | `a_cold_key_costs_little_more_…`, which now waits for merges | The same limit and workload. It no longer meets a store that was closed in a merge, as it may have by chance. That cause of its one failure is a guess |
 | `skipping_ends_where_…`, `fences_are_found_…`, `a_checker_that_reports_but_…`, `wrong_clocks_among_…` | As strict |
 | The simulation's forced starts, with bases | As strict without bases. With them it excuses a cluster that stays stopped because no kept store meets a kept log. [Real nodes do stay stopped there](history-under-faults.md) |
+
+## The last changes before 0.5.0
+
+Another checker, a model that wrote none of these, read each. [It also repeated the fault runs](last-check-of-0.5.0.md).
+
+| Change | Verdict |
+|---|---|
+| 69fea156: the store's restart test orders the merge and the fatal save | As strict: the same seed, checks and three retirements, and one more check at the end. It fails at once without the folder's sync in `Store::open` |
+| b8414b87: the planted refusal runs alone | As strict for the product. Seed, workload and judge are the same, and the twin with no bug still runs in the crowd. It no longer shows that the judge would catch this bug on a crowded machine |
+| dd55b7e5: the jam tests' data is ones, not zeros | As strict. Forwards now leave zeros out, so this puts the old load back on the links. No limit or assertion changed |
+| 50888347: the simulation's fixed hash of keys | As strict, and a seed now repeats. Runs no longer differ in which keys collide. Real nodes keep a random hash |
+| c76387be: a quoted donor's damage is not the node's own | As strict. A log that notes damage writes its own line, which the test still finds. The wait for node 1 is stricter, since a quotation no longer ends it |
+| 6d42f7f7: `wrong-store` and `stale-fill` plant at the first leader with 100 writes | Stricter. The old plant could spoil few values, or none. Both still fail if no node reports the fault |
+| 2c2e61f8: the steps that moved into `thin` | The same. With four periods they name payment 36 and period 3, as before |
