@@ -30,7 +30,10 @@ and all five founders restarted on disks from before it joined. These seeds lost
 | 144 reproductions of earlier bugs | 132 exit 0. The other 12 stop before their verdict |
 
 The repeats that the recorder printed got `undated` within a second of a rejoin, for blocks that the node had known for 20 s. Only `data/` had been emptied, so its `settled` file was there.
-`no_client_sees_a_leaders_wrong_store` failed with the same symptom. Four rejoins of a quiet node on a short chain did not show it.
+`no_client_sees_a_leaders_wrong_store` failed with the same symptom.
+
+The node checks that file against its block's hash once, as it begins to serve, and a node that has rejoined then has only the last 256 blocks. A first probe missed this, since a log of up to 16 MiB is copied whole.
+With a longer log, a repeat every 10 ms got `undated` 105 times in each of two rejoins whose note was 400 blocks old. It got none with a recent note, or with `data/` kept.
 
 In each of the 12 the script is out of date. All 13 adapted runs exit 0.
 
