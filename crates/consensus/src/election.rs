@@ -79,7 +79,7 @@ impl Core {
     /// A muster of disks from before this node joined does not ask it, and listens for less than an
     /// election's timeout. So while it hears no leader, it polls to show what it knows to be committed.
     pub(crate) fn showing_due_ms(&self) -> Option<u64> {
-        (matches!(self.seat, Seat::Follower) && self.has_joined())
+        (matches!(self.seat, Seat::Follower | Seat::Canvassing(_)) && self.has_joined())
             .then(|| self.now_ms.max(self.shown_ms + crate::Voter::POLL_MS))
     }
 

@@ -630,3 +630,28 @@ fn a_cold_start_does_not_wait_while_four_empty_disks_copy_the_chain() -> Checked
     assert_eq!((world.leader(), copying), (Some(4), 4));
     Ok(())
 }
+
+#[test]
+fn old_founders_wait_for_a_later_member_whose_disk_hangs_while_it_stands() -> Checked {
+    // An idle spare would poll in its place.
+    let world = &mut World::new(Setup { members: 5, spares: 1, ..Setup::nine(0) });
+    world.ids().for_each(|id| world.start(id));
+    world.settle(1_000)?;
+    let backups = Vec::from_iter((0..5).map(|id| world.backup(id)));
+    grow(world, [5])?;
+    world.run_for(1_000)?;
+    for id in world.ids() {
+        world.command(id, |core, _| core.set_heir(Some(5)))?;
+    }
+    world.run_for(100)?;
+    world.stall_disk(5, 20_000, false);
+    world.crash(0, Crash::Kill);
+    world.run_for(100)?;
+    for (id, image) in (0..5).zip(backups) {
+        world.crash(id, Crash::PowerLoss);
+        world.restore(id, image);
+    }
+    (0..5).for_each(|id| world.start(id));
+    world.run_for(20_000)?;
+    world.settle(10_000).map(drop)
+}
