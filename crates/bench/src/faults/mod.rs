@@ -157,6 +157,9 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
         _ => sleep(Duration::from_secs(options.seconds)).await,
     }
     clients.stop.store(true, Relaxed);
+    if let Some(injector) = &mut injector {
+        injector.record_restarts_until(|| running.is_finished()).await?;
+    }
     running.await?;
     eprintln!("The clients have stopped");
     closing::record(&clients, patience).await?;

@@ -347,6 +347,18 @@ impl Injector {
         Ok(())
     }
 
+    /// A node may restart by itself after the last fault, while clients finish their calls.
+    pub async fn record_restarts_until(&mut self, is_done: impl Fn() -> bool) -> Result<()> {
+        loop {
+            let is_last = is_done();
+            sleep(Duration::from_millis(50)).await;
+            self.nodes.iter_mut().try_for_each(|node| node.read_log())?;
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
     /// Undoes the faults whose time is up, and sees who serves and who leads.
     async fn tend(&mut self) -> Result<()> {
         #[derive(Deserialize)]
