@@ -3,7 +3,8 @@
 //! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
 //! notes the newest such block. That stays true however old the note is, and needs no clock. But an old
 //! one leaves more repeats undated, so each is synced. Its hash shows a note that is torn, or from a chain that
-//! a restore has since replaced.
+//! a restore has since replaced. A node that has rejoined may lack that block, so a second line ties the
+//! number to the cluster and its last break: between breaks, no committed block is replaced.
 
 use std::fs::File;
 use std::io;
@@ -14,7 +15,7 @@ use std::thread;
 use std::time::Duration;
 
 use forewarn_ledger::Ledger;
-use forewarn_types::Niceness;
+use forewarn_types::{LogId, Niceness};
 
 use crate::note_file;
 use crate::router::Router;
@@ -24,11 +25,13 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// For a node that has just caught up: gives its gateway the last note, and from then on writes new ones.
 pub(crate) fn resume(
     path: PathBuf,
+    (cluster, last_break): (&str, LogId),
     ledger: Ledger,
     router: Arc<Router>,
     is_restarting: Arc<AtomicBool>,
 ) -> io::Result<()> {
-    let mut noted = recall(&path, &ledger).unwrap_or(0);
+    let chain = format!("{} {} {cluster}", last_break.term, last_break.index);
+    let mut noted = recall(&path, &chain, &ledger).unwrap_or(0);
     router.gateway().caught_up(noted);
     let keep = move || {
         Niceness::Upkeep.set();
@@ -43,7 +46,7 @@ pub(crate) fn resume(
             let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
                 continue;
             };
-            match write(&path, &text, is_first) {
+            match write(&path, &(text + &tie(&chain, number)), is_first) {
                 Ok(()) => (noted, is_first) = (number, false),
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
@@ -59,10 +62,19 @@ fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
     path.parent().filter(|_| is_first).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
 }
 
-fn recall(path: &Path, ledger: &Ledger) -> Option<u64> {
+fn recall(path: &Path, chain: &str, ledger: &Ledger) -> Option<u64> {
     let text = note_file::read(path).ok()?;
     let number = text.split_once(' ')?.0.parse().ok()?;
-    text.starts_with(&note(ledger, number)?).then_some(number)
+    let is_sound = match note(ledger, number) {
+        Some(note) => text.starts_with(&note),
+        None => number <= ledger.head_number() && text.contains(&tie(chain, number)),
+    };
+    is_sound.then_some(number)
+}
+
+/// A note's second line.
+fn tie(chain: &str, number: u64) -> String {
+    format!("{}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
 }
 
 /// Always of one length.

@@ -44,6 +44,37 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
 }
 
 #[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
+    let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
+    let receipt = client.send(&raw);
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
+    eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    cluster.kill([id]);
+    fs::remove_dir_all(cluster.data(id)).unwrap();
+
+    // Enough blocks and bytes that the node serves before it has copied the noted block.
+    let leader = cluster.nodes.client(cluster.nodes.leader());
+    for _ in 0..400 {
+        let noise = Vec::from_iter((0..60_000).map(|_| rand::random::<u8>()));
+        leader.send(&cluster.wallet.sign(
+            Address::repeat_byte(7).into(),
+            Default::default(),
+            &noise,
+        ));
+    }
+    cluster.run([id]);
+    let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
+    let answer = eventually("the node finds the payment", || {
+        let answer = client.try_call("eth_sendRawTransactionSync", params.clone());
+        answer.inspect_err(|error| assert!(!error.to_string().contains("undated"), "{error}")).ok()
+    });
+    assert_eq!(answer, receipt);
+}
+
+#[test]
 fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
     let mut cluster = Cluster::start(5);
     let (id, mut tried) = (cluster.nodes.follower(), 0);
