@@ -129,11 +129,13 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [simulated-volumes](simulated-volumes.md) | The real log and recovery, on simulated volumes |
 | [checks-on-nine-machines](checks-on-nine-machines.md) | Checked results on nine machines |
 | [history-under-faults](history-under-faults.md) | An independent test of trimming, archives and feeds |
+| [leader-arena](leader-arena.md) | An arena for a transaction's objects |
+| [leader-cost](leader-cost.md) | The leader's CPU, again |
 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
@@ -349,6 +351,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | P | [A starved node called a late repeat `undated`, 4 s after it had caught up](bugs/P-undated-on-a-starved-node.md) | Partly fixed |
 | P | [Dropped write sets ended the checks of an archive, and thinning could stick](bugs/P-thin-archives-cannot-be-checked.md) | Fixed |
 | P13 | [Tools did not know the words of some errors](bugs/P13-words-of-errors.md) | Partly fixed |
+| P | [A node that had rejoined called late repeats `undated`](bugs/P-undated-after-a-rejoin.md) | Fixed |
 | T1 | [The test of a duplicate across a restart accepted a second success](bugs/T1-restart-test-took-a-second-success.md) | Fixed |
 | T2 | [The judge excused `undated` for far longer than the manual](bugs/T2-judge-excused-undated.md) | Fixed |
 | T3 | [No script ran `a_retired_call_is_not_left_to_a_preparer`](bugs/T3-test-that-never-ran.md) | Fixed |
@@ -375,3 +378,6 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | S1 | [A state that outgrew its cache lost its witnesses in silence, and then its filters](bugs/S1-witnesses-end-in-silence.md) | Fixed |
 | V2 | [The audit fell behind, and waited for a node of another history](bugs/V2-audit-falls-behind.md) | Fixed |
 | short | [A valid 90-day certificate took a node out](bugs/short-certificates.md) | Fixed |
+| long | [A long copy came from one donor, although others ran](bugs/long-copy-from-one-donor.md) | Fixed |
+| muster | [Old founders mustered before a later member had noticed that its leader was gone](bugs/muster-outruns-a-silent-member.md) | Fixed |
+| renewal | [A renewal beside `replace-authority` locked nodes out](bugs/renewal-during-a-replacement.md) | Fixed |

@@ -71,3 +71,14 @@ While that node copied, most seconds' p99 was 30-100. **For four seconds it was 
 
 The leader's rig says that a payment now costs it a quarter less, but it has no network. What do nine machines carry of `checkout`, `mix`, `pay` and `transfer`, against 0.4.0, and what binds?
 What is the others' p99 now, with a follower starved, frozen or killed?
+
+## The third answer
+
+A third set, with 1c2d804b. [The manual](../docs/performance.md#rates) has the table. The lead moved in the new build's `checkout` run alone, so those two columns had different leaders.
+
+- The new build carried 80,000 `checkout` a second, where 0.4.0 ended at 71,700. But its p99 was 26-49 ms higher at 20,000 to 60,000, where the second answer had -7 to 58.
+- **Overload does not level off.** At 100,000 the leader's CPU for a payment went from 53 to 79 µs, and it carried 67,400. Its peak memory, 1,377 MiB, was just past the line at which the allocator turns eager. That is a guess at the cause, and was not tested.
+- **`mix` is worse than in 0.4.0.** At 60,000 the wait from sealed to shown was 45 ms. Stand-ins were last for 48% of it, and 21% of checks had no hint's values. For `bulk`, costly calls were last for 77%.
+- Sending a block to its last checker took 4 ms at 20,000 `checkout`, 11 at 80,000, and 14 at 120,000 `pay`.
+
+On one quiet machine, in three alternate runs of 50888347 and 0.4.0, both levelled off at 26,000-30,000 `checkout` a second. The new build took 14% less CPU for that, so something besides CPU binds there. It was not found.
