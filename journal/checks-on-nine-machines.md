@@ -82,3 +82,7 @@ A third set, with 1c2d804b. [The manual](../docs/performance.md#rates) has the t
 - Sending a block to its last checker took 4 ms at 20,000 `checkout`, 11 at 80,000, and 14 at 120,000 `pay`.
 
 On one quiet machine, in three alternate runs of 50888347 and 0.4.0, both levelled off at 26,000-30,000 `checkout` a second. The new build took 14% less CPU for that, so something besides CPU binds there. It was not found.
+
+## The fourth question
+
+The rigs have no network, and one machine cannot reach these rates. Where do the leader's and a follower's cores go at 80,000 and in overload, the kernel's and the tunnel's time included? Is the allocator the cause of the fall?
