@@ -105,7 +105,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         (Window::new(genesis.block().into()), Machine::for_checks(spec));
 
     for (number, chunk) in (1u64..).zip(all.chunks_exact(size)) {
-        let env = BlockEnv { number, timestamp: chunk[0].0 };
+        let env = BlockEnv { number, timestamp: chunk[0].0, rules: None };
         let (mut transactions, mut steps, mut own) = (Vec::new(), Steps::new(), Vec::new());
         for (index, (_, included)) in chunk.iter().enumerate() {
             let (transaction, sender) =

@@ -3,7 +3,7 @@
 use alloy_consensus::Header;
 use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{BlockEnv, ChainSpec, Key, Value, Write, free_unread};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Rules, Value, Write, free_unread};
 
 use crate::contents::Contents;
 use crate::frame::Frame;
@@ -23,6 +23,8 @@ pub struct Block {
     pub hash: B256,
     /// When the leader cut the block, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,
+    /// `None` for the genesis's.
+    pub rules: Option<Rules>,
     pub transactions: Vec<Included>,
     /// For each transaction, the run of the gateway whose copy was applied. Empty if that is not known.
     pub gateways: Vec<u64>,
@@ -48,7 +50,7 @@ impl Block {
     /// the hash is the chain's is for its child to say.
     pub fn decode(spec: &ChainSpec, bytes: &[u8]) -> Result<Self, DecodeError> {
         let frame = Frame::parse(bytes)?;
-        let contents = Contents::decode(&frame.unpack()?, frame.has_shares)?;
+        let contents = Contents::decode(&frame)?;
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
         let parties =
             gateways::decode(frame.gateways, contents.transactions.len(), frame.has_shares)?;
@@ -81,7 +83,7 @@ impl Block {
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
     ) -> Self {
-        let Contents { timestamp_ms, transactions, writes, trail, held_bytes, .. } = contents;
+        let Contents { env, timestamp_ms, transactions, writes, trail, held_bytes, .. } = contents;
         let mut total = Preceding::default();
         let preceding = transactions.iter().map(|Included { outcome, .. }| {
             let before = total;
@@ -110,6 +112,7 @@ impl Block {
             hash: header.hash_slow(),
             header,
             timestamp_ms,
+            rules: env.rules,
             transactions,
             gateways,
             shares,
@@ -130,7 +133,7 @@ impl Block {
 
     /// What its transactions saw of it.
     pub fn env(&self) -> BlockEnv {
-        BlockEnv { number: self.header.number, timestamp: self.header.timestamp }
+        BlockEnv { number: self.header.number, timestamp: self.header.timestamp, rules: self.rules }
     }
 
     /// The totals before transaction `index`, which its receipt needs.

@@ -21,6 +21,7 @@ use alloy_primitives::{Address, B256, U256};
 use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint, put_word};
 use forewarn_types::{BlockEnv, Write};
 
+use crate::frame::Frame;
 use crate::included::Gatherer;
 use crate::{Included, LogRef, Roots, writes};
 
@@ -68,9 +69,10 @@ impl Contents {
         writes::encode(out, &mut addresses, writes);
     }
 
-    pub fn decode(bytes: &[u8], has_trail: bool) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(bytes);
-        let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()? };
+    pub fn decode(frame: &Frame) -> Result<Self, DecodeError> {
+        let (bytes, has_trail, rules) = (frame.unpack()?, frame.has_shares, frame.rules);
+        let mut reader = Reader::new(&bytes);
+        let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()?, rules };
         let timestamp_ms = reader.varint()?;
         let roots = Roots {
             transactions: reader.array()?.into(),

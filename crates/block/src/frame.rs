@@ -3,9 +3,10 @@
 //!
 //! ```text
 //! magic "FB", version 1; 2 for an idle block; 3 for one that names gateways; 4 with shares too
-//! varint    size of the contents            -+ the BLAKE3 digest of all this,
-//! bytes     the contents, as one zstd frame  | from the magic on, is the
-//! bytes     from version 3: the gateways    -+ header's extraData
+//! rules     if the version has 0x80 added   -+ the BLAKE3 digest of all this,
+//! varint    size of the contents             | from the magic on, is the
+//! bytes     the contents, as one zstd frame  | header's extraData
+//! bytes     from version 3: the gateways    -+
 //! 32        parent hash
 //! 32        state root
 //! 8         the start of the block's own hash, so that the newest block is checked too
@@ -20,6 +21,7 @@ use std::cell::RefCell;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
+use forewarn_types::Rules;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::compress_bound;
@@ -29,10 +31,12 @@ use crate::scratch::Scratch;
 use crate::{Lattice, gateways};
 
 const MAGIC: [u8; 2] = *b"FB";
-const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 1;
 const VERSION_IDLE: u8 = 2;
 const VERSION_GATEWAYS: u8 = 3;
 const VERSION_SHARES: u8 = 4;
+/// Added to the version of a block whose rules are not the genesis's.
+const HAS_RULES: u8 = 0x80;
 const HASH_PREFIX_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 2 * size_of::<B256>() + HASH_PREFIX_BYTES;
 /// A block ends with the transaction that takes it past 1 MiB, and 2^24 gas buys 2 MiB of logs. A
@@ -63,8 +67,8 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// `plain` is the encoded contents.
-    pub fn new(plain: &[u8], parties: &Parties, is_idle: bool) -> Self {
-        const PREAMBLE_BYTES_MAX: usize = 24;
+    pub fn new(plain: &[u8], rules: Option<Rules>, parties: &Parties, is_idle: bool) -> Self {
+        const PREAMBLE_BYTES_MAX: usize = 52;
         let mut packed = Scratch::empty();
         assert!(plain.len() <= CONTENTS_BYTES_MAX, "no node could decode this block");
         packed.reserve(compress_bound(plain.len()));
@@ -73,9 +77,8 @@ impl Packed {
         let gateways = parties.shares.as_ref().map(|it| gateways::encode(&parties.gateways, it));
         let size = packed.len() + gateways.as_ref().map_or(0, Vec::len);
         let mut bytes = Vec::with_capacity(PREAMBLE_BYTES_MAX + size + TRAILER_BYTES);
-        bytes.extend_from_slice(&MAGIC);
         let bare = if is_idle { VERSION_IDLE } else { VERSION };
-        bytes.push(if gateways.is_some() { VERSION_SHARES } else { bare });
+        begin(&mut bytes, if gateways.is_some() { VERSION_SHARES } else { bare }, rules);
         put_varint(&mut bytes, plain.len() as u64);
         put_bytes(&mut bytes, &packed);
         if let Some(gateways) = gateways {
@@ -100,11 +103,19 @@ impl Packed {
     }
 }
 
+/// Writes all that comes before the contents' size.
+pub(crate) fn begin(out: &mut Vec<u8>, version: u8, rules: Option<Rules>) {
+    out.extend_from_slice(&MAGIC);
+    out.push(if rules.is_some() { version | HAS_RULES } else { version });
+    rules.inspect(|rules| rules.encode(out));
+}
+
 pub(crate) struct Frame<'a> {
     digested: &'a [u8],
     /// If the block is empty, it only marks the time.
     pub is_idle: bool,
     pub has_shares: bool,
+    pub rules: Option<Rules>,
     pub plain_bytes: usize,
     packed: &'a [u8],
     /// Empty before version 3.
@@ -120,10 +131,12 @@ impl<'a> Frame<'a> {
         if reader.array()? != MAGIC {
             return Err(DecodeError("not a block"));
         }
-        let version = reader.byte()?;
+        let marked = reader.byte()?;
+        let version = marked & !HAS_RULES;
         if !(VERSION..=VERSION_SHARES).contains(&version) {
             return Err(DecodeError("a block of an unknown version"));
         }
+        let rules = (marked != version).then(|| reader.read()).transpose()?;
         let (plain_bytes, packed) = (reader.varint()?, reader.bytes()?);
         let gateways = if version >= VERSION_GATEWAYS { reader.bytes()? } else { &[] };
         if plain_bytes > CONTENTS_BYTES_MAX as u64 {
@@ -138,6 +151,7 @@ impl<'a> Frame<'a> {
             digested,
             is_idle: matches!(version, VERSION_IDLE | VERSION_SHARES),
             has_shares: version == VERSION_SHARES,
+            rules,
             plain_bytes: plain_bytes as usize,
             packed,
             gateways,

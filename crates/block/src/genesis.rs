@@ -12,14 +12,13 @@
 use alloy_consensus::Header;
 use alloy_primitives::{B256, Bytes, U256};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint, put_word};
-use forewarn_types::{BlockEnv, ChainSpec, Fork};
+use forewarn_types::{BlockEnv, ChainSpec};
 
 use crate::contents::Contents;
 use crate::{Block, Lattice, Roots, Tip, header};
 
 const MAGIC: [u8; 8] = *b"FWGENESI";
 const VERSION: u8 = 1;
-const FORKS: [Fork; 3] = [Fork::Cancun, Fork::Prague, Fork::Osaka];
 
 /// The fields of block 0's header that a `genesis.json` may set, besides the chain's rules.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,7 +51,7 @@ impl Genesis {
             ..header::empty(&self.spec)
         };
         let contents = Contents {
-            env: BlockEnv { number: 0, timestamp },
+            env: BlockEnv { number: 0, timestamp, rules: None },
             timestamp_ms: timestamp.saturating_mul(1000),
             roots: Roots::compute(&[]),
             transactions: Vec::new(),
@@ -78,7 +77,7 @@ impl Genesis {
         let mut out = MAGIC.to_vec();
         out.push(VERSION);
         put_varint(&mut out, spec.chain_id);
-        out.push(FORKS.iter().position(|&fork| fork == spec.fork).expect("a listed fork") as u8);
+        spec.fork.encode(&mut out);
         put_varint(&mut out, spec.base_fee);
         put_varint(&mut out, spec.block_gas_limit);
         out.extend_from_slice(spec.coinbase.as_slice());
@@ -107,7 +106,7 @@ impl Wire for Genesis {
         }
         let spec = ChainSpec {
             chain_id: reader.varint()?,
-            fork: *FORKS.get(usize::from(reader.byte()?)).ok_or(DecodeError("unknown fork"))?,
+            fork: reader.read()?,
             base_fee: reader.varint()?,
             block_gas_limit: reader.varint()?,
             coinbase: reader.array()?.into(),

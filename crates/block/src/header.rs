@@ -22,11 +22,11 @@ pub(crate) fn build(spec: &ChainSpec, contents: &Contents, digest: B256, link: &
         timestamp: contents.env.timestamp,
         gas_used: contents.transactions.iter().map(|included| included.outcome.gas_used).sum(),
         extra_data: Bytes::copy_from_slice(digest.as_slice()),
-        ..empty(spec)
+        ..empty(&spec.under(contents.env.rules))
     }
 }
 
-/// The fields that every header of the chain shares.
+/// The fields that all headers under the same rules share.
 pub(crate) fn empty(spec: &ChainSpec) -> Header {
     Header {
         beneficiary: spec.coinbase,

@@ -91,7 +91,7 @@ impl Body {
         let pack = || {
             let (transactions, held_bytes) = Gatherer::of(&transactions).finish();
             let (roots, plain) = encode(env, timestamp_ms, &transactions, &writes, &trail, hands);
-            (transactions, held_bytes, roots, Packed::new(&plain, &parties, is_idle))
+            (transactions, held_bytes, roots, Packed::new(&plain, env.rules, &parties, is_idle))
         };
         let (change, (transactions, held_bytes, roots, packed)) = hands.both(hash_writes, pack);
         let contents =

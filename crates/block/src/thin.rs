@@ -12,12 +12,11 @@ use forewarn_types::ChainSpec;
 use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint};
 
 use crate::contents::Contents;
-use crate::frame::Frame;
+use crate::frame::{self, Frame};
 use crate::gateways::Parties;
 use crate::{Block, header};
 
 const MAGIC: [u8; 3] = *b"FT\x01";
-const FRAME_MAGIC: &[u8] = b"FB\x01";
 /// What is left has far fewer hashes than the write set, and is written only once.
 const COMPRESSION_LEVEL: i32 = 7;
 
@@ -25,15 +24,14 @@ impl Block {
     /// The thin form of an encoded block.
     pub fn thin(full: &[u8]) -> Result<Bytes, DecodeError> {
         let frame = Frame::parse(full)?;
-        let Contents { env, timestamp_ms, roots, transactions, .. } =
-            Contents::decode(&frame.unpack()?, frame.has_shares)?;
+        let Contents { env, timestamp_ms, roots, transactions, .. } = Contents::decode(&frame)?;
         let mut plain = Contents::encode_head(env, timestamp_ms, &roots);
         Contents::encode_rest(&mut plain, &transactions, &[]);
         let packed =
             zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("zstd compresses anything");
         let mut out = [&MAGIC[..], frame.digest().as_slice()].concat();
         put_varint(&mut out, full.len() as u64);
-        out.extend(FRAME_MAGIC);
+        frame::begin(&mut out, frame::VERSION, env.rules);
         put_varint(&mut out, plain.len() as u64);
         put_bytes(&mut out, &packed);
         out.extend(
@@ -48,7 +46,7 @@ impl Block {
         let mut reader = Reader::new(rest);
         let (digest, full_bytes) = (reader.array()?.into(), reader.varint()? as usize);
         let frame = Frame::parse(reader.take(reader.remaining())?)?;
-        let contents = Contents::decode(&frame.unpack()?, false)?;
+        let contents = Contents::decode(&frame)?;
         let header = header::build(spec, &contents, digest, &frame.link);
         let mut block =
             Self::assemble(header, contents, Parties::default(), true, None, full_bytes);

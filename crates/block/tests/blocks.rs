@@ -6,10 +6,13 @@ use alloy_primitives::{Address, B256, Bloom, KECCAK256_EMPTY, Log, U256, hex, ke
 use alloy_trie::root::ordered_trie_root_encoded;
 use bytes::Bytes;
 use forewarn_block::{
-    Alone, Block, Body, Changes, Genesis, GenesisHeader, Included, Lattice, Shares, Trail, Unsealed,
+    Alone, Block, Body, Changes, Genesis, GenesisHeader, Included, Lattice, Shares, Trail,
+    Unsealed, seal_correction,
 };
 use forewarn_types::wire::{Reader, Wire, put_bytes, put_varint};
-use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Outcome, Value, Write};
+use forewarn_types::{
+    Account, Allowed, BlockEnv, ChainSpec, Fork, Key, Outcome, Rules, Value, Write,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -30,7 +33,7 @@ fn genesis() -> Genesis {
 }
 
 fn body(number: u64, transactions: Vec<Unsealed>, writes: Vec<Write>) -> Body {
-    Body::new(BlockEnv { number, timestamp: 10 }, 10_500, transactions, writes)
+    Body::new(BlockEnv { number, timestamp: 10, rules: None }, 10_500, transactions, writes)
 }
 
 #[test]
@@ -130,7 +133,7 @@ fn steps() -> impl Strategy<Value = Vec<(Unsealed, Vec<Write>)>> {
 
 fn shared_body(number: u64, steps: &[(Unsealed, Vec<Write>)]) -> Body {
     let (transactions, writes): (_, Vec<_>) = steps.iter().cloned().unzip();
-    let (env, gateways) = (BlockEnv { number, timestamp: 10 }, vec![77; steps.len()]);
+    let (env, gateways) = (BlockEnv { number, timestamp: 10, rules: None }, vec![77; steps.len()]);
     let shares = Shares { maker: 0, roots: 1, checkers: vec![2; steps.len()] };
     Body::shared(env, 10_500, transactions, gateways, shares, Changes::of(writes), &Alone)
 }
@@ -166,7 +169,7 @@ proptest! {
     #[test]
     fn so_do_its_gateways_and_shares(copies in vec((included(), prop_oneof![0..3u64, any::<u64>()], 254..258u16), 0..300)) {
         let (transactions, gateways, checkers): (_, Vec<_>, _) = copies.into_iter().collect();
-        let (env, shares) = (BlockEnv { number: 1, timestamp: 10 }, Shares { maker: 40_000, roots: 8, checkers });
+        let (env, shares) = (BlockEnv { number: 1, timestamp: 10, rules: None }, Shares { maker: 40_000, roots: 8, checkers });
         let body = Body::shared(env, 0, transactions, gateways.clone(), shares.clone(), Changes::default(), &Alone);
         let block = Block::decode(&SPEC, &genesis().tip().seal(body).1).unwrap();
         prop_assert_eq!((block.gateways, block.shares), (gateways, Some(shares)));
@@ -359,4 +362,24 @@ fn the_stored_formats_are_unchanged() {
         genesis().identity().to_string(),
         "0x4b1b9643fffd29b62bc719482ab6a12f6a11e2ce4fe945a55b7db0f66fdfcb9e"
     );
+}
+
+#[test]
+fn a_block_names_its_own_rules_and_so_do_its_thin_form_and_a_correction_after_it() {
+    let (fork, senders) = (Fork::Cancun, Allowed::Listed);
+    let first = SPEC.first_rules();
+    let rules =
+        Some(Rules { revision: 300, fork, base_fee: 0, block_gas_limit: 77, senders, ..first });
+    let env = BlockEnv { number: 1, timestamp: 10, rules };
+    let (sealed, full) = genesis().tip().seal(Body::new(env, 10_500, Vec::new(), Vec::new()));
+    let (thin, correction) =
+        (Block::thin(&full).unwrap(), seal_correction(&SPEC, &sealed, genesis().lattice));
+    for (bytes, number) in [(full, 1), (thin, 1), (correction, 2)] {
+        let Block { header, rules: named, .. } = Block::decode_archived(&SPEC, &bytes).unwrap();
+        assert_eq!((header.number, named), (number, rules));
+        assert_eq!(
+            (header.base_fee_per_gas, header.gas_limit, header.requests_hash),
+            (Some(0), 77, None)
+        );
+    }
 }

@@ -99,7 +99,7 @@ impl Chain {
     }
 
     fn env(&self) -> BlockEnv {
-        BlockEnv { number: self.blocks.len() as u64, timestamp: 1 }
+        BlockEnv { number: self.blocks.len() as u64, timestamp: 1, rules: None }
     }
 
     /// The leader goes on consistently from its mistake. `None` if that makes it refuse a transaction.

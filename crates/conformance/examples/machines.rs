@@ -68,7 +68,7 @@ fn measure(kind: Kind, batches: u64) -> [f64; 4] {
     let mut machines = [Machine::new(&SPEC), Machine::quick(&SPEC)];
     let mut samples = [const { Vec::new() }; 4];
     for number in 1..=batches {
-        let env = BlockEnv { number, timestamp: 1_800_000_000 + number / 99 };
+        let env = BlockEnv { number, timestamp: 1_800_000_000 + number / 99, rules: None };
         let prepare = |sent: Sent| {
             let mut pack = Pack::default();
             let lacks = |key: &Key| (pack.0.insert(*key, state.value(key)), false).1;

@@ -70,7 +70,8 @@ fn main() {
 /// Times only the transactions that a program covers.
 fn measure(kind: Kind, &Args { batches, evict, .. }: &Args) -> (f64, [f64; 4]) {
     let (mut traffic, mut state) = Traffic::new(kind, WALLETS, 1);
-    let (mut rig, mut env) = (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000 });
+    let (mut rig, mut env) =
+        (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000, rules: None });
     let (mut samples, mut covered_in_all) = ([const { Vec::new() }; 4], 0);
     rig.evictor = vec![0; evict << 20];
     let mut written = HashMap::default();
@@ -80,7 +81,11 @@ fn measure(kind: Kind, &Args { batches, evict, .. }: &Args) -> (f64, [f64; 4]) {
         let began = Instant::now();
         let mut runs = rig.warm(&state, &env, &batch);
         spent[1] = (began.elapsed() - std::mem::take(&mut rig.looking_up)).as_secs_f64();
-        env = BlockEnv { number: env.number + 1, timestamp: env.timestamp + round / 99 % 2 };
+        env = BlockEnv {
+            number: env.number + 1,
+            timestamp: env.timestamp + round / 99 % 2,
+            rules: None,
+        };
 
         // The programs first and revm after, each over the whole batch, so that both stay hot.
         let (mut block, mut results) = (Block { state: &state, written }, Vec::new());

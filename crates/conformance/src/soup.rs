@@ -189,7 +189,7 @@ pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
     };
     let (mut rig, mut state) = (Rig::new(&spec), State::default());
     CONTRACTS.into_iter().for_each(|address| state.install(address, contract(dice)));
-    let (env, mut counts) = (BlockEnv { number: 9, timestamp: 1_000 }, (0, 0));
+    let (env, mut counts) = (BlockEnv { number: 9, timestamp: 1_000, rules: None }, (0, 0));
     for _ in 0..8 {
         let input: Bytes = (0..4).flat_map(|_| dice.word().to_be_bytes::<32>()).collect();
         let to = dice.pick(&CONTRACTS).into();

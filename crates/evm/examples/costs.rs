@@ -24,7 +24,7 @@ const SPEC: ChainSpec = ChainSpec {
     block_gas_limit: 1 << 30,
     coinbase: Address::ZERO,
 };
-const ENV: BlockEnv = BlockEnv { number: 1, timestamp: 1 };
+const ENV: BlockEnv = BlockEnv { number: 1, timestamp: 1, rules: None };
 const WALLETS: usize = 100_000;
 const TOKEN: Address = Address::repeat_byte(0x70);
 /// Reads the slots from 1,000 down to 1.

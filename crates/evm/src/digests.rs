@@ -11,7 +11,7 @@ use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use foldhash::fast::RandomState;
 use forewarn_signatures::recover_all;
 use forewarn_types::wire::{Reader, put_bytes, put_varint};
-use forewarn_types::{ChainSpec, prefetch};
+use forewarn_types::{ChainSpec, Fork, prefetch};
 use hashbrown::HashTable;
 use revm::handler::{EthPrecompiles, PrecompileProvider, precompile_output_to_interpreter_result};
 use revm::interpreter::{CallInputs, InstructionContext, InstructionResult, InterpreterResult};
@@ -44,6 +44,8 @@ pub struct Digests {
     hasher: RandomState,
     /// Where to look first.
     next: usize,
+    /// That which priced the precompiles.
+    fork: Option<Fork>,
 }
 
 #[derive(Clone, Debug)]
@@ -93,7 +95,8 @@ impl Digests {
         let precompiles = EthPrecompiles::new(spec_id(spec.fork)).precompiles;
         let (mut signed, mut signers) = (Vec::new(), Vec::new());
         let mut compute = |(number, inputs): (usize, &Inputs)| {
-            let (mut digests, mut gas) = (Self::default(), inputs.gas);
+            let (mut digests, mut gas) =
+                (Self { fork: Some(spec.fork), ..Self::default() }, inputs.gas);
             digests.bytes.reserve(3 * inputs.bytes.len() / 2);
             digests.entries.reserve(inputs.bytes.len() / 64);
             for (function, input) in inputs.iter() {
@@ -182,7 +185,10 @@ impl Digests {
         prefetch(&self.bytes[..self.bytes.len().min(2048)]);
     }
 
-    pub(crate) fn begin(&mut self) {
+    pub(crate) fn begin(&mut self, fork: Fork) {
+        if self.fork.replace(fork).is_some_and(|priced_by| priced_by != fork) {
+            *self = Self { fork: Some(fork), ..Self::default() };
+        }
         self.entries.iter_mut().for_each(|entry| entry.is_used = false);
         self.next = 0;
     }
@@ -226,7 +232,7 @@ impl Digests {
     /// The price and the output.
     #[inline]
     fn recall(&mut self, function: Function, input: &[u8]) -> Option<(u32, &[u8])> {
-        let Self { bytes, entries, index, hasher, next } = self;
+        let Self { bytes, entries, index, hasher, next, .. } = self;
         let is_it = |entry: &Entry| {
             entry.question(bytes) == (function, input)
                 || planted::has("digest-of-another") && entry.question(bytes).1 == input

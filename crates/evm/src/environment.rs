@@ -3,16 +3,19 @@
 use alloy_consensus::{Transaction as _, Typed2718 as _};
 use alloy_eips::eip7702::{RecoveredAuthority, RecoveredAuthorization};
 use alloy_primitives::{Address, B256, U256};
-use forewarn_types::{BlockEnv, ChainSpec, Fork, Transaction};
+use forewarn_types::{Allowed, BlockEnv, ChainSpec, Fork, Transaction};
+use revm::bytecode::opcode::{CREATE, CREATE2};
 use revm::context::{self, CfgEnv, TxEnv};
 use revm::context_interface::block::BlobExcessGasAndPrice;
 use revm::context_interface::either::Either;
-use revm::handler::instructions::EthInstructions;
+use revm::handler::instructions::{EthInstructions, InstructionProvider};
 use revm::handler::{EthFrame, MainnetContext};
+use revm::interpreter::Instruction;
 use revm::interpreter::interpreter::EthInterpreter;
 use revm::primitives::hardfork::SpecId;
 use revm::{MainBuilder, MainnetEvm};
 
+use crate::allowlist;
 use crate::digests::Precompiles;
 use crate::view::{StateView, ViewDatabase};
 
@@ -35,13 +38,14 @@ pub(crate) fn spec_id(fork: Fork) -> SpecId {
     }
 }
 
-/// An EVM under the chain's rules, in the block `env`, with every check on.
+/// An EVM in the block `env` and under its rules, with every check on.
 pub(crate) fn new_evm<V: StateView, I>(
     spec: &ChainSpec,
     env: &BlockEnv,
     view: V,
     inspector: I,
 ) -> Evm<V, I> {
+    let spec = spec.under(env.rules);
     let fork = spec_id(spec.fork);
     let block = context::BlockEnv {
         number: U256::from(env.number),
@@ -57,10 +61,25 @@ pub(crate) fn new_evm<V: StateView, I>(
         }),
         slot_num: 0,
     };
-    MainnetContext::new(ViewDatabase(view), fork)
+    let mut evm = MainnetContext::new(ViewDatabase(view), fork)
         .with_cfg(CfgEnv::new_with_spec(fork).with_chain_id(spec.chain_id))
         .with_block(block)
-        .build_mainnet_with_inspector(inspector)
+        .build_mainnet_with_inspector(inspector);
+    if env.rules.is_some_and(|rules| rules.deployers == Allowed::Listed) {
+        replace(&mut evm.instruction, CREATE, Instruction::new(allowlist::create::<false, V>));
+        replace(&mut evm.instruction, CREATE2, Instruction::new(allowlist::create::<true, V>));
+    }
+    evm
+}
+
+/// Changes what an opcode does, but not its gas.
+pub(crate) fn replace<V: StateView>(
+    all: &mut EthInstructions<EthInterpreter, Context<V>>,
+    opcode: u8,
+    instruction: Instruction<EthInterpreter, Context<V>>,
+) {
+    let gas = InstructionProvider::gas_table(all)[usize::from(opcode)];
+    all.insert_instruction(opcode, instruction, gas);
 }
 
 pub(crate) fn transaction_env(transaction: &Transaction, sender: Address) -> TxEnv {

@@ -5,6 +5,7 @@
 //! what becomes of them. The leader, its scouts, the followers, the audit and replay all run this
 //! code, so they can differ only in what they let it read.
 
+mod allowlist;
 pub mod differences;
 mod digests;
 mod environment;
@@ -19,6 +20,7 @@ mod sandbox;
 mod steering;
 mod stretch;
 mod supervision;
+mod system;
 mod view;
 mod writes;
 
@@ -27,7 +29,7 @@ pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{
     Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Totals,
 };
-pub use refusal::{check_funds, precheck};
+pub use refusal::{check_funds, precheck, precheck_near};
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer, check_request};
 pub use view::{MemoryState, StateView, Unavailable};

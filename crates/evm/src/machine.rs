@@ -1,4 +1,4 @@
-//! Runs one transaction at a time on an EVM that is built once.
+//! Runs one transaction at a time on an EVM that is built once for each set of rules.
 //!
 //! Nothing carries over from one call to the next but allocations, so an attempt that meets
 //! [`Unavailable`] leaves no trace and may be repeated at any time.
@@ -7,12 +7,14 @@ use std::cell::Cell;
 use std::ptr::NonNull;
 use std::time::Duration;
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B256, U256};
-use forewarn_types::{BlockEnv, ChainSpec, Key, Outcome, Refusal, Transaction, Value, Write};
+use forewarn_types::{
+    BlockEnv, ChainSpec, Key, Outcome, Refusal, Rules, Transaction, Value, Write,
+};
 use revm::bytecode::opcode::{BLOCKHASH, KECCAK256, NUMBER, TIMESTAMP};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
 use revm::context::{self, JournalTr, Transaction as _};
-use revm::handler::instructions::InstructionProvider;
 use revm::handler::{FrameResult, Handler, MainnetHandler, post_execution};
 use revm::interpreter::instructions::block_info;
 use revm::interpreter::interpreter::EthInterpreter;
@@ -20,13 +22,13 @@ use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::{Host, Instruction, InstructionResult};
 
 use crate::digests::{self, Digests, Precompiles};
-use crate::environment::{Context, MachineEvm as Evm, new_evm, transaction_env};
+use crate::environment::{self, Context, MachineEvm as Evm, new_evm, transaction_env};
 use crate::refusal::refusal;
 use crate::repeats::{self, Hashes};
 use crate::stretch::Stretches;
-use crate::supervision;
 use crate::view::{StateView, Unavailable};
 use crate::writes::net_writes;
+use crate::{allowlist, supervision, system};
 
 /// Accounts that the machine keeps room for. Clearing a table costs its capacity, so one wide
 /// transaction must not leave it large for all that follow.
@@ -64,6 +66,9 @@ pub enum Failure {
     /// The transaction is invalid in this state.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// It is invalid for its sender's word in the allowlist, which is this.
+    #[error("{0}")]
+    Unlisted(Refusal, U256),
     /// The view failed a read, or lacked the code of one of its own accounts.
     #[error("state is unavailable")]
     Unavailable,
@@ -79,24 +84,38 @@ impl From<Unavailable> for Failure {
 pub struct Machine {
     evm: Box<Evm<LentView>>,
     handler: Watchful,
+    spec: ChainSpec,
+    /// Those that `evm` was built for.
+    rules: Option<Rules>,
+    /// Makes plain revm into this kind of machine.
+    fit: fn(&mut Self),
 }
 
 impl Machine {
     /// revm, and nothing else.
     pub fn new(spec: &ChainSpec) -> Self {
-        let evm = new_evm(spec, &BlockEnv::default(), LentView::default(), ());
+        Self::build(spec, None, |_| {})
+    }
+
+    #[cold]
+    fn build(spec: &ChainSpec, rules: Option<Rules>, fit: fn(&mut Self)) -> Self {
+        let evm =
+            new_evm(spec, &BlockEnv { rules, ..BlockEnv::default() }, LentView::default(), ());
         let precompiles =
             Precompiles { all: evm.precompiles.clone(), repeats: None, tried: None, gas: 0 };
         let evm = evm.with_precompiles(precompiles);
-        Self { evm: Box::new(evm), handler: Watchful::default() }
+        let (handler, spec) = (Watchful::default(), spec.clone());
+        let mut machine = Self { evm: Box::new(evm), handler, spec, rules, fit };
+        fit(&mut machine);
+        machine
     }
 
     /// revm, but a precompile call or a hash that a transaction repeats is computed once.
     pub fn for_checks(spec: &ChainSpec) -> Self {
-        let mut machine = Self::new(spec);
-        machine.evm.precompiles.repeats = Some(Default::default());
-        machine.replace(KECCAK256, Instruction::new(repeats::keccak));
-        machine
+        Self::build(spec, None, |machine| {
+            machine.evm.precompiles.repeats = Some(Default::default());
+            machine.replace(KECCAK256, Instruction::new(repeats::keccak));
+        })
     }
 
     /// The rounds of Keccak that the last transaction took a machine [for checks](Self::for_checks).
@@ -106,45 +125,43 @@ impl Machine {
 
     /// A machine that gives the same results sooner, once it has run a contract a few times.
     pub fn quick(spec: &ChainSpec) -> Self {
-        Self::with_stretches(spec, false)
+        Self::build(spec, None, |machine| machine.use_stretches(false))
     }
 
     /// For tests: a quick machine that takes every short cut from its first transaction on.
     pub fn eager(spec: &ChainSpec) -> Self {
-        Self::with_stretches(spec, true)
+        Self::build(spec, None, |machine| machine.use_stretches(true))
     }
 
-    fn with_stretches(spec: &ChainSpec, is_eager: bool) -> Self {
-        let mut machine = Self::new(spec);
-        machine.handler.stretches = Some(Box::new(Stretches::new(is_eager)));
-        machine.evm.ctx.journaled_state.database.0.lends_digests = true;
-        machine.replace(KECCAK256, Instruction::new(digests::keccak));
-        machine
+    fn use_stretches(&mut self, is_eager: bool) {
+        self.handler.stretches = Some(Box::new(Stretches::new(is_eager)));
+        self.evm.ctx.journaled_state.database.0.lends_digests = true;
+        self.replace(KECCAK256, Instruction::new(digests::keccak));
     }
 
     /// A machine that answers any question about the block's number by asking its view for a block
     /// hash, which the view must refuse. It asks for that of [`ASKED_TIME`] when it reads the time.
     pub(crate) fn numberless(spec: &ChainSpec) -> Self {
-        let mut machine = Self::new(spec);
+        Self::build(spec, None, Self::hide_number)
+    }
+
+    fn hide_number(&mut self) {
         for opcode in [NUMBER, BLOCKHASH] {
             let abort = Instruction::new(|context| {
                 Host::block_hash(context.host, 0);
                 Err(InstructionResult::FatalExternalError)
             });
-            machine.replace(opcode, abort);
+            self.replace(opcode, abort);
         }
         let noting = Instruction::new(|context| {
             Host::block_hash(context.host, ASKED_TIME);
             block_info::timestamp(context)
         });
-        machine.replace(TIMESTAMP, noting);
-        machine
+        self.replace(TIMESTAMP, noting);
     }
 
-    /// Changes what an opcode does, but not its gas.
     fn replace(&mut self, opcode: u8, instruction: Instruction<EthInterpreter, Context<LentView>>) {
-        let gas = InstructionProvider::gas_table(&self.evm.instruction)[usize::from(opcode)];
-        self.evm.instruction.insert_instruction(opcode, instruction, gas);
+        environment::replace(&mut self.evm.instruction, opcode, instruction);
     }
 
     /// Whether the last transaction loaded the coinbase's account before its fee was paid in.
@@ -172,8 +189,20 @@ impl Machine {
         sender: Address,
         checks: Checks,
     ) -> Result<Executed, Failure> {
-        self.handler.supervised = view.time_left().is_some();
+        if env.rules != self.rules {
+            *self = Self::build(&self.spec, env.rules, self.fit);
+        }
         self.evm.precompiles.gas = 0;
+        if transaction.is_system(env) {
+            // It pays no fee, so a read of the coinbase is a true one.
+            self.handler.used_coinbase.set(true);
+            return system::execute(view, transaction, sender);
+        }
+        match allowlist::check_sender(view, env.rules, sender, transaction.envelope.is_create()) {
+            Err(Failure::Unlisted(..)) if checks == Checks::Speculative && view.has_guessed() => {}
+            verdict => verdict?,
+        }
+        self.handler.supervised = view.time_left().is_some();
         self.evm.precompiles.repeats.iter_mut().for_each(|repeats| *repeats = Default::default());
         let context = &mut self.evm.ctx;
         context.block.number = U256::from(env.number);
@@ -185,7 +214,7 @@ impl Machine {
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
         let lent = &mut context.journaled_state.database.0;
         (lent.view, lent.hashes) = (Some(view), Hashes::default());
-        lent.digests().into_iter().for_each(Digests::begin);
+        lent.digests().into_iter().for_each(|it| it.begin(self.spec.under(env.rules).fork));
 
         let result = self.transact(checks);
 

@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use forewarn_types::{ChainSpec, Fork, Refusal, TRANSACTION_GAS_MAX, Transaction};
+use forewarn_types::{
+    BlockEnv, ChainSpec, Fork, Refusal, SystemCall, TRANSACTION_GAS_MAX, Transaction,
+};
 use revm::context::result::InvalidTransaction as Invalid;
 use revm::context::{Transaction as _, TxEnv};
 use revm::context_interface::cfg::GasParams;
@@ -23,6 +25,26 @@ pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refus
     check_without_state(spec, &tx)
         .map(drop)
         .map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
+}
+
+/// [`precheck`], on a chain whose next block is about `env`.
+///
+/// Once the rules have changed, it refuses only what no rules would allow. The rest is for the executor,
+/// which knows the block, and looks at the nonce first: a transaction that was applied under other rules
+/// must be recognised when it is sent again, and not be told that its fee is too low.
+pub fn precheck_near(
+    spec: &ChainSpec,
+    env: &BlockEnv,
+    transaction: &Transaction,
+) -> Result<(), Refusal> {
+    if env.rules.is_none() {
+        return precheck(spec, transaction);
+    } else if transaction.is_system(env) {
+        return SystemCall::of(transaction).map(drop);
+    }
+    // Later forks only add to what is refused, but for the types that they bring.
+    let fork = if transaction.envelope.is_eip7702() { Fork::Prague } else { spec.fork };
+    precheck(&ChainSpec { fork, base_fee: 0, block_gas_limit: u64::MAX, ..*spec }, transaction)
 }
 
 /// Refuses a transaction that a sender with this balance cannot pay for, as execution would, but
@@ -69,9 +91,8 @@ fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<InitialAndFloorGa
 }
 
 fn initial_gas(fork: Fork, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
-    static PRICES: LazyLock<[GasParams; 3]> = LazyLock::new(|| {
-        [Fork::Cancun, Fork::Prague, Fork::Osaka].map(|fork| GasParams::new_spec(spec_id(fork)))
-    });
+    static PRICES: LazyLock<[GasParams; 3]> =
+        LazyLock::new(|| Fork::ALL.map(|fork| GasParams::new_spec(spec_id(fork))));
     let prices = &PRICES[fork as usize];
     validate_initial_tx_gas_with_gas_params(tx, spec_id(fork), prices, false, false, u64::MAX, None)
 }

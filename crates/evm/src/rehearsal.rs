@@ -10,7 +10,9 @@
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
-use forewarn_types::{Account, BlockEnv, ChainSpec, Key, Transaction, Value, Write, prefetch};
+use forewarn_types::{
+    Account, BlockEnv, ChainSpec, Key, Rules, Transaction, Value, Write, prefetch,
+};
 
 use crate::machine::{ASKED_TIME, Checks, Executed, Machine};
 use crate::view::{StateView, Unavailable};
@@ -18,11 +20,13 @@ use crate::view::{StateView, Unavailable};
 pub struct Rehearser {
     machine: Machine,
     coinbase: Key,
+    rules: Option<Rules>,
 }
 
 pub struct Rehearsal {
     /// If the transaction asked for it.
     timestamp: Option<u64>,
+    rules: Option<Rules>,
     reads: Vec<(Key, Value)>,
     /// The read of the coinbase, if that was only to pay it.
     payment: Option<usize>,
@@ -34,7 +38,17 @@ pub struct Rehearsal {
 
 impl Rehearser {
     pub fn new(spec: &ChainSpec) -> Self {
-        Self { machine: Machine::numberless(spec), coinbase: Key::Account(spec.coinbase) }
+        Self {
+            machine: Machine::numberless(spec),
+            coinbase: Key::Account(spec.coinbase),
+            rules: None,
+        }
+    }
+
+    /// Guesses the block's rules for the rehearsals to come. Under any others they are not confirmed.
+    pub fn under(&mut self, rules: Option<Rules>) -> &mut Self {
+        self.rules = rules;
+        self
     }
 
     /// For test suites that dictate what our chains keep constant.
@@ -64,7 +78,7 @@ impl Rehearser {
     ) -> Option<Rehearsal> {
         let mut view =
             Recording { read, time_left, reads: Vec::with_capacity(8), asked_time: false };
-        let env = BlockEnv { number: 0, timestamp };
+        let env = BlockEnv { number: 0, timestamp, rules: self.rules };
         let executed =
             self.machine.execute(&mut view, &env, transaction, sender, Checks::All).ok()?;
         let Recording { reads, asked_time, .. } = view;
@@ -72,7 +86,14 @@ impl Rehearser {
         let payment = payment.filter(|_| !self.machine.used_coinbase());
         let timestamp = asked_time.then_some(timestamp);
         let precompile_gas = self.machine.precompile_gas();
-        Some(Rehearsal { timestamp, reads, payment, precompile_gas, executed: Some(executed) })
+        Some(Rehearsal {
+            timestamp,
+            rules: env.rules,
+            reads,
+            payment,
+            precompile_gas,
+            executed: Some(executed),
+        })
     }
 }
 
@@ -81,7 +102,7 @@ impl Rehearsal {
     /// first call can succeed.
     pub fn confirm(&mut self, view: &mut impl StateView, env: &BlockEnv) -> Option<Executed> {
         let in_time = self.timestamp.is_none_or(|timestamp| timestamp == env.timestamp);
-        let mut executed = self.executed.take().filter(|_| in_time)?;
+        let mut executed = self.executed.take().filter(|_| in_time && self.rules == env.rules)?;
         for (index, (key, seen)) in self.reads.iter().enumerate() {
             match view.changed(key, seen).ok()? {
                 None => {}

@@ -61,7 +61,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (sealed, encoded): (Vec<_>, Vec<_>) = (1..)
         .zip(cuts)
         .map(|(number, (transactions, writes))| {
-            tip.seal(Body::new(BlockEnv { number, timestamp: 0 }, 0, transactions, writes))
+            tip.seal(Body::new(
+                BlockEnv { number, timestamp: 0, rules: None },
+                0,
+                transactions,
+                writes,
+            ))
         })
         .unzip();
     lap("seal");

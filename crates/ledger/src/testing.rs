@@ -265,6 +265,10 @@ impl TestChain {
     }
 
     fn next_env(&self) -> BlockEnv {
-        BlockEnv { number: self.tip.header.number + 1, timestamp: self.tip.header.timestamp + 1 }
+        BlockEnv {
+            number: self.tip.header.number + 1,
+            timestamp: self.tip.header.timestamp + 1,
+            rules: None,
+        }
     }
 }

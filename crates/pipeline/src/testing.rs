@@ -209,7 +209,7 @@ impl<B: Backing> Desk<B> {
 
 impl<B: Backing> Surroundings for Desk<B> {
     fn env(&self) -> BlockEnv {
-        BlockEnv { number: self.next_block, timestamp: self.unix_ms / 1000 }
+        BlockEnv { number: self.next_block, timestamp: self.unix_ms / 1000, rules: None }
     }
 
     fn block_hash(&self, number: u64) -> Option<B256> {

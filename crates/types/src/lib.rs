@@ -1,6 +1,7 @@
 //! The vocabulary that all of Forewarn's crates share. Nothing here does I/O.
 
 pub mod alarm;
+mod allowlist;
 mod brief;
 mod certificate;
 mod chain;
@@ -17,6 +18,7 @@ mod prefetch;
 mod refusal;
 mod sip;
 mod state;
+mod system;
 pub mod tagged;
 mod threads;
 mod transaction;
@@ -25,9 +27,10 @@ pub mod wire;
 mod witness;
 mod witnesses;
 
+pub use allowlist::{ALLOWLIST_ADDRESS, Right};
 pub use brief::{briefly, is_brief};
 pub use certificate::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp};
-pub use chain::{BlockEnv, ChainSpec, Fork};
+pub use chain::{Allowed, BlockEnv, ChainSpec, Fork, Rules};
 pub use clock::{AgreedClock, Moment};
 pub use cpu_time::{process_cpu_time, rough_thread_cpu_time, thread_cpu_time};
 pub use deadline::DEADLINE_ADDRESS;
@@ -42,6 +45,7 @@ pub use prefetch::{free_unread, prefetch};
 pub use refusal::Refusal;
 pub use sip::{SipHashes, sip_hash};
 pub use state::{Account, Key, Value, Write};
+pub use system::{Predeploy, SYSTEM_ADDRESS, SystemCall};
 pub use threads::start_thread;
 pub use transaction::{Outcome, Senders, TRANSACTION_BYTES_MAX, TRANSACTION_GAS_MAX, Transaction};
 pub use version::{Version, Versions};

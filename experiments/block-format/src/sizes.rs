@@ -93,7 +93,7 @@ pub fn run(data_dir: &Path) {
         let mut spent = [0.0; 5];
         let (mut raw_bytes, mut write_count, mut memory_bytes) = (0, 0, 0);
         for (number, (transactions, writes)) in (1..).zip(parts) {
-            let env = BlockEnv { number, timestamp: 0 };
+            let env = BlockEnv { number, timestamp: 0, rules: None };
             let (body, body_us) = timed(|| Body::new(env, 0, transactions, writes));
             let ((_, bytes), seal_us) = timed(|| tip.seal(body));
             let (block, decode_us) = timed(|| Block::decode(&genesis.spec, &bytes).unwrap());

@@ -179,7 +179,7 @@ fn measure(kind: Kind) -> (f64, [f64; 3]) {
         .build_mainnet_with_inspector(Taint::default());
     evm.inspector.take();
     let (mut machine, mut env) =
-        (Machine::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000 });
+        (Machine::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000, rules: None });
     let (mut samples, mut redone, mut changed) = ([const { Vec::new() }; 3], 0, Vec::new());
     for round in 0..BATCHES {
         let batch: Vec<_> = traffic.by_ref().take(BATCH).collect();
@@ -232,7 +232,11 @@ fn measure(kind: Kind) -> (f64, [f64; 3]) {
         };
         let runs: Vec<_> = batch.iter().map(rehearse).collect();
         let mut spent = [0.0, began.elapsed().as_secs_f64(), 0.0];
-        env = BlockEnv { number: env.number + 1, timestamp: env.timestamp + round / 99 % 2 };
+        env = BlockEnv {
+            number: env.number + 1,
+            timestamp: env.timestamp + round / 99 % 2,
+            rules: None,
+        };
 
         let (block, mut results) = (&mut evm.ctx.journaled_state.database, Vec::new());
         for (rehearsed, sent) in runs.into_iter().zip(&batch) {

@@ -139,7 +139,7 @@ mod tests {
             let outcome = Outcome { success: true, gas_used: 0, logs: vec![log.clone(); 2000] };
             let raw = vec![2].into();
             let tiny = Unsealed { raw, hash: B256::ZERO, sender: Address::ZERO, outcome };
-            let env = BlockEnv { number, timestamp: genesis.header.timestamp };
+            let env = BlockEnv { number, timestamp: genesis.header.timestamp, rules: None };
             let (_, bytes) = tip.seal(Body::new(env, 0, vec![tiny], Vec::new()));
             Entry {
                 id: LogId { term: 1, index: number },

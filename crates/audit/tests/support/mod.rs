@@ -17,7 +17,7 @@ pub fn seal(
 ) -> Entry {
     let (number, mut machine) = (chain.tip.header.number + 1, Machine::new(&SPEC));
     let (env, mut state) = (
-        BlockEnv { number, timestamp: number },
+        BlockEnv { number, timestamp: number, rules: None },
         Overlay::new(chain.ledger.at(number - 1).unwrap()),
     );
     let results = calls.into_iter().enumerate().map(|(index, raw)| {

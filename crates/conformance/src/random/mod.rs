@@ -194,7 +194,8 @@ pub fn try_contracts(dice: &mut Dice) -> Rig {
         },
     };
 
-    let (mut rig, mut env) = (Rig::new(&spec), BlockEnv { number: 9, timestamp: 1_000 });
+    let (mut rig, mut env) =
+        (Rig::new(&spec), BlockEnv { number: 9, timestamp: 1_000, rules: None });
     let first = plan.clone();
     for _ in 0..CALLS {
         if dice.one_in(6) {

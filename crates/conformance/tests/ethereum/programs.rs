@@ -40,7 +40,7 @@ impl Tally {
 /// inputs as its hint, and the others run out of gas. Returns how many cases were valid.
 pub fn run_quickly(test: Test) -> usize {
     let (pre, mut valid) = (State(test.pre().into_iter().collect()), 0);
-    let env = BlockEnv { number: 1, timestamp: 1_000 };
+    let env = BlockEnv { number: 1, timestamp: 1_000, rules: None };
     for fork in [Fork::Cancun, Fork::Prague, Fork::Osaka] {
         let mut rig = Rig::new(&ChainSpec { fork, ..test.spec() });
         for transaction in test.transactions() {
@@ -69,7 +69,8 @@ pub fn run(test: Test, salt: u64, tally: &Tally) {
         let seed = u64::from_le_bytes(transaction.hash[..8].try_into().unwrap());
         let dice = &mut Dice::new(seed ^ salt, &[]);
         let spec = ChainSpec { fork: dice.pick(&[Fork::Cancun, Fork::Osaka]), ..test.spec() };
-        let (mut rig, env) = (Rig::eager(&spec), BlockEnv { number: 1, timestamp: 1_000 });
+        let (mut rig, env) =
+            (Rig::eager(&spec), BlockEnv { number: 1, timestamp: 1_000, rules: None });
         let original = fields(&transaction);
         let sent = Sent::new(sender, original.clone());
         tally.cases.fetch_add(1, Relaxed);
@@ -89,8 +90,11 @@ pub fn run(test: Test, salt: u64, tally: &Tally) {
             let mut run = rig.warm(&state, &env, std::slice::from_ref(&sent)).remove(0);
             for _ in 0..2 {
                 (0..dice.below(3)).for_each(|_| mutate_state(dice, &mut state, &keys));
-                let env =
-                    BlockEnv { number: dice.pick(&[1, 2]), timestamp: dice.pick(&[1_000, 7]) };
+                let env = BlockEnv {
+                    number: dice.pick(&[1, 2]),
+                    timestamp: dice.pick(&[1_000, 7]),
+                    rules: None,
+                };
                 let _ = rig.execute(run.as_mut(), &state, &env, &sent);
             }
         }

@@ -136,7 +136,11 @@ fn execute(
         Err(refusal) => return Ok(Err(refusal)),
     };
     let (spec, prevrandao) = (&genesis.spec, env.current_random);
-    let env = BlockEnv { number: env.current_number.to(), timestamp: env.current_timestamp.to() };
+    let env = BlockEnv {
+        number: env.current_number.to(),
+        timestamp: env.current_timestamp.to(),
+        rules: None,
+    };
     let attempt = Attempt { store, spec, env, prevrandao, transaction, sender };
 
     let results =

@@ -9,7 +9,7 @@ use forewarn_types::{Account, BlockEnv, Key, Value};
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, SecretKey};
 
-pub const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000 };
+pub const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000, rules: None };
 pub const SENDER: Address = Address::repeat_byte(0x5e);
 pub const CONTRACT: Address = Address::repeat_byte(0xcc);
 

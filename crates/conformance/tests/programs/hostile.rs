@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use revm::bytecode::opcode::*;
 use secp256k1::SecretKey;
 
-const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000 };
+const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000, rules: None };
 const SENDER: Address = Address::repeat_byte(0x5e);
 const OUTER: Address = Address::with_last_byte(0xaa);
 const INNER: Address = Address::with_last_byte(0xbb);

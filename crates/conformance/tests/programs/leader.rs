@@ -173,7 +173,7 @@ fn try_leader(seed: u64, runs_ahead: bool) -> (u64, u64, u64) {
     let followers = State::simulated(genesis.0.clone(), 40 << 10, bits, seed + 1);
     let mut follower =
         Warmer::new(Tier::Large, spec, &Lessons::new(Programs::new(spec)), followers.clone());
-    let (env, committed) = (BlockEnv { number: 1, timestamp: 1000 }, leaders.clone());
+    let (env, committed) = (BlockEnv { number: 1, timestamp: 1000, rules: None }, leaders.clone());
     let load = move |key: &Key| Some(committed.store().value(key));
     let keys_max = dice.pick(&[0, 10, 100, 100_000]);
     let adjust = |options: &mut Options, lessons: &mut Lessons| {

@@ -10,6 +10,7 @@ mod limits;
 mod lists;
 mod registers;
 mod retired;
+mod rules;
 mod signatures;
 mod stretches;
 mod workloads;

@@ -12,7 +12,7 @@ use crate::contracts::{CONTRACT, fields, state_with};
 use crate::leader::{address, signed};
 use crate::try_seeds;
 
-const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1000 };
+const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1000, rules: None };
 
 fn senders() -> Vec<Address> {
     (0x51..0x55).map(Address::repeat_byte).collect()

@@ -10,14 +10,16 @@ const BATCH: usize = 200;
 /// The share of transactions that programs cover once they have seen a few thousand.
 fn coverage(kind: Kind) -> f64 {
     let (mut traffic, mut state) = Traffic::new(kind, 2_000, 1);
-    let (mut rig, mut env) = (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000 });
+    let (mut rig, mut env) =
+        (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000, rules: None });
     for round in 0..50 {
         if round == 25 {
             (rig.executed, rig.exact) = (0, 0);
         }
         let batch: Vec<_> = traffic.by_ref().take(BATCH).collect();
         let runs = rig.warm(&state, &env, &batch);
-        env = BlockEnv { number: env.number + 1, timestamp: env.timestamp + round % 2 };
+        env =
+            BlockEnv { number: env.number + 1, timestamp: env.timestamp + round % 2, rules: None };
         for (mut run, sent) in runs.into_iter().zip(&batch) {
             let executed = rig.execute(run.as_mut(), &state, &env, sent).unwrap();
             state.apply(&executed.writes);

@@ -89,22 +89,23 @@ impl Lesson {
         let mut lesson = Self {
             library: library.clone(),
             transaction: transaction.clone(),
-            call: Call::new(&library.spec, transaction, sender)?,
+            call: Call::new(&library.spec.under(env.rules), transaction, sender)?,
             env: *env,
             values: Values::default(),
         };
         let view = &mut Recording { view, lesson: &mut lesson };
         // A path reads the coinbase first, and revm last.
         view.get(&Key::Account(library.spec.coinbase)).ok()?;
-        let _ = machine.execute(view, env, transaction, sender, Checks::All);
-        Some(lesson)
+        let ran = machine.execute(view, env, transaction, sender, Checks::All);
+        // Or strangers could use up the budget for traces.
+        (!matches!(ran, Err(Failure::Unlisted(..)))).then_some(lesson)
     }
 
     pub fn study(self) {
         let Self { library, transaction, call, env, values } = &self;
         let Some(program) = ProgramId::of(transaction, &mut &*values) else { return };
         let shelf = library.shelf();
-        let kin = shelf.paths_of(program);
+        let kin = if shelf.rules == env.rules { shelf.paths_of(program) } else { Vec::new() };
         // Calls of one new kind come here together, and only the first needs a trace.
         if kin.first().is_some_and(|path| self.conclude(&shelf, path).0.is_exact()) {
             return;
@@ -121,7 +122,7 @@ impl Lesson {
             Ok(_) => {}
         }
         let path = path.ok().map(Arc::new).filter(|path| self.proves(path));
-        let is_fruitful = library.traced(path.and_then(Arc::into_inner));
+        let is_fruitful = library.traced(path.and_then(Arc::into_inner), env.rules);
         library.budget.charge(program.shape, call.to, steps, is_fruitful);
     }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use alloy_primitives::map::{HashMap, HashSet};
 use alloy_primitives::{Address, B256};
-use forewarn_types::ChainSpec;
+use forewarn_types::{ChainSpec, Rules};
 use parking_lot::Mutex;
 use revm::bytecode::Bytecode;
 
@@ -163,6 +163,7 @@ pub(super) struct Library {
 
 #[derive(Default)]
 struct Stock {
+    rules: Option<Rules>,
     paths: Vec<Arc<Path>>,
     /// The one copy of each code that paths hold, and how many do.
     codes: HashMap<B256, (Bytecode, usize)>,
@@ -244,11 +245,15 @@ impl Library {
     }
 
     /// Counts a trace, and keeps its path if it gave one. Returns whether that was without dropping
-    /// another for room.
-    pub fn traced(&self, path: Option<Path>) -> bool {
+    /// another for room. A path under other rules than the shelf's takes the place of all.
+    pub fn traced(&self, path: Option<Path>, rules: Option<Rules>) -> bool {
         metrics::counter!("forewarn_program_traces_total").increment(1);
         let mut stock = self.stock.lock();
         stock.totals.traces += 1;
+        if path.is_some() && std::mem::replace(&mut stock.rules, rules) != rules {
+            stock.retain(|_| false);
+            self.publish(&mut stock);
+        }
         let Some(path) = path.filter(|path| stock.admits(path)) else { return false };
         stock.retain(|old| old.program() != path.program() || old.habits == path.habits);
         let kept = stock.paths.len();
@@ -291,7 +296,12 @@ impl Library {
         stock.paths.sort_by_cached_key(|path| (Reverse(path.hits.load(Relaxed)), path.serial));
         let retired = stock.retired.iter().map(|program| program.shape).collect();
         let distrusts_all = !stock.has_some_trust();
-        stock.shelf = Arc::new(Shelf { retired, distrusts_all, ..stock.shelf.next(&stock.paths) });
+        stock.shelf = Arc::new(Shelf {
+            rules: stock.rules,
+            retired,
+            distrusts_all,
+            ..stock.shelf.next(&stock.paths)
+        });
         stock.totals.paths = stock.paths.len();
         metrics::gauge!("forewarn_program_paths").set(stock.totals.paths as f64);
         self.version.0.store(stock.shelf.version, SeqCst);

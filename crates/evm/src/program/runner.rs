@@ -76,8 +76,8 @@ impl Runner {
     ) -> Option<Run> {
         self.library.refresh(&mut self.shelf);
         let (shape, to) = Shape::of_covered(transaction)?;
-        let family = self.shelf.family(shape)?;
-        let call = Call::new(&self.library.spec, transaction, sender)?;
+        let family = self.shelf.family(shape).filter(|_| self.shelf.rules == env.rules)?;
+        let call = Call::new(&self.library.spec.under(env.rules), transaction, sender)?;
         let remembered = family.mixed.then(|| secret_hash((shape, to))).and_then(|callee| {
             let (known, trail) = self.callees[callee as usize % CALLEES];
             (known == callee).then(|| self.shelf.likeliest(shape, CODE_DECIDED, trail))?
@@ -129,6 +129,9 @@ impl Runner {
     ) -> Conclusion {
         self.library.will_serve(env.number);
         self.library.refresh(&mut self.shelf);
+        if run.rules() != env.rules || self.shelf.rules != env.rules {
+            return Conclusion::Left;
+        }
         let draw = self.draw();
         let counted = draw.is_multiple_of(COUNTED);
         let conclusion =

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::map::HashMap;
+use forewarn_types::Rules;
 
 use super::call::Shape;
 use super::id::ProgramId;
@@ -11,6 +12,8 @@ use super::path::Path;
 #[derive(Default)]
 pub struct Shelf {
     pub version: u64,
+    /// Those that the paths were traced under. They give no result under any others.
+    pub rules: Option<Rules>,
     pub paths: HashMap<u64, Arc<Path>>,
     pub families: HashMap<Shape, Arc<Family>>,
     /// One for each retired program.
@@ -61,6 +64,7 @@ impl Shelf {
         });
         Self {
             version: self.version + 1,
+            rules: self.rules,
             paths: paths.iter().map(|path| (path.serial, path.clone())).collect(),
             families: families.collect(),
             retired: Vec::new(),

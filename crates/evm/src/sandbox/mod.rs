@@ -93,7 +93,7 @@ impl<'v> Sandbox<'v> {
     ) -> Self {
         let state = Overlay::new(view, height, Meter::new(deadline, room));
         Self {
-            spec: spec.clone(),
+            spec: spec.under(env.rules),
             env,
             block: BlockOverrides::default(),
             state,

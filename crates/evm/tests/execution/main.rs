@@ -3,6 +3,7 @@
 mod refusals;
 mod rehearsals;
 mod repeats;
+mod rules;
 mod supervision;
 mod writes;
 
@@ -22,7 +23,7 @@ const SPEC: ChainSpec = ChainSpec {
     block_gas_limit: 10_000_000,
     coinbase: Address::repeat_byte(0xc0),
 };
-const ENV: BlockEnv = BlockEnv { number: 300, timestamp: 1_800_000_000 };
+const ENV: BlockEnv = BlockEnv { number: 300, timestamp: 1_800_000_000, rules: None };
 const SENDER: Address = Address::repeat_byte(0x5e);
 const CONTRACT: Address = Address::repeat_byte(0xcc);
 const FUNDS: u64 = 1_000_000_000_000;

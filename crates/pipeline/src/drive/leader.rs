@@ -14,7 +14,7 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Rehearser;
 use forewarn_ledger::Ledger;
 use forewarn_state::{Loaded, Urgency, Use, Want};
-use forewarn_types::{Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
+use forewarn_types::{BlockEnv, Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -343,12 +343,18 @@ fn start_rehearsers(
         move |jobs: Vec<Box<Job>>| {
             let ledger = &shared.ledger;
             for mut job in jobs {
-                let timestamp = Chain { ledger, old_state: None }.env().timestamp;
+                let BlockEnv { timestamp, rules, .. } = Chain { ledger, old_state: None }.env();
                 let load = |key: &Key| ledger.state().load_blocking(*key, Priority::Guess).ok();
                 // Made afresh, because a machine keeps the most memory that it has ever needed.
                 let rehearser = &mut Rehearser::new(ledger.spec());
                 shared.cues.beside_checker(&*shared.cluster, (&mut job, timestamp), |job| {
-                    rehearse(job, rehearser, (timestamp, &costs), thread_cpu_time, load)
+                    rehearse(
+                        job,
+                        rehearser.under(rules),
+                        (timestamp, &costs),
+                        thread_cpu_time,
+                        load,
+                    )
                 });
                 shared.tell(Input::Rehearsed(job));
             }

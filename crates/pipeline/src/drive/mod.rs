@@ -33,7 +33,11 @@ impl Surroundings for Chain<'_> {
     fn env(&self) -> BlockEnv {
         // The head is never more than a second old, and a guess needs no clock that could be wrong.
         let head = self.ledger.head();
-        BlockEnv { number: head.number() + 1, timestamp: head.timestamp_ms / 1000 }
+        BlockEnv {
+            number: head.number() + 1,
+            timestamp: head.timestamp_ms / 1000,
+            rules: head.rules,
+        }
     }
 
     fn block_hash(&self, number: u64) -> Option<B256> {

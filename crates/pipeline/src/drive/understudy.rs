@@ -150,8 +150,12 @@ fn rehearse(ledger: &Ledger, Cue { raw, timestamp, values, .. }: Cue) -> Option<
     let guesses = HashMap::from_iter(values.into_iter().filter(|(key, _)| !is_code(key)));
     let load = |key: &Key| ledger.state().load_blocking(*key, Priority::Guess).ok();
     let mut read = |key: &Key| guesses.get(key).cloned().or_else(|| load(key));
-    let rehearsal =
-        Rehearser::new(ledger.spec()).rehearse(&mut read, timestamp, &transaction, sender)?;
+    let rehearsal = Rehearser::new(ledger.spec()).under(ledger.head().rules).rehearse(
+        &mut read,
+        timestamp,
+        &transaction,
+        sender,
+    )?;
     let (transaction, rehearsal) = (transaction.into(), Some(rehearsal.into()));
     Some(Groundwork { transaction, sender, reads: None, rehearsal, is_costly: true })
 }

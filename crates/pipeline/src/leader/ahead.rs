@@ -90,13 +90,14 @@ impl<B: Backing> Forerunner<B> {
             return None;
         }
         let mut budget = Budget::new(job.tier.time());
-        let rehearsal = self.rehearser.rehearse_within(
+        let BlockEnv { timestamp, rules, .. } = surroundings.env();
+        let rehearsal = self.rehearser.under(rules).rehearse_within(
             &mut || Some(budget.left(surroundings.cpu_time())),
             &mut |key: &Key| match is_code(key) {
                 true => self.state.resident(key, Use::Real),
                 false => values.get(key).cloned(),
             },
-            surroundings.env().timestamp,
+            timestamp,
             &job.transaction,
             job.sender,
         );

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forewarn_block::Included;
 use forewarn_evm::{Checks, Conclusion, Executed, Failure, StateView, check_funds};
-use forewarn_types::{Key, Refusal, Value, Warming, prefetch};
+use forewarn_types::{Key, Refusal, Right, SystemCall, Value, Warming, prefetch};
 
 use super::admission::{Cause, Outcome};
 use super::job::Job;
@@ -135,6 +135,8 @@ enum Attempt {
     Done(Executed, usize),
     /// With the sender's account, unless that had no part in it.
     Refused(Refusal, Option<Value>),
+    /// With the sender's slot of the allowlist.
+    Unlisted(Refusal, Value),
     /// Its sender's next nonce is this, and it must wait: for that, or behind a rival.
     Early(u64),
     /// Its values must be read again, all together.
@@ -238,6 +240,10 @@ impl Leader {
                 self.judge(&job.label, refusal, account.map(|it| (Key::Account(job.sender), it)));
                 self.conclude(&mut job);
             }
+            Attempt::Unlisted(refusal, rights) => {
+                self.judge(&job.label, refusal, Some((Right::key(job.sender), rights)));
+                self.conclude(&mut job);
+            }
             Attempt::Cold => self.cool(job),
             Attempt::Stalled(writes, picks_keys) => self.stall(job, writes, picks_keys, host),
             Attempt::OutOfTime => self.run_out(job),
@@ -315,6 +321,8 @@ impl Leader {
             );
         } else if nonce > expected || !self.windows.is_first(job.label.seat) {
             return Attempt::Early(expected);
+        } else if transaction.is_system(&env) && !view.host.is_ordered(transaction) {
+            return Attempt::Refused(SystemCall::refusal(), None);
         }
         // Warming leaves them out if the sender could not pay, since they can take milliseconds.
         if transaction.unrecovered_authorities() > 0 {
@@ -402,6 +410,9 @@ impl Leader {
             }
             Err(Failure::Refused(refusal)) if view.trace.is_real() => {
                 Attempt::Refused(refusal, Some(account))
+            }
+            Err(Failure::Unlisted(refusal, rights)) if view.trace.is_real() => {
+                Attempt::Unlisted(refusal, Value::slot(rights))
             }
             // Or a read or a block's hash failed, as happens when leadership ends.
             _ if is_slow || view.trace.is_out_of_time || view.trace.is_real() => {

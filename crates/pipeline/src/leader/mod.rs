@@ -40,7 +40,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_evm::{Machine, Runner};
-use forewarn_types::{ChainSpec, Key, NodeId, Value, Warming};
+use forewarn_types::{ChainSpec, Key, NodeId, Rules, Transaction, Value, Warming};
 
 pub use self::ahead::Falls;
 use self::execute::Ready;
@@ -101,6 +101,15 @@ pub trait Host {
     fn is_halted(&mut self) -> bool;
     /// Whether transactions wait to be given to [`Leader::hear`].
     fn has_arrivals(&mut self) -> bool;
+
+    /// The rules of the next block, if it has this time and they are not the genesis's.
+    fn rules_at(&mut self, _time_ms: u64) -> Option<Rules> {
+        None
+    }
+    /// Whether an operator has ordered this system transaction.
+    fn is_ordered(&mut self, _system: &Transaction) -> bool {
+        false
+    }
 
     /// A key's committed value, if it is in memory.
     fn resident(&mut self, key: &Key) -> Option<Value>;
@@ -323,11 +332,30 @@ impl Leader {
         }
         let is_new_second = unix_ms / 1000 != self.unix_ms / 1000;
         self.unix_ms = unix_ms;
+        self.follow_rules(host);
         let is_idle = self.pending.open_len() == 0 && self.unapplied.is_empty();
         if is_new_second && is_idle && !host.is_halted() {
             self.cut(host);
         }
         true
+    }
+
+    /// Jobs under way need no care at a change: whatever was computed ahead names the rules that it
+    /// assumed, and is not used under others.
+    fn follow_rules(&mut self, host: &mut impl Host) {
+        let time_ms = self.unix_ms.max(self.pending.time_ms());
+        let Some(rules) = host.rules_at(time_ms).filter(|it| Some(*it) != self.pending.rules())
+        else {
+            return;
+        };
+        if self.pending.open_len() > 0 {
+            self.cut(host);
+        }
+        self.pending.set_rules(rules);
+        // Clients and followers learn the rules from blocks.
+        if !host.is_halted() {
+            self.pending.owe_block_after(time_ms);
+        }
     }
 
     fn is_paused(&self) -> bool {

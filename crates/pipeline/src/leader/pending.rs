@@ -9,7 +9,7 @@ use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
 use forewarn_block::{Body, Changes, Hands, Shares, Unsealed};
-use forewarn_types::{BlockEnv, Key, KeyHash, NodeId, Transaction, Value, Write, prefetch};
+use forewarn_types::{BlockEnv, Key, KeyHash, NodeId, Rules, Transaction, Value, Write, prefetch};
 
 use super::Options;
 use super::job::{Job, Label};
@@ -53,6 +53,7 @@ struct Remembered {
 
 pub(super) struct Pending {
     gas_limit: u64,
+    rules: Option<Rules>,
     keys_max: usize,
     ring: Ring,
     /// From block `fresh_from` to the last that was cut.
@@ -81,6 +82,7 @@ impl Pending {
         let Options { head, head_timestamp_ms, remembered_keys_max: keys_max, .. } = *options;
         Self {
             gas_limit,
+            rules: None,
             keys_max,
             ring: Ring::default(),
             remembered: [Remembered::default()].into(),
@@ -155,7 +157,17 @@ impl Pending {
         if self.transactions.is_empty() {
             self.timestamp_ms = self.timestamp_ms.max(unix_ms);
         }
-        BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000 }
+        BlockEnv { number: self.number, timestamp: self.timestamp_ms / 1000, rules: self.rules }
+    }
+
+    pub fn rules(&self) -> Option<Rules> {
+        self.rules
+    }
+
+    /// For the open block, which must be empty, and all after it.
+    pub fn set_rules(&mut self, rules: Rules) {
+        assert!(self.transactions.is_empty(), "a block has one set of rules");
+        (self.rules, self.gas_limit) = (Some(rules), rules.block_gas_limit);
     }
 
     /// The open block's, as [`Self::env`] last left it.

@@ -111,7 +111,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 });
                 together.retain(|slot| self.may_read(*slot, false));
                 self.read_levels(&together, surroundings);
-                self.compute_digests(together);
+                self.compute_digests(together, &env);
             }
         }
     }
@@ -157,14 +157,15 @@ impl<T, B: Backing> Warmer<T, B> {
         draft.finish(warmth, cost)
     }
 
-    fn compute_digests(&mut self, mut slots: Vec<usize>) {
+    fn compute_digests(&mut self, mut slots: Vec<usize>, env: &BlockEnv) {
         slots.retain(|slot| !self.drafts[*slot].inputs.bytes.is_empty());
         if slots.is_empty() {
             return;
         }
         let mut inputs = Vec::from_iter(slots.iter().map(|it| take(&mut self.drafts[*it].inputs)));
         inputs.iter_mut().for_each(|it| it.gas = it.gas.min(self.tier.precompile_gas_max()));
-        for (slot, digests) in slots.into_iter().zip(Digests::compute(&self.spec, inputs.iter())) {
+        let spec = self.spec.under(env.rules);
+        for (slot, digests) in slots.into_iter().zip(Digests::compute(&spec, inputs.iter())) {
             self.drafts[slot].digests = digests;
         }
     }

@@ -182,7 +182,7 @@ impl Cluster {
         }
         let counters = Box::leak(Box::<Counters>::default());
         let _recording = metrics::set_default_local_recorder(counters);
-        let (env, store) = (BlockEnv { number: 1, timestamp: 0 }, state.clone());
+        let (env, store) = (BlockEnv { number: 1, timestamp: 0, rules: None }, state.clone());
         let mut rig = Rig::adjusted(
             |it, _| it.capacity_assumed = CAPACITY_ASSUMED,
             &SPEC,

@@ -174,7 +174,7 @@ async fn parse(
 /// The head's time is a second old on an idle chain, and older after an outage.
 fn next_block(request: &Request<'_>, head: BlockEnv) -> BlockEnv {
     let now = request.api.backend.time_ms().unwrap_or_default() / 1000;
-    BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now) }
+    BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now), ..head }
 }
 
 impl Setting {

@@ -13,7 +13,7 @@ mod pass;
 use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
-use forewarn_types::{BlockEnv, Key, KeyHash, Value, briefly, prefetch};
+use forewarn_types::{BlockEnv, Key, KeyHash, Rules, Value, briefly, prefetch};
 use smallvec::SmallVec;
 
 pub use self::advance::advance_together;
@@ -185,6 +185,11 @@ impl Run {
 
     pub(super) fn path(&self) -> u64 {
         self.path
+    }
+
+    /// Those that priced its call.
+    pub(super) fn rules(&self) -> Option<Rules> {
+        self.env.rules
     }
 
     pub(super) fn sender(&self) -> Address {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use revm::bytecode::opcode::{CALL, DELEGATECALL, SUB};
+use forewarn_types::{ALLOWLIST_ADDRESS, Allowed, Right};
+use revm::bytecode::opcode::{AND, CALL, DELEGATECALL, SUB};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult};
 
 use super::bytes::Byte;
@@ -67,6 +68,15 @@ impl Tracer<'_> {
             self.code(view, delegate)?;
         }
         self.places.iter_mut().for_each(|place| place.warm = true);
+        if self.env.rules.is_some_and(|rules| rules.senders == Allowed::Listed) {
+            let list = self.graph.constant(from_address(ALLOWLIST_ADDRESS));
+            let (rights, bit) =
+                (self.place(view, list, Some(caller))?, self.graph.number(Right::Send as usize));
+            let may_send = self.graph.apply(AND, self.places[rights].current, bit);
+            if !self.graph.branch(may_send) {
+                return Err("the sender is not on the allowlist");
+            }
+        }
 
         // The sender's balance covers this and the value, or the transaction is invalid.
         let prepaid = self.input(Input::Prepaid, Bits::ANY);

@@ -18,6 +18,7 @@ pub use self::prestate::PrestateOptions;
 use super::{Result, Sandbox};
 use crate::environment::transaction_env;
 use crate::writes::net_writes;
+use crate::{Executed, system};
 
 #[derive(Clone, Copy)]
 pub enum Tracer {
@@ -33,7 +34,8 @@ type Traced = (Vec<u8>, ResultAndState);
 impl Sandbox<'_> {
     /// Runs a committed transaction and keeps its writes, to reach the state before the next.
     pub fn replay(&mut self, transaction: &Transaction, sender: Address) -> Result<()> {
-        let ran = self.inspect(transaction_env(transaction, sender), NoOpInspector)?;
+        let tx = self.committed(transaction, sender)?;
+        let ran = self.inspect(tx, NoOpInspector)?;
         self.keep(&ran)
     }
 
@@ -50,13 +52,29 @@ impl Sandbox<'_> {
         sender: Address,
         tracer: Tracer,
     ) -> Result<Vec<u8>> {
-        let (trace, ran) = self.trace(transaction_env(transaction, sender), tracer)?;
+        let tx = self.committed(transaction, sender)?;
+        let (trace, ran) = self.trace(tx, tracer)?;
         self.keep(&ran).map(|()| trace)
     }
 
     pub fn trace_call(&mut self, request: TransactionRequest, tracer: Tracer) -> Result<Vec<u8>> {
         let tx = self.prepare(request, self.gas_max)?;
         self.trace(tx, tracer).map(|(trace, _)| trace)
+    }
+
+    /// What revm must run for a committed transaction. A system transaction runs no code. So its writes
+    /// are made here, and it shows as a free and empty call, which moves its sender's nonce.
+    fn committed(&mut self, transaction: &Transaction, sender: Address) -> Result<TxEnv> {
+        let tx = transaction_env(transaction, sender);
+        if !transaction.is_system(&self.env) {
+            return Ok(tx);
+        }
+        let executed = system::execute(&mut self.state, transaction, sender);
+        let Executed { outcome, writes } = executed.map_err(|_| self.state.failure())?;
+        let writes = writes.into_iter().filter(|write| write.key != Key::Account(sender));
+        self.state.extend(writes.map(|write| (write.key, write.new)));
+        self.logs_before += outcome.logs.len() as u64;
+        Ok(TxEnv { data: Default::default(), ..tx })
     }
 
     fn keep(&mut self, ran: &ResultAndState) -> Result<()> {
