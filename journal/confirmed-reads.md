@@ -52,6 +52,6 @@ The fault run now breaks no promise with either plant. The node found its own fa
 
 ## What remains
 
-- A wrong store on a node that has no usable sums, or that built them by scanning that store. The scan could compute the lattice too, at about twice its cost. Not built.
+- A wrong store on a node that has no usable sums, or that built them by scanning that store. [Since fixed](bugs/W-wrong-store-without-sums.md).
 - A bit that flips in a decoded block before it is applied reaches the store, the sums and the checksum alike. Receipts, events and old values are served from such blocks.
 - A call is executed once, on one machine.

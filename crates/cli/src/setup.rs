@@ -241,9 +241,11 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         create_node(&draft.node(host.id), &config, &authority.issue(host.id)?, for_testing)?;
     }
     if is_new_chain && sums_bytes_max > 0 {
-        let (store, hash) = (Folders::new(&data[0]).store, genesis.block().hash);
+        let (store, block) = (Folders::new(&data[0]).store, genesis.block());
+        let (hash, root) = (block.hash, Some(block.header.state_root));
         let files: Vec<_> = data.iter().map(|data| Folders::new(data).sums).collect();
-        let work = move || forewarn_state::save_first_sums(&store, hash, sums_bytes_max, &files);
+        let work =
+            move || forewarn_state::save_first_sums(&store, hash, root, sums_bytes_max, &files);
         let describe = || "summing the state for witnesses".into();
         ProgressLine::unless_stopped(signals, describe, work).context(INTERRUPTED)??;
     }

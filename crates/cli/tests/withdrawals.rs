@@ -19,14 +19,6 @@ fn lead_with(devnet: &Devnet, id: u8) {
     succeeds(&mut devnet.command(&["move-leader", "--to", &id.to_string()]));
 }
 
-#[track_caller]
-fn await_alarm(devnet: &Devnet, id: u8, code: &str) {
-    eventually(&format!("node {id} has the alarm {code}"), || {
-        let status = devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
-        status["alarms"].as_array()?.iter().any(|it| it["code"] == code).then_some(())
-    });
-}
-
 /// The payee has had only these balances, in any block on any of these nodes.
 #[track_caller]
 fn assert_history(devnet: &Devnet, ids: &[u8], expected: impl IntoIterator<Item = u64>) {
@@ -64,14 +56,14 @@ fn a_leader_with_a_wrong_store_leaves_and_every_copy_of_the_chain_is_right() {
         let raw = json!([alloy_primitives::hex::encode_prefixed(&payment)]);
         let faulty = devnet.client(FAULTY);
         let first = scope.spawn(move || faulty.try_call("eth_sendRawTransactionSync", raw));
-        await_alarm(&devnet, 0, "block-withdrawn");
+        devnet.await_alarm(0, "block-withdrawn");
         let receipt = devnet.client(0).send(&Wallet::new(1).pay(Address::repeat_byte(0x78), 1));
         println!("paid again after {:?}: {}", began.elapsed(), receipt["blockNumber"]);
         if first.join().unwrap().is_err() {
             devnet.client(0).send(&payment);
         }
     });
-    await_alarm(&devnet, FAULTY, "replica-damaged");
+    devnet.await_alarm(FAULTY, "replica-damaged");
     assert_eq!(devnet.client(0).metric("forewarn_withdrawals_total"), 1.0);
     assert_eq!(devnet.client(0).metric("forewarn_programs_retired"), 0.0);
 
@@ -103,16 +95,6 @@ fn a_leader_with_a_wrong_store_leaves_and_every_copy_of_the_chain_is_right() {
     assert_replays(&mut devnet);
 }
 
-/// Waits until the faulty node has logged those words, and has caught up after that.
-#[track_caller]
-fn await_repair(devnet: &Devnet, words: &str) {
-    eventually("it has repaired itself", || {
-        let log = fs::read_to_string(devnet.node_dir(FAULTY).join("node.log")).unwrap();
-        log.split_once(words)?.1.contains("caught up").then_some(())
-    });
-    devnet.wait_until_serving(FAULTY);
-}
-
 #[test]
 fn a_read_of_a_wrong_stored_value_fails_and_the_node_copies_a_peers_store() {
     let mut devnet = Devnet::start(5, &[]);
@@ -120,7 +102,7 @@ fn a_read_of_a_wrong_stored_value_fails_and_the_node_copies_a_peers_store() {
     devnet.start_node(FAULTY);
     devnet.wait_until_serving(FAULTY);
     devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
-    await_repair(&devnet, "store contradicts its log");
+    devnet.await_repair(FAULTY, "store contradicts its log");
     devnet.client(FAULTY).send(&Wallet::new(0).pay(PAYEE, 1));
     assert_history(&devnet, &devnet.ids(), 0..=1);
     assert_replays(&mut devnet);
@@ -136,7 +118,7 @@ fn a_leader_whose_store_has_lost_a_payers_money_does_not_say_that_it_lacks_funds
     let raw = json!([alloy_primitives::hex::encode_prefixed(&payment)]);
     let answer = format!("{:?}", devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw));
     assert!(!answer.contains("insufficient funds"), "{answer}");
-    await_repair(&devnet, "store contradicts its log");
+    devnet.await_repair(FAULTY, "store contradicts its log");
     devnet.client(FAULTY).send_unrefused(&payment);
     assert_history(&devnet, &devnet.ids(), [0, 1001]);
 }
@@ -161,8 +143,8 @@ fn a_leader_whose_cache_is_stale_restarts_and_is_then_sound() {
     devnet.client(FAULTY).send(&wallet.pay(PAYEE, 1));
     [0, FAULTY].into_iter().for_each(|id| lead_with(&devnet, id));
     devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1));
-    SOUND.into_iter().for_each(|id| await_alarm(&devnet, id, "block-withdrawn"));
-    await_repair(&devnet, "memory contradicts its store");
+    SOUND.into_iter().for_each(|id| devnet.await_alarm(id, "block-withdrawn"));
+    devnet.await_repair(FAULTY, "memory contradicts its store");
     lead_with(&devnet, FAULTY);
     devnet.client(FAULTY).send(&wallet.pay(PAYEE, 1));
     assert_history(&devnet, &devnet.ids(), 0..=3);
@@ -186,8 +168,8 @@ fn calls_that_are_in_withdrawn_blocks_are_each_applied_once_and_answered() {
             });
         }
     });
-    SOUND.into_iter().for_each(|id| await_alarm(&devnet, id, "block-withdrawn"));
-    await_alarm(&devnet, FAULTY, "made-wrong-block");
+    SOUND.into_iter().for_each(|id| devnet.await_alarm(id, "block-withdrawn"));
+    devnet.await_alarm(FAULTY, "made-wrong-block");
     assert_ne!(devnet.leader(), FAULTY);
     assert_eq!(devnet.client(0).balance(PAYEE, &json!("pending")), U256::from(500));
     assert_replays(&mut devnet);
@@ -198,7 +180,7 @@ fn calls_that_are_in_withdrawn_blocks_are_each_applied_once_and_answered() {
 fn a_block_that_does_not_decode_is_withdrawn() {
     let mut devnet = led_by_one_with("garbled-block", &[]);
     devnet.client(0).send_unrefused(&Wallet::new(0).pay(PAYEE, 1));
-    await_alarm(&devnet, FAULTY, "made-wrong-block");
+    devnet.await_alarm(FAULTY, "made-wrong-block");
     assert_history(&devnet, &devnet.ids(), 0..=1);
     assert_replays(&mut devnet);
 }
@@ -210,7 +192,7 @@ fn after_a_forced_start_a_wrong_block_halts_the_cluster_until_an_operator_gives_
         (led_by_one_with("no-withdrawal", &[PAYEE]), Wallet::new(0).pay(PAYEE, 1));
     let raw = json!([alloy_primitives::hex::encode_prefixed(&payment), 3000]);
     devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw).unwrap_err();
-    await_alarm(&devnet, FAULTY, "checks-stalled");
+    devnet.await_alarm(FAULTY, "checks-stalled");
     SOUND.into_iter().chain([FAULTY]).for_each(|id| devnet.end_node(id, Signal::KILL));
     [3, 4].into_iter().for_each(|id| fs::remove_dir_all(devnet.node_dir(id).join("data")).unwrap());
     SOUND.into_iter().for_each(|id| devnet.start_node(id));
@@ -221,7 +203,7 @@ fn after_a_forced_start_a_wrong_block_halts_the_cluster_until_an_operator_gives_
         status["leader"].as_u64()
     });
     for id in SOUND {
-        await_alarm(&devnet, id, "halted");
+        devnet.await_alarm(id, "halted");
         devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
     }
     succeeds(&mut devnet.command(&["clear-halt", "--emptied", "2"]));
@@ -236,11 +218,11 @@ fn a_maker_that_was_down_when_its_block_was_withdrawn_examines_its_store_on_its_
     let mut devnet = led_by_one_with("no-withdrawal", &[PAYEE]);
     let raw = json!([alloy_primitives::hex::encode_prefixed(Wallet::new(0).pay(PAYEE, 1)), 3000]);
     devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw).unwrap_err();
-    await_alarm(&devnet, FAULTY, "checks-stalled");
+    devnet.await_alarm(FAULTY, "checks-stalled");
     devnet.end_node(FAULTY, Signal::KILL);
-    await_alarm(&devnet, 0, "block-withdrawn");
+    devnet.await_alarm(0, "block-withdrawn");
     assert!(devnet.problems().contains("node 2 computed a wrong result"));
     devnet.start_node(FAULTY);
-    await_alarm(&devnet, FAULTY, "replica-damaged");
+    devnet.await_alarm(FAULTY, "replica-damaged");
     assert_history(&devnet, &SOUND, [0]);
 }

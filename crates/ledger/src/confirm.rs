@@ -1,7 +1,8 @@
 //! The newest values, for those who get no second machine's check of them: clients, and a leader's refusals.
 //!
-//! The state compares its own records ([`forewarn_state::Confirmation`]). If they dispute the store's value,
-//! the log decides. So a store is given up only for a value that the chain itself contradicts. Sums that are
+//! The state compares its own records ([`forewarn_state::Confirmation`]). If it has only one, a peer gives
+//! the second. If that disputes the store's value, or no peer answers, the log decides.
+//! So a store is given up only for a value that the chain itself contradicts. Sums that are
 //! wrong on every node, as after a block with a wrong old value, cost reads of the log and no node.
 
 use std::sync::OnceLock;
@@ -16,9 +17,22 @@ use metrics::counter;
 use crate::readers::Readers;
 use crate::{Error, Ledger, Result};
 
+/// Waits for a peer's answer, and says whether that is this value. `None` if no peer answers.
+pub type Opinion = Box<dyn FnOnce(&Value) -> Option<bool>>;
+type AskPeer = Box<dyn Fn(u64, Key) -> Opinion + Send + Sync>;
+
+/// Whose records a value needs.
+#[derive(Clone, Copy, PartialEq)]
+enum Records {
+    /// This node's, though it may have only one.
+    Own,
+    Two,
+}
+
 #[derive(Default)]
 pub(crate) struct Confirming {
     restart: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    ask_peer: OnceLock<AskPeer>,
     is_unsound: AtomicBool,
     readers: OnceLock<Readers>,
     is_undecided: AtomicBool,
@@ -30,6 +44,11 @@ impl Ledger {
     pub fn confirm_reads(&self, restart: impl Fn() + Send + Sync + 'static) {
         self.0.confirming.restart.get_or_init(|| Box::new(restart));
         self.0.confirming.readers.get_or_init(|| Readers::start(self.state().clone()));
+    }
+
+    /// `ask` starts to get a peer's record of a key after a block. It must not block.
+    pub fn consult_peers(&self, ask: impl Fn(u64, Key) -> Opinion + Send + Sync + 'static) {
+        self.0.confirming.ask_peer.get_or_init(|| Box::new(ask));
     }
 
     pub fn confirms_reads(&self) -> bool {
@@ -53,17 +72,34 @@ impl Ledger {
         self.store().condemn("it holds a value that no block gave it").into()
     }
 
-    /// Confirms all of `keys`, and returns [`Self::is_unsound`]. It waits for the disk.
+    /// Compares its own records of `keys`, and returns [`Self::is_unsound`]. It waits for the disk.
     pub fn finds_own_fault(&self, keys: impl IntoIterator<Item = Key>) -> bool {
         let keys = keys.into_iter().filter(|_| self.confirms_reads());
-        let reads = Vec::from_iter(keys.map(|key| self.confirm(key, Priority::Needed)));
+        let reads =
+            Vec::from_iter(keys.map(|key| self.confirm(key, Priority::Needed, Records::Own)));
         reads.into_iter().for_each(|read| drop(read()));
         self.is_unsound()
     }
 
-    /// Starts to read and confirm the key's value after a recent block. The result waits for the disk.
+    /// Starts to read and confirm the key's value after a recent block. The result waits for the disk, or a peer.
     pub fn confirm_at(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Value> {
-        let read = self.resident_at(number, &key).ok_or_else(|| self.confirm(key, Priority::Guess));
+        self.read_at(number, key, Priority::Guess, Records::Two)
+    }
+
+    /// The same for a peer, which has the other record itself.
+    pub fn testify(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Value> {
+        self.read_at(number, key, Priority::Query, Records::Own)
+    }
+
+    fn read_at(
+        &self,
+        number: u64,
+        key: Key,
+        priority: Priority,
+        records: Records,
+    ) -> impl FnOnce() -> Result<Value> {
+        let read =
+            self.resident_at(number, &key).ok_or_else(|| self.confirm(key, priority, records));
         move || {
             read.or_else(|read| {
                 let (newest, view) = (read()?, self.at(number)?);
@@ -75,8 +111,9 @@ impl Ledger {
     /// Has the newest value read and confirmed, together with other clients'. `done` must not block. It is dropped
     /// unless all goes well at the first try, and the caller then asks a [view](Self::at).
     pub fn read_soon(&self, key: Key, done: impl FnOnce(Value) + Send + 'static) {
-        if let Some(readers) =
-            self.0.confirming.readers.get().filter(|_| !matches!(key, Key::Code(_)))
+        if let Some(readers) = self.0.confirming.readers.get()
+            && !matches!(key, Key::Code(_))
+            && self.state().has_second_record(&key)
         {
             readers.read(key, Box::new(done));
         }
@@ -97,41 +134,84 @@ impl Ledger {
             None if priority == Priority::Query && self.confirms_reads() => {
                 let (done, value) = sync_channel(1);
                 self.read_soon(*key, move |value| _ = done.send(value));
-                value.recv().or_else(|_| self.confirm(*key, priority)())
+                value.recv().or_else(|_| self.confirm(*key, priority, Records::Two)())
             }
             None => Ok(self.store().get_blocking(key, priority)?),
         }
     }
 
     /// The value at some block from the present head on.
-    fn confirm(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Value> {
+    fn confirm(
+        &self,
+        key: Key,
+        priority: Priority,
+        records: Records,
+    ) -> impl FnOnce() -> Result<Value> {
         let (head, confirmation) = (self.head_number(), self.state().confirm(key, priority));
-        move || {
-            let stored = match confirmation()? {
-                Confirmation::Agreed(value) => return Ok(value),
-                Confirmation::StaleCache(value) => {
-                    count("cache");
-                    if !self.0.confirming.is_unsound.swap(true, SeqCst) {
-                        tracing::error!("this node's memory contradicts its store at {key:?}");
-                        self.0.confirming.restart.get().inspect(|restart| restart());
-                    }
-                    return Ok(value);
+        // The peer reads while this node does.
+        let asked = (records == Records::Two && !self.state().has_second_record(&key))
+            .then(|| self.ask_peer(head, key));
+        move || match confirmation()? {
+            Confirmation::Agreed(value) => Ok(value),
+            Confirmation::StaleCache(value) => {
+                count("cache");
+                if !self.0.confirming.is_unsound.swap(true, SeqCst) {
+                    tracing::error!("this node's memory contradicts its store at {key:?}");
+                    self.0.confirming.restart.get().inspect(|restart| restart());
                 }
-                Confirmation::Disputed(value) => value,
-            };
-            let logged = self.written_before(&key, head + 1, priority).map_err(|cause| {
-                count("unknown");
-                self.0.confirming.is_undecided.store(true, SeqCst);
-                Error::Unconfirmed { key, cause: cause.into() }
-            })?;
-            if logged == stored {
-                count("elsewhere");
-            } else if !self.at(head)?.is_overwritten(&key)? {
-                tracing::error!("this node's store contradicts its log at {key:?}");
-                return Err(self.condemn_store());
+                Ok(value)
             }
-            Ok(logged)
+            Confirmation::Disputed(stored) => self.settle(head, key, &stored, priority),
+            Confirmation::Alone(stored, _) if records == Records::Own => Ok(stored),
+            Confirmation::Alone(stored, lease) => {
+                let agrees = asked.unwrap_or_else(|| self.ask_peer(head, key))(&stored);
+                let view = self.at(head)?.with_priority(priority);
+                if view.is_overwritten(&key)? {
+                    return view.value(&key);
+                }
+                let value = match agrees {
+                    Some(true) => stored.clone(),
+                    Some(false) => self.settle(head, key, &stored, priority)?,
+                    None => {
+                        let logged = self.written_before(&key, head + 1, priority);
+                        let logged = logged.map_err(|it| Error::Alone { key, cause: it.into() })?;
+                        self.judge_store(head, key, &stored, logged)?
+                    }
+                };
+                if value == stored {
+                    self.state().note_confirmed(lease, &value);
+                }
+                Ok(value)
+            }
         }
+    }
+
+    fn ask_peer(&self, number: u64, key: Key) -> Opinion {
+        match self.0.confirming.ask_peer.get() {
+            Some(ask) => ask(number, key),
+            None => Box::new(|_| None),
+        }
+    }
+
+    /// Has the log decide, since another record disputes what was `stored` at `head` or later.
+    fn settle(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> Result<Value> {
+        let logged = self.written_before(&key, head + 1, priority).map_err(|cause| {
+            count("unknown");
+            self.0.confirming.is_undecided.store(true, SeqCst);
+            Error::Unconfirmed { key, cause: cause.into() }
+        })?;
+        if logged == *stored {
+            count("elsewhere");
+        }
+        self.judge_store(head, key, stored, logged)
+    }
+
+    fn judge_store(&self, head: u64, key: Key, stored: &Value, logged: Value) -> Result<Value> {
+        if logged != *stored && !self.at(head)?.is_overwritten(&key)? {
+            tracing::error!("this node's store contradicts its log at {key:?}");
+            return Err(self.condemn_store());
+        }
+        Ok(logged)
     }
 }
 

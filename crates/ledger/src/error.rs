@@ -25,6 +25,8 @@ pub enum Error {
     Doubted { number: u64 },
     #[error("this node's records disagree about {key:?}, and its log cannot decide: {cause}")]
     Unconfirmed { key: Key, cause: Box<Error> },
+    #[error("no peer confirms this node's only record of {key:?}, and its log cannot: {cause}")]
+    Alone { key: Key, cause: Box<Error> },
     #[error(
         "historical state before block {through} is not available: an operator has dropped the write \
          sets up to there"

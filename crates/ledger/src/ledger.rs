@@ -11,7 +11,7 @@ use forewarn_cluster::ClusterState;
 use forewarn_disk::{Disk, Priority};
 use forewarn_index::{Index, Workers};
 use forewarn_log::LogReader;
-use forewarn_state::{History, INDEX_SHARE, State, Witnessing};
+use forewarn_state::{History, INDEX_SHARE, Roots, State, Witnessing};
 use forewarn_store::{Store, Tie};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{ChainSpec, Entry, Payload, Position};
@@ -122,6 +122,7 @@ impl Ledger {
             bytes_max: options.sums_bytes_max,
             bits_min: Witnessing::BITS_MIN,
             history: history(genesis.clone(), log.with_priority(Priority::Background)),
+            roots: roots(genesis.clone(), log.with_priority(Priority::Background)),
         });
         let doubt = Doubt::new(data_dir, disk.clone());
         let store = State::open_store(&folders.store, disk.clone(), options.cache_bytes)?;
@@ -414,6 +415,12 @@ fn history(genesis: Genesis, log: LogReader) -> History {
             }
             block => Ok((block.hash, block.writes)),
         }
+    })
+}
+
+fn roots(genesis: Genesis, log: LogReader) -> Roots {
+    Box::new(move |number| {
+        Ok(logged_block(&genesis, &log, number).map_err(io::Error::other)?.header.state_root)
     })
 }
 

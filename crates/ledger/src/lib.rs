@@ -35,6 +35,7 @@ mod tags;
 pub mod testing;
 mod tie;
 
+pub use confirm::Opinion;
 pub use error::{Error, Result};
 pub use events::{Event, EventRef, Offset, Selection, Stamp, for_each_event, log_matches};
 #[cfg(feature = "testing")]

@@ -239,9 +239,15 @@ fn open(
     drop(writer);
     importer.finish(|_, _, _| None, |(): &mut (), _, _| {})?;
     let bytes_max = cache_bytes / 100 * 28;
-    save_first_sums(&store, B256::ZERO, bytes_max, std::slice::from_ref(&file))?;
+    save_first_sums(&store, B256::ZERO, None, bytes_max, std::slice::from_ref(&file))?;
     let history = Box::new(|_| Ok((B256::ZERO, Vec::new())));
-    let witnessing = Witnessing { file, bytes_max, bits_min: Witnessing::BITS_MIN, history };
+    let witnessing = Witnessing {
+        file,
+        bytes_max,
+        bits_min: Witnessing::BITS_MIN,
+        history,
+        roots: Box::new(|_| Ok(B256::ZERO)),
+    };
     let state = State::open(&store, Disk::new(model)?, cache_bytes, Some(witnessing))?;
     while state.bucket_bits().is_none() {
         thread::sleep(POLL_EVERY);

@@ -230,12 +230,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         fs::hard_link(file.path(), stores[1].join(file.file_name()))?;
     }
     let started = process_cpu_time();
-    save_first_sums(&stores[0], B256::ZERO, bytes_max, &sums)?;
+    save_first_sums(&stores[0], B256::ZERO, None, bytes_max, &sums)?;
     println!("two nodes' sums took {:.1?} of CPU", process_cpu_time() - started);
     let open = |node: usize| -> Result<State, Box<dyn std::error::Error>> {
         let history = Box::new(|_| io::Result::Ok((B256::ZERO, Vec::new())));
         let (file, bits_min) = (sums[node].clone(), Witnessing::BITS_MIN);
-        let witnessing = Witnessing { file, bytes_max, bits_min, history };
+        let witnessing =
+            Witnessing { file, bytes_max, bits_min, history, roots: Box::new(|_| Ok(B256::ZERO)) };
         Ok(State::open(&stores[node], Disk::new(model)?, CACHE_BYTES, Some(witnessing))?)
     };
     let (leader, follower, mut model) = (open(0)?, open(1)?, Model::default());

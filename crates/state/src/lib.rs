@@ -46,7 +46,7 @@ use crate::cache::{Cache, GROUP, Lease};
 use crate::capacity::Capacity;
 pub use crate::capacity::cache_bytes_for;
 use crate::confirm::Checksums;
-pub use crate::confirm::{Buckets, Confirmation, Confirmer};
+pub use crate::confirm::{Buckets, Confirmation, Confirmer, Known};
 pub use crate::errands::{Errand, ErrandRunner};
 pub use crate::reader::{Loaded, Reader, Source, Want};
 use crate::report::Totals;
@@ -56,7 +56,7 @@ pub use crate::simulated::Simulated;
 use crate::sums::Sums;
 pub use crate::sums::pace::Urgency;
 pub use crate::sums::scan::save_first_sums;
-pub use crate::sums::upkeep::{History, Witnessing};
+pub use crate::sums::upkeep::{History, Roots, Witnessing};
 
 /// The store gets one part in this many of the cache's memory.
 const STORE_SHARE: usize = 4;
@@ -318,6 +318,16 @@ impl<B: Backing> State<B> {
     pub fn alarm(&self) -> Option<Alarm> {
         let state_bytes = self.0.store.entry_bytes();
         self.0.capacity.lock().alarm(Moment::now().steady_ms, state_bytes)
+    }
+
+    /// Holds if the scan that built the sums did not find the state that the chain has.
+    pub fn root_alarm(&self) -> Option<Alarm> {
+        let block = self.complete_sums()?.mismatch()?;
+        Some(forewarn_types::alarm!(
+            RootMismatch,
+            "this node's store does not match the state root of block {}",
+            block
+        ))
     }
 
     pub fn usage(&self) -> Usage {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{Address, U256, keccak256};
 use forewarn_disk::Priority;
-use forewarn_state::Confirmation::{Agreed, Disputed, StaleCache};
+use forewarn_state::Confirmation::{Agreed, Alone, Disputed, StaleCache};
 use forewarn_state::{Backing, Confirmation, Simulated, State};
 use forewarn_types::{Key, Position, Value, Write};
 
@@ -112,4 +112,14 @@ fn a_block_that_is_being_applied_raises_no_dispute() {
             assert!(matches!(confirm(&state, key(1)), Agreed(_)));
         }
     });
+}
+
+#[test]
+fn a_value_with_no_second_record_gets_a_checksum_only_from_its_reader() {
+    let state = state([]);
+    let lost = Key::Code(keccak256([1]));
+    assert!(matches!(confirm(&state, lost), Alone(Value::Absent, _)));
+    let Alone(value, known) = confirm(&state, lost) else { panic!("it confirmed itself") };
+    state.note_confirmed(known, &value);
+    assert_eq!(confirm(&state, lost), Agreed(Value::Absent));
 }

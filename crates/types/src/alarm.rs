@@ -92,6 +92,7 @@ codes! {
     Warning:
         BlockWithdrawn,
         ChecksStalled,
+        RootMismatch,
         ProgramRetired,
         AuditBehind,
         BlockTimeAhead,

@@ -147,7 +147,9 @@ impl Dispute {
             | Message::Orders(_)
             | Message::Votes { .. }
             | Message::StandIn(_)
-            | Message::Blame(_) => None,
+            | Message::Blame(_)
+            | Message::Inquiry(_)
+            | Message::Value { .. } => None,
         }
     }
 

@@ -10,6 +10,8 @@
 //! 8 votes   a report, on blocks that have yet to pass; varint µs by the sender's clock; list of each
 //!           vote's three varint µs and a byte, for metrics
 //! 9 stand in  list of tasks, likewise
+//! 10 inquiry  varint ticket, varint block, key
+//! 11 value    varint ticket, 32 Keccak-256 of the key's value after that block
 //! ```
 
 use alloy_primitives::B256;
@@ -39,6 +41,20 @@ pub enum Message {
     },
     StandIn(Vec<Task>),
     Blame(Blame),
+    Inquiry(Inquiry),
+    /// Answers an inquiry.
+    Value {
+        ticket: u64,
+        digest: B256,
+    },
+}
+
+/// The sender has only one record of the key's value after that block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inquiry {
+    pub ticket: u64,
+    pub block: u64,
+    pub key: Key,
 }
 
 /// From the leader to a follower.
@@ -100,6 +116,17 @@ impl Wire for Message {
                 out.extend_from_slice(transaction.as_slice());
                 out.push((*is_fatal).into());
             }
+            Self::Inquiry(Inquiry { ticket, block, key }) => {
+                out.push(10);
+                put_varint(out, *ticket);
+                put_varint(out, *block);
+                key.encode(out);
+            }
+            Self::Value { ticket, digest } => {
+                out.push(11);
+                put_varint(out, *ticket);
+                out.extend_from_slice(digest.as_slice());
+            }
             Self::Orders(Orders { schedule, checked, tasks }) => {
                 out.push(7);
                 put_varint(out, *schedule);
@@ -136,6 +163,12 @@ impl Wire for Message {
                 laps: reader.list(Report::VOTES_MAX)?,
             },
             9 => Self::StandIn(reader.list(Report::VOTES_MAX)?),
+            10 => Self::Inquiry(Inquiry {
+                ticket: reader.varint()?,
+                block: reader.varint()?,
+                key: reader.read()?,
+            }),
+            11 => Self::Value { ticket: reader.varint()?, digest: reader.array()?.into() },
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

@@ -15,6 +15,8 @@
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
+//!
+//! A node that has only one record of a value asks a peer before it shows that to a client (`inquiries`).
 
 mod alarm;
 mod before;
@@ -23,6 +25,7 @@ mod dispute;
 mod examiner;
 mod file;
 mod findings;
+mod inquiries;
 mod lookout;
 mod makers;
 mod message;
@@ -62,7 +65,9 @@ use tokio::sync::watch;
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Errand, Examiner};
+use self::inquiries::Asker;
 use self::makers::Makers;
+use self::message::Inquiry;
 use self::recall::Recall;
 use self::shares::{Courier, Desk, Lane, Note, Teller, Worker};
 use self::sweeper::Sweeper;
@@ -116,6 +121,8 @@ pub struct Auditor {
     /// For the teller.
     votes: Sender<(NodeId, Message)>,
     notes: Sender<Note>,
+    asker: Arc<Asker>,
+    inquiries: Sender<(NodeId, Inquiry, Instant)>,
     withdrawals: Withdrawals,
     contradictions: Sender<Event>,
     events: Sender<Event>,
@@ -146,6 +153,10 @@ impl Auditor {
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
+        let (inquiries, asked) = bounded(inquiries::OPEN_MAX);
+        let asker = Asker::new(id, cluster.clone());
+        let for_ledger = asker.clone();
+        ledger.consult_peers(move |block, key| for_ledger.ask(block, key));
         let (courier, letters) = Courier::new(
             desk.clone(),
             (data_dir, disk.clone()),
@@ -205,6 +216,9 @@ impl Auditor {
                 let (ledger, stopped) = (ledger.clone(), stopped.clone());
                 threads.push(named("audit-scan").spawn(move || scanner::run(&ledger, &stopped))?);
             }
+            let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
+            let answer = move || inquiries::answer(&own, &*peers, &asked, &ended);
+            threads.push(named("audit-values").spawn(answer)?);
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
             Ok(threads)
@@ -220,6 +234,8 @@ impl Auditor {
             letters,
             votes,
             notes,
+            asker,
+            inquiries,
             withdrawals,
             contradictions,
             events,
@@ -318,6 +334,8 @@ impl Auditor {
             Ok(message @ (Message::Votes { .. } | Message::StandIn(_))) => {
                 drop(self.votes.try_send((from, message)))
             }
+            Ok(Message::Inquiry(it)) => drop(self.inquiries.try_send((from, it, Instant::now()))),
+            Ok(Message::Value { ticket, digest }) => self.asker.hear(from, ticket, digest),
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),

@@ -1,12 +1,13 @@
-//! Makes nodes compute wrong results.
+//! Makes nodes compute wrong results, and waits for them to notice.
 
 use alloy_primitives::{Address, U256};
 use forewarn_config::NodeFolder;
 use forewarn_disk::Disk;
 use forewarn_store::Store;
 use forewarn_types::{Account, Key, Write};
+use serde_json::json;
 
-use super::{Devnet, Signal};
+use super::{Devnet, Signal, eventually};
 
 impl Devnet {
     /// As [`Self::rot`], and the node builds its sums from that store. So only other machines can tell.
@@ -29,6 +30,24 @@ impl Devnet {
                 .unwrap();
         }
         store.flush().unwrap();
+    }
+
+    #[track_caller]
+    pub fn await_alarm(&self, id: u8, code: &str) {
+        eventually(&format!("node {id} has the alarm {code}"), || {
+            let status = self.client(id).try_call("forewarn_status", json!([])).ok()?;
+            status["alarms"].as_array()?.iter().any(|it| it["code"] == code).then_some(())
+        });
+    }
+
+    /// Waits until the node has logged those words, and has caught up after that.
+    #[track_caller]
+    pub fn await_repair(&self, id: u8, words: &str) {
+        eventually("it has repaired itself", || {
+            let log = std::fs::read_to_string(self.node_dir(id).join("node.log")).unwrap();
+            log.split_once(words)?.1.contains("caught up").then_some(())
+        });
+        self.wait_until_serving(id);
     }
 
     /// From its next start, the node as leader waits for no check. Followers still make theirs, so a wrong

@@ -109,7 +109,7 @@ impl Surroundings for Chain<'_> {
 pub(super) fn confirmed(state: &State<Simulated>, key: Key) -> Option<Value> {
     state.resident_confirmed(&key).or_else(|| match state.confirm(key, Priority::Query)().ok()? {
         Confirmation::Agreed(value) | Confirmation::StaleCache(value) => Some(value),
-        Confirmation::Disputed(_) => None,
+        Confirmation::Disputed(_) | Confirmation::Alone(..) => None,
     })
 }
 

@@ -54,7 +54,7 @@ impl<T, B: Backing> Confirmer<T, B> {
     pub fn start(&mut self, wanted: Vec<(Key, T)>) {
         let Self { lookups, state, reads, ended, .. } = self;
         let places = state.store().salt().places(wanted.iter().map(|(key, _)| key));
-        let bits = state.bucket_bits();
+        let bits = state.confirming_sums().map(|sums| sums.bits());
         let asks =
             Vec::from_iter(wanted.into_iter().zip(places.iter()).map(|((key, asker), &place)| {
                 let known = state.0.checksums.get(state.0.cache.namer.name(&key));
@@ -81,7 +81,7 @@ impl<T, B: Backing> Confirmer<T, B> {
             ended.push(tag as usize);
         });
         drafts.finish(|at, witness| reads[at].witness.push(witness));
-        let (sums, checksums) = (state.complete_sums(), &state.0.checksums);
+        let (sums, checksums) = (state.confirming_sums(), &state.0.checksums);
         for group in ended.chunks(GROUP) {
             let mut has_passed = [false; GROUP];
             if let Some(sums) = &sums {

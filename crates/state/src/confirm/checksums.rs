@@ -40,11 +40,11 @@ impl Set {
 }
 
 /// What was known of one key at one moment.
-#[derive(Clone, Copy)]
-pub(super) struct Known {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Known {
     name: Name,
     writes: u32,
-    pub checksum: Option<u32>,
+    pub(super) checksum: Option<u32>,
 }
 
 #[inline]

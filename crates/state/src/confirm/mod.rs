@@ -4,8 +4,10 @@
 //! | Second record | Covers | Costs |
 //! |---|---|---|
 //! | [`Checksums`] | Keys that were lately written or confirmed | One line of memory |
-//! | The sums | Every account and slot, once they are complete | A read of the key's bucket |
+//! | The sums | Every account and slot, once they are complete and tied to the state root | A read of the key's bucket |
 //! | The key itself | Code | Its hash |
+//!
+//! Where there is none, the caller must find one elsewhere.
 //!
 //! Records may disagree only because a block was being applied. So a disagreement counts only if it is
 //! still there between two blocks.
@@ -13,6 +15,7 @@
 mod batch;
 mod checksums;
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 
 use alloy_primitives::keccak256;
@@ -22,18 +25,22 @@ use forewarn_types::{Bucket, Key, Value};
 
 pub use self::batch::Confirmer;
 pub(crate) use self::checksums::Checksums;
+pub use self::checksums::Known;
+use crate::sums::Sums;
 use crate::witnesses::Tokens;
 use crate::{Backing, Result, State, Usage, Use};
 
 /// What this node's records say of a key. Each has the store's value.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Confirmation {
-    /// No record contradicts it.
+    /// A second record agrees, and none contradicts it.
     Agreed(Value),
     /// Only the cache does.
     StaleCache(Value),
     /// The second record does. That may be the wrong one, or the fault may lie with another key of the bucket.
     Disputed(Value),
+    /// There is no second record. If the caller finds one, it may [note that](State::note_confirmed).
+    Alone(Value, Known),
 }
 
 /// A store whose reads see the state at their start, and end on another thread.
@@ -57,6 +64,13 @@ impl Buckets for Store {
     }
 }
 
+impl<B: Backing> State<B> {
+    /// The sums, if they are a record that is independent of the store.
+    fn confirming_sums(&self) -> Option<Arc<Sums>> {
+        self.bucket_bits().and(self.complete_sums()).filter(|sums| sums.mismatch().is_none())
+    }
+}
+
 impl<B: Buckets> State<B> {
     /// The value, if memory holds it and confirms it. Never starts or waits for a read.
     pub fn resident_confirmed(&self, key: &Key) -> Option<Value> {
@@ -73,7 +87,7 @@ impl<B: Buckets> State<B> {
         self.0.sums.as_ref().map(|sums| sums.read().clone()).inspect(|sums| sums.await_if_due());
         let first = self.compare(key, priority);
         move || match first()? {
-            agreed @ Confirmation::Agreed(_) => Ok(agreed),
+            calm @ (Confirmation::Agreed(_) | Confirmation::Alone(..)) => Ok(calm),
             _ => {
                 let between_blocks = self.0.applying.lock();
                 let second = self.compare(key, priority);
@@ -83,6 +97,18 @@ impl<B: Buckets> State<B> {
         }
     }
 
+    /// False if [`Self::confirm`] is likely to find the store's value alone.
+    pub fn has_second_record(&self, key: &Key) -> bool {
+        matches!(key, Key::Code(_))
+            || self.confirming_sums().is_some()
+            || self.0.checksums.get(self.0.cache.namer.name(key)).checksum.is_some()
+    }
+
+    /// Gives a value that was [alone](Confirmation::Alone) a checksum, unless it may have changed since.
+    pub fn note_confirmed(&self, known: Known, value: &Value) {
+        self.0.checksums.offer(known, value);
+    }
+
     /// Every record is as of this call.
     fn compare(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
         let checksums = &self.0.checksums;
@@ -90,12 +116,12 @@ impl<B: Buckets> State<B> {
         let cached = self.resident(&key, Use::Speculative);
         let stored = self.stored(key, known.checksum.is_none(), priority);
         move || {
-            let (value, is_disputed) = stored()?;
+            let (value, agrees) = stored()?;
+            let by_checksum = known.checksum.map(|it| it == checksums.of(&value));
             Ok(match cached {
-                _ if is_disputed || known.checksum.is_some_and(|it| it != checksums.of(&value)) => {
-                    Confirmation::Disputed(value)
-                }
+                _ if [agrees, by_checksum].contains(&Some(false)) => Confirmation::Disputed(value),
                 Some(cached) if cached != value => Confirmation::StaleCache(value),
+                _ if agrees.or(by_checksum).is_none() => Confirmation::Alone(value, known),
                 _ => {
                     checksums.offer(known, &value);
                     Confirmation::Agreed(value)
@@ -104,33 +130,33 @@ impl<B: Buckets> State<B> {
         }
     }
 
-    /// The store's value, and whether its hash or the sums contradict it, all as of this call.
+    /// The store's value, and whether its hash or the sums agree if either can tell, all as of this call.
     fn stored(
         &self,
         key: Key,
         needs_sums: bool,
         priority: Priority,
-    ) -> impl FnOnce() -> Result<(Value, bool)> {
-        let sums = needs_sums.then(|| self.bucket_bits().and(self.complete_sums())).flatten();
+    ) -> impl FnOnce() -> Result<(Value, Option<bool>)> {
+        let sums = needs_sums.then(|| self.confirming_sums()).flatten();
         let bucket = sums.as_ref().and_then(|sums| sums.bucket(&key));
         let expected = sums.zip(bucket).map(|(sums, bucket)| (sums.of(bucket), sums));
         let entries = self.store().entries(key, bucket, priority);
         move || {
             let entries = entries.recv().map_err(std::io::Error::other)??;
             let value = entries.iter().find(|it| it.0 == key).map(|it| it.1.clone());
-            let is_disputed = match (key, &value, expected) {
+            let agrees = match (key, &value, expected) {
                 (Key::Code(hash), Some(Value::Code(code)), _) => {
-                    keccak256(code.original_byte_slice()) != hash
+                    Some(keccak256(code.original_byte_slice()) == hash)
                 }
                 (.., Some((expected, sums))) => {
                     let mut tokens = Tokens::with_capacity(entries.len());
                     entries.iter().for_each(|(key, value)| tokens.push(sums.salt(), key, value));
                     let terms = sums.terms([&*tokens.finish()]);
-                    terms.into_iter().fold(0, u64::wrapping_add) != expected
+                    Some(terms.into_iter().fold(0, u64::wrapping_add) == expected)
                 }
-                _ => false,
+                _ => None,
             };
-            Ok((value.unwrap_or_default(), is_disputed))
+            Ok((value.unwrap_or_default(), agrees))
         }
     }
 

@@ -16,6 +16,7 @@ mod saved;
 pub(crate) mod scan;
 pub(crate) mod upkeep;
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
@@ -44,6 +45,8 @@ pub(crate) struct Sums {
     due: Option<Instant>,
     /// They were given a wrong old value, and prove nothing any more.
     condemned: AtomicBool,
+    /// See [`Self::mismatch`]. It is set before they are complete.
+    mismatch: OnceLock<u64>,
     urgency: AtomicU8,
     /// The state's size, once it is too large for these buckets.
     outgrown_at: std::sync::atomic::AtomicU64,
@@ -89,6 +92,7 @@ impl Sums {
             complete: AtomicBool::new(false),
             due: None,
             condemned: AtomicBool::new(false),
+            mismatch: OnceLock::new(),
             urgency: AtomicU8::new(Urgency::Someday as u8),
             outgrown_at: 0.into(),
             filed_from: u64::MAX.into(),
@@ -134,6 +138,12 @@ impl Sums {
         while !self.is_complete() && self.due.is_some_and(|due| Instant::now() < due) {
             std::thread::sleep(Duration::from_millis(5));
         }
+    }
+
+    /// The block whose state root contradicts the scan that built them. They then only repeat the store: a witness
+    /// that passes is as good as a read of it, but they confirm nothing, and are never saved.
+    pub fn mismatch(&self) -> Option<u64> {
+        self.mismatch.get().copied()
     }
 
     pub fn condemn(&self) {

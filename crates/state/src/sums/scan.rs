@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 use alloy_primitives::B256;
+use forewarn_block::Lattice;
 use forewarn_disk::Disk;
 use forewarn_store::{Options, Snapshot, Store};
 use forewarn_types::Bucket;
@@ -21,6 +22,7 @@ const PASS_BYTES_MAX: usize = 2 << 30;
 struct Tally {
     tokens: Tokens,
     buckets: Vec<Bucket>,
+    lattice: Lattice,
     pace: Pace,
 }
 
@@ -38,14 +40,19 @@ impl Tally {
     }
 }
 
-/// `all` have the same buckets. Each thread calls `rest` after each stride.
+/// `all` have the same buckets. Each thread calls `rest` after each stride. Returns false if the very entries
+/// that went into the sums contradict `root`.
 pub(super) fn scan(
     all: &[&Sums],
     snapshot: &Snapshot,
+    root: Option<B256>,
     threads: usize,
     rest: impl Fn(&mut Pace) + Sync,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let tallies = snapshot.scan(threads, |tally: &mut Tally, key, value| {
+        if root.is_some() {
+            tally.lattice.add(key, value);
+        }
         let Some(bucket) = all[0].bucket(key) else { return };
         tally.tokens.push(all[0].salt(), key, value);
         tally.buckets.push(bucket);
@@ -54,16 +61,21 @@ pub(super) fn scan(
             rest(&mut tally.pace);
         }
     });
-    tallies.map_err(io::Error::other)?.iter_mut().for_each(|tally| tally.hand_in(all));
-    Ok(())
+    let mut lattice = Lattice::default();
+    for mut tally in tallies.map_err(io::Error::other)? {
+        tally.hand_in(all);
+        lattice.merge(&tally.lattice);
+    }
+    Ok(root.is_none_or(|root| root == lattice.digest()))
 }
 
 /// Saves the sums of the closed store in `dir` to each of `files`, under a secret for each. Nodes
 /// that start from copies of that store can then check witnesses at once. `hash` is that of its
-/// block, and `bytes_max` as in [`upkeep::Witnessing`].
+/// block, and `bytes_max` as in [`upkeep::Witnessing`]. Fails if the store contradicts `root`.
 pub fn save_first_sums(
     dir: &Path,
     hash: B256,
+    mut root: Option<B256>,
     bytes_max: usize,
     files: &[PathBuf],
 ) -> io::Result<()> {
@@ -75,7 +87,9 @@ pub fn save_first_sums(
     for files in files.chunks(((PASS_BYTES_MAX / size_of::<u64>()) >> bits).max(1)) {
         let new = |_| Sums::new(rand::random(), store.salt(), bits, store.position().block);
         let all: Vec<_> = files.iter().map(new).collect();
-        scan(&Vec::from_iter(&all), &snapshot, threads, |_| ())?;
+        if !scan(&Vec::from_iter(&all), &snapshot, root.take(), threads, |_| ())? {
+            return Err(io::Error::other("the new store does not match its state root"));
+        }
         for (file, sums) in files.iter().zip(&all) {
             saved::save(&disk, file, sums, |_| Ok(()), |_| Ok(hash))?;
         }

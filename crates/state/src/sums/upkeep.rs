@@ -41,6 +41,9 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// fail for a block at which the sums were condemned, so that older saved ones cannot cross it.
 pub type History = Box<dyn Fn(u64) -> io::Result<(B256, Vec<Write>)> + Send + Sync>;
 
+/// Gives the state root of a block that the log holds. It may block.
+pub type Roots = Box<dyn Fn(u64) -> io::Result<B256> + Send + Sync>;
+
 /// What a node needs in order to check witnesses when it leads.
 pub struct Witnessing {
     /// Holds this node's secret, as does a folder beside it. They must never be copied to another.
@@ -50,6 +53,7 @@ pub struct Witnessing {
     /// The fewest buckets that are wanted, however small the state: [`Self::BITS_MIN`] on a node.
     pub bits_min: u8,
     pub history: History,
+    pub roots: Roots,
 }
 
 impl Witnessing {
@@ -114,13 +118,14 @@ pub(crate) fn prepare(
 ) -> Result<Prepared> {
     let bits = bits(options.bits_min, options.bytes_max, store.entry_bytes());
     let bits_max = bits_max(options.bytes_max);
-    let Witnessing { file, history, bytes_max, .. } = options;
+    let Witnessing { file, history, roots, bytes_max, .. } = options;
     let changes = Changes::beside(&file, disk.clone());
     let upkeep = Upkeep {
         disk,
         changes,
         file,
         history,
+        roots,
         bytes_max,
         room_bytes,
         opened_at: store.position().block,
@@ -160,6 +165,7 @@ struct Upkeep {
     file: PathBuf,
     changes: Changes,
     history: History,
+    roots: Roots,
     bytes_max: usize,
     room_bytes: usize,
     /// The block from which the present sums have been given every change.
@@ -198,26 +204,7 @@ impl Upkeep {
         let sums = weak.upgrade()?;
         let scanned = matches!(opening, Opening::Scan(_));
         let completed = match opening {
-            // A node may start to lead in the middle of a burst, and then has no core to spare.
-            // The scan has a thread of its own, because niceness cannot be taken back.
-            Opening::Scan(snapshot) => {
-                self.take_back(&sums, snapshot.position().block).and_then(|_| {
-                    thread::scope(|scope| {
-                        let scanner = start_thread(scope, "sums", || {
-                            let snapshot = snapshot;
-                            Niceness::Spare.set();
-                            let scanned = scan(&[&sums], &snapshot, THREADS, |pace| {
-                                // A state that was closed should not be kept waiting for its memory.
-                                if Arc::strong_count(&sums) > 1 {
-                                    pace.rest(sums.urgency());
-                                }
-                            });
-                            scanned.map(|()| 0)
-                        });
-                        scanner.join().expect("a scan does not panic")
-                    })
-                })
-            }
+            Opening::Scan(snapshot) => self.build(&sums, snapshot).map(|()| 0),
             Opening::Saved(saved) => {
                 self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
             }
@@ -251,7 +238,8 @@ impl Upkeep {
             let (block, weight) = (applied.block, applied.weight);
             drop(applied);
             let floor = sums.floor.load(Relaxed);
-            if weight >= due || (sums.filed_from.load(Relaxed) < floor && floor <= block) {
+            let is_due = weight >= due || (sums.filed_from.load(Relaxed) < floor && floor <= block);
+            if is_due && sums.mismatch().is_none() {
                 due = weight + period;
                 let pace = |file: &_| saved::slowly(file).map(|()| self.write_changes(&sums));
                 let hash = |block| self.hash(&sums, block);
@@ -307,14 +295,43 @@ impl Upkeep {
         }
     }
 
+    /// Adds the store's state, and compares that with the state root.
+    fn build(&self, sums: &Arc<Sums>, snapshot: Snapshot) -> io::Result<()> {
+        let block = snapshot.position().block;
+        self.take_back(sums, block)?;
+        let root = self.await_log(sums, block, &self.roots)?;
+        // A node may start to lead in the middle of a burst, and then has no core to spare.
+        // The scan has a thread of its own, because niceness cannot be taken back.
+        let matches = thread::scope(|scope| {
+            let scanner = start_thread(scope, "sums", || {
+                let snapshot = snapshot;
+                Niceness::Spare.set();
+                scan(&[sums], &snapshot, Some(root), THREADS, |pace| {
+                    // A state that was closed should not be kept waiting for its memory.
+                    if Arc::strong_count(sums) > 1 {
+                        pace.rest(sums.urgency());
+                    }
+                })
+            });
+            scanner.join().expect("a scan does not panic")
+        })?;
+        if !matches {
+            // The root may be the wrong one, and then every node finds this. So the store is kept.
+            tracing::error!(block, "this node's store does not match the state root");
+            sums.mismatch.get_or_init(|| block);
+            self.remove_files();
+        }
+        Ok(())
+    }
+
     /// A scan of the state at `scanned` adds the blocks since the opening a second time.
-    fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<u64> {
+    fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<()> {
         self.await_applied(sums, scanned)?;
         for block in self.opened_at + 1..=scanned {
             let changes = sums.effects(&self.await_block(sums, block)?.1).changes;
             sums.add_all(&changes, |(bucket, change)| Some((bucket, change.wrapping_neg())));
         }
-        Ok(0)
+        Ok(())
     }
 
     /// For a file that ends at `block`. It is asked last, so that no file reaches the block that
@@ -324,7 +341,8 @@ impl Upkeep {
     }
 
     fn write_changes(&self, sums: &Sums) {
-        let Some(blocks) = sums.applied.lock().unwritten.take_if_full(between_saves(sums)) else {
+        let blocks = sums.applied.lock().unwritten.take_if_full(between_saves(sums));
+        let Some(blocks) = blocks.filter(|_| sums.mismatch().is_none()) else {
             return;
         };
         let hash = self.hash(sums, blocks.last());
@@ -394,9 +412,18 @@ impl Upkeep {
         Ok(weight.into_inner())
     }
 
-    /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
     fn await_block(&self, sums: &Arc<Sums>, block: u64) -> io::Result<(B256, Vec<Write>)> {
-        let mut read = (self.history)(block);
+        self.await_log(sums, block, &self.history)
+    }
+
+    /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
+    fn await_log<T>(
+        &self,
+        sums: &Arc<Sums>,
+        block: u64,
+        log: impl Fn(u64) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut read = log(block);
         if let Err(error) = &read {
             tracing::warn!(%error, block, "witnessed hints are off until it can be read");
             let _ = std::fs::remove_file(&self.file);
@@ -407,7 +434,7 @@ impl Upkeep {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             thread::sleep(RETRY_EVERY);
-            read = (self.history)(block);
+            read = log(block);
         }
         read
     }

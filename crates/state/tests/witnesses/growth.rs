@@ -7,18 +7,20 @@ fn a_state_that_outgrows_its_buckets_gets_witnesses_without_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let store = dir.path().join("store");
     Store::create(&store, SALT).unwrap();
+    let write =
+        |number| Write { key: key(number * 8), old: Value::Absent, new: Value::slot(U256::MAX) };
+    let writes: Vec<_> = (0..KEYS).map(write).collect();
     let open = || {
+        let blocks = [writes.clone()];
+        let roots = Box::new(move |block| Ok(root(&blocks[..block as usize])));
         let (file, history) = (dir.path().join("sums"), Box::new(|_| Ok((B256::ZERO, Vec::new()))));
-        let witnessing = Witnessing { file, bytes_max: 1 << 16, bits_min: 2, history };
+        let witnessing = Witnessing { file, bytes_max: 1 << 16, bits_min: 2, history, roots };
         let state =
             State::open(&store, Disk::cached().unwrap(), 1 << 20, Some(witnessing)).unwrap();
         wait_until(|| state.bucket_bits().is_some());
         state
     };
     let state = open();
-    let write =
-        |number| Write { key: key(number * 8), old: Value::Absent, new: Value::slot(U256::MAX) };
-    let writes: Vec<_> = (0..KEYS).map(write).collect();
     state.apply(Position { index: 1, block: 1 }, &writes).unwrap();
     state.store().flush().unwrap();
     let takes_witnesses = (0..300).any(|_| {

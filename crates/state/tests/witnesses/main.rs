@@ -113,11 +113,21 @@ impl Chain {
         self.commit((0..20).map(|_| (rand::random_range(0..KEYS + 200), rand::random_range(0..4))));
     }
 
+    fn root(&self, block: u64) -> B256 {
+        root(&self.blocks[..block as usize])
+    }
+
     fn bucket(&self, bucket: Bucket) -> Entries {
         let is_in = |key: &Key| Bucket::of(SALT.place(key), bucket.bits) == bucket;
         let live = self.state.iter().filter(|(key, value)| !value.is_absent() && is_in(key));
         live.map(|(key, value)| (*key, value.clone())).collect()
     }
+}
+
+fn root(blocks: &[Vec<Write>]) -> B256 {
+    let mut lattice = forewarn_block::Lattice::default();
+    blocks.iter().for_each(|writes| lattice.apply(writes));
+    lattice.digest()
 }
 
 fn read_all(reader: &mut Reader, wants: &[Want], mut meanwhile: impl FnMut()) -> Vec<Loaded> {
@@ -207,7 +217,9 @@ impl Node {
             Ok((B256::repeat_byte(log.fork) ^ B256::from(U256::from(number)), writes.clone()))
         });
         let file = dir.path().join("sums");
-        let witnessing = Witnessing { file, bytes_max: 8 << bits, bits_min, history };
+        let log = chain.clone();
+        let roots = Box::new(move |block| Ok(log.lock().root(block)));
+        let witnessing = Witnessing { file, bytes_max: 8 << bits, bits_min, history, roots };
         let state =
             State::open(&dir.path().join("store"), disk, 1 << 20, Some(witnessing)).unwrap();
         Self { state, dir, chain, bits, blocks_read }

@@ -195,7 +195,7 @@ fn saved_sums_that_are_ahead_of_the_store_wait_for_their_last_block_to_commit() 
         ahead.catch_up();
         ahead.state.store().checkpoint(&dir.path().join("ahead")).unwrap();
         let (hash, file) = (B256::from(U256::from(3)), dir.path().join("sums"));
-        save_first_sums(&dir.path().join("ahead"), hash, 8 << 8, &[file]).unwrap();
+        save_first_sums(&dir.path().join("ahead"), hash, None, 8 << 8, &[file]).unwrap();
 
         let (log, reads) = (chain.clone(), Mutex::new(0));
         let replace = move || {
@@ -232,7 +232,14 @@ fn sums_made_for_a_new_cluster_are_whole_and_each_has_its_own_secret() {
     let dirs = [(); 3].map(|()| Node::create(&chain));
     let files = dirs.each_ref().map(|dir| dir.path().join("sums"));
     let hash = B256::from(U256::from(1));
-    save_first_sums(&dirs[0].path().join("store"), hash, 8 << 8, &files).unwrap();
+    save_first_sums(
+        &dirs[0].path().join("store"),
+        hash,
+        Some(chain.lock().root(1)),
+        8 << 8,
+        &files,
+    )
+    .unwrap();
     let saved = files.each_ref().map(|file| fs::read(file).unwrap());
     assert!(saved[0] != saved[1] && saved[1] != saved[2] && saved[0] != saved[2]);
     chain.lock().churn();

@@ -1,0 +1,163 @@
+//! Gets the second record of a value from a peer, for a node that has none of its own, and gives peers theirs.
+//!
+//! A question names a key and a block, and its answer is a digest of the value after that block. Either may be
+//! lost. The peer that answered last is asked first, and one more after each [`HEDGE`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{B256, keccak256};
+use crossbeam_channel::{Receiver, Sender, after, bounded, never, select};
+use forewarn_ledger::{Ledger, Opinion};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Key, NodeId, Value};
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+
+use super::Cluster;
+use super::message::{Inquiry, Message};
+
+/// Longer than a round trip between sites and a read.
+const HEDGE: Duration = Duration::from_millis(40);
+/// The wait for any answer. While no peer answers at all, it is only one [`HEDGE`].
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Of one asker, and at one peer. They take a fraction of the link's queue, which votes share.
+pub(super) const OPEN_MAX: usize = 4096;
+const LOOK_FOR_BLOCK_EVERY: Duration = Duration::from_millis(1);
+
+pub(super) struct Asker {
+    id: NodeId,
+    cluster: Arc<dyn Cluster>,
+    book: Mutex<Book>,
+    confirmed: Counter,
+}
+
+#[derive(Default)]
+struct Book {
+    last_ticket: u64,
+    open: HashMap<u64, Sender<(NodeId, B256)>>,
+    /// The peer to ask first, or the next after it.
+    first: NodeId,
+    /// The last question got no answer, and none has come since.
+    is_cut_off: bool,
+}
+
+/// A question that has been sent.
+struct Open {
+    asker: Arc<Asker>,
+    inquiry: Inquiry,
+    began: Instant,
+    unasked: std::vec::IntoIter<NodeId>,
+    answers: Receiver<(NodeId, B256)>,
+}
+
+impl Asker {
+    pub fn new(id: NodeId, cluster: Arc<dyn Cluster>) -> Arc<Self> {
+        // An answer to an earlier run of this node must match no ticket.
+        let book = Book { last_ticket: rand::random::<u64>() >> 1, first: id, ..Book::default() };
+        let confirmed = counter!("forewarn_peer_confirmations_total");
+        Arc::new(Self { id, cluster, book: book.into(), confirmed })
+    }
+
+    /// Never blocks.
+    pub fn ask(self: &Arc<Self>, block: u64, key: Key) -> Opinion {
+        let (mut peers, leader) = (self.cluster.members(), self.cluster.leader());
+        let ((answer, answers), mut book) = (bounded(1), self.book.lock());
+        if book.open.len() >= OPEN_MAX {
+            return Box::new(|_| None);
+        }
+        book.last_ticket += 1;
+        let inquiry = Inquiry { ticket: book.last_ticket, block, key };
+        book.open.insert(inquiry.ticket, answer);
+        peers.retain(|id| *id != self.id);
+        peers.sort_by_key(|id| (Some(*id) == leader, id.wrapping_sub(book.first)));
+        drop(book);
+        let (began, unasked) = (Instant::now(), peers.into_iter());
+        let mut open = Open { asker: self.clone(), inquiry, began, unasked, answers };
+        open.ask_next();
+        Box::new(move |value| open.agrees_with(value))
+    }
+
+    pub fn hear(&self, from: NodeId, ticket: u64, digest: B256) {
+        let mut book = self.book.lock();
+        book.is_cut_off = false;
+        if let Some(answer) = book.open.remove(&ticket) {
+            let _ = answer.try_send((from, digest));
+        }
+    }
+}
+
+impl Open {
+    /// False if every peer has been asked.
+    fn ask_next(&mut self) -> bool {
+        let send = |to| self.asker.cluster.send(to, Message::Inquiry(self.inquiry).to_bytes());
+        self.unasked.next().map(send).is_some()
+    }
+
+    fn agrees_with(mut self, value: &Value) -> Option<bool> {
+        let Some((from, theirs)) = self.await_answer() else {
+            self.asker.book.lock().is_cut_off = true;
+            return None;
+        };
+        let agrees = theirs == digest(value);
+        self.asker.confirmed.increment(agrees.into());
+        // One that differs may be the wrong one, so the next try goes to another.
+        self.asker.book.lock().first = from.wrapping_add((!agrees).into());
+        Some(agrees)
+    }
+
+    fn await_answer(&mut self) -> Option<(NodeId, B256)> {
+        if self.asker.book.lock().is_cut_off {
+            while self.ask_next() {}
+            return self.answers.recv_deadline(self.began + HEDGE).ok();
+        }
+        let mut hedge_at = self.began + HEDGE;
+        loop {
+            match self.answers.recv_deadline(hedge_at) {
+                Ok(answer) => return Some(answer),
+                Err(_) if self.ask_next() => hedge_at = Instant::now() + HEDGE,
+                Err(_) => return self.answers.recv_timeout(PATIENCE).ok(),
+            }
+        }
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.asker.book.lock().open.remove(&self.inquiry.ticket);
+    }
+}
+
+fn digest(value: &Value) -> B256 {
+    keccak256(value.to_bytes())
+}
+
+/// Answers peers until it is `stopped`. A question about a block that is not yet applied waits for it.
+pub(super) fn answer(
+    ledger: &Ledger,
+    cluster: &dyn Cluster,
+    asked: &Receiver<(NodeId, Inquiry, Instant)>,
+    stopped: &Receiver<()>,
+) {
+    let mut waiting = Vec::new();
+    loop {
+        let look = if waiting.is_empty() { never() } else { after(LOOK_FOR_BLOCK_EVERY) };
+        select! {
+            recv(asked) -> first => waiting.extend(first),
+            recv(look) -> _ => {}
+            recv(stopped) -> _ => return,
+        }
+        waiting.extend(asked.try_iter().take(OPEN_MAX));
+        waiting.retain(|(.., came)| came.elapsed() < PATIENCE);
+        let head = ledger.head_number();
+        let due = waiting.extract_if(.., |(_, it, _)| it.block <= head);
+        let reads = due.map(|(to, it, _)| (to, it.ticket, ledger.testify(it.block, it.key)));
+        for (to, ticket, read) in Vec::from_iter(reads) {
+            if let Ok(value) = read() {
+                cluster.send(to, Message::Value { ticket, digest: digest(&value) }.to_bytes());
+            }
+        }
+        waiting.truncate(OPEN_MAX);
+    }
+}

@@ -1,0 +1,104 @@
+//! A node whose store has a wrong value with a right checksum, and which has no sums from before that.
+
+mod harness;
+
+use alloy_primitives::{Address, U256};
+use forewarn_config::NodeFolder;
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use serde_json::json;
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+const FAULTY: u8 = 2;
+
+fn with_sums_of_a_wrong_store(wrong: &[Address]) -> Devnet {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.invent(FAULTY, wrong);
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    let is_ready = || devnet.client(FAULTY).metric("forewarn_witness_sums_ready") == 1.0;
+    eventually("it has scanned its store", || is_ready().then_some(()));
+    devnet
+}
+
+/// No node has any, as just after an upgrade.
+fn without_sums(wrong: &[Address]) -> Devnet {
+    let mut devnet = Devnet::start(5, &["--witness-share", "0"]);
+    assert_eq!(NodeFolder::new(devnet.node_dir(FAULTY)).load_config().unwrap().sums_bytes_max(), 0);
+    devnet.rot(FAULTY, wrong);
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    devnet
+}
+
+fn first_balance(devnet: &Devnet, address: Address) -> U256 {
+    let ask = || devnet.client(FAULTY).try_call("eth_getBalance", json!([address, "latest"])).ok();
+    let answer = eventually("it answers", || devnet.client(FAULTY).role().and_then(|_| ask()));
+    serde_json::from_value(answer).unwrap()
+}
+
+fn assert_refuses_no_sound_payment(start: fn(&[Address]) -> Devnet) {
+    let mut wallet = Wallet::new(0);
+    let devnet = start(&[wallet.address]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", &FAULTY.to_string()]));
+    let raw = json!([alloy_primitives::hex::encode_prefixed(wallet.pay(PAYEE, 1001))]);
+    let answer = format!("{:?}", devnet.client(FAULTY).try_call("eth_sendRawTransactionSync", raw));
+    assert!(!answer.contains("insufficient funds"), "{answer}");
+    devnet.await_repair(FAULTY, "store contradicts its log");
+    assert!(first_balance(&devnet, wallet.address) > U256::from(1001));
+}
+
+fn assert_gives_no_wrong_read(devnet: &Devnet) {
+    devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+    devnet.await_repair(FAULTY, "store contradicts its log");
+    assert_eq!(first_balance(devnet, PAYEE), U256::ZERO);
+}
+
+#[test]
+fn sums_that_were_built_from_a_wrong_store_confirm_no_read() {
+    let devnet = with_sums_of_a_wrong_store(&[PAYEE]);
+    assert_gives_no_wrong_read(&devnet);
+}
+
+#[test]
+fn sums_that_were_built_from_a_wrong_store_raise_an_alarm_and_do_not_outlast_a_restart() {
+    let mut devnet = with_sums_of_a_wrong_store(&[PAYEE]);
+    devnet.await_alarm(FAULTY, "root-mismatch");
+    devnet.end_node(FAULTY, Signal::TERM);
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    devnet.await_alarm(FAULTY, "root-mismatch");
+}
+
+#[test]
+fn sums_that_were_built_from_a_wrong_store_confirm_no_refusal() {
+    assert_refuses_no_sound_payment(with_sums_of_a_wrong_store);
+}
+
+#[test]
+fn sums_that_were_built_from_a_sound_store_need_no_peer() {
+    let devnet = with_sums_of_a_wrong_store(&[]);
+    assert_eq!(first_balance(&devnet, PAYEE), U256::ZERO);
+    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 0.0);
+}
+
+#[test]
+fn a_node_without_sums_gives_no_wrong_read() {
+    assert_gives_no_wrong_read(&without_sums(&[PAYEE]));
+}
+
+#[test]
+fn a_leader_without_sums_refuses_no_sound_payment() {
+    assert_refuses_no_sound_payment(without_sums);
+}
+
+#[test]
+fn a_node_without_sums_asks_a_peer_once_for_a_key_and_its_log_if_no_peer_answers() {
+    let mut devnet = without_sums(&[PAYEE]);
+    let funds = first_balance(&devnet, Wallet::new(0).address);
+    assert_eq!(first_balance(&devnet, Wallet::new(0).address), funds);
+    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 1.0);
+
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    assert_eq!(devnet.client(FAULTY).balance(Wallet::new(1).address, &json!("0x0")), funds);
+    devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "0x0"])).unwrap_err();
+}
