@@ -159,6 +159,12 @@ pub struct Report {
     /// It knows of no leader.
     #[serde(default)]
     pub leaderless: bool,
+    /// It runs as a replica, even while it is recovering.
+    #[serde(default)]
+    pub is_replica: bool,
+    /// The node that a replica follows.
+    #[serde(default)]
+    pub source: Option<NodeId>,
     /// It is recovering only from a long pause or cut, and still serves.
     #[serde(default)]
     pub is_away: bool,
@@ -229,6 +235,7 @@ impl fmt::Debug for Scan {
 pub enum Role {
     Leader,
     Follower,
+    Replica,
     Recovering,
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use forewarn_types::tagged::Raw;
-use forewarn_types::{NodeId, Version, Versions, tagged_wire};
+use forewarn_types::{Member, NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::{Finding, Inheritance, Job, Reach};
 use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms, Trust};
@@ -83,6 +83,11 @@ pub enum Command {
     TakeLeave(#[n(0)] u64, #[n(1)] Vec<NodeId>),
     #[n(31)]
     EndLeave(#[n(0)] u64),
+    /// For one that is listed with the same key, it changes the address.
+    #[n(35)]
+    AddReplica(#[n(0)] Member),
+    #[n(36)]
+    RemoveReplica(#[n(0)] NodeId),
     #[n(40)]
     ChangeTrust(#[n(0)] Trust),
     #[cfg(feature = "next-version")]
@@ -105,6 +110,7 @@ impl Command {
                 Versions::FIRST
             }
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
+            Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::ChangeTrust(_) => Versions::FIRST,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => Versions::NEXT,
@@ -125,6 +131,7 @@ impl Command {
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
             Self::SetPeriod(_) => true,
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
+            Self::AddReplica(_) | Self::RemoveReplica(_) => false,
             Self::ChangeTrust(_) => true,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => true,
@@ -147,7 +154,7 @@ impl Command {
             Self::NoteSweep(_) => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
-            Self::ChangeTrust(_) => false,
+            Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => false,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
@@ -185,6 +192,8 @@ impl fmt::Display for Command {
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
             Self::TakeLeave(..) => write!(out, "take leave to restart"),
             Self::EndLeave(_) => write!(out, "end a leave"),
+            Self::AddReplica(replica) => write!(out, "add node {} as a replica", replica.id),
+            Self::RemoveReplica(id) => write!(out, "remove the replica {id}"),
             Self::ChangeTrust(change) => change.fmt(out),
             #[cfg(feature = "next-version")]
             Self::SetLabel(label) => write!(out, "set a node's label to {label}"),

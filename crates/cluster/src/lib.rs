@@ -27,6 +27,7 @@ mod leaves;
 mod nodes;
 mod paths;
 mod periods;
+mod replicas;
 mod state;
 mod sweep;
 mod trust;

@@ -1,6 +1,6 @@
-//! Each node's role and key.
+//! The members.
 
-use forewarn_types::{Member, Members, NodeId, NodeRole};
+use forewarn_types::{Member, Members, NodeId};
 
 /// As the log's lists have them. Consensus must know those before they commit, so no command changes them,
 /// and they are not saved a second time: two records of the members could drift apart.
@@ -10,20 +10,14 @@ pub struct Nodes {
     /// named other nodes.
     pub founded_at: u64,
     pub voters: Members,
-    pub replicas: Members,
 }
 
 impl Nodes {
-    pub fn iter(&self) -> impl Iterator<Item = (NodeRole, &Member)> {
-        let voters = self.voters.0.iter().map(|it| (NodeRole::Voter, it));
-        voters.chain(self.replicas.0.iter().map(|it| (NodeRole::Replica, it)))
-    }
-
     pub fn ids(&self) -> impl Iterator<Item = NodeId> {
-        self.iter().map(|(_, member)| member.id)
+        self.voters.ids()
     }
 
-    pub fn get(&self, id: NodeId) -> Option<(NodeRole, &Member)> {
-        self.iter().find(|(_, member)| member.id == id)
+    pub fn get(&self, id: NodeId) -> Option<&Member> {
+        self.voters.get(id)
     }
 }

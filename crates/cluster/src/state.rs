@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use forewarn_types::{NodeId, Version, Versions, tagged_wire};
+use forewarn_types::{Members, NodeId, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
+use crate::replicas::Replicas;
 use crate::versions::Versioning;
 use crate::{Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Trust};
 
@@ -33,6 +34,8 @@ pub struct ClusterState {
     access: Access,
     #[cbor(n(12), default)]
     leaves: Leaves,
+    #[cbor(n(14), default)]
+    replicas: Replicas,
     /// `None` takes no room, so the saved state is the same bytes until a label is set.
     #[cfg(feature = "next-version")]
     #[n(13)]
@@ -147,6 +150,11 @@ impl ClusterState {
         &self.nodes
     }
 
+    /// By id. None is a member.
+    pub fn replicas(&self) -> &Members {
+        &self.replicas.list
+    }
+
     pub fn disabled_paths(&self) -> &DisabledPaths {
         &self.disabled_paths
     }
@@ -179,6 +187,7 @@ impl ClusterState {
     pub fn set_nodes(&mut self, nodes: Nodes) {
         self.versioning.forget_all_but(&nodes);
         self.leaves.forget_all_but(&nodes);
+        self.replicas.follow(&nodes);
         self.disabled_paths.refound(nodes.founded_at);
         self.archives.forget_all_but(&nodes);
         self.nodes = nodes;
@@ -219,6 +228,8 @@ impl ClusterState {
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
             Command::TakeLeave(number, able) => next.leaves.take(*number, able, stamp, nodes)?,
             Command::ChangeTrust(change) => next.trust.apply(change, &stamp.by)?,
+            Command::AddReplica(replica) => next.replicas.add(replica, nodes)?,
+            Command::RemoveReplica(id) => next.replicas.remove(*id),
             Command::EndLeave(number) => next.leaves.end(*number, stamp),
             #[cfg(feature = "next-version")]
             Command::SetLabel(label) => match stamp.by {

@@ -2,7 +2,7 @@
 
 use forewarn_cluster::{ClusterState, Command, Nodes, Order, Orderer, Outcome};
 use forewarn_types::wire::{DecodeError, Wire};
-use forewarn_types::{Member, Members, NodeId, NodeRole, Versions};
+use forewarn_types::{Member, Members, NodeId, Versions};
 use proptest::prelude::*;
 
 const OLD: Versions = Versions { oldest: 5, newest: 5 };
@@ -12,17 +12,16 @@ const NEW: Versions = Versions { oldest: 5, newest: 6 };
 #[derive(Clone, Debug, PartialEq)]
 struct Machine(ClusterState, u64);
 
-fn nodes(founded_at: u64, voters: &[NodeId], replicas: &[NodeId]) -> Nodes {
-    let list =
-        |ids: &[NodeId]| Members(ids.iter().map(|&id| Member::new(id, "h:1".into())).collect());
-    Nodes { founded_at, voters: list(voters), replicas: list(replicas) }
+fn nodes(founded_at: u64, voters: &[NodeId]) -> Nodes {
+    let voters = Members(voters.iter().map(|&id| Member::new(id, "h:1".into())).collect());
+    Nodes { founded_at, voters }
 }
 
 impl Machine {
-    /// The voters 0 and 1, and the replica 2.
+    /// The members 0, 1 and 2.
     fn new() -> Self {
         let mut state = ClusterState::default();
-        state.set_nodes(nodes(1, &[0, 1], &[2]));
+        state.set_nodes(nodes(1, &[0, 1, 2]));
         Self(state, 1)
     }
 
@@ -44,7 +43,6 @@ impl Machine {
 #[test]
 fn the_version_rises_only_while_every_node_could_follow() {
     let mut machine = Machine::new();
-    assert_eq!(machine.0.nodes().get(2).unwrap().0, NodeRole::Replica);
     machine.announce(&[0, 1], NEW);
     assert_eq!(machine.raise(6).unwrap_err(), "node 2 supports version 5, and could not follow");
     machine.announce(&[2], NEW);
@@ -57,6 +55,29 @@ fn the_version_rises_only_while_every_node_could_follow() {
     machine.raise(6).unwrap();
     assert!(machine.raise(5).unwrap_err().contains("cannot go back"));
     assert_eq!(machine.0.version(), 6);
+}
+
+#[test]
+fn a_replica_is_listed_until_it_is_removed_or_promoted_or_the_cluster_is_restored() {
+    let add = |id, key| {
+        Command::AddReplica(Member { key: Some([key; 32].into()), ..Member::new(id, "h:1".into()) })
+    };
+    let (mut machine, listed) =
+        (Machine::new(), |it: &Machine| Vec::from_iter(it.0.replicas().ids()));
+    for id in [5, 3, 4, 5] {
+        machine.order(Orderer::Operator, add(id, 1)).unwrap();
+    }
+    assert!(
+        machine.order(Orderer::Operator, add(5, 2)).unwrap_err().starts_with("another machine")
+    );
+    assert!(machine.order(Orderer::Operator, add(2, 1)).is_err());
+    assert!(machine.order(Orderer::Node(0), add(6, 1)).is_err());
+    assert_eq!(listed(&machine), [3, 4, 5]);
+    machine.order(Orderer::Operator, Command::RemoveReplica(4)).unwrap();
+    machine.0.set_nodes(nodes(1, &[0, 1, 2, 3]));
+    assert_eq!(listed(&machine), [5]);
+    machine.0.set_nodes(nodes(99, &[0, 1, 2]));
+    assert!(listed(&machine).is_empty());
 }
 
 #[test]
@@ -75,7 +96,7 @@ fn a_restored_cluster_keeps_its_version_but_not_the_word_of_the_old_nodes() {
     let mut machine = Machine::new();
     machine.announce(&[0, 1, 2], Versions { oldest: 5, newest: 7 });
     machine.raise(6).unwrap();
-    machine.0.set_nodes(nodes(machine.1 + 1, &[0, 1], &[]));
+    machine.0.set_nodes(nodes(machine.1 + 1, &[0, 1]));
     assert_eq!(machine.0.version(), 6);
     assert!(machine.raise(7).is_err());
 }
@@ -118,7 +139,7 @@ proptest! {
             let _ = restarted.order(by, command);
             if change < 4 {
                 let founded_at = if change == 0 { steady.1 } else { steady.0.nodes().founded_at };
-                let lists = nodes(founded_at, &[0, 1, 3][..change.max(1).into()], &[2]);
+                let lists = nodes(founded_at, &[0, 1, 3][..change.max(1).into()]);
                 [&mut steady, &mut restarted].into_iter().for_each(|it| it.0.set_nodes(lists.clone()));
             }
             restarted.0 = ClusterState::from_bytes(&restarted.0.to_bytes()).unwrap();
@@ -145,7 +166,7 @@ fn a_block_keeps_the_version_at_which_it_was_made() {
 fn leaves_keep_a_majority_and_hold_the_version_back() {
     let mut machine = Machine::new();
     let all = [0, 1, 2, 3, 4];
-    machine.0.set_nodes(nodes(1, &all, &[]));
+    machine.0.set_nodes(nodes(1, &all));
     machine.announce(&all, NEW);
     let mut take = |id, number, able: &[NodeId]| {
         machine.order(Orderer::Node(id), Command::TakeLeave(number, able.into()))

@@ -27,6 +27,8 @@ pub struct Config {
     pub message_bytes: u64,
     /// A node this many entries behind is a poor choice of leader.
     pub lag_entries_max: u64,
+    /// The node only [learns](crate::Core::learn) what others have committed.
+    pub is_learner: bool,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<Bug>,
 }
@@ -77,6 +79,7 @@ impl Default for Config {
             window_bytes: 16 << 20,
             message_bytes: 1 << 20,
             lag_entries_max: 128,
+            is_learner: false,
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }

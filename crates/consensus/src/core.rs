@@ -120,6 +120,7 @@ impl Core {
             match self.seat {
                 Seat::Leading(_) => self.beat(),
                 Seat::Halted => {}
+                _ if self.config.is_learner => self.await_leader(),
                 _ => self.time_out(),
             }
         }

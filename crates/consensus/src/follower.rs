@@ -30,7 +30,7 @@ impl Core {
         leader: NodeId,
         previous: LogId,
         commit: u64,
-        mut entries: Vec<Entry>,
+        entries: Vec<Entry>,
     ) {
         self.hear_leader(leader, commit);
         if !self.log.contains(previous) {
@@ -41,6 +41,16 @@ impl Core {
             );
             return;
         }
+        self.take_entries(leader, previous, entries);
+    }
+
+    /// The log must contain `previous`.
+    pub(crate) fn take_entries(
+        &mut self,
+        leader: NodeId,
+        previous: LogId,
+        mut entries: Vec<Entry>,
+    ) {
         let matched = previous.index + entries.len() as u64;
         let held = entries.iter().take_while(|entry| self.log.contains(entry.id)).count();
         entries.drain(..held);
@@ -94,7 +104,7 @@ impl Core {
     }
 
     pub(crate) fn acknowledge(&mut self) {
-        if let Some(leader) = self.following.ack_due_to.take() {
+        if let Some(leader) = self.following.ack_due_to.take().filter(|_| !self.config.is_learner) {
             let ack = Ack {
                 nonce: self.voter.nonce,
                 matched: self.following.matched,
@@ -147,7 +157,7 @@ impl Core {
         }
     }
 
-    fn halt(&mut self, alarm: Alarm) {
+    pub(crate) fn halt(&mut self, alarm: Alarm) {
         self.seat = Seat::Halted;
         self.deadline_ms = u64::MAX;
         self.outputs.push_back(Output::Event(Event::Halted(alarm)));

@@ -54,6 +54,7 @@ mod election;
 mod follower;
 mod io;
 mod leader;
+mod learner;
 mod membership;
 mod mend;
 mod message;

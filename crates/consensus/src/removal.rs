@@ -91,7 +91,8 @@ impl Core {
     }
 
     pub(crate) fn has_joined(&self) -> bool {
-        self.log.rosters().iter().any(|(_, members)| !members.contains(self.id))
+        !self.config.is_learner
+            && self.log.rosters().iter().any(|(_, members)| !members.contains(self.id))
     }
 
     /// Each that knows this node to be removed says so.

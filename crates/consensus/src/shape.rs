@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload};
 
 use crate::Force;
 
@@ -23,9 +23,6 @@ pub struct LogShape {
     /// Every `Bar` entry with its index, ascending.
     #[n(3)]
     pub bars: Vec<(u64, NodeId)>,
-    /// Every `Replicas` entry with its index, ascending.
-    #[n(4)]
-    pub replicas: Vec<(u64, Members)>,
     /// The index of every `Withdraw` entry, ascending, and the last block that it kept.
     #[n(5)]
     pub withdrawals: Vec<(u64, u64)>,
@@ -41,7 +38,6 @@ impl LogShape {
         match &entry.payload {
             Payload::Members(members) => self.members.push((entry.id.index, members.clone())),
             Payload::Bar(id) => self.bars.push((entry.id.index, *id)),
-            Payload::Replicas(replicas) => self.replicas.push((entry.id.index, replicas.clone())),
             Payload::Withdraw { kept } => self.withdrawals.push((entry.id.index, *kept)),
             Payload::Blank | Payload::Block { .. } | Payload::Pass { .. } | Payload::Command(_) => {
             }
@@ -53,7 +49,6 @@ impl LogShape {
         self.term_starts.retain(|start| start.index <= index);
         self.members.retain(|(at, _)| *at <= index);
         self.bars.retain(|(at, _)| *at <= index);
-        self.replicas.retain(|(at, _)| *at <= index);
         self.withdrawals.retain(|(at, _)| *at <= index);
         self.last_index = self.last_index.min(index);
     }
@@ -65,23 +60,6 @@ impl LogShape {
     /// The newest members, committed or not, as Raft requires.
     pub fn voters(&self) -> &Members {
         self.members.last().map_or(&NO_MEMBERS, |(_, members)| members)
-    }
-
-    /// The newest replicas, committed or not. None is a voter.
-    pub fn replicas(&self) -> Members {
-        let Some((listed_at, replicas)) = self.replica_lists().last() else {
-            return Members::default();
-        };
-        let later = self.members.iter().filter(|(at, _)| at > listed_at);
-        let voters = later.map(|(_, voters)| voters).chain([self.voters()]);
-        let stays = |it: &&Member| !voters.clone().any(|voters| voters.contains(it.id));
-        Members(replicas.0.iter().filter(stays).cloned().collect())
-    }
-
-    /// The lists of replicas since the cluster was made.
-    fn replica_lists(&self) -> &[(u64, Members)] {
-        let made_at = self.founding().index;
-        &self.replicas[self.replicas.partition_point(|(at, _)| *at < made_at)..]
     }
 
     /// The indexes between two withdrawals, at which the chain's block `number` is if the log has it.
@@ -130,8 +108,7 @@ impl LogShape {
 
     /// The ids that this cluster has given to a node or has barred, some more than once.
     pub(crate) fn used_ids(&self) -> impl Iterator<Item = NodeId> {
-        let lists = self.rosters().iter().chain(self.replica_lists());
-        let named = lists.flat_map(|(_, members)| members.ids());
+        let named = self.rosters().iter().flat_map(|(_, members)| members.ids());
         named.chain(self.barred().map(|(_, id)| id))
     }
 

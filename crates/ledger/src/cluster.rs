@@ -41,7 +41,7 @@ impl Ledger {
                 Arc::make_mut(&mut state).date(self.head_number() + 1);
             }
             // A withdrawal may step over such a list, which still holds.
-            Payload::Members(_) | Payload::Replicas(_) | Payload::Withdraw { .. } => {
+            Payload::Members(_) | Payload::Withdraw { .. } => {
                 Arc::make_mut(&mut state).set_nodes(nodes_at(&self.0.log, index));
             }
             _ => return advance(),
@@ -72,8 +72,7 @@ pub(crate) fn thinned(state: &ClusterState) -> u64 {
 fn nodes_at(log: &LogReader, index: u64) -> Nodes {
     let mut shape = log.shape();
     shape.truncate_after(index);
-    let (voters, replicas) = (shape.voters().clone(), shape.replicas());
-    Nodes { founded_at: shape.founding().index, voters, replicas }
+    Nodes { founded_at: shape.founding().index, voters: shape.voters().clone() }
 }
 
 fn check_version(state: &ClusterState) -> Result<()> {

@@ -230,6 +230,7 @@ impl Node {
         let role = match role {
             forewarn_rpc::Role::Leader => Role::Leader,
             forewarn_rpc::Role::Follower => Role::Follower,
+            forewarn_rpc::Role::Replica => Role::Replica,
             forewarn_rpc::Role::Recovering => Role::Recovering,
         };
         let consensus = self.replica.get().map(|replica| replica.replication.status());
@@ -248,6 +249,8 @@ impl Node {
             warning: alarms.text(|effect| !effect.refuses_payments()),
             alarms,
             leaderless: leader.is_none(),
+            is_replica: self.peers.is_replica(),
+            source: None,
             is_away,
             unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),

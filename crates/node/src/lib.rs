@@ -56,7 +56,6 @@ use forewarn_peers::{Credentials, Peers};
 use forewarn_recovery::NodeRecord;
 use forewarn_rejoin::Site;
 use forewarn_replication::EarlyVoting;
-use forewarn_types::NodeRole;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
@@ -178,7 +177,7 @@ impl Node {
         };
         let peers = Peers::start(options)
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peers))?;
-        versions::heed(&peers, folder.version(), NodeRole::Voter);
+        versions::heed(&peers, folder.version());
         let is_removed = folder.is_removed()?;
         // Before anything touches `data/`, which may hang: old disks that do not name this node would
         // otherwise start without what it remembers.

@@ -4,15 +4,15 @@ use forewarn_admin::Declined;
 use forewarn_cluster::{Command, Orderer};
 use forewarn_peers::{Channel, Peers, Profile};
 use forewarn_types::wire::Wire;
-use forewarn_types::{NodeRole, Version, Versions};
+use forewarn_types::{Version, Versions};
 
 use crate::Node;
 use crate::orders::Orders;
 use crate::replica::Replica;
 
 /// Keeps out the peers whose programs do not reach `version`.
-pub(crate) fn heed(peers: &Peers, version: Version, role: NodeRole) {
-    peers.set_profile(Profile { versions: Versions::SUPPORTED.since(version), role });
+pub(crate) fn heed(peers: &Peers, version: Version) {
+    peers.set_profile(Profile { versions: Versions::SUPPORTED.since(version) });
 }
 
 pub(crate) fn follow(node: &Node, orders: &Orders) {
@@ -27,9 +27,8 @@ pub(crate) fn follow(node: &Node, orders: &Orders) {
             noted = version;
         }
         metrics::gauge!("forewarn_cluster_version").set(version);
-        let role = state.nodes().get(id).map_or(NodeRole::Voter, |(role, _)| role);
         // In a cold start the store may be from before the raise, and no old program may then come to lead.
-        heed(&peers, version.max(noted), role);
+        heed(&peers, version.max(noted));
         state.duty_of(id, own, *leave.lock())
     });
     #[cfg(feature = "next-version")]

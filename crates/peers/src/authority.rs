@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use alloy_primitives::{hex, keccak256};
 use forewarn_cluster::{Anchor, OperatorRole};
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, NodeRole};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PublicKeyData,
     SubjectPublicKeyInfo,
@@ -88,9 +88,10 @@ impl Authority {
     }
 
     /// Its second name keeps it from passing for a member whose certificate the log does not name.
-    pub fn issue_to_newcomer(&self, id: NodeId) -> io::Result<Credentials> {
+    pub fn issue_to_newcomer(&self, id: NodeId, role: NodeRole) -> io::Result<Credentials> {
         let issued = Validity::ALWAYS.issued.max(self.anchor().map_or(0, |it| it.since));
         let subject = Subject::node(id, None, Validity { issued, ..Validity::ALWAYS });
+        let subject = Subject { is_replica: role == NodeRole::Replica, ..subject };
         self.issue_named([subject.names(), vec![NEWCOMER.into()]].concat(), subject.validity)
     }
 
@@ -107,7 +108,13 @@ impl Authority {
 
     pub(crate) fn own_credentials(&self) -> io::Result<Credentials> {
         let role = Some(OperatorRole::Admin);
-        self.issue_to(&Subject { holder: None, role, member_key: None, validity: Validity::ALWAYS })
+        self.issue_to(&Subject {
+            holder: None,
+            role,
+            member_key: None,
+            is_replica: false,
+            validity: Validity::ALWAYS,
+        })
     }
 
     fn issue_named(&self, names: Vec<String>, validity: Validity) -> io::Result<Credentials> {

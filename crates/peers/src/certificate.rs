@@ -5,6 +5,7 @@
 //! node-ID.forewarn               a node
 //! added.forewarn                 beside that: not a founder, and the log names it by this certificate's hash
 //! HEX.HEX.member.forewarn        or, once renewed: by this hash, in two halves
+//! replica.forewarn               beside those: it may open only what a replica needs
 //! NAME.ROLE.operator.forewarn    an operator
 //! operator.forewarn              a holder of the authority's key
 //! ```
@@ -24,6 +25,8 @@ pub struct Subject {
     pub role: Option<OperatorRole>,
     /// A node's [`Member::key`](forewarn_types::Member::key).
     pub member_key: Option<B256>,
+    /// See [`crate::Service::is_for_replicas`].
+    pub is_replica: bool,
     pub validity: Validity,
 }
 
@@ -58,11 +61,12 @@ impl Subject {
     /// `None` unless it names exactly one holder. Checks no signature.
     pub fn of(certificate: &[u8]) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
-        let (mut holders, mut member_key) = (Vec::new(), None);
+        let (mut holders, mut member_key, mut is_replica) = (Vec::new(), None, false);
         for name in &parsed.subject_alternative_name().ok()??.value.general_names {
             let GeneralName::DNSName(name) = name else { continue };
             match Vec::from_iter(name.to_ascii_lowercase().split('.'))[..] {
                 ["added", "forewarn"] => member_key = Some(keccak256(certificate)),
+                ["replica", "forewarn"] => is_replica = true,
                 [high, low, "member", "forewarn"] => {
                     member_key = Some(format!("{high}{low}").parse().ok()?);
                 }
@@ -78,11 +82,11 @@ impl Subject {
             }
         }
         let [(holder, role)] = holders.try_into().ok()?;
-        Some(Self { holder, role, member_key, validity: Validity::of(certificate)? })
+        Some(Self { holder, role, member_key, is_replica, validity: Validity::of(certificate)? })
     }
 
     pub fn node(id: NodeId, member_key: Option<B256>, validity: Validity) -> Self {
-        Self { holder: Some(Holder::Node(id)), role: None, member_key, validity }
+        Self { holder: Some(Holder::Node(id)), role: None, member_key, is_replica: false, validity }
     }
 
     pub fn is_node(&self, id: NodeId) -> bool {
@@ -104,7 +108,8 @@ impl Subject {
         let member = self.member_key.map(|it| {
             format!("{}.{}.member.forewarn", hex::encode(&it[..16]), hex::encode(&it[16..]))
         });
-        [holder].into_iter().chain(member).collect()
+        let replica = self.is_replica.then(|| "replica.forewarn".into());
+        [holder].into_iter().chain(member).chain(replica).collect()
     }
 }
 

@@ -35,7 +35,7 @@ pub struct Connection {
 
 /// A handle with which another thread can end a connection.
 #[derive(Clone)]
-pub(crate) struct Socket(pub Arc<TcpStream>);
+pub struct Socket(pub(crate) Arc<TcpStream>);
 
 impl Socket {
     pub fn close(&self) {
@@ -131,7 +131,7 @@ impl Connection {
     }
 
     /// A longer one is not read, and fails with [`ErrorKind::FileTooLarge`].
-    pub(crate) fn receive_within(&mut self, bytes_max: usize) -> io::Result<Bytes> {
+    pub fn receive_within(&mut self, bytes_max: usize) -> io::Result<Bytes> {
         loop {
             if let Some(message) = self.receive_frame(bytes_max)? {
                 return Ok(message);
@@ -184,7 +184,7 @@ impl Connection {
         }
     }
 
-    pub(crate) fn socket(&self) -> Socket {
+    pub fn socket(&self) -> Socket {
         self.socket.clone()
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_types::wire::{DecodeError, Reader, Wire};
-use forewarn_types::{NodeId, NodeRole, Versions, tagged};
+use forewarn_types::{NodeId, Versions, tagged};
 use parking_lot::Mutex;
 use rustls::{AlertDescription, CertificateError};
 
@@ -43,8 +43,6 @@ pub struct Profile {
     /// Those that its program supports, from the cluster's version on as far as it knows that.
     #[n(0)]
     pub versions: Versions,
-    #[n(1)]
-    pub role: NodeRole,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
@@ -83,7 +81,7 @@ pub(crate) enum Answer {
 impl Identity {
     pub fn new(id: NodeId, genesis: B256, credentials: &Credentials) -> io::Result<Self> {
         let keyring = Keyring::new(id, credentials.clone())?;
-        let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Voter }.into();
+        let profile = Profile { versions: Versions::SUPPORTED }.into();
         Ok(Self { id, profile, genesis, cluster: keyring.roots().trust.cluster, keyring })
     }
 
@@ -95,14 +93,16 @@ impl Identity {
         address: &str,
         purpose: Purpose,
         own_address: String,
-        admit: impl FnOnce(&Connection) -> Result<(), String>,
+        admit: impl FnOnce(&Connection) -> Result<bool, String>,
     ) -> io::Result<Connection> {
         let tls = rustls::ClientConnection::new(self.keyring.tls().client, node_name(to))
             .map_err(io::Error::other)?;
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
         self.keyring.watch(&connection)?;
-        admit(&connection).map_err(refused)?;
+        if !admit(&connection).map_err(refused)? {
+            return Err(io::Error::other("too many calls with replicas are open"));
+        }
         let profile = *self.profile.lock();
         let hello = Hello {
             profile,
@@ -115,7 +115,9 @@ impl Identity {
         connection.send(&[hello.to_bytes()])?;
         match receive(&mut connection).map_err(explain)? {
             Answer::Accepted => Ok(connection),
-            Answer::NotReady => Err(io::Error::other("it is still starting")),
+            Answer::NotReady => {
+                Err(io::Error::other("it is still starting, or has no room for that"))
+            }
             Answer::Refused(reason) => Err(refused(reason)),
         }
     }
@@ -189,12 +191,6 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
     }
 }
 
-impl Purpose {
-    pub fn channel(self) -> Option<Channel> {
-        if let Self::Link(channel) = self { Some(channel) } else { None }
-    }
-}
-
 impl Wire for Hello {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&MAGIC);
@@ -256,7 +252,7 @@ mod tests {
         ) {
             let link = Channel::ALL.get(channel).copied().map(Purpose::Link);
             let purpose = link.unwrap_or(Purpose::Call(Service::Orders));
-            let profile = Profile { versions: Versions::SUPPORTED, role: NodeRole::Replica };
+            let profile = Profile { versions: Versions::SUPPORTED };
             let hello = Hello { profile, from, purpose, genesis: B256::repeat_byte(from as u8), address, cluster: None };
             let mut bytes = hello.to_bytes().to_vec();
             prop_assert_eq!(Hello::from_bytes(&bytes.clone().into()), Ok(hello));

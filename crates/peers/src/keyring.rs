@@ -2,6 +2,7 @@
 //!
 //! A connection lasts only while the certificate that opened it is accepted, or a later one that has vouched for it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpStream;
 use std::path::Path;
@@ -145,6 +146,15 @@ impl Keyring {
         MutexGuard::unlocked(&mut current, tell_peers);
         current.is_renewing = false;
         Ok(())
+    }
+
+    /// The nodes that have a connection with this one.
+    pub(crate) fn connected(&self) -> BTreeSet<NodeId> {
+        let node = |it: &Open| match it.holder {
+            Some(Holder::Node(id)) if it.stream.strong_count() > 0 => Some(id),
+            _ => None,
+        };
+        self.0.current.lock().open.iter().filter_map(node).collect()
     }
 
     pub(crate) fn connections_with(&self, peer: NodeId) -> Vec<[u8; 32]> {

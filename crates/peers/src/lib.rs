@@ -9,7 +9,7 @@
 //!
 //! A node with a certificate of the cluster and the same genesis is let in, member or not: a node
 //! that lags has not yet heard of the members added since, and its leader may be one of them. Only
-//! what the log says against it, in the [`Register`], keeps one out.
+//! what the log says against it, in the [`Register`], keeps one out. A replica has no links, only calls.
 
 #![forbid(unsafe_code)]
 
@@ -39,7 +39,7 @@ pub use authority::Authority;
 pub use bind::{bind, listen_addresses};
 use bytes::Bytes;
 pub use certificate::{Subject, Validity};
-pub use connection::Connection;
+pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Roots};
 use forewarn_types::{Members, Niceness, NodeId, Register};
 use gate::Gate;
@@ -96,6 +96,23 @@ pub enum Service {
     /// A node's word that it has a new key.
     #[n(5)]
     Renewal,
+    /// The committed log, and answers, from a replica's source.
+    #[n(6)]
+    Downlink,
+    /// Its clients' payments and questions, to that source.
+    #[n(7)]
+    Uplink,
+}
+
+impl Service {
+    /// Whether a replica's certificate may open it. None gives more than a copy of the chain, and what any
+    /// client could ask for.
+    pub fn is_for_replicas(self) -> bool {
+        match self {
+            Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink => true,
+            Self::Orders => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,6 +142,8 @@ type Server = Arc<dyn Fn(NodeId, &mut Connection) -> io::Result<()> + Send + Syn
 struct Shared {
     identity: Identity,
     authority: String,
+    /// By the certificate that this run began with.
+    is_replica: bool,
     listener: TcpListener,
     /// The members as configured, which the log's may since have replaced.
     seeds: Members,
@@ -134,6 +153,8 @@ struct Shared {
 #[derive(Default)]
 struct Registry {
     members: Members,
+    /// Only a replica knows any.
+    replicas: Members,
     /// Where each node that has dialled this one last said that it listens.
     advertised: BTreeMap<NodeId, String>,
     /// What else each last said of itself.
@@ -178,7 +199,9 @@ impl Peers {
         let seeds = options.members;
         let registry = RwLock::new(Registry { members: seeds.clone(), ..Registry::default() });
         let authority = options.credentials.authority().into();
-        let shared = Arc::new(Shared { identity, authority, listener, seeds, registry });
+        let is_replica = identity.keyring.subject().is_replica;
+        let shared =
+            Arc::new(Shared { identity, authority, is_replica, listener, seeds, registry });
         let acceptor = shared.clone();
         spawn("link-accept".into(), move || listener::accept_until_stopped(&acceptor))?;
         let (keyring, peers) = (shared.identity.keyring.clone(), Self(shared));
@@ -188,6 +211,11 @@ impl Peers {
 
     pub fn id(&self) -> NodeId {
         self.0.identity.id
+    }
+
+    /// It stays so for this run, even once it has been given a member's certificate.
+    pub fn is_replica(&self) -> bool {
+        self.0.is_replica
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -257,7 +285,8 @@ impl Peers {
     /// still exist.
     pub fn known(&self) -> BTreeSet<NodeId> {
         let registry = self.0.registry.read();
-        let listed = registry.members.ids().chain(self.0.seeds.ids());
+        let listed =
+            registry.members.ids().chain(self.0.seeds.ids()).chain(registry.replicas.ids());
         let heard_of = listed.chain(registry.advertised.keys().copied());
         heard_of.filter(|&id| id != self.id() && !registry.gate.is_removed(id)).collect()
     }
@@ -271,6 +300,17 @@ impl Peers {
         let mut registry = self.0.registry.write();
         registry.members = members;
         registry.link_members(&self.0);
+    }
+
+    /// On a replica: the others that it may call.
+    pub fn set_replicas(&self, replicas: Members) {
+        assert!(self.is_replica(), "a member depends on no replica");
+        self.0.registry.write().replicas = replicas;
+    }
+
+    /// A leader takes no calls from replicas.
+    pub fn set_leading(&self, leads: bool) {
+        self.0.registry.write().gate.leads = leads;
     }
 
     /// Ends every link and call with a second holder of an id, and refuses new ones. So too with a
@@ -330,8 +370,9 @@ impl Shared {
     /// configured here. Any may be out of date, and the certificate shows who answered.
     fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
         let registry = self.registry.read();
+        let replica = registry.replicas.get(to).map(|it| &it.address);
         let (members, advertised) =
-            (registry.members.clone(), registry.advertised.get(&to).cloned());
+            (registry.members.clone(), registry.advertised.get(&to).or(replica).cloned());
         drop(registry);
         let own = self.identity.id;
         let own_address = address(&self.seeds, own).or(address(&members, own)).unwrap_or_default();
@@ -341,8 +382,7 @@ impl Shared {
             if let Some(address) = candidate.filter(|it| !it.is_empty())
                 && !known[..nth].contains(candidate)
             {
-                let admit =
-                    |it: &Connection| self.registry.write().gate.admit(to, purpose.channel(), it);
+                let admit = |it: &Connection| self.registry.write().gate.admit(to, purpose, it);
                 match self.identity.dial(to, address, purpose, own_address.into(), admit) {
                     Ok(connection) => return Ok(connection),
                     Err(error) => {
@@ -381,7 +421,7 @@ impl Registry {
         if let Some(link) = self.links.get(&(peer, channel)) {
             return Some(link.clone());
         }
-        if self.stopped || peer == shared.identity.id {
+        if self.stopped || shared.is_replica || peer == shared.identity.id {
             return None;
         }
         let link = Link::start(shared.clone(), peer, channel, handler.clone())

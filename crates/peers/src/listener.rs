@@ -21,16 +21,22 @@ pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
 }
 
 fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
+    let is_replica = connection.peer()?.is_replica;
     let admitted = shared.identity.hear_hello(&mut connection)?.and_then(|hello| {
         let mut registry = shared.registry.write();
-        registry.gate.admit(hello.from, hello.purpose.channel(), &connection)?;
+        let has_room = registry.gate.admit(hello.from, hello.purpose, &connection)?;
+        // So no member ever copies from a replica, or waits for one.
+        if is_replica {
+            return Ok(has_room.then_some(hello));
+        }
         // Even if this node is not ready: to become so, it may need a copy from the dialler.
         registry.advertised.insert(hello.from, hello.address.clone());
         registry.profiles.insert(hello.from, hello.profile);
-        Ok(hello)
+        Ok(Some(hello))
     });
     let hello = match admitted {
-        Ok(hello) => hello,
+        Ok(Some(hello)) => hello,
+        Ok(None) => return connection.send(&[Answer::NotReady.to_bytes()]),
         Err(reason) => {
             connection.send(&[Answer::Refused(reason.clone()).to_bytes()])?;
             return Err(refused(reason));

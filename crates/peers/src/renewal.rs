@@ -27,7 +27,7 @@ impl Peers {
         };
         self.keyring().install(certificate, dir, || {
             thread::scope(|scope| {
-                for peer in self.known() {
+                for peer in self.keyring().connected() {
                     let _ = thread::Builder::new().spawn_scoped(scope, move || vouch(peer));
                 }
             });

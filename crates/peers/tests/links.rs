@@ -14,7 +14,7 @@ use forewarn_peers::{
     Authority, Channel, Connection, Credentials, Incoming, Options, Peers, Profile, Subject,
     Validity,
 };
-use forewarn_types::{Members, NodeId, NodeRole, Versions};
+use forewarn_types::{Members, NodeId, Versions};
 use support::members;
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -260,10 +260,7 @@ fn nodes_link_only_while_their_versions_overlap() {
     let (members, authority) = (members(2), Authority::generate().unwrap());
     let a = Node::start(options(0, &members, &authority));
     let newest = Versions::SUPPORTED.newest;
-    let from = |oldest| Profile {
-        versions: Versions { oldest, newest: newest + 1 },
-        role: NodeRole::Replica,
-    };
+    let from = |oldest| Profile { versions: Versions { oldest, newest: newest + 1 } };
     a.peers.set_profile(from(newest + 1));
     let b = Node::start(options(1, &members, &authority));
     a.await_problem(1, "no common cluster version");

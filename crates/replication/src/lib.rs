@@ -16,6 +16,7 @@ pub mod apply;
 mod driver;
 mod early;
 mod events;
+mod learner;
 mod ordered;
 mod relay;
 mod tail;

@@ -74,6 +74,13 @@ pub trait Backend: Send + Sync + 'static {
     /// Sends a message to another node's API server. False if it was dropped.
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool;
 
+    /// The same for every other node.
+    fn send_to_all(&self, message: Bytes) {
+        let own = self.status().id;
+        let others = self.members().into_iter().filter(|it| *it != own);
+        others.for_each(|to| _ = self.send_to_peer(to, message.clone()));
+    }
+
     /// Names the receiver of what other nodes pass to [`Self::send_to_peer`]. Called once.
     fn on_peer_message(&self, handler: PeerHandler);
 
@@ -153,6 +160,7 @@ impl Status {
 pub enum Role {
     Leader,
     Follower,
+    Replica,
     #[default]
     Recovering,
 }

@@ -99,15 +99,9 @@ impl Relay {
         timeout(wait, calls).await.ok()
     }
 
-    /// Sends a call once to each node, and wants no answer.
-    pub fn notify(
-        &self,
-        nodes: impl Iterator<Item = NodeId>,
-        method: &str,
-        params: impl Serialize,
-    ) {
-        let Json(call) = call(method, params);
-        nodes.for_each(|to| _ = self.send(to, NOTICE, 0, Json(call.clone())));
+    /// Sends a call once to each other node, and wants no answer.
+    pub fn notify(&self, method: &str, params: impl Serialize) {
+        self.backend.send_to_all(message(NOTICE, 0, call(method, params)));
     }
 
     fn ticket(&self) -> Result<(Ticket<'_>, oneshot::Receiver<Result<Json>>)> {
@@ -122,8 +116,7 @@ impl Relay {
     }
 
     fn send(&self, to: NodeId, kind: u8, ticket: u64, json: Json) -> bool {
-        let message = [&[kind][..], &ticket.to_le_bytes(), &json.0].concat();
-        self.backend.send_to_peer(to, message.into())
+        self.backend.send_to_peer(to, message(kind, ticket, json))
     }
 
     fn answer(&self, to: NodeId, ticket: u64, answer: Result<Json>) {
@@ -141,6 +134,10 @@ impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         self.0.waiting.lock().remove(&self.1);
     }
+}
+
+fn message(kind: u8, ticket: u64, json: Json) -> Bytes {
+    [&[kind][..], &ticket.to_le_bytes(), &json.0].concat().into()
 }
 
 fn call(method: &str, params: impl Serialize) -> Json {

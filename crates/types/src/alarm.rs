@@ -19,7 +19,7 @@ pub enum Effect {
     OutOfService,
     /// The node takes no transactions, and fails its health check.
     RefusesPayments,
-    /// Says why the cluster elects nobody.
+    /// Says why the cluster elects nobody, or a replica hears of no leader.
     NoLeader,
     /// The node hands leadership over, and is the last choice for it.
     UnfitToLead,
@@ -84,6 +84,7 @@ codes! {
         EntryLost,
         ResumeNeeded,
         OtherHistory,
+        NoSource,
         StrangerAhead;
     UnfitToLead:
         MadeWrongBlock,

@@ -45,9 +45,6 @@ pub enum Payload {
     Blank,
     /// The voters from here on.
     Members(Members),
-    /// The nodes that follow the log from here on, and never vote. One that later becomes a voter
-    /// leaves this list by that.
-    Replicas(Members),
     /// Removes a node that never became a member, so that its id and its keys are used up.
     Bar(NodeId),
     /// An encoded block, opaque to the log and to consensus.
@@ -77,7 +74,7 @@ pub struct Member {
     pub key: Option<B256>,
 }
 
-/// Which of the log's two lists a node is on.
+/// A replica follows the log and serves clients, but takes no part in consensus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)] //
 #[derive(Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
 #[serde(rename_all = "lowercase")]
@@ -283,10 +280,6 @@ impl Wire for Entry {
                 out.push(4);
                 put_bytes(out, bytes);
             }
-            Payload::Replicas(replicas) => {
-                out.push(5);
-                tagged::put(out, replicas);
-            }
             Payload::Withdraw { kept } => {
                 out.push(6);
                 put_varint(out, *kept);
@@ -306,7 +299,6 @@ impl Wire for Entry {
             2 => Payload::Block { number: reader.varint()?, bytes: reader.shared_bytes()? },
             3 => Payload::Bar(reader.byte()?.into()),
             4 => Payload::Command(reader.shared_bytes()?),
-            5 => Payload::Replicas(tagged::read(reader)?),
             6 => Payload::Withdraw { kept: reader.varint()? },
             7 => Payload::Pass { through: reader.varint()? },
             8 => match reader.read()? {

@@ -68,7 +68,6 @@ fn entry() -> impl Strategy<Value = Entry> {
         Just(Payload::Blank),
         node().prop_map(Payload::Bar),
         vec(member.clone(), 0..9).prop_map(|members| Payload::Members(Members(members))),
-        vec(member, 0..200).prop_map(|members| Payload::Replicas(Members(members))),
         any::<u64>().prop_map(|through| Payload::Pass { through }),
         any::<u64>().prop_map(|kept| Payload::Withdraw { kept }),
         any::<Vec<u8>>().prop_map(|bytes| Payload::Command(bytes.into())),

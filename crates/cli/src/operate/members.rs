@@ -11,7 +11,7 @@ use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::Access;
 use forewarn_config::{Host, Roster};
 use forewarn_types::alarm::Code;
-use forewarn_types::{Member, Members, NodeId, Register};
+use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
@@ -177,7 +177,7 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
         config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
-    let credentials = authority.issue_to_newcomer(host.id)?;
+    let credentials = authority.issue_to_newcomer(host.id, NodeRole::Voter)?;
     let host = Host { key: credentials.member_key(), ..host };
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
     // With no leader to ask, the node shows nothing until it has caught up.

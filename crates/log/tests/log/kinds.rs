@@ -1,4 +1,4 @@
-//! Withdrawn blocks, a base, replicas, and what only a later version can read.
+//! Withdrawn blocks, a base, and what only a later version can read.
 
 use std::collections::BTreeMap;
 
@@ -108,24 +108,6 @@ fn a_log_with_a_base_knows_the_whole_shape_and_calls_nothing_before_it_absent() 
     assert_eq!(open().unwrap().1.base(), log.base());
     flip(&dir.path().join("base"), 4096 + 9);
     assert!(matches!(open().unwrap().1.entries(41, 1), Err(Error::Damaged { .. })));
-}
-
-#[test]
-fn a_replica_that_becomes_a_voter_is_one_no_more() {
-    let mut subject = Subject::new();
-    subject.push(Payload::Blank);
-    subject.push(Payload::Replicas(Members(members(6).0.split_off(4))));
-    let lists = |subject: &Subject| {
-        let shape = subject.reader.shape();
-        (shape.voters().0.len(), Vec::from_iter(shape.replicas().ids()))
-    };
-    assert_eq!(lists(&subject), (4, vec![4, 5]));
-    subject.append(1, &[1, 3000]);
-    subject.append(1, &[0]);
-    subject.reopen();
-    assert_eq!(lists(&subject), (5, vec![5]));
-    subject.push(Payload::Members(members(4)));
-    assert_eq!(lists(&subject), (4, vec![5]));
 }
 
 fn assert_refused_and_untouched(subject: &Subject) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use alloy_primitives::keccak256;
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_check::Groundwork;
@@ -13,7 +14,7 @@ use forewarn_config::Faults;
 use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
 use forewarn_state::{Errand, ErrandRunner};
-use forewarn_types::{Niceness, NodeId, Refusal};
+use forewarn_types::{Niceness, NodeId, Refusal, Transaction};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -89,6 +90,16 @@ pub(super) struct Shared {
 impl Shared {
     pub fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// See [`Call::earliest`].
+    fn earliest(
+        &self,
+        Arrival { earliest, is_relayed }: Arrival,
+        at: Duration,
+    ) -> Option<Duration> {
+        let is_dated = !is_relayed || earliest >= self.started;
+        is_dated.then(|| earliest.saturating_duration_since(self.started).min(at))
     }
 
     /// Gives the gateway an input, with the time, and then does what it asks.
@@ -282,7 +293,7 @@ impl GatewayDriver {
         &self,
         raw: Bytes,
         batch: Option<Batch>,
-        Arrival { earliest, is_relayed }: Arrival,
+        arrival: Arrival,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + use<> {
         let standing = Standing::new();
@@ -292,9 +303,7 @@ impl GatewayDriver {
         let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
         if is_taken {
             shared.unchecked_bytes.fetch_add(bytes, Relaxed);
-            let is_dated = !is_relayed || earliest >= shared.started;
-            let earliest =
-                is_dated.then(|| earliest.saturating_duration_since(shared.started).min(at));
+            let earliest = shared.earliest(arrival, at);
             shared.checkers.push([Work::Check(raw, Call { client, at, earliest, batch })]);
         } else {
             counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
@@ -316,6 +325,29 @@ impl GatewayDriver {
             };
             standing.until(deadline, answer).await
         }
+    }
+
+    /// For a call that came `at` that time, and went to another node's gateway, by whose word its transaction is
+    /// in a block up to `through`. Unless it `is_first`, it is a repeat, and this node dates it.
+    pub async fn applied_elsewhere(
+        &self,
+        raw: Bytes,
+        (through, is_first): (u64, bool),
+        (arrival, at): (Arrival, Instant),
+    ) -> Option<Answer> {
+        let (shared @ Shared { ledger, .. }, hash) = (&*self.shared, keccak256(&raw));
+        ledger.heads().wait_for(|head| *head >= through).await.ok()?;
+        let recent = ledger.recent_transaction(hash);
+        if is_first && recent.is_some() {
+            return recent.map(Ok);
+        }
+        let transaction = Transaction::decode_submitted(raw, ledger.spec().chain_id).ok()?;
+        let slot = (transaction.recover_sender().ok()?, transaction.nonce());
+        let at = at.saturating_duration_since(shared.started);
+        let search =
+            shared.gateway.lock().repeat((hash, slot), through, (shared.earliest(arrival, at), at));
+        let found = self.searches.find(ledger, &search).await??;
+        Some(if is_first { Ok(found) } else { search.answer(Some(found)) })
     }
 
     /// Answers the calls whose transactions are in the next committed block, of whose commit this
@@ -394,10 +426,11 @@ impl GatewayDriver {
     }
 
     /// A committed block number that covers everything receipted anywhere before this call.
-    /// A later call replaces the question, and this one then gives `None`.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {
-        let (answer, shared) = (self.head.lock().ask(), self.shared.clone());
-        self.ask_head();
+        let ((answer, is_new), shared) = (self.head.lock().ask(), self.shared.clone());
+        if is_new {
+            self.ask_head();
+        }
         async move {
             let number = answer.await.ok()?;
             shared.join_history().await.map(|()| number)
@@ -405,7 +438,10 @@ impl GatewayDriver {
     }
 
     pub fn head_answered(&self, question: u64, number: u64) {
-        self.head.lock().answer(question, number);
+        let has_next = self.head.lock().answer(question, number);
+        if has_next {
+            self.ask_head();
+        }
     }
 
     /// Repeated at each beacon, in case the question or its answer was lost.

@@ -19,6 +19,7 @@ use forewarn_ledger::Ledger;
 use forewarn_types::{BlockEnv, Key, Value, rough_thread_cpu_time};
 
 pub use self::gateway::{Arrival, GatewayDriver, GatewayOptions, Link};
+pub use self::heads::HeadQuestion;
 pub use self::leader::{Cluster, LeaderDriver, LeaderOptions};
 use crate::warm::Surroundings;
 

@@ -58,13 +58,27 @@ pub struct Search {
 }
 
 impl Search {
-    pub(super) fn answer(self, found: Option<Committed>) -> Answer {
+    pub(crate) fn answer(self, found: Option<Committed>) -> Answer {
         match found {
             None => Err(SubmitError::Refused(self.refusal)),
             Some(found) if found.0.number() <= self.settled => Ok(found),
             Some(found) if found.0.number() <= self.doubtful => Err(SubmitError::Undated),
             Some(_) => Err(SubmitError::Duplicate),
         }
+    }
+}
+
+impl<C> super::Gateway<C> {
+    /// Dates a call whose transaction is known to be in a block up to `through`, and so is not refused.
+    pub(crate) fn repeat(
+        &self,
+        transaction: (B256, (Address, u64)),
+        through: u64,
+        came: (Option<Duration>, Duration),
+    ) -> Search {
+        let (_, (sender, nonce)) = transaction;
+        let refusal = Refusal::NonceTooLow { sender, nonce, expected: nonce.saturating_add(1) };
+        self.learnt.search(transaction, through, refusal, came)
     }
 }
 

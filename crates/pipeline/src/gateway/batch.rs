@@ -34,6 +34,11 @@ pub(super) struct Gap {
 }
 
 impl Batch {
+    /// No other has the same while this one lives.
+    pub fn id(&self) -> u64 {
+        Arc::as_ptr(&self.0).addr() as u64
+    }
+
     /// Adds a call. Returns the gap that it is behind, if any.
     pub(super) fn join(&self, sender: Address, nonce: u64, ticket: u64) -> Option<Gap> {
         let mut runs = self.0.lock();

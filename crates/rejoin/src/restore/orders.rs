@@ -41,7 +41,7 @@ pub fn carried_over(
                     let copy = || Payload::Command(bytes.to_vec().into());
                     kept.extend(order.command.outlives_its_blocks().then(copy));
                 }
-                Payload::Members(_) | Payload::Replicas(_) => kept.push(payload),
+                Payload::Members(_) => kept.push(payload),
                 _ => {}
             }
         }

@@ -57,9 +57,7 @@ pub(crate) async fn tell(api: &Api) {
         if !used.is_empty() {
             let sent =
                 Sent { node: api.id, run, uptime_ms: api.started.elapsed().as_millis() as u64 };
-            let replicas = roll.source.iter().flat_map(|it| it.nodes().replicas.ids());
-            let others = api.backend.members().into_iter().chain(replicas);
-            api.relay.notify(others.filter(|&it| it != api.id), NOTE, (sent, used));
+            api.relay.notify(NOTE, (sent, used));
         }
     }
 }

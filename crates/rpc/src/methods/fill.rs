@@ -160,7 +160,9 @@ async fn fill_for(
     // A payer's own code may spend nearly all of its funds, once the gas has been bought.
     let has_code =
         sender.has_code() || call.authorization_list.as_ref().is_some_and(|it| !it.is_empty());
-    let residue = api.marks.residue(api.id, api.backend.members(), claims::are_complete(api));
+    let mut nodes = api.backend.members();
+    nodes.extend(request.ledger()?.cluster().replicas().ids());
+    let residue = api.marks.residue(api.id, nodes, claims::are_complete(api));
     let claimant = Claimant { ticket: rand::random(), attempt: request.attempt };
     (call.to, call.nonce, call.chain_id) = (Some(to), Some(nonce), Some(spec.chain_id));
     for tried in 1..=TRIES_MAX {

@@ -52,10 +52,12 @@ pub(super) struct Residue {
 
 impl Residue {
     /// That of its id, or else the next that no older member has. So a change of members moves few.
+    /// Replicas count as members here, so a promotion moves none.
     pub fn of(node: NodeId, mut members: Vec<NodeId>) -> Self {
         let stride = STRIDE.max(members.len().next_power_of_two() as u128);
         members.retain(|&member| member < node);
         members.sort_unstable();
+        members.dedup();
         let within = |stride| {
             let mut taken = Vec::new();
             for id in members.iter().chain([&node]).map(|&id| u128::from(id)) {

@@ -19,7 +19,13 @@ const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 impl Request<'_> {
     pub(super) fn permit(&self, name: &str, method: Option<&'static Method>) -> Result<()> {
         if matches!(self.origin, Origin::Peer) {
-            return Ok(());
+            // It may be a replica, which is not to give a member any real work.
+            let is_passed_on =
+                |it: &&Method| it.class == Class::Peer || it.name == "forewarn_report";
+            return method
+                .filter(is_passed_on)
+                .map(drop)
+                .ok_or_else(|| Error::no_such_method(name));
         }
         let method = method.filter(|it| it.class != Class::Peer);
         self.client.count_call(method);
