@@ -192,7 +192,7 @@ impl World {
 
     pub fn log_members(&mut self, founded_at: u64) {
         let voters = Members(self.nodes.iter().map(|it| Member::new(it.id, "".into())).collect());
-        Rc::make_mut(&mut self.state).set_nodes(Nodes { founded_at, voters, ..Nodes::default() });
+        Rc::make_mut(&mut self.state).set_nodes(Nodes { founded_at, voters });
     }
 
     pub fn restart(&mut self, node: usize) {

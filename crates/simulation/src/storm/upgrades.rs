@@ -134,11 +134,9 @@ impl Upgrade {
             self.folded = entry.id.index;
             let mut state = self.newest().clone();
             match &entry.payload {
-                Payload::Members(voters) => state.set_nodes(Nodes {
-                    founded_at: 1,
-                    voters: voters.clone(),
-                    ..Nodes::default()
-                }),
+                Payload::Members(voters) => {
+                    state.set_nodes(Nodes { founded_at: 1, voters: voters.clone() })
+                }
                 Payload::Command(order) => {
                     _ = state.apply(self.folded, &Order::from_bytes(order).expect("it was encoded"))
                 }

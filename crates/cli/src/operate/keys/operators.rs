@@ -49,8 +49,13 @@ pub fn add(AddArgs { cluster, name, role, lifetime, out }: &AddArgs) -> Result<(
     cluster.follow_trust()?;
     let issuer = cluster.issuer()?;
     let validity = cluster.validity(&issuer, name, lifetime);
-    let subject =
-        Subject { holder: Some(name.clone()), role: Some(*role), member_key: None, validity };
+    let subject = Subject {
+        holder: Some(name.clone()),
+        role: Some(*role),
+        member_key: None,
+        is_replica: false,
+        validity,
+    };
     // First, so that no certificate exists which the cluster does not list.
     cluster.order_trust(&cluster.roots.trust.granting(name.clone(), subject.grant()))?;
     issuer.issue_to(&subject)?.save_for_operator(&folder.keys())?;
