@@ -27,7 +27,7 @@ fn apply_orders(bytes: &Bytes) {
     assert_eq!(Wire::from_bytes(&state.to_bytes()), Ok(state));
 }
 
-const DECODERS: [fn(&Bytes); 16] = [
+const DECODERS: [fn(&Bytes); 17] = [
     check::<Key>,
     check::<Value>,
     check::<forewarn_pipeline::protocol::Forward>,
@@ -40,6 +40,7 @@ const DECODERS: [fn(&Bytes); 16] = [
     apply_orders,
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
+    check::<forewarn_replica::Message>,
     check::<forewarn_pipeline::protocol::Message>,
     check::<forewarn_pipeline::protocol::Hint>,
     |bytes| drop(tagged::read::<forewarn_consensus::LogShape>(&mut Reader::new(bytes))),

@@ -162,6 +162,9 @@ pub struct Report {
     /// It runs as a replica, even while it is recovering.
     #[serde(default)]
     pub is_replica: bool,
+    /// It has taken an order to restart.
+    #[serde(default)]
+    pub is_restarting: bool,
     /// The node that a replica follows.
     #[serde(default)]
     pub source: Option<NodeId>,
@@ -173,6 +176,9 @@ pub struct Report {
     pub unheard: Vec<NodeId>,
     /// The voters, by its log. Empty while it has none.
     pub members: Members,
+    /// As far as it has applied the log.
+    #[serde(default)]
+    pub replicas: Members,
     /// Where its log ends, once it has looked.
     #[serde(default)]
     pub last_entry: Option<LastEntry>,

@@ -65,8 +65,10 @@ enum Command {
     Clients(clients::ListArgs),
     /// Close or open the cluster, and name the web pages that may call it and its load balancers.
     SetAccess(clients::AccessArgs),
-    /// Make a folder for a new node, wait for it to start, and make it a member.
+    /// Make a folder for a new node, wait for it to start, and make it a member or a replica.
     AddNode(members::AddArgs),
+    /// Make a replica a member. It restarts on the way.
+    PromoteNode(operate::replicas::PromoteArgs),
     /// Add a node, and then remove the one that it replaces.
     ReplaceNode(members::ReplaceArgs),
     /// Take a node out of the cluster.
@@ -122,6 +124,7 @@ fn main() {
         Command::Clients(args) => clients::list(&args),
         Command::SetAccess(args) => clients::set_access(&args),
         Command::AddNode(args) => members::add(&args),
+        Command::PromoteNode(args) => operate::replicas::promote(&args),
         Command::ReplaceNode(args) => members::replace(&args),
         Command::RemoveNode(args) => members::remove(&args),
         Command::Keys(dir) => keys::list(&dir),

@@ -57,6 +57,8 @@ pub struct Host {
     /// As [`Member::key`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<B256>,
+    #[serde(default, rename = "replica", skip_serializing_if = "std::ops::Not::not")]
+    pub is_replica: bool,
 }
 
 impl OperatorFolder {
@@ -121,17 +123,42 @@ impl OperatorFolder {
 }
 
 impl Roster {
+    /// Every node but the replicas.
     pub fn members(&self) -> Members {
-        Members(self.nodes.iter().map(Host::member).collect())
+        members_among(&self.nodes)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().map(|host| host.id)
+    }
+
+    /// The `cluster.members` of the node at `host`, which name that node too.
+    pub fn seeds_of(&self, host: &Host) -> Members {
+        let mut seeds = self.members();
+        if host.is_replica {
+            seeds.0.truncate(Members::VOTERS_MAX - 1);
+            seeds.0.push(host.member());
+        }
+        seeds
     }
 
     /// Lists all these members, such as those that another copy of this file has added.
     pub fn learn_of(&mut self, members: &Members) {
         self.retired.retain(|id| !members.contains(*id));
         self.silenced.retain(|id| !members.contains(*id));
-        for member in &members.0 {
-            if !self.members().contains(member.id) {
-                self.nodes.extend(Host::of(member));
+        self.nodes.iter_mut().for_each(|host| host.is_replica &= !members.contains(host.id));
+        self.list(members, false);
+    }
+
+    /// The same for replicas.
+    pub fn learn_of_replicas(&mut self, replicas: &Members) {
+        self.list(replicas, true);
+    }
+
+    fn list(&mut self, nodes: &Members, is_replica: bool) {
+        for node in nodes.0.iter().filter(|it| !self.retired.contains(&it.id)) {
+            if self.nodes.iter().all(|host| host.id != node.id) {
+                self.nodes.extend(Host::of(node).map(|host| Host { is_replica, ..host }));
             }
         }
         self.nodes.sort_by_key(|host| host.id);
@@ -152,7 +179,7 @@ impl Roster {
 
     /// Whether these nodes can be a cluster.
     pub fn check(nodes: &[Host]) -> Result<(), String> {
-        check_members(&Members(nodes.iter().map(Host::member).collect()))?;
+        check_members(&members_among(nodes))?;
         let mut seen = HashSet::new();
         match nodes.iter().flat_map(Host::addresses).find(|address| !seen.insert(*address)) {
             Some(address) => Err(format!("two nodes would listen on {address}")),
@@ -165,9 +192,13 @@ impl Roster {
         NodeConfig::new(
             host.id,
             host.listen(),
-            Cluster { genesis: self.genesis, members: self.members() },
+            Cluster { genesis: self.genesis, members: self.seeds_of(host) },
         )
     }
+}
+
+fn members_among(nodes: &[Host]) -> Members {
+    Members(nodes.iter().filter(|host| !host.is_replica).map(Host::member).collect())
 }
 
 impl Host {
@@ -176,7 +207,7 @@ impl Host {
         let [rpc, peers, admin] = [0, 1, 2]
             .map(|step| format!("{name}:{}", u32::from(rpc_port) + u32::from(step * PORT_STRIDE)));
         [&rpc, &peers, &admin].into_iter().try_for_each(|address| check_address(address))?;
-        Ok(Self { id, rpc, peers, admin, replaces: None, key: None })
+        Ok(Self { id, rpc, peers, admin, replaces: None, key: None, is_replica: false })
     }
 
     /// Whether this is a newcomer whose id the log has given to another machine.

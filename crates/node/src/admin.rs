@@ -76,6 +76,16 @@ impl Node {
         };
         let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
         let changed = match request {
+            Request::AddMember(member) | Request::AddIfFit { member, .. }
+                if replica()?
+                    .ledger
+                    .cluster()
+                    .replicas()
+                    .get(member.id)
+                    .is_some_and(|it| it.key != member.key) =>
+            {
+                Err(ChangeError::Taken(member.id))
+            }
             Request::Status => return Ok(json!(self.report())),
             Request::Register => {
                 let unsure = || Declined::ForNow("the node has not caught up".into());
@@ -250,7 +260,13 @@ impl Node {
             alarms,
             leaderless: leader.is_none(),
             is_replica: self.peers.is_replica(),
-            source: None,
+            is_restarting: self.restarting.leave.lock().is_some(),
+            source: self.tree.followed(),
+            replicas: self
+                .replica
+                .get()
+                .map(|it| it.ledger.cluster().replicas().clone())
+                .unwrap_or_default(),
             is_away,
             unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),

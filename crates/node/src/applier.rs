@@ -39,6 +39,7 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     }
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
+    node.tree.start(node, replica)?;
     let standby = Standby::start(replica.ledger.state().clone())?;
     let herald = Arc::new(Herald::new(replica.ledger.position().index));
     let (news, early, listener) = (events.news(), herald.clone(), replica.clone());
@@ -53,6 +54,7 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
         (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: (&**node, standby) });
     for event in events {
         host.learnt = Instant::now();
+        node.tree.source.wait().wake();
         match event {
             Event::Halted(alarm) => bail!("{alarm}"),
             Event::Removed => node.take_dismissal(),
@@ -128,6 +130,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn take_office(&mut self, term: u64, held: Vec<Option<Arc<Block>>>) {
         let Replica { ledger, auditor, replication, .. } = self.replica;
+        self.rest.0.peers.set_leading(true);
         if self.replica.note_last_break() > 1 {
             // This store may be all that is left of that pass.
             replication.pass(term, ledger.position().block);
@@ -169,7 +172,9 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         let (Node { peers, .. }, standby) = &self.rest;
         self.replica.ledger.state().hurry_sums(Urgency::Soon);
         let turn = peers.members().turn_after_heir(peers.id(), leader, self.replica.vitals.heir());
-        standby.follow(block, turn == 0);
+        if !peers.is_replica() {
+            standby.follow(block, turn == 0);
+        }
     }
 
     fn propose_opening(&mut self, term: u64) -> Option<u64> {
@@ -202,6 +207,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn follow(&mut self, term: u64, leader: Option<NodeId>) {
         self.replica.router.step_down();
+        self.rest.0.peers.set_leading(false);
         self.replica.auditor.follow();
         let gateway = self.replica.router.gateway();
         if leader.is_some() {

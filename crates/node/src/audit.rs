@@ -10,7 +10,7 @@ use std::thread;
 use anyhow::Context;
 use bytes::Bytes;
 use forewarn_admin::{BackupNotes, Declined};
-use forewarn_audit::{Alarm, Arrival, Auditor, Cluster};
+use forewarn_audit::{Alarm, Arrival, Auditor, Cluster, Message};
 use forewarn_block::Block;
 use forewarn_cluster::{Command, Orderer};
 use forewarn_config::{Faults, NodeConfig};
@@ -25,23 +25,39 @@ use crate::Node;
 use crate::orders::Orders;
 use crate::replica::Replica;
 use crate::router::Router;
+use crate::tree::Tree;
 
+/// To a replica, its source is the whole cluster.
 struct Links {
+    tree: Arc<Tree>,
     peers: Peers,
     replication: Replication,
 }
 
 impl Cluster for Links {
     fn members(&self) -> Vec<NodeId> {
-        self.peers.members().ids().collect()
+        match self.peers.is_replica() {
+            true => self.tree.followed().into_iter().collect(),
+            false => self.peers.members().ids().collect(),
+        }
     }
 
     fn leader(&self) -> Option<NodeId> {
-        self.replication.status().leader
+        if self.peers.is_replica() {
+            self.tree.followed()
+        } else {
+            self.replication.status().leader
+        }
     }
 
     fn send(&self, to: NodeId, message: Bytes) {
-        self.peers.send(to, Channel::Audit, message);
+        if let Some(uplink) = self.tree.uplink.get().filter(|it| it.source() == Some(to)) {
+            if Message::may_come_from_replica(&message) {
+                uplink.tell_audit(message);
+            }
+        } else if !self.peers.send(to, Channel::Audit, message.clone()) {
+            self.tree.source.get().inspect(|it| it.tell_audit(to, message));
+        }
     }
 
     fn pass(&self, term: u64, through: u64) {
@@ -87,7 +103,11 @@ pub(crate) fn start(
     orders: &Arc<Orders>,
 ) -> anyhow::Result<Arc<Auditor>> {
     let Node { folder, config, disk, peers, .. } = node;
-    let links = Arc::new(Links { peers: peers.clone(), replication: replication.clone() });
+    let links = Arc::new(Links {
+        tree: node.tree.clone(),
+        peers: peers.clone(),
+        replication: replication.clone(),
+    });
     let (data, share) = (folder.data(), config.audit_share);
     if share > 0.0 {
         let damaged = node.damaged.clone();

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forewarn_cluster::Access;
 use forewarn_ledger::Ledger;
-use forewarn_peers::{Channel, Incoming};
+use forewarn_peers::Channel;
 use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
@@ -18,7 +18,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
 use crate::replica::Replica;
-use crate::{Node, access, filters, machine};
+use crate::{Node, access, filters, machine, tree};
 
 /// A follower that the leader has not heard from for this long is shown as unreachable.
 const SILENCE_MS_MAX: u64 = 1000;
@@ -57,12 +57,14 @@ impl Backend for Node {
             replica.auditor.wrong_block().is_some() && replica.holds_doubtful_blocks();
         let leads = consensus.role == forewarn_replication::Role::Leader;
         let is_serving = self.serving().is_some();
-        let is_away = is_serving && replica.timekeeper.is_away(leads);
+        let is_member = !self.peers.is_replica();
+        let is_away = is_serving && is_member && replica.timekeeper.is_away(leads);
         let role = match consensus.role {
             forewarn_replication::Role::Leader if holds_wrong_block => Role::Leader,
             _ if !is_serving || is_away => Role::Recovering,
             forewarn_replication::Role::Leader if replica.router.leader().is_some() => Role::Leader,
-            _ => Role::Follower,
+            _ if is_member => Role::Follower,
+            _ => Role::Replica,
         };
         let followers = consensus.followers.iter().map(|follower| NodeStatus {
             id: follower.id,
@@ -86,9 +88,10 @@ impl Backend for Node {
             is_away,
             is_starved: replica.vitals.is_relieved(),
             is_copying_history: self.site.is_copying_history(),
-            is_unlinked: consensus
-                .leader
-                .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),
+            is_unlinked: is_member
+                && consensus
+                    .leader
+                    .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),
             alarm,
             alarms,
             nodes,
@@ -96,12 +99,16 @@ impl Backend for Node {
     }
 
     fn time_ms(&self) -> Option<u64> {
-        self.replica.get()?.timekeeper.clock.now_ms()
+        match self.tree.uplink.get() {
+            Some(uplink) => uplink.time_ms(),
+            None => self.replica.get()?.timekeeper.clock.now_ms(),
+        }
     }
 
     fn latest_time_ms(&self) -> u64 {
-        let by_members = self.replica.get().map(|replica| replica.timekeeper.latest_time_ms());
-        by_members.unwrap_or_else(|| Moment::now().wall_ms)
+        let by_source = self.tree.uplink.get().and_then(|it| it.latest_time_ms());
+        let by_members = || self.replica.get().map(|replica| replica.timekeeper.latest_time_ms());
+        by_source.or_else(by_members).unwrap_or_else(|| Moment::now().wall_ms)
     }
 
     fn submit(
@@ -112,6 +119,9 @@ impl Backend for Node {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|_| !self.alarms.refuse_payments()) {
+            Some(replica) if let Some(uplink) = self.tree.uplink.get() => {
+                tree::submit((uplink, replica), raw, batch, arrival, timeout).boxed()
+            }
             Some(replica) => {
                 let (vitals, arrived) = (replica.vitals.clone(), Instant::now());
                 let tally = move |answer: &Answer| {
@@ -132,6 +142,7 @@ impl Backend for Node {
 
     fn leader_head(&self) -> BoxFuture<'static, Option<u64>> {
         match self.serving() {
+            Some(_) if let Some(uplink) = self.tree.uplink.get() => uplink.leader_head().boxed(),
             Some(replica) => replica.router.gateway().leader_head().boxed(),
             None => ready(None).boxed(),
         }
@@ -153,6 +164,7 @@ impl Backend for Node {
 
     fn has_peer(&self, id: NodeId) -> bool {
         self.peers.known().contains(&id)
+            || self.replica.get().is_some_and(|it| it.ledger.cluster().replicas().contains(id))
     }
 
     fn has_removed(&self, id: NodeId) -> bool {
@@ -160,7 +172,11 @@ impl Backend for Node {
     }
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
-        self.peers.send(to, Channel::Rpc, message)
+        self.tree.post.send(Some(to), message)
+    }
+
+    fn send_to_all(&self, message: Bytes) {
+        self.tree.post.send(None, message);
     }
 
     fn remembered_access(&self) -> Access {
@@ -186,10 +202,6 @@ impl Backend for Node {
     }
 
     fn on_peer_message(&self, handler: PeerHandler) {
-        self.peers.on(Channel::Rpc, move |from, incoming| {
-            if let Incoming::Message(message) = incoming {
-                handler(from, message);
-            }
-        });
+        self.tree.post.open(handler);
     }
 }

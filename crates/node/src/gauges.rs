@@ -44,6 +44,7 @@ impl Node {
         for (role, name) in [
             (Role::Leader, "leader"),
             (Role::Follower, "follower"),
+            (Role::Replica, "replica"),
             (Role::Recovering, "recovering"),
         ] {
             gauge!("forewarn_role", "role" => name).set(u8::from(status.role == role));
@@ -80,8 +81,11 @@ impl Node {
 
         let members = consensus.map_or_else(|| self.peers.members(), |it| it.members);
         let reaches = |id: &_| *id == status.id || self.peers.is_connected(*id, Channel::Control);
-        gauge!("forewarn_members").set(members.0.len() as f64);
-        gauge!("forewarn_members_reachable").set(members.ids().filter(reaches).count() as f64);
+        // A replica has no links, and would pass for a member that is cut off.
+        if !self.peers.is_replica() {
+            gauge!("forewarn_members").set(members.0.len() as f64);
+            gauge!("forewarn_members_reachable").set(members.ids().filter(reaches).count() as f64);
+        }
 
         // Each may be a volume of its own, or be missing.
         let volumes = self.folder.data_folders().into_iter().flat_map(statvfs);

@@ -37,6 +37,7 @@ mod stall;
 mod standby;
 mod strength;
 pub mod successor;
+mod tree;
 mod versions;
 mod vitals;
 mod volumes;
@@ -57,6 +58,7 @@ use forewarn_recovery::NodeRecord;
 use forewarn_rejoin::Site;
 use forewarn_replication::EarlyVoting;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -80,6 +82,7 @@ struct Node {
     config: NodeConfig,
     disk: Disk,
     peers: Peers,
+    tree: Arc<tree::Tree>,
     site: Arc<Site>,
     /// Set once the data must be opened afresh: a part of the store has been found damaged, and unlinked,
     /// or a folder is not what this run took it for.
@@ -150,7 +153,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let address = &config.listen.rpc;
     let listener = listen(address, start.listener)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
-    let node = Arc::new(Node::new(folder, config, start.program)?);
+    let node = Arc::new(Node::new(folder, config, start.program, runtime.handle().clone())?);
     let result = runtime.block_on(serve(node, listener, grace, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
@@ -158,7 +161,12 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
 }
 
 impl Node {
-    fn new(folder: NodeFolder, config: NodeConfig, program: PathBuf) -> anyhow::Result<Self> {
+    fn new(
+        folder: NodeFolder,
+        config: NodeConfig,
+        program: PathBuf,
+        runtime: Handle,
+    ) -> anyhow::Result<Self> {
         let disk = Disk::new(config.disk)?;
         if let Some(delay) = config.faults.fill_delay {
             disk.delay_reads(delay);
@@ -194,6 +202,7 @@ impl Node {
             folder,
             config,
             disk,
+            tree: tree::Tree::new(peers.clone(), runtime).into(),
             peers,
             site,
             damaged,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use forewarn_admin::{Declined, Encoded, Request};
 use forewarn_cluster::{Command, Holder, OperatorRole, Orderer};
 use forewarn_peers::Subject;
+use forewarn_rpc::Backend;
 use forewarn_types::Moment;
 use forewarn_types::wire::Wire;
 use parking_lot::Mutex;
@@ -70,7 +71,7 @@ impl Node {
     fn time_passed(&self) -> u64 {
         let Some(replica) = self.replica.get() else { return 0 };
         let by_blocks = || replica.ledger.head().timestamp_ms.min(Moment::now().wall_ms);
-        replica.timekeeper.clock.now_ms().unwrap_or_else(by_blocks) / 1000
+        self.time_ms().unwrap_or_else(by_blocks) / 1000
     }
 }
 

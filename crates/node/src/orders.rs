@@ -137,7 +137,10 @@ impl Orders {
         let wanted = Vec::from_iter(self.wishes.lock().iter_mut().filter_map(|it| it(&state)));
         let refusal = |command: Command| {
             let status = self.replication.status();
-            let leader = status.leader.filter(|_| status.role != Role::Recovering)?;
+            // A replica may order nothing.
+            let leader = status
+                .leader
+                .filter(|_| status.role != Role::Recovering && !self.peers.is_replica())?;
             Some(format!("cannot {command} yet: {}", self.send(leader, &command).err()?))
         };
         // The leader's program may not be able to read a later one.

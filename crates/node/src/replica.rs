@@ -93,7 +93,9 @@ impl Replica {
         let router = Router::start(peers.clone(), ledger.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let options = forewarn_replication::Options { copied, ..Default::default() };
+        let config =
+            forewarn_replication::Config { is_learner: peers.is_replica(), ..Default::default() };
+        let options = forewarn_replication::Options { copied, config };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (
             crate::planted::in_consensus(options, &mut voter),

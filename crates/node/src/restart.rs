@@ -59,6 +59,9 @@ impl<'a> Restart<'a> {
         }
         *node.vouched_program.lock() = program.or_else(|| successor::digest(&node.program).ok());
         node.try_successor().map_err(for_good)?;
+        if node.peers.is_replica() {
+            return Ok(restart);
+        }
         let leave = Command::TakeLeave(number, able.into());
         match node.replica.get().map_or(Ok(()), |replica| replica.orders.give(&leave)) {
             // It is cut off or behind, so nobody counts on it, and a restart may be the cure.

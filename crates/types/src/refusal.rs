@@ -32,6 +32,14 @@ pub enum Refusal {
     Expired { deadline_ms: u64 },
 }
 
+impl Refusal {
+    /// No copy can be applied once another transaction has its nonce, or after its deadline. Any other refusal
+    /// speaks only of its own call's copy.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::NonceTooLow { .. } | Self::Expired { .. })
+    }
+}
+
 impl Wire for Refusal {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {

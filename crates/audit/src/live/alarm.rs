@@ -138,13 +138,15 @@ pub(super) struct AlarmFile {
     ledger: Ledger,
     saved: Record,
     alarm: watch::Sender<Option<Alarm>>,
+    pub halt: watch::Sender<Halt>,
 }
 
 impl AlarmFile {
     pub fn open(data_dir: &Path, disk: Disk, ledger: Ledger) -> Result<(Self, Record)> {
         let record = findings::open(&disk, data_dir)?;
         let (saved, alarm) = (record.clone(), watch::Sender::new(None));
-        let file = Self { dir: data_dir.into(), disk, ledger, saved, alarm };
+        let file =
+            Self { dir: data_dir.into(), disk, ledger, saved, alarm, halt: Default::default() };
         file.raise(&record);
         Ok((file, record))
     }
@@ -166,6 +168,7 @@ impl AlarmFile {
 
     fn raise(&self, record: &Record) {
         self.ledger.doubt_through(record.doubted_through());
+        self.halt.send_replace(record.halt.clone());
         let alarm = record.alarm();
         gauge!("forewarn_audit_alarm").set(u8::from(alarm.is_some()));
         if *self.alarm.borrow() != alarm {

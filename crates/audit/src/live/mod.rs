@@ -30,6 +30,7 @@ mod lookout;
 mod makers;
 mod message;
 mod recall;
+mod replicas;
 mod retirements;
 mod scanner;
 mod shares;
@@ -127,6 +128,7 @@ pub struct Auditor {
     contradictions: Sender<Event>,
     events: Sender<Event>,
     alarm: watch::Receiver<Option<Alarm>>,
+    halt: watch::Receiver<Halt>,
     is_informed: Arc<AtomicBool>,
     threads: Vec<thread::JoinHandle<()>>,
     stop: Option<Sender<()>>,
@@ -146,7 +148,7 @@ impl Auditor {
         cluster: Arc<dyn Cluster>,
     ) -> Result<Self> {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
-        let alarm = file.subscribe();
+        let (alarm, halt) = (file.subscribe(), file.halt.subscribe());
         let makers = Arc::new(Makers::open(id, data_dir));
         let ((notes, noted), (votes, voted)) = (unbounded(), bounded(VOTES_MAX));
         let desk = Arc::new(Desk::new(id, share, ledger.clone(), notes.clone()));
@@ -240,6 +242,7 @@ impl Auditor {
             contradictions,
             events,
             alarm,
+            halt,
             is_informed,
             threads,
             stop,

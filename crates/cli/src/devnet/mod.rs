@@ -139,8 +139,8 @@ fn give_word(dir: PathBuf) {
             // Nodes may be added and removed meanwhile.
             let Ok(roster) = OperatorFolder::new(&dir).load_roster() else { continue };
             let has_no_leader = |host: &Host| role_of(host).is_some_and(|role| role != "leader");
-            if roster.nodes.len() == Members::VOTERS_MIN
-                && roster.nodes.iter().all(has_no_leader)
+            if roster.members().0.len() == Members::VOTERS_MIN
+                && roster.nodes.iter().all(|host| host.is_replica || has_no_leader(host))
                 && let Err(error) = resume::vouch_for_roster(&dir)
             {
                 return say(format_args!("cannot resume the cluster: {error:#}"));
@@ -182,12 +182,12 @@ fn reopen(args: &Args, cluster: &OperatorFolder) -> Result<Roster> {
         dir.display()
     );
     if let Some(nodes) = args.nodes
-        && usize::from(nodes) != roster.nodes.len()
+        && usize::from(nodes) != roster.members().0.len()
     {
         bail!(
             "the cluster in {} has {} nodes, not {nodes}; choose another --dir",
             dir.display(),
-            roster.nodes.len()
+            roster.members().0.len()
         );
     }
     // Running the same command again is the usual way to reopen, so its genesis is no mistake.
@@ -212,7 +212,10 @@ fn reopen(args: &Args, cluster: &OperatorFolder) -> Result<Roster> {
         drop(FolderLock::take(cluster.node(host.id).dir())?);
     }
     if let Some(base_port) = args.base_port {
-        roster.nodes = hosts(roster.members().ids(), base_port)?;
+        let moved = hosts(roster.ids(), base_port)?.into_iter().zip(&roster.nodes);
+        roster.nodes = moved
+            .map(|(host, old)| Host { is_replica: old.is_replica, key: old.key, ..host })
+            .collect();
     }
     check_hosts(args, &roster.nodes)?;
     cluster.save_roster(&roster)?;
@@ -244,7 +247,7 @@ fn configure(args: &Args, cluster: &OperatorFolder, roster: &Roster) -> Result<(
         args.settings.apply(&mut config);
         config.faults = args.faults.of(host.id);
         config.listen = host.listen();
-        config.cluster.members = roster.members();
+        config.cluster.members = roster.seeds_of(host);
         if config != before {
             folder.save_config(&config)?;
         }

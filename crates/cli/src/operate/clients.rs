@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::hex;
 use anyhow::{Context, Result, anyhow, ensure};
-use forewarn_admin::{Encoded, Request, Role};
+use forewarn_admin::Role;
 use forewarn_cluster::{Access, AccessChange, ClientRole, Command, KeyHash, Terms};
-use forewarn_types::wire::Wire;
 use ipnet::IpNet;
 use serde_json::json;
 
@@ -196,8 +195,7 @@ impl Cluster {
     /// Gives an order, and waits until it holds at every node that serves. Once it has committed, nothing fails:
     /// a new key must be printed.
     fn spread(&self, command: &Command) -> Result<()> {
-        let order = Request::Order(Encoded(command.to_bytes().into()));
-        self.ask_leader::<bool>("giving the order", &order)?;
+        self.order(command)?;
         let state = self.state().unwrap_or_default();
         let index = state.records().next_back().map_or(u64::MAX, |it| it.stamp.index);
         let deadline = Instant::now() + SPREAD_PATIENCE;

@@ -133,7 +133,8 @@ impl Cluster {
             thread::scope(|scope| {
                 let ask =
                     |host| (host, scope.spawn(move || self.ask::<Scan>(host, &Request::Scan)));
-                let askers: Vec<_> = self.roster.nodes.iter().map(ask).collect();
+                let askers: Vec<_> =
+                    self.roster.nodes.iter().filter(|it| !it.is_replica).map(ask).collect();
                 let join = |(host, asker): (_, thread::ScopedJoinHandle<_>)| {
                     (host, asker.join().expect("asking does not panic"))
                 };

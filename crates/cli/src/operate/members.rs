@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::{Declined, Report, Request};
-use forewarn_cluster::Access;
+use forewarn_cluster::{Access, Command};
 use forewarn_config::{Host, Roster};
 use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
@@ -24,6 +24,15 @@ const RIVAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct AddArgs {
+    #[command(flatten)]
+    new: NewNode,
+    /// Add a replica, which serves clients and never votes
+    #[arg(long)]
+    replica: bool,
+}
+
+#[derive(clap::Args)]
+struct NewNode {
     #[command(flatten)]
     cluster: ClusterDir,
     /// Where the new node will run. PORT is its JSON-RPC port [default: 8545]
@@ -52,12 +61,12 @@ pub struct ReplaceArgs {
     /// The node to replace
     id: NodeId,
     #[command(flatten)]
-    new: AddArgs,
+    new: NewNode,
 }
 
-pub fn add(args: &AddArgs) -> Result<()> {
-    let mut cluster = Cluster::open(&args.cluster)?;
-    join(&mut cluster, args, None).map(drop)
+pub fn add(AddArgs { new, replica }: &AddArgs) -> Result<()> {
+    let mut cluster = Cluster::open(&new.cluster)?;
+    join(&mut cluster, new, None, *replica).map(drop)
 }
 
 pub fn remove(args: &RemoveArgs) -> Result<()> {
@@ -76,7 +85,9 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 /// Adds first, so that the cluster is never weaker than it was.
 pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
-    let host = join(&mut cluster, new, Some(*id))?;
+    let is_kin = |host: &&Host| host.id == *id || host.replaces == Some(*id);
+    let is_replica = cluster.roster.nodes.iter().find(is_kin).is_some_and(|it| it.is_replica);
+    let host = join(&mut cluster, new, Some(*id), is_replica)?;
     if new.create_only {
         return Ok(());
     }
@@ -100,8 +111,13 @@ fn await_history(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
     })
 }
 
-fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Result<Host> {
-    let wanted = Host { replaces, ..parse_host(0, &args.host)? };
+fn join(
+    cluster: &mut Cluster,
+    args: &NewNode,
+    replaces: Option<NodeId>,
+    is_replica: bool,
+) -> Result<Host> {
+    let wanted = Host { replaces, is_replica, ..parse_host(0, &args.host)? };
     let members = cluster.follow_log(replaces)?;
     replaces.map(|id| cluster.host(id)).transpose()?;
     let (roster, host) = cluster.folder.change_roster(|roster| {
@@ -109,6 +125,11 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         let Some(host) = roster.nodes.iter_mut().rfind(is_wanted) else {
             return enlist(cluster, roster, wanted, &args.settings);
         };
+        match (host.id, host.is_replica, is_replica) {
+            (id, true, false) => bail!("node {id} is a replica there; `forewarn promote-node {id}` makes it a member"),
+            (id, false, true) => bail!("node {id} is there, and is no replica"),
+            _ => {}
+        }
         if members.is_some_and(|members| !members.contains(host.id)) {
             host.replaces = host.replaces.or(replaces);
         }
@@ -132,13 +153,25 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
     if args.create_only {
         return Ok(host);
     }
-    let member = await_copy(cluster, &host)?;
+    match is_replica {
+        true => super::replicas::list(cluster, &host)?,
+        false => make_member(cluster, &host, replaces)?,
+    }
+    Ok(host)
+}
+
+pub(super) fn make_member(
+    cluster: &mut Cluster,
+    host @ &Host { id, .. }: &Host,
+    replaces: Option<NodeId>,
+) -> Result<()> {
+    let member = await_copy(cluster, host)?;
     let doing = format!("adding node {id}");
     let added = retry(&doing, LEADER_PATIENCE, || {
         let (leader, _) = cluster.find_leader()?;
         cluster.tell_silenced(&leader)?;
         let member = member.clone();
-        let request = match cluster.ask(&host, &Request::Status) {
+        let request = match cluster.ask(host, &Request::Status) {
             Ok(Report { wall_ms, has_room, .. }) => {
                 Request::AddIfFit { member, wall_ms, has_room, replaces }
             }
@@ -151,14 +184,13 @@ fn join(cluster: &mut Cluster, args: &AddArgs, replaces: Option<NodeId>) -> Resu
         // It may know why.
         cluster.follow_log(replaces)?;
     }
-    added.map(|()| print(format_args!("node {id} is a member"))).map(|()| host)
+    added.map(|()| print(format_args!("node {id} is a member")))
 }
 
 /// Makes a folder with no data for a new node, and lists it in `roster`.
 fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Settings) -> Result<Host> {
     let (folder, authority) = (&cluster.folder, cluster.issuer()?);
-    let last =
-        roster.members().ids().chain(roster.retired.iter().copied()).max().unwrap_or_default();
+    let last = roster.ids().chain(roster.retired.iter().copied()).max().unwrap_or_default();
     // A folder that the roster has forgotten may be the only copy of a member's keys.
     let id = (last..=NodeId::MAX).skip(1).find(|&id| !folder.node(id).dir().exists());
     let host = Host { id: id.context("all 65,536 node ids have been used")?, ..host };
@@ -177,7 +209,8 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
         config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
-    let credentials = authority.issue_to_newcomer(host.id, NodeRole::Voter)?;
+    let role = if host.is_replica { NodeRole::Replica } else { NodeRole::Voter };
+    let credentials = authority.issue_to_newcomer(host.id, role)?;
     let host = Host { key: credentials.member_key(), ..host };
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
     // With no leader to ask, the node shows nothing until it has caught up.
@@ -197,7 +230,8 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
 /// it with the key that it shows.
 fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     let mut check_at = Instant::now();
-    let is_against = |it: Register| host.has_rival(&it.members) || it.removed.contains(&host.id);
+    let is_against =
+        |(it, _): (Register, _)| host.has_rival(&it.members) || it.removed.contains(&host.id);
     retry(&format!("waiting for node {} at {}", host.id, host.admin), Duration::MAX, || {
         if check_at <= Instant::now() {
             if cluster.register().ok().flatten().is_some_and(is_against) {
@@ -228,6 +262,9 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
         cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
     }
     cluster.ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))?;
+    if report.replicas.contains(id) {
+        cluster.order(&Command::RemoveReplica(id))?;
+    }
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
     cluster.retire(id)?;
     // Not its data: after a forced start, that may have the only copy of what was given up.

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use forewarn_admin::{Encoded, Request};
-use forewarn_cluster::{ClusterState, Record, Stamp};
+use anyhow::{Context, Result, bail};
+use forewarn_admin::{Encoded, Report, Request};
+use forewarn_cluster::{ClusterState, Command, Record, Stamp};
 use forewarn_types::Version;
 use forewarn_types::wire::Wire;
 use humantime_serde::re::humantime::format_rfc3339_seconds;
@@ -13,8 +13,10 @@ use super::{Cluster, ClusterDir};
 use crate::process::print;
 
 pub fn finalize_upgrade(dir: &ClusterDir) -> Result<()> {
+    let mut cluster = Cluster::open(dir)?;
+    cluster.check_replicas_could_follow()?;
     let [before, after]: [Version; 2] =
-        Cluster::open(dir)?.ask_leader("finalizing the upgrade", &Request::FinalizeUpgrade)?;
+        cluster.ask_leader("finalizing the upgrade", &Request::FinalizeUpgrade)?;
     print(match before == after {
         true => format!("the cluster is at version {after}, and no node supports a later one"),
         false => format!("the cluster is at version {after}, and cannot go back to {before}"),
@@ -38,6 +40,30 @@ pub fn list(dir: &ClusterDir) -> Result<()> {
 }
 
 impl Cluster {
+    /// Returns once it has committed, with whether it changed anything.
+    pub(super) fn order(&self, command: &Command) -> Result<bool> {
+        self.ask_leader("giving the order", &Request::Order(Encoded(command.to_bytes().into())))
+    }
+
+    /// A replica tells the log nothing, so that it can hold up nothing there. So each is asked here.
+    fn check_replicas_could_follow(&mut self) -> Result<()> {
+        let (_, Report { replicas, cluster_version, newest_version, .. }) = self.leader()?;
+        if replicas.0.is_empty() || newest_version == cluster_version {
+            return Ok(());
+        }
+        self.follow_log(None)?;
+        for id in replicas.ids() {
+            let why = match self.ask(self.host(id)?, &Request::Status) {
+                Ok(Report { is_restarting: true, .. }) => "is restarting".into(),
+                Ok(report) if report.newest_version >= newest_version => continue,
+                Ok(_) => "has the old program".into(),
+                Err(error) => format!("does not answer ({error})"),
+            };
+            bail!("the replica {id} {why}, and might not follow. Upgrade it, or remove it");
+        }
+        Ok(())
+    }
+
     /// With every order that has been answered.
     pub(super) fn state(&self) -> Result<ClusterState> {
         let Encoded(state) =

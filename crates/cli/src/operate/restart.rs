@@ -22,7 +22,7 @@ const LAG_BLOCKS_MAX: u64 = 16;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterDir,
-    /// The nodes to restart [default: all members]
+    /// The nodes to restart [default: all members and replicas]
     ids: Vec<NodeId>,
     /// Give up, and leave the rest alone, if a node is not serving again after this long
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
@@ -43,7 +43,8 @@ fn parse_drain(text: &str) -> Result<Duration> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    let (leader, Report { members, cluster_version, version, .. }) = cluster.list_members()?;
+    let (leader, Report { members, replicas, cluster_version, version, .. }) =
+        cluster.list_members()?;
     ensure!(
         cluster_version >= Versions::FIRST,
         "the cluster runs {version}, which has another peer protocol; stop every node, and then \
@@ -51,8 +52,11 @@ pub fn run(args: &Args) -> Result<()> {
     );
     let mut hosts = match args.ids.is_empty() {
         true => {
-            let (hosts, newcomers): (_, Vec<_>) =
-                cluster.roster.nodes.iter().partition(|host| members.contains(host.id));
+            let (hosts, newcomers): (_, Vec<_>) = cluster
+                .roster
+                .nodes
+                .iter()
+                .partition(|host| members.contains(host.id) || replicas.contains(host.id));
             for Host { id, .. } in newcomers {
                 print(format_args!("node {id} is not a member yet, so it is left as it is"));
             }
@@ -99,7 +103,8 @@ impl Cluster {
     }
 
     fn restart(&self, host: &Host, program: Option<[u8; 32]>, args: &Args) -> Result<()> {
-        let request = Request::Restart { program, able: self.spare(host)?, drain: args.drain };
+        let able = if host.is_replica { Vec::new() } else { self.spare(host)? };
+        let request = Request::Restart { program, able, drain: args.drain };
         let failed = format!("cannot restart node {}", host.id);
         let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
         // Its leave may meet an election.

@@ -31,12 +31,14 @@ impl Cluster {
         Ok(())
     }
 
-    /// That of the leader, or of a follower that hears one.
-    pub(super) fn register(&self) -> Result<Option<Register>> {
+    /// That of the leader, or of a follower that hears one, and the replicas.
+    pub(super) fn register(&self) -> Result<Option<(Register, Members)>> {
         let survey = self.survey();
-        for (host, Report { version, .. }) in survey.leader().into_iter().chain(survey.led()) {
+        for (host, Report { version, replicas, .. }) in
+            survey.leader().into_iter().chain(survey.led())
+        {
             match self.ask(host, &Request::Register) {
-                Ok(register) => return Ok(Some(register)),
+                Ok(register) => return Ok(Some((register, replicas.clone()))),
                 // It would add a newcomer without its key, and refuse it after the upgrade.
                 Err(Error::Declined(Declined::ForGood(_))) => bail!(
                     "node {} runs version {version}: use that version's program, or upgrade first",
@@ -72,15 +74,22 @@ impl Cluster {
         let mut losers = Vec::new();
         let (roster, members) = self.folder.change_roster(|roster| {
             // Asked only now, or a removal that another command has just noted would be undone.
-            let Some(Register { members, removed }) = self.register()? else { return Ok(None) };
+            let Some((Register { members, removed }, replicas)) = self.register()? else {
+                return Ok(None);
+            };
             for id in removed {
-                let is_to_be_told = Some(id) == leaving && roster.members().contains(id);
+                let is_to_be_told = Some(id) == leaving && roster.ids().any(|it| it == id);
                 if !is_to_be_told && !roster.retired.contains(&id) {
                     self.retire_in(roster, id)?;
                 }
             }
-            losers.extend(roster.nodes.extract_if(.., |host| host.has_rival(&members)));
+            losers.extend(
+                roster
+                    .nodes
+                    .extract_if(.., |host| host.has_rival(&members) || host.has_rival(&replicas)),
+            );
             roster.learn_of(&members);
+            roster.learn_of_replicas(&replicas);
             anyhow::Ok(Some(members))
         })?;
         self.roster = roster;

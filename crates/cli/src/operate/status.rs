@@ -130,8 +130,13 @@ impl Survey {
     pub(super) fn problems(&self) -> Vec<String> {
         let members = self.leader().map(|(_, leader)| &leader.members);
         let version = self.leader().map(|(_, leader)| leader.cluster_version);
+        let replicas = self.leader().map(|(_, leader)| &leader.replicas);
+        let is_replica = |id: &NodeId| replicas.is_some_and(|it| it.contains(*id));
         let of_hosts = self.0.iter().filter_map(|(Host { id, admin, .. }, report)| match report {
-            _ if members.is_some_and(|members| !members.contains(*id)) => {
+            Ok(Report { is_replica: false, .. }) if is_replica(id) => {
+                Some(format!("node {id} serves nobody: finish its promote-node"))
+            }
+            _ if members.is_some_and(|members| !members.contains(*id)) && !is_replica(id) => {
                 Some(format!("node {id} is not a member: finish its add-node, or remove-node it"))
             }
             Err(error) => Some(format!("node {id} does not answer at {admin}: {error}")),
@@ -165,14 +170,15 @@ impl Survey {
             }
             Ok(_) => None,
         });
-        let unlisted = members.into_iter().flat_map(|members| members.ids());
-        let unlisted = unlisted.filter(|id| self.0.iter().all(|(host, _)| host.id != *id));
-        of_hosts
-            .chain(
-                unlisted
-                    .map(|id| format!("node {id} is a member, but not in operator/cluster.toml")),
-            )
-            .collect()
+        let unlisted =
+            [(members, "member"), (replicas, "replica")].into_iter().flat_map(|(all, role)| {
+                let ids = all.into_iter().flat_map(|it| it.ids());
+                let ids = ids.filter(|id| self.0.iter().all(|(host, _)| host.id != *id));
+                ids.map(move |id| {
+                    format!("node {id} is a {role}, but not in operator/cluster.toml")
+                })
+            });
+        of_hosts.chain(unlisted).collect()
     }
 }
 
@@ -200,7 +206,9 @@ fn describe(host: &Host, report: Option<&Report>) -> String {
             version.clone(),
         ],
     };
+    let source = report.and_then(|it| it.source).map(|id| format!("  follows node {id}"));
     row([host.id.to_string(), role, term, head, lag, version, host.rpc.clone()])
+        + &source.unwrap_or_default()
 }
 
 fn row([id, role, term, head, lag, version, rpc]: [String; 7]) -> String {

@@ -288,7 +288,16 @@ impl Devnet {
 
     /// Runs `add-node` to its end, for the node that will get `id`.
     pub fn add_node(&mut self, id: u8) {
-        let add = ["add-node", "--host", &self.host(id)];
+        self.add_with(id, &[]);
+    }
+
+    pub fn add_replica(&mut self, id: u8) {
+        self.add_with(id, &["--replica"]);
+    }
+
+    fn add_with(&mut self, id: u8, flags: &[&str]) {
+        let host = self.host(id);
+        let add = [&["add-node", "--host", &host], flags].concat();
         succeeds(self.command(&add).arg("--create-only"));
         self.start_node(id);
         succeeds(&mut self.command(&add));

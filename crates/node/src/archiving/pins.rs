@@ -34,7 +34,11 @@ impl Pins {
         };
         let holding = state.archives().get(&archive.id());
         // With no leader, this node's state may be old, or of a history that was given up.
-        let Some(holding) = holding.filter(|_| leader.is_some()) else { return };
+        let Some(holding) =
+            holding.filter(|_| leader.is_some() && state.nodes().get(self.id).is_some())
+        else {
+            return;
+        };
         let wrong_block = archiver.auditor.wrong_block();
         let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
         let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block, ordered);

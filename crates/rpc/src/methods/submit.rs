@@ -149,11 +149,8 @@ async fn submit(
         Err(error) => metrics.count(error),
     }
     answer.map_err(|error| match error {
-        // No copy can be applied once another transaction has its nonce, or after its deadline. Any other
-        // refusal says nothing of the first try, which the client takes to be this call too.
-        SubmitError::Refused(Refusal::NonceTooLow { .. } | Refusal::Expired { .. }) => {
-            explain(error, &raw, method)
-        }
+        SubmitError::Refused(ref refusal) if refusal.is_final() => explain(error, &raw, method),
+        // It says nothing of the first try, which the client takes to be this call too.
         SubmitError::Refused(_) | SubmitError::Unavailable if request.attempt.is_second => {
             explain(SubmitError::Unknown, &raw, method)
         }

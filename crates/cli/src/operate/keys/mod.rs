@@ -113,7 +113,7 @@ impl Cluster {
     }
 
     /// Learns what the log has, and checks that this machine's clock is fit to date certificates.
-    fn follow_trust(&mut self) -> Result<()> {
+    pub(super) fn follow_trust(&mut self) -> Result<()> {
         retry("looking for the leader", LEADER_PATIENCE, || {
             let skew_ms = self.find_leader()?.1.wall_ms.abs_diff(Moment::now().wall_ms);
             let why = format!("its clock and this machine's are {} s apart", skew_ms / 1000);
@@ -136,8 +136,7 @@ impl Cluster {
     }
 
     fn order_trust(&mut self, change: &Trust) -> Result<()> {
-        let command = Command::ChangeTrust(change.clone()).to_bytes();
-        self.ask_leader::<bool>("giving the order", &Request::Order(Encoded(command.into())))?;
+        self.order(&Command::ChangeTrust(change.clone()))?;
         self.learn(change)
     }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use forewarn_admin::{Encoded, Report, Request, Role};
+use forewarn_admin::{Encoded, Error, Report, Request, Role};
 use forewarn_cluster::Holder;
 use forewarn_config::Host;
 use forewarn_peers::{Authority, Subject};
@@ -17,7 +17,7 @@ use crate::process::{print, say};
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterDir,
-    /// The nodes to give new keys [default: all members]
+    /// The nodes to give new keys [default: all members and replicas]
     ids: Vec<NodeId>,
     #[command(flatten)]
     lifetime: Lifetime,
@@ -33,9 +33,13 @@ pub fn renew(args: &Args) -> Result<()> {
         let [id] = args.ids[..] else { bail!("with --out, name one node") };
         return cluster.write_keys(id, &args.lifetime, out);
     }
-    let (_, Report { members, .. }) = cluster.list_members()?;
+    let (_, Report { members, replicas, .. }) = cluster.list_members()?;
     cluster.follow_trust()?;
-    let ids = if args.ids.is_empty() { members.ids().collect() } else { args.ids.clone() };
+    let ids = if args.ids.is_empty() {
+        members.ids().chain(replicas.ids()).collect()
+    } else {
+        args.ids.clone()
+    };
     let hosts = ids.iter().map(|id| cluster.host(*id).cloned()).collect::<Result<Vec<_>>>()?;
     cluster.renew_each(&hosts, &cluster.issuer()?, &args.lifetime)
 }
@@ -67,14 +71,7 @@ impl Cluster {
         let is_led = |it: &Report| it.role != Role::Recovering && !it.leaderless;
         let (was_led, holder) = (is_led(&self.ask(host, &Request::Status)?), Holder::Node(host.id));
         let subject = retry("renewing its key", LEADER_PATIENCE, || {
-            self.ask::<()>(host, &self.trust_request())?;
-            let (Encoded(public_key), call) = self.call(host, &Request::MakeKey)?;
-            let (old, mut validity) = (call.peer()?, self.validity(issuer, &holder, lifetime));
-            validity.issued = validity.issued.max(old.validity.issued + 1);
-            validity.ends = validity.ends.max(validity.issued);
-            let new = Subject { validity, ..old };
-            let certificate = Encoded(issuer.certify(&new, &public_key)?.into());
-            self.ask::<()>(host, &Request::Install(certificate)).map(|()| new)
+            self.certify(host, issuer, lifetime, |same| same)
         })?;
         self.order_trust(&self.roots.trust.granting(holder, subject.grant()))?;
         // This ends any link that it could not carry over. That is back before the next node's turn.
@@ -86,6 +83,25 @@ impl Cluster {
         Ok(())
     }
 
+    /// Has the node make a key, and gives it a certificate for what `change` makes of its present one.
+    pub(in crate::operate) fn certify(
+        &self,
+        host: &Host,
+        issuer: &Authority,
+        lifetime: &Lifetime,
+        change: fn(Subject) -> Subject,
+    ) -> Result<Subject, Error> {
+        self.ask::<()>(host, &self.trust_request())?;
+        let (Encoded(public_key), call) = self.call(host, &Request::MakeKey)?;
+        let (old, mut validity) =
+            (call.peer()?, self.validity(issuer, &Holder::Node(host.id), lifetime));
+        validity.issued = validity.issued.max(old.validity.issued + 1);
+        validity.ends = validity.ends.max(validity.issued);
+        let new = Subject { validity, ..change(old) };
+        let certificate = Encoded(issuer.certify(&new, &public_key)?.into());
+        self.ask::<()>(host, &Request::Install(certificate)).map(|()| new)
+    }
+
     /// Needs no node to be running. The old key works until the node has started with the new one.
     fn write_keys(&mut self, id: NodeId, lifetime: &Lifetime, out: &Path) -> Result<()> {
         if self.follow_log(None)?.is_some() {
@@ -93,7 +109,10 @@ impl Cluster {
         }
         let issuer = self.issuer()?;
         let validity = self.validity(&issuer, &Holder::Node(id), lifetime);
-        issuer.issue_to(&Subject::node(id, self.host(id)?.key, validity))?.save_renewed(out)?;
+        let &Host { key, is_replica, .. } = self.host(id)?;
+        issuer
+            .issue_to(&Subject { is_replica, ..Subject::node(id, key, validity) })?
+            .save_renewed(out)?;
         print(format_args!(
             "node {id}'s new key {}. Copy renewed.key and trust from {} into its keys/, or every \
              file if those are lost. Then start or restart it",

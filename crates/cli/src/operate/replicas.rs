@@ -1,0 +1,89 @@
+//! The replicas' part of `forewarn add-node`, and `forewarn promote-node`. Both are safe to interrupt and run again.
+//!
+//! A node's certificate decides its role when it starts. So a promotion gives it a member's certificate, restarts
+//! it, and then adds it like any newcomer that has its copy.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use forewarn_admin::{Declined, Report, Request, Role};
+use forewarn_cluster::Command;
+use forewarn_config::Host;
+use forewarn_peers::Subject;
+use forewarn_types::{Member, Members, NodeId};
+
+use super::keys::Lifetime;
+use super::members::make_member;
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
+use crate::process::print;
+
+/// As `restart` has them by default.
+const DRAIN: Duration = Duration::from_secs(2);
+const START_PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args)]
+pub struct PromoteArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// The replica to make a member
+    id: NodeId,
+    #[command(flatten)]
+    lifetime: Lifetime,
+}
+
+/// Lets the replica follow, and waits until it serves.
+pub(super) fn list(cluster: &Cluster, host: &Host) -> Result<()> {
+    cluster.order(&Command::AddReplica(Member { key: host.key, ..host.member() }))?;
+    cluster.wait_for(host, Duration::MAX, |report| match report.role {
+        Role::Replica => Ok(()),
+        _ => Err(report.alarms.text(|_| true).unwrap_or("it is copying the chain".into())),
+    })?;
+    print(format_args!("node {} is a replica", host.id));
+    Ok(())
+}
+
+pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()> {
+    let mut cluster = Cluster::open(cluster)?;
+    let (_, Report { members, .. }) = cluster.follow_leader(None)?;
+    let host = cluster.host(*id)?.clone();
+    if members.contains(*id) {
+        print(format_args!("node {id} is a member"));
+        return Ok(());
+    }
+    ensure!(host.is_replica, "node {id} is no replica: finish its add-node, or remove-node it");
+    let most = Members::VOTERS_MAX;
+    ensure!(members.0.len() < most, "a cluster has at most {most} members");
+    cluster.follow_trust()?;
+    cluster.restart_as_newcomer(&host, lifetime)?;
+    make_member(&mut cluster, &host, None).inspect_err(|_| {
+        print(format_args!("node {id} serves nobody until this has been run again to its end"))
+    })?;
+    cluster.follow_log(None).map(drop)
+}
+
+impl Cluster {
+    /// Needs no leader. The node itself ends its old certificate, once it is a member.
+    fn restart_as_newcomer(&self, host: &Host, lifetime: &Lifetime) -> Result<()> {
+        let (issuer, doing) =
+            (self.issuer()?, format!("giving node {} a member's certificate", host.id));
+        retry(&doing, LEADER_PATIENCE, || {
+            let (report, call) = self.call::<Report>(host, &Request::Status)?;
+            if call.peer()?.is_replica {
+                if let Some(alarm) = report.alarm {
+                    return Err(Declined::ForGood(format!("it has an alarm: {alarm}")).into());
+                }
+                self.certify(host, &issuer, lifetime, |old| Subject { is_replica: false, ..old })?;
+            }
+            Ok(())
+        })?;
+        let restart = Request::Restart { program: None, able: Vec::new(), drain: DRAIN };
+        retry(&format!("restarting node {}", host.id), START_PATIENCE, || {
+            match self.ask(host, &Request::Status)? {
+                Report { is_replica: false, .. } => return Ok(()),
+                Report { is_restarting: false, .. } => self.ask(host, &restart)?,
+                _ => {}
+            }
+            Err(Declined::ForNow("it is stopping".into()).into())
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! What a client gets from a replica.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{Address, U256};
+use serde_json::json;
+
+use crate::harness::{Client, Signal, Wallet, eventually};
+use crate::{cluster, run, source_of, try_send};
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+#[test]
+fn a_payment_through_any_node_is_shown_at_once_by_every_other() {
+    let (devnet, mut wallet) = (cluster(4, 2, &[]), Wallet::new(0));
+    for (paid, through) in (1..).zip(devnet.ids().into_iter().cycle().take(18)) {
+        let receipt = devnet.client(through).send(&wallet.pay(PAYEE, 1));
+        for reader in devnet.ids().into_iter().rev().map(|id| devnet.client(id)) {
+            assert_eq!(reader.balance(PAYEE, &json!("latest")), U256::from(paid));
+            assert_eq!(
+                reader.call("eth_getTransactionReceipt", json!([receipt["transactionHash"]])),
+                receipt
+            );
+        }
+    }
+    let refusals = [0, 4].map(|id| {
+        [1, 200_000].map(|size| try_send(&devnet.client(id), &vec![2; size]).unwrap_err())
+    });
+    assert_eq!(refusals[0], refusals[1]);
+    assert_eq!(devnet.client(4).role().unwrap(), "replica");
+    eventually("the replica is healthy", || {
+        devnet.client(4).health_problem().is_none().then_some(())
+    });
+    eventually("all is well", || devnet.problems().is_empty().then_some(()));
+}
+
+#[test]
+fn of_equal_calls_one_succeeds_and_a_late_one_gets_its_answer() {
+    let (devnet, mut wallet) = (cluster(4, 2, &[]), Wallet::new(0));
+    let (raw, clients) = (wallet.pay(PAYEE, 1), [4, 4, 5, 5].map(|id| devnet.client(id)));
+    let answers = thread::scope(|scope| {
+        clients.each_ref().map(|it| scope.spawn(|| try_send(it, &raw))).map(|it| it.join().unwrap())
+    });
+    let [receipt] = Vec::from_iter(answers.iter().flatten())[..] else { panic!("{answers:?}") };
+    assert!(answers.iter().filter_map(|it| it.as_ref().err()).all(|it| it["code"] == 4));
+    for client in &clients {
+        assert_eq!(eventually("the repeat is late", || try_send(client, &raw).ok()), *receipt);
+    }
+}
+
+/// The replica's client has only just been able to see the first payment, however long the members have known it.
+#[test]
+fn a_repeat_is_dated_by_when_the_replica_learnt_of_the_commit() {
+    let (devnet, mut wallet) = (cluster(4, 1, &[]), Wallet::new(0));
+    let raw = wallet.pay(PAYEE, 1);
+    devnet.signal(4, Signal::STOP);
+    devnet.client(0).send(&raw);
+    (0..4)
+        .for_each(|id| _ = eventually("it is settled", || try_send(&devnet.client(id), &raw).ok()));
+    let client = devnet.client(4);
+    let repeat = thread::spawn(move || try_send(&client, &raw));
+    thread::sleep(Duration::from_millis(200));
+    devnet.signal(4, Signal::CONT);
+    let error = repeat.join().unwrap().unwrap_err();
+    assert!(error["message"].as_str().unwrap().contains("applied as"), "{error}");
+}
+
+#[test]
+fn a_filter_is_polled_through_any_node() {
+    let (devnet, mut wallet) = (cluster(4, 2, &[]), Wallet::new(0));
+    for keeper in [0, 4] {
+        let filter = devnet.client(keeper).call("eth_newPendingTransactionFilter", json!([]));
+        for client in devnet.ids().into_iter().map(|id| devnet.client(id)) {
+            let receipt = client.send(&wallet.pay(PAYEE, 1));
+            assert_eq!(
+                client.call("eth_getFilterChanges", json!([filter])),
+                json!([receipt["transactionHash"]])
+            );
+        }
+    }
+}
+
+#[test]
+fn a_clients_key_and_quota_hold_across_members_and_replicas() {
+    let devnet = cluster(4, 2, &[]);
+    let added = run(&devnet, "add-client shop --role read --reads-per-second 20");
+    run(&devnet, "set-access --closed");
+    let keyed = |id| Client::new(format!("{}/{}", devnet.url(id), added.lines().last().unwrap()));
+    let (clients, began) = ([0, 4, 5].map(keyed), Instant::now());
+    let read = |client: &&Client| client.try_call("eth_gasPrice", json!([])).is_ok();
+    let served =
+        clients.iter().cycle().take_while(|_| began.elapsed().as_secs() < 6).filter(read).count();
+    // Three nodes that each counted alone would serve over 360.
+    assert!((20..240).contains(&served), "{served}");
+    run(&devnet, "remove-client shop");
+    assert!(!clients.iter().any(|it| read(&it)));
+}
+
+#[test]
+fn a_payment_whose_source_hangs_or_dies_goes_through_another() {
+    let (mut devnet, mut wallet) = (cluster(5, 1, &[]), Wallet::new(0));
+    let hung = source_of(&devnet, 5);
+    devnet.signal(hung, Signal::STOP);
+    devnet.client(5).send(&wallet.pay(PAYEE, 1));
+    devnet.end_node(source_of(&devnet, 5), Signal::KILL);
+    devnet.client(5).send(&wallet.pay(PAYEE, 1));
+    devnet.signal(hung, Signal::CONT);
+    devnet.client(hung).send(&wallet.pay(PAYEE, 1));
+    assert_eq!(devnet.client(5).balance(PAYEE, &json!("latest")), U256::from(3));
+}

@@ -1,0 +1,96 @@
+//! This node's place in the tree by which replicas follow the log: as a source, and as a replica.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use forewarn_peers::Peers;
+use forewarn_replica::{Host, Post, Source, Uplink};
+use forewarn_rpc::{Answer, Arrival, Batch, SubmitError};
+use forewarn_types::{NodeId, TRANSACTION_BYTES_MAX, Transaction};
+use tokio::runtime::Handle;
+
+use crate::Node;
+use crate::replica::Replica;
+
+pub(crate) struct Tree {
+    pub post: Arc<Post>,
+    /// Both once the data is open, and the second only on a replica.
+    pub source: OnceLock<Arc<Source>>,
+    pub uplink: OnceLock<Arc<Uplink>>,
+    runtime: Handle,
+}
+
+impl Tree {
+    pub fn new(peers: Peers, runtime: Handle) -> Self {
+        Self { post: Post::new(peers), source: OnceLock::new(), uplink: OnceLock::new(), runtime }
+    }
+
+    pub fn start(
+        &self,
+        node: &Arc<Node>,
+        Replica { replication, ledger, .. }: &Replica,
+    ) -> io::Result<()> {
+        let (Self { post, runtime, .. }, peers) = (self, &node.peers);
+        self.source.get_or_init(|| {
+            Source::start(node.clone(), peers, replication.clone(), post.clone(), runtime.clone())
+        });
+        if peers.is_replica() {
+            let data = (replication.clone(), ledger.clone());
+            let uplink = Uplink::start(node.clone(), peers.clone(), data, post.clone(), runtime)?;
+            self.uplink.get_or_init(|| uplink);
+        }
+        Ok(())
+    }
+
+    /// The node that this one follows, if it is a replica that has one.
+    pub fn followed(&self) -> Option<NodeId> {
+        self.uplink.get()?.source()
+    }
+}
+
+/// A replica's answer comes from its own ledger, so the client's next read here shows the payment.
+pub(crate) fn submit(
+    (uplink, Replica { router, ledger, .. }): (&Arc<Uplink>, &Replica),
+    raw: Bytes,
+    batch: Option<Batch>,
+    arrival: Arrival,
+    timeout: Duration,
+) -> impl Future<Output = Answer> + use<> {
+    let (uplink, router, chain_id, at) =
+        (uplink.clone(), router.clone(), ledger.spec().chain_id, Instant::now());
+    let answer = async move {
+        // It would take other calls' room on its way.
+        if raw.len() > TRANSACTION_BYTES_MAX {
+            Transaction::decode_submitted(raw.clone(), chain_id).map_err(SubmitError::Refused)?;
+        }
+        let applied = uplink.submit(&raw, batch, arrival, at + timeout).await?;
+        router
+            .gateway()
+            .applied_elsewhere(raw, applied, (arrival, at))
+            .await
+            .ok_or(SubmitError::Unknown)?
+    };
+    async move { tokio::time::timeout(timeout, answer).await.unwrap_or(Err(SubmitError::Unknown)) }
+}
+
+impl Host for Node {
+    fn settled(&self) -> u64 {
+        self.replica.wait().router.gateway().settled()
+    }
+
+    fn audit_briefing(&self) -> Vec<Bytes> {
+        self.replica.wait().auditor.briefing()
+    }
+
+    fn hear_source(&self, source: NodeId, message: &Bytes) {
+        self.replica.wait().auditor.receive(source, message);
+    }
+
+    fn hear_replica(&self, replica: NodeId, message: &Bytes) {
+        if forewarn_audit::Message::may_come_from_replica(message) {
+            self.replica.wait().auditor.receive(replica, message);
+        }
+    }
+}

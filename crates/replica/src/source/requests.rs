@@ -1,0 +1,182 @@
+//! The thread that reads what one replica sends. It believes nothing, and bounds all that it starts.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use forewarn_peers::Connection;
+use forewarn_rpc::{Arrival, Batch, SubmitError};
+use forewarn_types::Refusal;
+use parking_lot::Mutex;
+use tokio::task::AbortHandle;
+
+use super::{Session, Source};
+use crate::message::{Message, Outcome, Payment, out_of_place};
+use crate::outbox::OUTBOX_BYTES_MAX;
+use crate::post::Hop;
+
+/// Undecided calls of one replica. The gateway bounds their bytes, as it does its own clients'.
+const CALLS_MAX: usize = 1 << 16;
+/// Mail may reach the leader.
+const MAIL_PER_SECOND_MAX: usize = 4_000;
+/// Each may cost this node a read.
+const INQUIRIES_PER_SECOND_MAX: usize = 10_000;
+
+pub(super) struct Requests<'a> {
+    source: &'a Source,
+    session: &'a Session,
+    calls: Arc<Mutex<Calls>>,
+    question: Option<(u64, AbortHandle)>,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// Each with its batch.
+    open: HashMap<u64, (AbortHandle, Option<u64>)>,
+    /// Each with the number of its open calls.
+    batches: HashMap<u64, (Batch, usize)>,
+}
+
+impl Calls {
+    fn join_batch(&mut self, id: u64) -> Batch {
+        let (batch, calls) = self.batches.entry(id).or_default();
+        *calls += 1;
+        batch.clone()
+    }
+
+    fn end(&mut self, call: u64) -> Option<AbortHandle> {
+        let (task, batch) = self.open.remove(&call)?;
+        if let Some(id) = batch
+            && let Some((batch, calls @ 2..)) = self.batches.remove(&id)
+        {
+            self.batches.insert(id, (batch, calls - 1));
+        }
+        Some(task)
+    }
+}
+
+impl<'a> Requests<'a> {
+    pub fn new(source: &'a Source, session: &'a Session) -> Self {
+        Self { source, session, calls: Arc::default(), question: None }
+    }
+
+    pub fn serve(mut self, call: &mut Connection) -> io::Result<()> {
+        let _runtime = self.source.runtime.enter();
+        let (Source { post, host, .. }, replica) = (self.source, self.session.replica);
+        let [mut mailed, mut asked] = [(); 2].map(|()| Allowance(Instant::now(), 0));
+        loop {
+            let mut settled = None;
+            Message::receive(call, OUTBOX_BYTES_MAX, |message| {
+                match message {
+                    Message::Pay(payment) => {
+                        // In this order, so that it covers what was settled when any of these calls came.
+                        let now = || (Instant::now(), host.settled());
+                        return self.pay(payment, *settled.get_or_insert_with(now));
+                    }
+                    Message::Cancel(call) => {
+                        _ = self.calls.lock().end(call).inspect(AbortHandle::abort)
+                    }
+                    Message::AskHead(question) => self.ask_head(question),
+                    Message::Mail(mail) if mailed.takes(&mail.body, MAIL_PER_SECOND_MAX) => {
+                        post.receive(Hop::Replica(replica), mail)
+                    }
+                    Message::Audit(it) if asked.takes(&it, INQUIRIES_PER_SECOND_MAX) => {
+                        host.hear_replica(replica, &it)
+                    }
+                    Message::Mail(_) | Message::Audit(_) => {}
+                    _ => return Err(out_of_place()),
+                }
+                Ok(())
+            })?;
+        }
+    }
+
+    fn pay(&self, payment: Payment, (now, settled): (Instant, u64)) -> io::Result<()> {
+        let Payment { call, raw, batch, earliest_us, timeout_ms } = payment;
+        let (host, outbox, all) =
+            (self.source.host.clone(), self.session.outbox.clone(), self.calls.clone());
+        // A replica that missed an answer would wait in vain, and can ask another source.
+        let tell = move |outcome| {
+            if !outbox.push(&Message::Paid(call, outcome)) {
+                outbox.close();
+            }
+        };
+        let (began, distance) =
+            (self.session.began, Duration::from_micros(earliest_us.unsigned_abs()));
+        let earliest =
+            if earliest_us < 0 { began.checked_sub(distance) } else { began.checked_add(distance) };
+        let arrival =
+            Arrival { earliest: earliest.ok_or_else(out_of_place)?.min(now), is_relayed: true };
+        let mut calls = self.calls.lock();
+        if calls.open.contains_key(&call) {
+            return Err(out_of_place());
+        } else if calls.open.len() >= CALLS_MAX {
+            tell(Outcome::Refused(Refusal::Overloaded));
+            return Ok(());
+        }
+        let timeout = Duration::from_millis(timeout_ms.into());
+        let answer = host.submit(raw, batch.map(|id| calls.join_batch(id)), arrival, timeout);
+        let task = tokio::spawn(async move {
+            let outcome = match answer.await {
+                Ok((block, _)) if block.number() > settled => Outcome::First(block.number()),
+                Ok((block, _)) => Outcome::Repeat(block.number()),
+                Err(SubmitError::Duplicate | SubmitError::Undated) => Outcome::Repeat(
+                    host.answered().max(host.ledger().map_or(0, |it| it.head_number())),
+                ),
+                Err(SubmitError::Refused(refusal)) => Outcome::Refused(refusal),
+                Err(SubmitError::Unavailable) => Outcome::Unavailable,
+                Err(SubmitError::Unknown) => Outcome::Unknown,
+            };
+            // First, since the replica may then give the batch's number to another.
+            all.lock().end(call);
+            tell(outcome);
+        });
+        calls.open.insert(call, (task.abort_handle(), batch));
+        Ok(())
+    }
+
+    /// It joins this node's own question, so the leader is asked no more often.
+    fn ask_head(&mut self, question: u64) {
+        match self.question.take() {
+            Some(open) if open.0 == question && !open.1.is_finished() => {
+                return self.question = Some(open);
+            }
+            Some((_, earlier)) => earlier.abort(),
+            None => {}
+        }
+        let (head, outbox) = (self.source.host.leader_head(), self.session.outbox.clone());
+        let replication = self.source.replication.clone();
+        let task = tokio::spawn(async move {
+            if let Some(number) = head.await {
+                outbox.push(&Message::Head(
+                    question,
+                    number,
+                    replication.committed_at(u64::MAX).index,
+                ));
+            }
+        });
+        self.question = Some((question, task.abort_handle()));
+    }
+}
+
+/// Messages in this second. Each counts once, and again for each KiB. The excess is dropped.
+struct Allowance(Instant, usize);
+
+impl Allowance {
+    fn takes(&mut self, message: &[u8], most: usize) -> bool {
+        if self.0.elapsed() >= Duration::from_secs(1) {
+            *self = Self(Instant::now(), 0);
+        }
+        self.1 += 1 + (message.len() >> 10);
+        self.1 <= most
+    }
+}
+
+/// The gateway then knows that these callers have gone, and lets an equal call succeed in their place.
+impl Drop for Requests<'_> {
+    fn drop(&mut self) {
+        self.calls.lock().open.values().for_each(|(task, _)| task.abort());
+        self.question.iter().for_each(|(_, task)| task.abort());
+    }
+}
