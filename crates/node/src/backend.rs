@@ -13,7 +13,7 @@ use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
 use forewarn_types::alarm::Audience;
-use forewarn_types::{Moment, NodeId};
+use forewarn_types::{Moment, NodeId, TRANSACTION_BYTES_MAX, Transaction};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
@@ -119,6 +119,14 @@ impl Backend for Node {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|_| !self.alarms.refuse_payments()) {
+            // No queue would take it, and its client would be told to retry.
+            Some(Replica { ledger, .. })
+                if raw.len() > TRANSACTION_BYTES_MAX
+                    && let Err(refusal) =
+                        Transaction::decode_submitted(raw.clone(), ledger.spec().chain_id) =>
+            {
+                ready(Err(SubmitError::Refused(refusal))).boxed()
+            }
             Some(replica) if let Some(uplink) = self.tree.uplink.get() => {
                 tree::submit((uplink, replica), raw, batch, arrival, timeout).boxed()
             }

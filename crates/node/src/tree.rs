@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forewarn_peers::Peers;
 use forewarn_replica::{Host, Post, Source, Uplink};
 use forewarn_rpc::{Answer, Arrival, Batch, SubmitError};
-use forewarn_types::{NodeId, TRANSACTION_BYTES_MAX, Transaction};
+use forewarn_types::NodeId;
 use tokio::runtime::Handle;
 
 use crate::Node;
@@ -52,19 +52,14 @@ impl Tree {
 
 /// A replica's answer comes from its own ledger, so the client's next read here shows the payment.
 pub(crate) fn submit(
-    (uplink, Replica { router, ledger, .. }): (&Arc<Uplink>, &Replica),
+    (uplink, Replica { router, .. }): (&Arc<Uplink>, &Replica),
     raw: Bytes,
     batch: Option<Batch>,
     arrival: Arrival,
     timeout: Duration,
 ) -> impl Future<Output = Answer> + use<> {
-    let (uplink, router, chain_id, at) =
-        (uplink.clone(), router.clone(), ledger.spec().chain_id, Instant::now());
+    let (uplink, router, at) = (uplink.clone(), router.clone(), Instant::now());
     let answer = async move {
-        // It would take other calls' room on its way.
-        if raw.len() > TRANSACTION_BYTES_MAX {
-            Transaction::decode_submitted(raw.clone(), chain_id).map_err(SubmitError::Refused)?;
-        }
         let applied = uplink.submit(&raw, batch, arrival, at + timeout).await?;
         router
             .gateway()
