@@ -86,3 +86,17 @@ On one quiet machine, in three alternate runs of 50888347 and 0.4.0, both levell
 ## The fourth question
 
 The rigs have no network, and one machine cannot reach these rates. Where do the leader's and a follower's cores go at 80,000 and in overload, the kernel's and the tunnel's time included? Is the allocator the cause of the fall?
+
+## The fourth answer
+
+A fourth set, with 16e653a4. **These had AVX2 and no AVX-512, and other tenants stole up to 48% of a machine.** They carried only 36,000-50,000 `checkout` a second, so the allocator was not tested.
+
+- The leader took 112-155 µs a payment: preparers 42-59 and sealers 22-27, against 22 and 8.5 on the third set. In a profile of its whole machine the lattice took 6%, signatures 7%, Keccak 6% and the tunnel 7%.
+- Its executor went from 10 to 19 µs for each applied payment as refusals grew.
+- The most robbed follower fell 10 s behind at 40,000 a second, and went on taking payments. 39,555 calls timed out.
+- Passing was the longest wait, at 22-47 ms.
+
+## The fifth question
+
+Witnesses are most of the bytes that reach the leader, and only a real network prices them. Do sums twice as large, which halve them, raise the rate?
+And what happens at rates that one machine cannot reach: one call in each request with five look-ups, at 40,000, and a storm of twenty at 20,000?
