@@ -13,5 +13,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let _ = forewarn_evm::precheck(&SPEC, &transaction);
         let _ = transaction.recover_sender();
         let _ = transaction.deadline_ms();
+        let _ = forewarn_types::SystemCall::of(&transaction);
     }
 });

@@ -12,7 +12,7 @@ use std::{fmt, io};
 
 use forewarn_peers::{Connection, Operator};
 use forewarn_types::alarm::Conditions;
-use forewarn_types::{Member, Members, NodeId, Version};
+use forewarn_types::{Address, Member, Members, NodeId, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,10 @@ pub enum Request {
     Order(Encoded),
     /// To the leader. Answered by the [`Encoded`] state that such commands have made.
     ClusterState,
+    /// To the leader. Answered by its head's time, in Unix milliseconds, and [rules](forewarn_types::Rules).
+    Rules,
+    /// To the leader. Answered by the hash of each one's code, once the last system call is in a block.
+    CodeHashes(Vec<Address>),
     /// To the leader. Answered by the cluster's version before and after.
     FinalizeUpgrade,
     /// An encoded `Trust`. Answered once the node has merged it into its own, and saved that.

@@ -20,6 +20,8 @@ pub enum Error {
     State { block: u64, entries: u64, scanned: B256, expected: B256 },
     #[error("the store is at entry {}, block {}, which the log does not hold", .0.index, .0.block)]
     Position(Position),
+    #[error("this node has yet to apply the orders before it")]
+    OrdersUnapplied,
     #[error("the genesis is {found}, but the node's configuration names {configured}")]
     Genesis { found: B256, configured: B256 },
     #[error(

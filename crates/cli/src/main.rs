@@ -16,7 +16,10 @@ mod threads;
 
 use clap::Parser;
 
-use crate::operate::{backup, clients, halt, init, keys, members, orders, restart, resume, status};
+use crate::operate::{
+    backup, clients, halt, init, keys, members, orders, restart, resume, rules, status,
+    system_calls,
+};
 use crate::process::say;
 
 #[global_allocator]
@@ -65,6 +68,16 @@ enum Command {
     Clients(clients::ListArgs),
     /// Close or open the cluster, and name the web pages that may call it and its load balancers.
     SetAccess(clients::AccessArgs),
+    /// Show the chain's fork, base fee, gas limit and restrictions, and the changes that are scheduled.
+    Rules(rules::ShowArgs),
+    /// Change the fork, the base fee, the gas limit, or who may send or deploy, now or at a given time.
+    SetRules(rules::SetArgs),
+    /// Give accounts rights on the allowlist.
+    Allow(system_calls::ListArgs),
+    /// Take rights on the allowlist away from accounts.
+    Disallow(system_calls::ListArgs),
+    /// Put the CREATE2 deployer and Multicall3 at their usual addresses.
+    InstallContracts(operate::ClusterDir),
     /// Make a folder for a new node, wait for it to start, and make it a member or a replica.
     AddNode(members::AddArgs),
     /// Make a replica a member. It restarts on the way.
@@ -123,6 +136,11 @@ fn main() {
         Command::RemoveClient(args) => clients::remove(&args),
         Command::Clients(args) => clients::list(&args),
         Command::SetAccess(args) => clients::set_access(&args),
+        Command::Rules(args) => rules::show(&args),
+        Command::SetRules(args) => rules::set(&args),
+        Command::Allow(args) => system_calls::set_rights(&args, true),
+        Command::Disallow(args) => system_calls::set_rights(&args, false),
+        Command::InstallContracts(dir) => system_calls::install_contracts(&dir),
         Command::AddNode(args) => members::add(&args),
         Command::PromoteNode(args) => operate::replicas::promote(&args),
         Command::ReplaceNode(args) => members::replace(&args),

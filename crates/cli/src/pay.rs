@@ -120,7 +120,7 @@ fn send(client: &Client, signed: &TxEnvelope) -> Result<Value> {
 }
 
 /// Decimal digits with at most one point, and perhaps a unit.
-fn parse_amount(text: &str) -> Result<U256> {
+pub fn parse_amount(text: &str) -> Result<U256> {
     const FORM: &str = "write digits with at most one point, and perhaps a unit, as in 0.5ether";
     let text = text.trim();
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));

@@ -38,6 +38,14 @@ fn wrong_clocks_among_every_other_kind_break_no_promise() {
 }
 
 #[test]
+fn changes_of_rules_among_other_faults_break_no_promise() {
+    breaks_no_promise(
+        "--faults 14 --seed 1 --fault-kinds rules,rules,rules,kill,partition,roll-back,blackout",
+        5,
+    );
+}
+
+#[test]
 fn changes_of_keys_among_other_faults_break_no_promise() {
     let kinds = "renew-keys,operator,replace-authority,blackout,roll-back,empty";
     breaks_no_promise(&format!("--faults 12 --seed 1 --fault-kinds {kinds}"), 6);

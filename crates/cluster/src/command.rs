@@ -3,10 +3,12 @@
 use std::fmt;
 
 use forewarn_types::tagged::Raw;
-use forewarn_types::{Member, NodeId, Version, Versions, tagged_wire};
+use forewarn_types::{Fork, Member, NodeId, SystemCall, Version, Versions, tagged_wire};
 
 use crate::archives::{Finding, Inheritance, Job, Reach};
-use crate::{AccessChange, DisabledPaths, KeyHash, PathId, Progress, Terms, Trust};
+use crate::{
+    AccessChange, DisabledPaths, Head, KeyHash, PathId, Progress, RuleChange, Terms, Trust,
+};
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -90,6 +92,15 @@ pub enum Command {
     RemoveReplica(#[n(0)] NodeId),
     #[n(40)]
     ChangeTrust(#[n(0)] Trust),
+    /// From this block time, in Unix milliseconds, or else at once.
+    #[n(60)]
+    ChangeRules(#[n(0)] RuleChange, #[n(1)] Option<u64>, #[n(2)] Head),
+    /// Calls off the changes that are to come after the head.
+    #[n(61)]
+    CancelRules(#[n(0)] Head),
+    /// The state gives the call its number.
+    #[n(62)]
+    CallSystem(#[n(0)] SystemCall, #[n(1)] Head),
     #[cfg(feature = "next-version")]
     #[n(32)]
     SetLabel(#[n(0)] u32),
@@ -112,6 +123,11 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::ChangeTrust(_) => Versions::FIRST,
+            // A program that lacks a fork would read the order without it.
+            Self::ChangeRules(RuleChange { fork, .. }, ..) => match fork {
+                None | Some(Fork::Cancun | Fork::Prague | Fork::Osaka) => Versions::FIRST,
+            },
+            Self::CancelRules(_) | Self::CallSystem(..) => Versions::FIRST,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => Versions::NEXT,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
@@ -133,6 +149,7 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
             Self::AddReplica(_) | Self::RemoveReplica(_) => false,
             Self::ChangeTrust(_) => true,
+            Self::ChangeRules(..) | Self::CancelRules(_) | Self::CallSystem(..) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => true,
             Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
@@ -155,6 +172,9 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
             Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
+            // Going back must not lift a restriction. But the allowlist is state, and goes back with the rest.
+            Self::ChangeRules(..) | Self::CancelRules(_) => true,
+            Self::CallSystem(..) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => false,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
@@ -195,6 +215,12 @@ impl fmt::Display for Command {
             Self::AddReplica(replica) => write!(out, "add node {} as a replica", replica.id),
             Self::RemoveReplica(id) => write!(out, "remove the replica {id}"),
             Self::ChangeTrust(change) => change.fmt(out),
+            Self::ChangeRules(change, None, _) => write!(out, "set the rules: {change}"),
+            Self::ChangeRules(change, Some(at_ms), _) => {
+                write!(out, "set the rules from Unix time {}: {change}", at_ms / 1000)
+            }
+            Self::CancelRules(_) => write!(out, "cancel the scheduled rules"),
+            Self::CallSystem(call, _) => call.fmt(out),
             #[cfg(feature = "next-version")]
             Self::SetLabel(label) => write!(out, "set a node's label to {label}"),
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),

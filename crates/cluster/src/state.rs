@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 
-use forewarn_types::{Members, NodeId, Version, Versions, tagged_wire};
+use forewarn_types::{Members, NodeId, SystemCall, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
 use crate::replicas::Replicas;
 use crate::versions::Versioning;
-use crate::{Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Trust};
+use crate::{
+    Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Rulebook, Trust,
+};
 
 /// Every save of the store carries these. The log has them all.
 const RECORDS_MAX: usize = 128;
@@ -44,6 +46,8 @@ pub struct ClusterState {
     backup: Option<LastBackup>,
     #[cbor(n(11), default)]
     trust: Trust,
+    #[cbor(n(10), default)]
+    rulebook: Rulebook,
 }
 
 /// The last run of `forewarn backup` that succeeded, wherever it wrote.
@@ -146,6 +150,16 @@ impl ClusterState {
         &self.trust
     }
 
+    /// The last that was ordered. A leader orders no other until this one is applied. One from before a
+    /// restore lapses, since going back may have been meant to undo it.
+    pub fn system_call(&self) -> Option<&SystemCall> {
+        self.rulebook.system_call_after(self.nodes.founded_at)
+    }
+
+    pub fn rulebook(&self) -> &Rulebook {
+        &self.rulebook
+    }
+
     pub fn nodes(&self) -> &Nodes {
         &self.nodes
     }
@@ -245,6 +259,13 @@ impl ClusterState {
             &Command::NoteBackup(block, took_ms) => {
                 let began_ms = stamp.at_ms.saturating_sub(took_ms);
                 next.backup = Some(LastBackup { block, began_ms, index: stamp.index });
+            }
+            &Command::ChangeRules(change, at_ms, head) => {
+                next.rulebook.change(change, at_ms, head)?
+            }
+            Command::CancelRules(head) => next.rulebook.cancel_scheduled(*head),
+            Command::CallSystem(call, head) => {
+                next.rulebook.order_call(call, *head, stamp.index)?
             }
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
             Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,

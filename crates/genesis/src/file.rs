@@ -6,7 +6,7 @@ use std::path::Path;
 
 use alloy_primitives::{Address, B256, address, b256};
 use forewarn_block::GenesisHeader;
-use forewarn_types::{ChainSpec, Fork, Moment};
+use forewarn_types::{ChainSpec, Fork, Moment, Predeploy};
 
 use crate::account::AccountFields;
 use crate::source::Source;
@@ -42,10 +42,17 @@ pub struct GenesisFile {
 }
 
 impl GenesisFile {
-    /// Osaka, chain id 1337, and a million ether in each of ten well-known accounts.
+    /// Osaka, chain id 1337, a million ether in each of ten well-known accounts, and the usual contracts.
     pub fn built_in() -> Self {
         let file = Self::parse("the built-in genesis", include_str!("development.json"));
-        Self { built_in: true, ..file.expect("the built-in genesis is valid") }
+        let mut file = Self { built_in: true, ..file.expect("the built-in genesis is valid") };
+        file.alloc.extend(crate::predeploys::usual().map(|(_, Predeploy { address, code })| {
+            (
+                address,
+                AccountFields { nonce: Some(1), code: Some(code.into()), ..Default::default() },
+            )
+        }));
+        file
     }
 
     /// Those that its `alloc` names.

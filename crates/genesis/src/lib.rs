@@ -10,6 +10,7 @@ mod dump;
 mod file;
 mod import;
 mod lines;
+pub mod predeploys;
 mod rules;
 mod scalar;
 mod source;
@@ -65,7 +66,7 @@ fn is_remark(name: &str) -> bool {
 }
 
 /// UTF-8, whichever byte order mark the text began with.
-fn text(bytes: impl Read + Send) -> impl Read + Send {
+pub fn text(bytes: impl Read + Send) -> impl Read + Send {
     encoding_rs_io::DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
 }
 

@@ -166,7 +166,7 @@ fn a_zero_that_no_other_line_contradicts_is_as_good_as_none() {
 fn a_state_replaces_a_built_in_account() {
     let line = format!(r#"{{"address": "{DEVELOPMENT_ACCOUNT}", "balance": 4}}"#);
     let state = load_from(&GenesisFile::built_in(), stream(line)).unwrap();
-    assert_eq!(state.len(), 10);
+    assert_eq!(state.len(), 10 + 2 * 2, "ten accounts, and two contracts with their code");
     assert_eq!(state[&Key::Account(DEVELOPMENT_ACCOUNT)].account().balance, U256::from(4));
 }
 

@@ -259,6 +259,7 @@ impl Ledger {
         &self.0.genesis
     }
 
+    /// The genesis's. A block has its own rules, and the head's are in [`Self::spec_now`].
     pub fn spec(&self) -> &ChainSpec {
         &self.0.genesis.spec
     }

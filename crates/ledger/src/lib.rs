@@ -29,6 +29,7 @@ mod overlay;
 pub mod planted;
 mod readers;
 mod recent;
+mod rules;
 mod statement;
 mod tags;
 #[cfg(feature = "testing")]

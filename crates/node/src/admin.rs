@@ -100,6 +100,15 @@ impl Node {
                 let changed = replica()?.orders.take(orderer(who), &command.clone().into());
                 return changed.map(Value::from);
             }
+            Request::Rules => {
+                replica()?.orders.confirm_lead()?;
+                let head = replica()?.ledger.head_rules();
+                return Ok(json!((head.time_ms, head.rules)));
+            }
+            Request::CodeHashes(addresses) => {
+                replica()?.orders.confirm_lead()?;
+                return crate::rules::code_hashes(&replica()?.ledger, addresses);
+            }
             Request::ClusterState => {
                 replica()?.orders.confirm_lead()?;
                 return Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())));

@@ -13,7 +13,7 @@ use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
 use forewarn_types::alarm::Audience;
-use forewarn_types::{Moment, NodeId, TRANSACTION_BYTES_MAX, Transaction};
+use forewarn_types::{Moment, NodeId, SystemCall, TRANSACTION_BYTES_MAX, Transaction};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
@@ -119,6 +119,9 @@ impl Backend for Node {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         match self.serving().filter(|_| !self.alarms.refuse_payments()) {
+            _ if SystemCall::has_signed(&raw) => {
+                ready(Err(SubmitError::Refused(SystemCall::refusal()))).boxed()
+            }
             // No queue would take it, and its client would be told to retry.
             Some(Replica { ledger, .. })
                 if raw.len() > TRANSACTION_BYTES_MAX

@@ -31,6 +31,7 @@ mod replica;
 mod restart;
 mod retry;
 mod router;
+mod rules;
 mod settled;
 mod signals;
 mod stall;

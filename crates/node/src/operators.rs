@@ -34,7 +34,7 @@ pub(crate) fn orderer(operator: &Subject) -> Orderer {
 fn role_for(request: &Request) -> Option<OperatorRole> {
     use Request::{Backup, BackupNotes, ClusterState, Head, LastForced, Order, Register, Status};
     Some(match request {
-        Status | Register | Head | ClusterState | LastForced => OperatorRole::Read,
+        Status | Register | Head | ClusterState | LastForced | Request::Rules => OperatorRole::Read,
         Backup | BackupNotes => OperatorRole::Backup,
         Order(Encoded(command)) => match Command::from_bytes(&command.clone().into()) {
             Ok(Command::NoteBackup(..)) => OperatorRole::Backup,

@@ -84,6 +84,7 @@ impl Orders {
             lost.retain(|it| it.recovering || Duration::from_millis(it.silent_ms) > PATIENCE);
             able.retain(|id| lost.iter().all(|it| it.id != *id));
         }
+        crate::rules::prepare(&self.ledger, &mut command)?;
         let order = Order { by, at_ms: Moment::now().wall_ms, command };
         if !self.ledger.cluster().would_change(&order).map_err(Declined::ForGood)? {
             return Ok(false);

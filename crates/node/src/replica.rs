@@ -136,6 +136,7 @@ impl Replica {
         crate::keys::follow(node, &orders);
         crate::periods::follow(node, &orders, replication.clone());
         let auditor = audit::start(node, &ledger, &replication, &router, &orders)?;
+        crate::rules::start(ledger.clone(), replication.clone(), router.clone(), auditor.clone())?;
         let archiver = Archiver::start(node, (&ledger, &reader), &replication, &auditor, &orders)?;
         Ok((
             Self {

@@ -28,6 +28,7 @@ mod witness;
 mod witnesses;
 
 pub use allowlist::{ALLOWLIST_ADDRESS, Right};
+pub use alloy_primitives::Address;
 pub use brief::{briefly, is_brief};
 pub use certificate::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, certificate_stamp};
 pub use chain::{Allowed, BlockEnv, ChainSpec, Fork, Rules};

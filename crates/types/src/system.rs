@@ -10,7 +10,7 @@
 
 use std::fmt;
 
-use alloy_consensus::{SignableTransaction, Transaction as _, TxEip1559};
+use alloy_consensus::{SignableTransaction, Transaction as _, TxEip1559, TxType};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, Signature, U256, address};
 use bytes::Bytes;
@@ -22,7 +22,8 @@ use crate::{BlockEnv, Refusal, Right, Transaction, tagged_wire};
 pub const SYSTEM_ADDRESS: Address = address!("0000000000000000000000000000000000004659");
 
 /// Both halves of the signature. It is the x of a point on the curve, and in the lower half.
-const SIGNATURE_WORD: U256 = U256::from_be_bytes([0x22; 32]);
+const SIGNATURE_BYTES: [u8; 32] = [0x22; 32];
+const SIGNATURE_WORD: U256 = U256::from_be_bytes(SIGNATURE_BYTES);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct SystemCall {
@@ -91,6 +92,12 @@ impl SystemCall {
         let chain_id = transaction.envelope.chain_id().unwrap_or_default();
         call.filter(|it| it.check().is_ok() && it.transaction(chain_id).hash == transaction.hash)
             .ok_or_else(Self::refusal)
+    }
+
+    /// Whether an encoded transaction has the type and the signature of a system one.
+    #[inline]
+    pub fn has_signed(raw: &[u8]) -> bool {
+        raw.ends_with(&SIGNATURE_BYTES) && raw[0] == TxType::Eip1559 as u8
     }
 
     /// For a transaction that no operator has ordered.

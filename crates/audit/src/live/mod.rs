@@ -29,6 +29,7 @@ mod inquiries;
 mod lookout;
 mod makers;
 mod message;
+mod ordered;
 mod recall;
 mod replicas;
 mod retirements;

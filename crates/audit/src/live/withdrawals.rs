@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use super::before::Before;
 use super::culprits::Culprits;
 use super::dispute::Event;
+use super::ordered::check_ordered;
 use super::recall::Recall;
 use super::whole::StateRoots;
 use crate::suspects::suspects;
@@ -162,7 +163,8 @@ fn check(
             .check(lineage, machine, (ledger.head_number(), &mut *state))
             .map_err(|finding| finding.difference)?;
     }
-    Ok(check_header(lineage.block())?)
+    check_header(lineage.block())?;
+    check_ordered(ledger, lineage)
 }
 
 /// Notes the keys that it is asked for.

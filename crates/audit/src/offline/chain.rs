@@ -108,6 +108,10 @@ impl Chain {
             if block.header.timestamp < last.header.timestamp {
                 return Err(Difference::of(block, "its timestamp is before its parent's").into());
             }
+            let revision = |block: &Block| block.rules.map(|it| it.revision);
+            if block.rules != last.rules && revision(block) <= revision(last) {
+                return Err(Difference::of(block, "its rules do not follow its parent's").into());
+            }
         }
         match (&mut self.lattice, block.correction()) {
             (Some(lattice), None) => lattice.merge(change),

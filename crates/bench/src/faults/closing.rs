@@ -77,7 +77,15 @@ async fn fetch(clients: &Clients, nodes: &[usize], numbers: &[u64]) {
         }
         let (number, hash, parent) = (header.number.to(), header.hash, header.parent_hash);
         let time_ms = header.timestamp_millis.map(|ms| ms.to());
-        clients.ports.recorder.put(Event::Block(Block { number, hash, parent, time_ms, ours }));
+        let base_fee = header.base_fee_per_gas.try_into().ok();
+        clients.ports.recorder.put(Event::Block(Block {
+            number,
+            hash,
+            parent,
+            time_ms,
+            base_fee,
+            ours,
+        }));
     }
     for wanted in unseen.chunks(BATCH) {
         for &node in nodes.iter().cycle() {

@@ -53,7 +53,7 @@ pub(super) struct Header {
     pub parent_hash: B256,
     pub timestamp_millis: Option<U64>,
     pub transactions: Vec<B256>,
-    base_fee_per_gas: U128,
+    pub base_fee_per_gas: U128,
 }
 
 pub(super) fn header_call(block: impl serde::Serialize) -> Call {

@@ -135,6 +135,7 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     let ports = Ports::new(endpoints, recorder.clone());
     let corner = timeout(COMEBACK, Corner::open(&ports, options.faults.funder, seed)).await;
     let corner = corner.context("no node would fund the clients")??;
+    injector.iter_mut().for_each(|injector| injector.plan_rule_changes(&corner.opening));
     eprintln!("The clients are funded, and begin");
 
     let clients = Arc::new(Clients::new(ports, corner));

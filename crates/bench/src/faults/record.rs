@@ -80,6 +80,13 @@ pub(super) struct Opening {
     pub wallets: Vec<(Address, u128)>,
 }
 
+impl Opening {
+    /// The only other base fee that a change of rules sets.
+    pub fn reduced_gas_price(&self) -> u128 {
+        self.gas_price / 2
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Signed {
     pub id: TransactionId,
@@ -289,6 +296,7 @@ pub(super) struct Block {
     pub hash: B256,
     pub parent: B256,
     pub time_ms: Option<u64>,
+    pub base_fee: Option<u64>,
     /// The recorder's own transactions, each after its index in the block.
     pub ours: Vec<(u64, TransactionId)>,
 }

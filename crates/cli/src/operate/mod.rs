@@ -13,7 +13,9 @@ pub mod replicas;
 pub mod restart;
 pub mod resume;
 mod roster;
+pub mod rules;
 pub mod status;
+pub mod system_calls;
 
 use std::path::PathBuf;
 use std::thread;

@@ -346,3 +346,19 @@ fn faults_among_nodes_of_both_programs_and_after_the_finalizing_break_no_promise
     let run = fs::read_dir(devnet.scratch()).unwrap().next().unwrap().unwrap().path();
     assert!(fs::read_to_string(run.join("devnet/operator.log")).unwrap().contains("at version 6"));
 }
+
+#[test]
+#[ignore = "needs FOREWARN_OLD_PROGRAM"]
+fn rules_that_change_in_mid_upgrade_hold_after_going_back() {
+    let mut cluster = Cluster::create();
+    cluster.start(NODES.map(|id| (id, if id < 3 { New } else { Old })));
+    succeeds(&mut cluster.devnet.command(&["move-leader", "--to=0"]));
+    succeeds(&mut cluster.devnet.command(&["allow", "send", &cluster.wallet.address.to_string()]));
+    let set =
+        succeeds(&mut cluster.devnet.command(&["set-rules", "--base-fee=9", "--senders=listed"]));
+    cluster.check();
+    cluster.restart_into(Old);
+    cluster.check();
+    assert_eq!(succeeds(&mut Old.runs(&cluster.devnet.command(&["rules"]))), set);
+    assert!(cluster.receipts.iter().all(|it| it["effectiveGasPrice"] == "0xa"));
+}

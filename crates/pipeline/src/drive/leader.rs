@@ -14,7 +14,9 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_evm::Rehearser;
 use forewarn_ledger::Ledger;
 use forewarn_state::{Loaded, Urgency, Use, Want};
-use forewarn_types::{BlockEnv, Key, Niceness, NodeId, Value, Warming, Witnesses, thread_cpu_time};
+use forewarn_types::{
+    BlockEnv, Key, Niceness, NodeId, Rules, Transaction, Value, Warming, Witnesses, thread_cpu_time,
+};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -129,6 +131,7 @@ impl LeaderDriver {
         let LeaderOptions { term, warming, workers, capacity, lessons, barred } = options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
+        let rules = ledger.head().rules;
         let (sealed, arrivals_bytes, is_stopped, cues) = Default::default();
         let shared =
             Shared { term, ledger, cluster, sealed, inputs, arrivals_bytes, is_stopped, cues };
@@ -169,6 +172,7 @@ impl LeaderDriver {
                 sealers,
                 fetches: Vec::new(),
                 first_block: head + 1,
+                rules,
                 started: Instant::now(),
                 cpu_micros: counter!("forewarn_executor_cpu_microseconds_total"),
             };
@@ -417,6 +421,8 @@ struct Machinery {
     /// Those of this turn.
     fetches: Vec<Fetch>,
     first_block: u64,
+    /// The newest that the leader has been given.
+    rules: Option<Rules>,
     started: Instant,
     cpu_micros: Counter,
 }
@@ -436,6 +442,16 @@ impl Host for Machinery {
 
     fn is_halted(&mut self) -> bool {
         self.shared.cluster.is_halted()
+    }
+
+    fn rules_at(&mut self, time_ms: u64) -> Option<Rules> {
+        let time_ms = if forewarn_types::planted("early-rules") { u64::MAX } else { time_ms };
+        self.rules = self.shared.ledger.cluster().rulebook().for_block(self.rules, time_ms);
+        self.rules
+    }
+
+    fn is_ordered(&mut self, system: &Transaction) -> bool {
+        self.shared.ledger.system_transaction().is_some_and(|it| it.hash == system.hash)
     }
 
     fn has_arrivals(&mut self) -> bool {

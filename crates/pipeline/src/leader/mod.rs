@@ -351,7 +351,7 @@ impl Leader {
         if self.pending.open_len() > 0 {
             self.cut(host);
         }
-        self.pending.set_rules(rules);
+        self.pending.set_rules(rules, time_ms);
         // Clients and followers learn the rules from blocks.
         if !host.is_halted() {
             self.pending.owe_block_after(time_ms);

@@ -164,10 +164,12 @@ impl Pending {
         self.rules
     }
 
-    /// For the open block, which must be empty, and all after it.
-    pub fn set_rules(&mut self, rules: Rules) {
+    /// For the open block, which must be empty, and all after it. None of them is dated before `time_ms`,
+    /// even if the clock steps back.
+    pub fn set_rules(&mut self, rules: Rules, time_ms: u64) {
         assert!(self.transactions.is_empty(), "a block has one set of rules");
         (self.rules, self.gas_limit) = (Some(rules), rules.block_gas_limit);
+        self.timestamp_ms = self.timestamp_ms.max(time_ms);
     }
 
     /// The open block's, as [`Self::env`] last left it.

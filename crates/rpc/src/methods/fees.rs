@@ -44,9 +44,13 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
         // Each tip is a number and then text.
         room.fit(count.min(FEE_HISTORY_BLOCKS_MAX) as usize * percentiles.len() * 64)?;
         let (mut used, mut rewards) = (Vec::new(), Vec::new());
+        let base_fee = |block: &Block| u128::from(block.header.base_fee_per_gas.unwrap_or(0));
+        let next = read_block(&ledger, ledger.head_number().min(newest + 1))?;
+        let mut base_fees = vec![base_fee(&next)];
         // Newest first: the method may return fewer blocks than were asked for, and says so.
         for number in (0..=newest).rev().take(count.min(FEE_HISTORY_BLOCKS_MAX) as usize) {
             let block = read_block(&ledger, number)?;
+            base_fees.push(base_fee(&block));
             used.push(block.header.gas_used as f64 / block.header.gas_limit as f64);
             if !percentiles.is_empty() {
                 rewards.push(tips(&block, &percentiles));
@@ -55,12 +59,13 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
                 break;
             }
         }
+        base_fees.reverse();
         used.reverse();
         rewards.reverse();
         let count = used.len();
         Ok(Json::of(FeeHistory {
             oldest_block: newest + 1 - count as u64,
-            base_fee_per_gas: vec![ledger.spec().base_fee.into(); count + 1],
+            base_fee_per_gas: base_fees,
             base_fee_per_blob_gas: vec![BLOB_BASE_FEE; count + 1],
             blob_gas_used_ratio: vec![0.0; count],
             gas_used_ratio: used,

@@ -115,7 +115,7 @@ async fn fill_for(
     &Payer { from, ref sender, head }: &Payer,
     mut call: TransactionRequest,
 ) -> Result<Option<Json>> {
-    let (api, spec) = (request.api, request.ledger()?.spec());
+    let (api, spec) = (request.api, request.ledger()?.spec_now());
     let has_one_price = call.gas_price.is_some()
         || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
     let tip = call.max_priority_fee_per_gas.unwrap_or(0);

@@ -91,7 +91,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
     if method.starts_with("eth_") {
         request.ledger()?;
     }
-    let spec = || request.ledger().map(|ledger| ledger.spec());
+    let spec = || request.ledger().map(|ledger| ledger.spec_now());
     let constant = |json: Json| params.at_most(0).map(|_| json);
     let id = || match method.contains("Hash") {
         true => params.required(0).map(BlockId::hash),

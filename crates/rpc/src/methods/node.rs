@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use forewarn_cluster::Revision;
 use forewarn_ledger::HashSpan;
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Rules};
 use serde::Serialize;
 use serde_json::json;
 
@@ -24,12 +25,19 @@ pub(super) fn status(request: &Request<'_>) -> Json {
         #[serde(flatten)]
         status: Status,
         hash_span: Option<serde_json::Value>,
+        rules: Option<Rules>,
+        scheduled_rules: Option<Vec<Revision>>,
     }
     let hash_span = request.ledger().ok().map(|ledger| {
         let HashSpan { at_least, first_block, is_complete } = ledger.index().hash_span();
         json!({"fromBlock": first_block, "seconds": at_least.as_secs(), "complete": is_complete})
     });
-    Json::of(Shown { status: request.api.backend.status(), hash_span })
+    let rules = request.ledger().ok().map(|ledger| {
+        let head = ledger.head_rules();
+        (head.rules, ledger.cluster().rulebook().scheduled_after(head.time_ms))
+    });
+    let (rules, scheduled_rules) = rules.unzip();
+    Json::of(Shown { status: request.api.backend.status(), hash_span, rules, scheduled_rules })
 }
 
 /// Any node's status and metrics, through this one, for the status page.

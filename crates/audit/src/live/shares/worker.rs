@@ -16,6 +16,7 @@ use super::pieces::{Wanted, Work};
 use crate::Error;
 use crate::live::before::Before;
 use crate::live::makers::Makers;
+use crate::live::ordered::check_ordered;
 use crate::live::whole::{StateRoots, check_old_values, count, examine};
 
 /// A transaction is run this often to find its cold keys. After that it waits for each in turn.
@@ -99,7 +100,10 @@ impl Worker {
                 return Ok(Outcome::Declined);
             }
             Work::Transactions(_, wanted) => return self.check_transactions(job, wanted),
-            Work::Header => check_header(block)?,
+            Work::Header => {
+                check_header(block)?;
+                check_ordered(ledger, &job.lineage)?;
+            }
             Work::Writes(part) => _ = job.lineage.claims().change(part),
             Work::StateRoot => self.roots.check(ledger, &job.lineage)?,
             Work::Whole if self.makers.is_own(ledger, block)? => return Ok(Outcome::Declined),

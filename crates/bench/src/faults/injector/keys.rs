@@ -19,7 +19,11 @@ impl Injector {
             _ if self.has_visitor => vec!["add-operator", "visitor", "--role=read", "--out", &out],
             _ => vec!["revoke", "visitor"],
         };
-        let arguments = Vec::from_iter(words.into_iter().map(String::from));
+        self.begin_command(words.into_iter().map(String::from).collect())
+    }
+
+    /// For any command that leaves the members as they are.
+    pub(super) fn begin_command(&mut self, arguments: Vec<String>) -> Result<()> {
         let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
         let kill_at = began + Duration::from_millis(self.random.random_range(0..1_000));
         let (kill_at, members_min) =

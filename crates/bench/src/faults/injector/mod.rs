@@ -5,6 +5,7 @@
 
 mod keys;
 mod members;
+mod rules;
 mod upgrade;
 
 use std::sync::Arc;
@@ -80,6 +81,8 @@ pub(crate) enum Kind {
     Operator,
     /// The certificate authority is replaced. Then the same.
     ReplaceAuthority,
+    /// The base fee, the gas limit, the restrictions or the allowlist change. Then the same.
+    Rules,
 }
 
 enum Health {
@@ -105,6 +108,8 @@ pub(super) struct Injector {
     owes_old_disks: bool,
     /// The operator that [`Kind::Operator`] adds has not been revoked since.
     has_visitor: bool,
+    /// The commands of [`Kind::Rules`], the next one first.
+    rule_changes: Vec<String>,
     /// Processes that ended with no cause from us.
     deaths: u32,
     /// Its own, so that asking for status does not queue behind the clients.
@@ -139,6 +144,7 @@ impl Injector {
             change: None,
             owes_old_disks: false,
             has_visitor: false,
+            rule_changes: Vec::new(),
             deaths: 0,
             ports,
             network,
@@ -180,10 +186,14 @@ impl Injector {
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
-        if matches!(kind, Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority) {
+        if matches!(kind, Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority | Kind::Rules) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
-            return self.begin_rotation(kind);
+            return if kind == Kind::Rules {
+                self.begin_rule_change()
+            } else {
+                self.begin_rotation(kind)
+            };
         }
         if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {
             self.finish_change().await?;

@@ -120,9 +120,14 @@ impl<'a> History<'a> {
                 format!("the nodes' block {} does not follow the one before", pair[1].number)
             });
         }
+        let has_new_rules =
+            events.iter().any(|it| matches!(it, Event::Fault { kind, .. } if kind == "rules"));
+        let reduced = has_new_rules.then(|| opening.reduced_gas_price());
         for block in blocks {
+            let gas_price = reduced.filter(|it| Some(*it) == block.base_fee.map(u128::from));
+            let gas_price = gas_price.unwrap_or(opening.gas_price);
             for &(index, id) in &block.ours {
-                history.execute(id, (block.number, index), verdict)?;
+                history.execute(id, (block.number, index), gas_price, verdict)?;
             }
         }
         Ok(history)
@@ -174,6 +179,7 @@ impl<'a> History<'a> {
         &mut self,
         id: TransactionId,
         place: (u64, u64),
+        gas_price: u128,
         verdict: &mut Verdict,
     ) -> Result<()> {
         let transaction = self.transaction(id)?;
@@ -184,7 +190,7 @@ impl<'a> History<'a> {
         let receipt = receipts.max_by_key(|it| (it.block, it.index) == place);
         let receipt = receipt.with_context(|| format!("the record has no receipt for {id}"))?;
         let Signed { wallet, value, action, .. } = *signed;
-        let (block, gas_price) = (place.0, self.opening.gas_price);
+        let block = place.0;
 
         let nonce = self.value(Item::Nonce(wallet), block);
         verdict.check(

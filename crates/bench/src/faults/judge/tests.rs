@@ -71,7 +71,14 @@ fn read(node: usize, start: u64, block: Option<u64>, values: &[(Item, u128)]) ->
 fn block(number: u64, ours: &[u64]) -> Event {
     let ours = (0..).zip(ours.iter().copied()).collect();
     let time_ms = Some(BEGAN_MS + number);
-    Event::Block(Block { number, hash: hash(number), parent: hash(number - 1), time_ms, ours })
+    Event::Block(Block {
+        number,
+        hash: hash(number),
+        parent: hash(number - 1),
+        time_ms,
+        base_fee: None,
+        ours,
+    })
 }
 
 fn closing(balance: u128, locker: u128) -> Event {

@@ -1,0 +1,221 @@
+//! The schedule of the chain's rules, and the system call that is due.
+//!
+//! A leader gives each block the rules that [`Rulebook::for_block`] has for its time, and the block names
+//! them. So the schedule only has to say what a *new* block may name.
+//!
+//! A leader goes on making blocks while an order commits, by the schedule as it was. So no revision is
+//! ever taken back: a later one takes its place, and a block may name either.
+
+use std::fmt;
+
+use forewarn_types::{Allowed, Fork, Rules, SystemCall};
+
+use crate::Outcome;
+
+const SCHEDULED_MAX: usize = 8;
+/// Far more than the orders that can commit while one block waits for its check.
+const REVISIONS_MAX: usize = 256;
+
+/// What is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct RuleChange {
+    #[n(0)]
+    pub fork: Option<Fork>,
+    #[n(1)]
+    pub base_fee: Option<u64>,
+    #[n(2)]
+    pub block_gas_limit: Option<u64>,
+    #[n(3)]
+    pub senders: Option<Allowed>,
+    #[n(4)]
+    pub deployers: Option<Allowed>,
+}
+
+/// The chain's head when an order was given. The state knows neither the genesis nor the blocks, and an
+/// order's own time is by one clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Head {
+    #[n(0)]
+    pub time_ms: u64,
+    #[n(1)]
+    pub rules: Rules,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode, serde::Serialize,
+)]
+pub struct Revision {
+    /// The earliest time of a block that has these rules.
+    #[n(0)]
+    #[serde(rename = "fromMillis")]
+    pub from_ms: u64,
+    #[n(1)]
+    #[serde(flatten)]
+    pub rules: Rules,
+    /// It is made again on top of any change that is later put before it.
+    #[n(2)]
+    #[serde(skip)]
+    pub change: RuleChange,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Rulebook {
+    /// By number.
+    #[n(0)]
+    revisions: Vec<Revision>,
+    #[n(1)]
+    system_call: Option<SystemCall>,
+    /// The entry that ordered it.
+    #[n(2)]
+    called_at: u64,
+}
+
+impl Rulebook {
+    /// The rules of a new block with this time, whose parent has `parent`.
+    pub fn for_block(&self, parent: Option<Rules>, time_ms: u64) -> Option<Rules> {
+        self.at(time_ms).and_then(|it| it.after(parent)).or(parent)
+    }
+
+    /// Whether [`Self::for_block`] can have given `named`, after any of the orders so far.
+    pub fn permits(&self, parent: Option<Rules>, time_ms: u64, named: Option<Rules>) -> bool {
+        let mut due = self.revisions.iter().filter(|it| it.from_ms <= time_ms);
+        named == parent || named.is_some() && due.any(|it| it.after(parent) == named)
+    }
+
+    /// The changes that are to come after that time, soonest first.
+    pub fn scheduled_after(&self, time_ms: u64) -> Vec<Revision> {
+        let mut scheduled = Vec::<Revision>::new();
+        for revision in &self.revisions {
+            scheduled.retain(|earlier| earlier.from_ms < revision.from_ms);
+            scheduled.extend((revision.from_ms > time_ms).then_some(revision));
+        }
+        scheduled
+    }
+
+    pub(crate) fn system_call_after(&self, index: u64) -> Option<&SystemCall> {
+        self.system_call.as_ref().filter(|_| self.called_at > index)
+    }
+
+    fn at(&self, time_ms: u64) -> Option<&Revision> {
+        self.revisions.iter().rfind(|it| it.from_ms <= time_ms)
+    }
+
+    pub(crate) fn change(&mut self, change: RuleChange, at_ms: Option<u64>, head: Head) -> Outcome {
+        let from_ms = at_ms.unwrap_or(0).max(head.time_ms);
+        let before = self.at(from_ms).map_or(head.rules, |it| it.rules);
+        let before = Rules { fork: before.fork.max(head.rules.fork), ..before };
+        if change.fork.is_some_and(|fork| fork < before.fork) {
+            return Err(format!("the fork cannot go back from {:?}", before.fork));
+        } else if change.applied_to(before) == before {
+            return Ok(());
+        } else if at_ms.is_some_and(|at_ms| at_ms <= head.time_ms) {
+            return Err("that time has passed. Leave it out to make the change now".into());
+        } else if change.block_gas_limit.is_some_and(|limit| limit < SystemCall::GAS) {
+            return Err(format!("no transaction needs under {} gas", SystemCall::GAS));
+        }
+        let simultaneous = self.at(from_ms).filter(|it| it.from_ms == from_ms);
+        self.insert(from_ms, simultaneous.map_or(change, |it| change.or(it.change)), head);
+        if self.scheduled_after(head.time_ms).len() > SCHEDULED_MAX {
+            return Err(format!("{SCHEDULED_MAX} changes are scheduled already"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn cancel_scheduled(&mut self, head: Head) {
+        if !self.scheduled_after(head.time_ms).is_empty() {
+            self.push(head.time_ms, RuleChange::default(), head);
+        }
+    }
+
+    pub(crate) fn order_call(&mut self, call: &SystemCall, head: Head, index: u64) -> Outcome {
+        call.check()?;
+        // Only a block that names its rules can hold one.
+        if self.at(head.time_ms).is_none() {
+            self.insert(head.time_ms, RuleChange::default(), head);
+        }
+        let number = self.system_call.as_ref().map_or(1, |last| last.number + 1);
+        self.system_call = Some(SystemCall { number, ..call.clone() });
+        self.called_at = index;
+        Ok(())
+    }
+
+    /// Later changes still come, on top of it.
+    fn insert(&mut self, from_ms: u64, change: RuleChange, head: Head) {
+        let later = self.scheduled_after(from_ms);
+        self.push(from_ms, change, head);
+        later.into_iter().for_each(|it| self.push(it.from_ms, it.change, head));
+    }
+
+    /// It takes the place of all from that time on.
+    fn push(&mut self, from_ms: u64, change: RuleChange, head: Head) {
+        let before = self.at(from_ms).map_or(head.rules, |it| it.rules);
+        let last = self.revisions.last().map_or(head.rules, |it| it.rules);
+        let rules =
+            Rules { revision: last.revision.saturating_add(1), ..change.applied_to(before) };
+        self.revisions.push(Revision { from_ms, rules, change });
+        if self.revisions.len() > REVISIONS_MAX {
+            let mut needed = self.scheduled_after(head.time_ms);
+            needed.extend(self.at(head.time_ms));
+            let oldest = self.revisions.iter().position(|it| !needed.contains(it));
+            self.revisions.remove(oldest.expect("few are scheduled"));
+        }
+    }
+}
+
+impl Revision {
+    /// Its rules for a child of a block that has `parent`, unless those are newer. A cancellation can
+    /// come just too late for a fork, and the state may by then hold what no earlier fork can read.
+    fn after(&self, parent: Option<Rules>) -> Option<Rules> {
+        let Some(parent) = parent else { return Some(self.rules) };
+        let rules = Rules { fork: self.rules.fork.max(parent.fork), ..self.rules };
+        (rules.revision > parent.revision).then_some(rules)
+    }
+}
+
+impl RuleChange {
+    pub fn applied_to(self, rules: Rules) -> Rules {
+        Rules {
+            revision: rules.revision,
+            fork: self.fork.map_or(rules.fork, |fork| fork.max(rules.fork)),
+            base_fee: self.base_fee.unwrap_or(rules.base_fee),
+            block_gas_limit: self.block_gas_limit.unwrap_or(rules.block_gas_limit),
+            senders: self.senders.unwrap_or(rules.senders),
+            deployers: self.deployers.unwrap_or(rules.deployers),
+        }
+    }
+
+    fn or(self, other: Self) -> Self {
+        Self {
+            fork: self.fork.or(other.fork),
+            base_fee: self.base_fee.or(other.base_fee),
+            block_gas_limit: self.block_gas_limit.or(other.block_gas_limit),
+            senders: self.senders.or(other.senders),
+            deployers: self.deployers.or(other.deployers),
+        }
+    }
+}
+
+impl From<Rules> for RuleChange {
+    fn from(rules: Rules) -> Self {
+        Self {
+            fork: Some(rules.fork),
+            base_fee: Some(rules.base_fee),
+            block_gas_limit: Some(rules.block_gas_limit),
+            senders: Some(rules.senders),
+            deployers: Some(rules.deployers),
+        }
+    }
+}
+
+impl fmt::Display for RuleChange {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let parts = [
+            self.fork.map(|it| format!("fork {it:?}")),
+            self.base_fee.map(|it| format!("base fee {it} wei")),
+            self.block_gas_limit.map(|it| format!("gas limit {it}")),
+            self.senders.map(|it| format!("senders {it}")),
+            self.deployers.map(|it| format!("deployers {it}")),
+        ];
+        out.write_str(&Vec::from_iter(parts.into_iter().flatten()).join(", "))
+    }
+}
