@@ -155,7 +155,11 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
                 patience = AFTER_FAILURE;
             }
         }
-        _ => sleep(Duration::from_secs(options.seconds)).await,
+        (Some(injector), _) => {
+            let began = std::time::Instant::now();
+            injector.record_restarts_until(|| began.elapsed().as_secs() >= options.seconds).await?;
+        }
+        (None, _) => sleep(Duration::from_secs(options.seconds)).await,
     }
     clients.stop.store(true, Relaxed);
     if let Some(injector) = &mut injector {

@@ -357,7 +357,7 @@ impl Injector {
         Ok(())
     }
 
-    /// A node may restart by itself after the last fault, while clients finish their calls.
+    /// A node may restart by itself while no fault is being injected.
     pub async fn record_restarts_until(&mut self, is_done: impl Fn() -> bool) -> Result<()> {
         loop {
             let is_last = is_done();
