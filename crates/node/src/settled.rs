@@ -2,9 +2,8 @@
 //!
 //! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
 //! notes the newest such block. That stays true however old the note is, and needs no clock. But an old
-//! one leaves more repeats undated, so each is synced. Its hash shows a note that is torn, or from a chain that
-//! a restore has since replaced. A node that has rejoined may lack that block, so a second line ties the
-//! number to the cluster and its last break: between breaks, no committed block is replaced.
+//! one leaves more repeats undated, so each is synced. A hash ties the number to the cluster and its last
+//! break, since between breaks no committed block is replaced. It also shows a note that is torn.
 
 use std::fs::File;
 use std::io;
@@ -43,10 +42,10 @@ pub(crate) fn resume(
             if is_restarting.load(Ordering::Relaxed) {
                 return;
             }
-            let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
+            if number <= noted {
                 continue;
-            };
-            match write(&path, &(text + &tie(&chain, number)), is_first) {
+            }
+            match write(&path, &note(&chain, number), is_first) {
                 Ok(()) => (noted, is_first) = (number, false),
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
@@ -65,20 +64,10 @@ fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
 fn recall(path: &Path, chain: &str, ledger: &Ledger) -> Option<u64> {
     let text = note_file::read(path).ok()?;
     let number = text.split_once(' ')?.0.parse().ok()?;
-    let is_sound = match note(ledger, number) {
-        Some(note) => text.starts_with(&note),
-        None => number <= ledger.head_number() && text.contains(&tie(chain, number)),
-    };
-    is_sound.then_some(number)
-}
-
-/// A note's second line.
-fn tie(chain: &str, number: u64) -> String {
-    format!("{}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
+    (number <= ledger.head_number() && text.starts_with(&note(chain, number))).then_some(number)
 }
 
 /// Always of one length.
-fn note(ledger: &Ledger, number: u64) -> Option<String> {
-    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash))?;
-    Some(format!("{number:020} {hash}\n"))
+fn note(chain: &str, number: u64) -> String {
+    format!("{number:020} {}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
 }

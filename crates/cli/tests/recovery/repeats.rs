@@ -2,15 +2,22 @@
 
 use super::*;
 
-#[test]
-fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
-    let mut cluster = Cluster::start(5);
+/// Returns a follower, a payment whose block it has noted as settled, and the receipt.
+fn pay_until_noted(cluster: &mut Cluster) -> (u8, alloy_primitives::bytes::Bytes, Value) {
     let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
     let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
     let receipt = client.send(&raw);
     let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
     let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
     eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    (id, raw, receipt)
+}
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw, receipt) = pay_until_noted(&mut cluster);
+    let client = cluster.nodes.client(id);
     let first_answer = || {
         let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
         let is_untaken = |error: &Value| error["code"] != 4;
@@ -33,7 +40,9 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
 
     // A note from another chain settles nothing.
     cluster.kill([id]);
-    fs::write(&path, format!("{number:020} 0x{:064}\n", 0)).unwrap();
+    let path = cluster.nodes.node_dir(id).join("settled");
+    let note = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{} {:064}\n", note.split_once(' ').unwrap().0, 0)).unwrap();
     let started = Instant::now();
     cluster.run([id]);
     match first_answer() {
@@ -46,12 +55,8 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
 #[test]
 fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
     let mut cluster = Cluster::start(5);
-    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
-    let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
-    let receipt = client.send(&raw);
-    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
-    let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
-    eventually("the block is noted", || noted().filter(|noted| *noted >= number));
+    let (id, raw, receipt) = pay_until_noted(&mut cluster);
+    let client = cluster.nodes.client(id);
     cluster.kill([id]);
     fs::remove_dir_all(cluster.data(id)).unwrap();
 
