@@ -82,17 +82,19 @@ impl<V: Vector> Field<V> {
         Self(limbs)
     }
 
-    /// Each element, fully reduced.
-    pub fn values(self) -> [U256; LANES_MAX] {
-        let value = |lane: usize| {
-            let whole = self.0.as_ref().iter().rev().fold(U320::ZERO, |high, limb| {
+    /// One lane's element, fully reduced.
+    pub fn value(&self, lane: usize) -> U256 {
+        let whole =
+            self.0.as_ref().iter().rev().fold(U320::ZERO, |high, limb| {
                 (high << V::LIMB_BITS) + U320::from(limb.words()[lane])
             });
-            let [low @ .., excess] = whole.into_limbs();
-            let (value, wrapped) = U256::from_limbs(low).overflowing_add(U256::from(excess * FOLD));
-            if wrapped || value >= P { value - P } else { value }
-        };
-        from_fn(|lane| if lane < V::LANES { value(lane) } else { U256::ZERO })
+        let [low @ .., excess] = whole.into_limbs();
+        let (value, wrapped) = U256::from_limbs(low).overflowing_add(U256::from(excess * FOLD));
+        if wrapped || value >= P { value - P } else { value }
+    }
+
+    pub fn values(self) -> [U256; LANES_MAX] {
+        from_fn(|lane| if lane < V::LANES { self.value(lane) } else { U256::ZERO })
     }
 
     #[inline(always)]

@@ -2,9 +2,11 @@
 
 mod avx2;
 mod check;
+mod crowd;
 mod curve;
 mod field;
 mod ifma;
+mod rows;
 mod scalars;
 mod sum;
 mod vector;

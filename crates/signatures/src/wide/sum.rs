@@ -6,12 +6,18 @@
 //! The formulas know no point at infinity, so a bucket starts at a random point of its own, and the
 //! result is off by a constant: the sum of no terms. Those points are secret, so that nobody can
 //! choose a key that meets one. An addition that fails all the same leaves `z` zero to the end.
+//!
+//! Many terms go into [affine buckets](affine_sum) instead, where an addition that fails ends the sum.
+
+use std::array::from_fn;
 
 use alloy_primitives::U256;
 use secp256k1::{PublicKey, SecretKey};
 
+use super::crowd::{Addition, Points, add_all};
 use super::curve::{Affine, Jacobian};
 use super::field::Field;
+use super::rows::Rows;
 use super::vector::{LANES_MAX, Vector};
 use crate::library;
 
@@ -66,58 +72,24 @@ impl Windows {
     }
 }
 
-/// A point for each lane and digit. Each is kept in one piece, since lanes pick different digits.
-struct Buckets<V: Vector>(Vec<V>);
+/// A point for each digit and lane.
+struct Buckets<V: Vector>(Rows<V, 3>);
 
 impl<V: Vector> Buckets<V> {
-    /// The vectors that one point fills.
-    const ROWS: usize = (3 * Field::<V>::LIMBS).div_ceil(V::LANES);
-
-    fn new(digit_max: usize) -> Self {
-        Self(vec![V::splat(0); (digit_max + 1) * V::LANES * Self::ROWS])
-    }
-
     #[inline(always)]
-    fn place(digit: usize, lane: usize, row: usize) -> usize {
-        (digit * V::LANES + lane) * Self::ROWS + row
+    fn places(digits: &[usize; LANES_MAX]) -> [usize; LANES_MAX] {
+        from_fn(|lane| digits[lane] * V::LANES + lane)
     }
 
     #[inline(always)]
     fn get(&self, digits: &[usize; LANES_MAX]) -> Jacobian<V> {
-        let mut coordinates = [V::zeros(); 3];
-        for row in 0..Self::ROWS {
-            let mut square = [V::splat(0); LANES_MAX];
-            for lane in 0..V::LANES {
-                square[lane] = self.0[Self::place(digits[lane], lane, row)];
-            }
-            let square = V::transpose(square);
-            for (column, vector) in square.iter().enumerate().take(V::LANES) {
-                let limb = row * V::LANES + column;
-                if let Some(coordinate) = coordinates.get_mut(limb / Field::<V>::LIMBS) {
-                    coordinate[limb % Field::<V>::LIMBS] = *vector;
-                }
-            }
-        }
-        let [x, y, z] = coordinates;
-        Jacobian { x: Field(x), y: Field(y), z: Field(z) }
+        let [x, y, z] = self.0.get(&Self::places(digits));
+        Jacobian { x, y, z }
     }
 
     #[inline(always)]
     fn set(&mut self, digits: &[usize; LANES_MAX], point: &Jacobian<V>) {
-        let coordinates = [&point.x.0, &point.y.0, &point.z.0];
-        for row in 0..Self::ROWS {
-            let mut square = [V::splat(0); LANES_MAX];
-            for (column, vector) in square.iter_mut().enumerate().take(V::LANES) {
-                let limb = row * V::LANES + column;
-                if let Some(coordinate) = coordinates.get(limb / Field::<V>::LIMBS) {
-                    *vector = coordinate[limb % Field::<V>::LIMBS];
-                }
-            }
-            let square = V::transpose(square);
-            for lane in 0..V::LANES {
-                self.0[Self::place(digits[lane], lane, row)] = square[lane];
-            }
-        }
+        self.0.set(&Self::places(digits), [&point.x, &point.y, &point.z]);
     }
 
     /// Adds each term's point to the buckets of its digits in one pass.
@@ -144,18 +116,42 @@ impl<V: Vector> Buckets<V> {
             self.set(&digits, &bucket);
         }
     }
+}
 
-    /// In each lane, the sum of every bucket times its digit.
-    #[inline(always)]
-    fn total(&self, digit_max: usize) -> Jacobian<V> {
-        let mut above = self.get(&[digit_max; LANES_MAX]);
-        let mut total = above;
-        for digit in (1..digit_max).rev() {
-            above.add_jacobian(&self.get(&[digit; LANES_MAX]));
-            total.add_jacobian(&above);
-        }
-        total
+/// In each lane, the sum of every bucket times its digit.
+#[inline(always)]
+fn total<V: Vector>(digit_max: usize, bucket: impl Fn(usize) -> Jacobian<V>) -> Jacobian<V> {
+    let mut above = bucket(digit_max);
+    let mut total = above;
+    for digit in (1..digit_max).rev() {
+        above.add_jacobian(&bucket(digit));
+        total.add_jacobian(&above);
     }
+    total
+}
+
+/// The sum of all windows' totals, each times its weight, in every lane.
+fn weigh<V: Vector>(
+    windows: &Windows,
+    mut pass_total: impl FnMut(usize) -> Jacobian<V>,
+) -> Jacobian<V> {
+    let (width, last) = (windows.width, windows.passes::<V>() - 1);
+    let mut lanes = pass_total(last);
+    for pass in (0..last).rev() {
+        lanes.double_times(V::LANES * width);
+        lanes.add_jacobian(&pass_total(pass));
+    }
+    V::enabled(
+        #[inline(always)]
+        || {
+            let mut sum = lanes.spread(V::LANES - 1);
+            for lane in (0..V::LANES - 1).rev() {
+                sum.double_times(width);
+                sum.add_jacobian(&lanes.spread(lane));
+            }
+            sum
+        },
+    )
 }
 
 /// One width of window.
@@ -180,11 +176,9 @@ impl Plan {
 
     /// The sum, with that of the buckets' `starts`, in every lane.
     fn sum<V: Vector>(&self, starts: &Buckets<V>, terms: &Terms<V>) -> Jacobian<V> {
-        let mut buckets = Buckets::<V>(Vec::new());
-        let mut pass_total = |pass: usize| {
+        weigh(&self.long, |pass| {
             let digit_max = self.long.digit_max::<V>(pass);
-            buckets.0.clear();
-            buckets.0.extend_from_slice(&starts.0[..Buckets::<V>::place(digit_max + 1, 0, 0)]);
+            let mut buckets = Buckets(starts.0.repeat((digit_max + 1) * V::LANES, 1));
             V::enabled(
                 #[inline(always)]
                 || {
@@ -192,28 +186,73 @@ impl Plan {
                     {
                         buckets.fill(&terms.points, list, windows, pass);
                     }
-                    buckets.total(digit_max)
+                    total(
+                        digit_max,
+                        #[inline(always)]
+                        |digit| buckets.get(&[digit; LANES_MAX]),
+                    )
                 },
             )
-        };
-        let (width, last) = (self.long.width, self.long.passes::<V>() - 1);
-        let mut lanes = pass_total(last);
-        for pass in (0..last).rev() {
-            lanes.double_times(V::LANES * width);
-            lanes.add_jacobian(&pass_total(pass));
+        })
+    }
+}
+
+/// [`Plan::sum`] for many terms, with windows of a byte and affine buckets. Each bucket is then added to those
+/// of its digit's two nibbles, which leaves few to total. There is a start for each digit, and then for each nibble.
+fn affine_sum<V: Vector>(starts: &[Points<V>; 2], terms: &Terms<V>) -> Option<Jacobian<V>> {
+    let (Plan { short, long }, digits) = (Plan::new(8), starts[0].len());
+    let mut additions = Vec::with_capacity((terms.short.len() + terms.long.len()) * long.count);
+    for (list, windows) in [(&terms.short, short), (&terms.long, long)] {
+        for term in list {
+            let [biased, bias] =
+                [term.magnitude + windows.bias, windows.bias].map(u128::to_le_bytes);
+            additions.extend((0..windows.count).map(|at| Addition {
+                sum: (at * digits) as u16 + u16::from(biased[at].abs_diff(bias[at])),
+                negative: (biased[at] < bias[at]) != term.negative,
+                point: term.point as u32,
+            }));
         }
+    }
+    let mut points = Points::new(terms.points.len() * V::LANES);
+    V::enabled(
+        #[inline(always)]
+        || {
+            for (at, Affine { x, y }) in terms.points.iter().enumerate() {
+                points.set(&from_fn(|lane| at * V::LANES + lane), [x, y]);
+            }
+        },
+    );
+    let mut buckets = starts[0].repeat(digits, long.count);
+    add_all(&mut buckets, &points, &additions)?;
+
+    additions.clear();
+    for at in 0..long.count {
+        for digit in 1..if at + 1 == long.count { digits } else { 129 } {
+            let sums = [(2 * at, digit % 16), (2 * at + 1, digit / 16)].into_iter();
+            additions.extend(sums.filter(|(_, nibble)| *nibble > 0).map(|(window, nibble)| {
+                let (sum, point) = ((16 * window + nibble) as u16, (at * digits + digit) as u32);
+                Addition { sum, negative: false, point }
+            }));
+        }
+    }
+    let mut nibbles = starts[1].repeat(16, 2 * long.count);
+    add_all(&mut nibbles, &buckets, &additions)?;
+    Some(weigh(&Windows::new(4, LONG_MAX), |pass| {
         V::enabled(
             #[inline(always)]
             || {
-                let mut sum = lanes.spread(V::LANES - 1);
-                for lane in (0..V::LANES - 1).rev() {
-                    sum.double_times(width);
-                    sum.add_jacobian(&lanes.spread(lane));
-                }
-                sum
+                total(
+                    15,
+                    #[inline(always)]
+                    |nibble| {
+                        let [x, y] =
+                            nibbles.get(&from_fn(|lane| 16 * (pass * V::LANES + lane) + nibble));
+                        Jacobian::new(Affine { x, y })
+                    },
+                )
             },
         )
-    }
+    }))
 }
 
 /// Tells whether terms cancel out.
@@ -221,6 +260,8 @@ pub struct Adder<V: Vector> {
     starts: Buckets<V>,
     /// Each plan, with its sum of no terms.
     plans: Vec<(Plan, Jacobian<V>)>,
+    affine_starts: [Points<V>; 2],
+    affine_nothing: Option<Jacobian<V>>,
 }
 
 impl<V: Vector> Adder<V> {
@@ -234,25 +275,35 @@ impl<V: Vector> Adder<V> {
 
     pub fn starting_at(mut start: impl FnMut() -> PublicKey) -> Self {
         let digit_max = Plan::new(*WIDTHS.end()).long.top_digit_max;
-        let mut starts = Buckets::new(digit_max);
-        for digit in 0..=digit_max {
+        let mut starts = Buckets(Rows::new((digit_max + 1) * V::LANES));
+        let mut affine_starts = [digit_max + 1, 16].map(Points::new);
+        let mut start = || {
             let point = library::coordinates(&start());
-            let [x, y] = [&point[..32], &point[32..]].map(U256::from_be_slice).map(Field::splat);
+            [&point[..32], &point[32..]].map(U256::from_be_slice).map(Field::splat)
+        };
+        for digit in 0..=digit_max {
+            let [x, y] = start();
             starts.set(&[digit; LANES_MAX], &Jacobian::new(Affine { x, y }));
+            affine_starts[0].set(&[digit; LANES_MAX], [&x, &y]);
         }
+        (0..16).for_each(|nibble| affine_starts[1].set(&[nibble; LANES_MAX], start().each_ref()));
         let nothing = Terms { points: vec![], short: vec![], long: vec![] };
         let plans = WIDTHS.map(Plan::new).map(|plan| (plan, plan.sum(&starts, &nothing))).collect();
-        Self { starts, plans }
+        Self { starts, plans, affine_nothing: affine_sum(&affine_starts, &nothing), affine_starts }
     }
 
     /// True only if the terms add up to the point at infinity. Every point must be on the curve.
     pub fn cancel_out(&self, terms: &Terms<V>) -> bool {
-        let cheapest = self.plans.iter().min_by_key(|(plan, _)| plan.cost(terms));
-        let (plan, nothing) = cheapest.expect("there are widths");
-        let sum = plan.sum(&self.starts, terms);
+        let sums = if terms.short.len() + 2 * terms.long.len() >= 5 * V::AFFINE_PROOFS_MIN {
+            affine_sum(&self.affine_starts, terms).zip(self.affine_nothing)
+        } else {
+            let cheapest = self.plans.iter().min_by_key(|(plan, _)| plan.cost(terms));
+            cheapest.map(|(plan, nothing)| (plan.sum(&self.starts, terms), *nothing))
+        };
+        let Some((sum, nothing)) = sums else { return false };
         V::enabled(
             #[inline(always)]
-            || sum.equals(nothing),
+            || sum.equals(&nothing),
         )
     }
 }

@@ -15,6 +15,8 @@ pub trait Vector: Copy + Send + Sync + 'static {
     const SIGNATURES_MIN: usize;
     /// With fewer proofs than this, a check's fixed cost exceeds that of recovering their keys.
     const PROOFS_MIN: usize;
+    /// From this many proofs, of different keys, affine buckets are cheaper.
+    const AFFINE_PROOFS_MIN: usize;
     const LIMB_BITS: usize;
     /// A multiple of the field's order, in which each limb exceeds that of any carried element.
     const ORDER_MULTIPLE: &[u64];
