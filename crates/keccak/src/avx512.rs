@@ -10,7 +10,7 @@ pub fn is_available() -> bool {
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
-pub fn step(states: &mut States, continuing: u8, blocks: &Blocks) {
+pub fn step<const ROUNDS: usize>(states: &mut States, continuing: u8, blocks: &Blocks) {
     let mut words = [_mm512_setzero_si512(); 25];
     for (first, words) in (0..RATE_BYTES).step_by(64).zip(words.as_chunks_mut().0) {
         if blocks.iter().any(|block| block.len() >= first) {
@@ -26,7 +26,7 @@ pub fn step(states: &mut States, continuing: u8, blocks: &Blocks) {
     for (state, word) in vectors.iter_mut().zip(words) {
         *state = _mm512_mask_xor_epi64(word, continuing, *state, word);
     }
-    permute(states);
+    permute::<ROUNDS>(states);
 }
 
 /// 64 bytes of a block from `first` on, with the first byte of its padding.

@@ -16,6 +16,8 @@ use alloy_primitives::{B256, keccak256};
 const LANES: usize = 8;
 /// The input that one permutation takes in.
 const RATE_BYTES: usize = 136;
+const KECCAK_ROUNDS: usize = 24;
+const TURBO_ROUNDS: usize = 12;
 
 /// Each of Keccak's 25 words, in every lane.
 #[repr(align(64))]
@@ -62,13 +64,25 @@ pub fn hash_all<'a>(inputs: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<B256>
 
 /// Sets each hash to that of its input. Lengths may differ: a lane that ends takes the next input.
 pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
+    sponge::<KECCAK_ROUNDS>(jobs);
+}
+
+/// The same with TurboSHAKE256 (RFC 9861) and the domain byte 1, which is Keccak-256 with half the rounds.
+/// It is for hashes that Ethereum does not dictate.
+pub fn turbo_hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
+    sponge::<TURBO_ROUNDS>(jobs);
+}
+
+fn sponge<'a, 'b, const ROUNDS: usize>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
     let mut jobs = jobs.fuse();
     // In each lane, the input that is still to be taken in.
     let mut lanes: [_; LANES] = from_fn(|_| jobs.next());
-    let Some((step, _)) = vector_step().filter(|(_, least)| lanes[least - 1].is_some()) else {
+    let vectors = vector_step::<ROUNDS>();
+    if ROUNDS == KECCAK_ROUNDS && vectors.is_none_or(|(_, least)| lanes[least - 1].is_none()) {
         let jobs = lanes.into_iter().flatten().chain(jobs);
         return jobs.for_each(|(input, hash)| *hash = keccak256(input));
-    };
+    }
+    let step = vectors.map_or(plain_step::<ROUNDS> as Step, |(step, _)| step);
     let (mut states, mut continuing) = (States([[0; LANES]; 25]), 0);
     while lanes.iter().any(Option::is_some) {
         let rests = lanes.each_ref().map(|job| job.as_ref().map_or(&IDLE[..0], |(rest, _)| rest));
@@ -88,21 +102,28 @@ pub fn hash_each<'a, 'b>(jobs: impl Iterator<Item = (&'a [u8], &'b mut B256)>) {
 }
 
 /// The widest that this processor has, and the inputs from which it beats the library's assembly.
-fn vector_step() -> Option<(Step, usize)> {
+fn vector_step<const ROUNDS: usize>() -> Option<(Step, usize)> {
     #[cfg(target_arch = "x86_64")]
     if avx512::is_available() {
         // SAFETY: the processor has AVX-512.
-        return Some((|states, kept, blocks| unsafe { avx512::step(states, kept, blocks) }, 2));
+        let step: Step = |it, kept, blocks| unsafe { avx512::step::<ROUNDS>(it, kept, blocks) };
+        return Some((step, 2));
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has AVX2.
-        return Some((|states, kept, blocks| unsafe { avx2_step(states, kept, blocks) }, 4));
+        let step: Step = |it, kept, blocks| unsafe { avx2_step::<ROUNDS>(it, kept, blocks) };
+        return Some((step, 4));
     }
     None
 }
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
-fn avx2_step(states: &mut States, continuing: u8, blocks: &Blocks) {
+fn avx2_step<const ROUNDS: usize>(states: &mut States, continuing: u8, blocks: &Blocks) {
+    plain_step::<ROUNDS>(states, continuing, blocks);
+}
+
+#[inline(always)]
+fn plain_step<const ROUNDS: usize>(states: &mut States, continuing: u8, blocks: &Blocks) {
     for (lane, block) in blocks.iter().enumerate() {
         let mut padded = [0; 8 * 25];
         padded[..block.len()].copy_from_slice(block);
@@ -115,13 +136,12 @@ fn avx2_step(states: &mut States, continuing: u8, blocks: &Blocks) {
             words[lane] = words[lane] & kept ^ u64::from_le_bytes(*bytes);
         }
     }
-    permute(states);
+    permute::<ROUNDS>(states);
 }
 
-/// Keccak-f[1600]. The compiler vectorises the loop over lanes, if its body has no loop.
+/// The last rounds of Keccak-f[1600]. The compiler vectorises the loop over lanes, if its body has no loop.
 #[inline(always)]
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
-fn permute(States(states): &mut States) {
+fn permute<const ROUNDS: usize>(States(states): &mut States) {
     const ROTATIONS: [[u32; 5]; 5] = [
         [0, 1, 62, 28, 27],
         [36, 44, 6, 55, 20],
@@ -140,7 +160,7 @@ fn permute(States(states): &mut States) {
             }),*]
         };
     }
-    for constant in ROUND_CONSTANTS {
+    for constant in &ROUND_CONSTANTS[KECCAK_ROUNDS - ROUNDS..] {
         #[expect(clippy::needless_range_loop, reason = "it indexes the inner arrays")]
         for lane in 0..LANES {
             let old = five!(y => five!(x => states[5 * y + x][lane]));
@@ -179,10 +199,18 @@ fn it_agrees_with_the_library_at_every_length_in_every_lane() {
     }
 }
 
+#[test]
+fn turbo_hashes_are_those_of_rfc_9861() {
+    let mut hashes = [B256::ZERO; LANES + 1];
+    turbo_hash_each(hashes.iter_mut().map(|hash| (&[0xff; 3][..], hash)));
+    let expected = "0xd21c6fbbf587fa2282f29aea620175fb0257413af78a0b1b2a87419ce031d933";
+    assert_eq!(hashes.map(|hash| hash.to_string()), [expected; LANES + 1]);
+}
+
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn the_step_for_avx2_agrees_with_the_widest() {
-    let Some((widest, _)) = vector_step() else { return };
+    let Some((widest, _)) = vector_step::<KECCAK_ROUNDS>() else { return };
     let bytes: [u8; 200] = from_fn(|at| 1 + at as u8);
     let [mut ours, mut its] = [(); 2].map(|()| States([[0; LANES]; 25]));
     for turn in 0..1000 {
@@ -190,7 +218,7 @@ fn the_step_for_avx2_agrees_with_the_widest() {
             from_fn(|lane| &bytes[lane..][..(turn + turn / 200 * lane) % (RATE_BYTES + 1)]);
         widest(&mut its, turn as u8, &blocks);
         // SAFETY: a processor with either step has AVX2.
-        unsafe { avx2_step(&mut ours, turn as u8, &blocks) };
+        unsafe { avx2_step::<KECCAK_ROUNDS>(&mut ours, turn as u8, &blocks) };
         assert_eq!(ours.0, its.0);
     }
 }

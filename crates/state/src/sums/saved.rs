@@ -26,7 +26,7 @@ use forewarn_types::wire::{DecodeError, Reader};
 
 use super::Sums;
 
-const MAGIC: [u8; 8] = *b"FWSUMS\x05\0";
+const MAGIC: [u8; 8] = *b"FWSUMS\x06\0";
 const HEADER_BYTES: usize = MAGIC.len() + 1 + 16 + 16;
 const CHUNK_BITS: u8 = 15;
 const CHUNKS_PER_READ: usize = 16;

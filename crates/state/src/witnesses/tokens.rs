@@ -1,5 +1,5 @@
 //! An entry's token is its key's mark, then the first 24 bytes of
-//! `Keccak-256(salt | key | value)`. Every node of a cluster gives an entry the same one.
+//! `TurboSHAKE256(salt | key | value)`. Every node of a cluster gives an entry the same one.
 
 use alloy_primitives::B256;
 use forewarn_store::Salt;
@@ -63,7 +63,7 @@ impl Tokens {
         hashes.resize(ends.len(), B256::ZERO);
         let mut start = 0;
         let inputs = ends.iter().map(|&(_, end)| &bytes[std::mem::replace(&mut start, end)..end]);
-        forewarn_keccak::hash_each(inputs.zip(hashes.iter_mut()));
+        forewarn_keccak::turbo_hash_each(inputs.zip(hashes.iter_mut()));
         tokens.resize(ends.len(), Token::default());
         for ((token, (mark, _)), hash) in tokens.iter_mut().zip(ends.drain(..)).zip(hashes) {
             token[..2].copy_from_slice(&mark.to_be_bytes());

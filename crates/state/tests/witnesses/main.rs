@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_state::{
     ErrandRunner, Loaded, Reader, Source, State, Use, Want, Witnessing, save_first_sums,
@@ -48,7 +48,9 @@ fn value(key: &Key, seed: u64) -> Value {
 
 /// As the format's description gives it.
 fn token((key, value): &(Key, Value)) -> Token {
-    let hash = keccak256([&SALT.0[..], &key.to_bytes(), &value.to_bytes()].concat());
+    let (entry, mut hash) =
+        ([&SALT.0[..], &key.to_bytes(), &value.to_bytes()].concat(), B256::ZERO);
+    forewarn_keccak::turbo_hash_each([(&entry[..], &mut hash)].into_iter());
     let (family, member) = Family::of(key).unwrap();
     [&family.mark(member).to_be_bytes()[..], &hash[..24]].concat().try_into().unwrap()
 }
