@@ -73,13 +73,13 @@ impl<'a> Hearing<'a> {
         };
         if !claims.last().is_some_and(is_heard) {
             let (bucket, start) = (Bucket::of(place, sums.bits()), tokens.len());
-            sums.prints.prefetch(sums.prints.classes(bucket)(0));
             let mut open = |key: &Key, member, value: &[u8]| {
                 tokens.push_with(sums.salt(), family.mark(member), key, |it| {
                     it.extend_from_slice(value)
                 });
             };
             let testimony = if let Some(value) = Witness::bare_value(body) {
+                sums.prints.prefetch(sums.prints.classes(bucket)(0));
                 open(key, member, value);
                 None
             } else {
@@ -108,9 +108,19 @@ impl<'a> Hearing<'a> {
         }
         let lists = self.claims.iter().flat_map(|it| [&tokens[it.opened.clone()], it.closed()]);
         let mut terms = &sums.terms(lists)[..];
-        for (claim, asked) in self.claims.iter().zip(self.asked.chunk_by(|a, b| a.1 == b.1)) {
+        let claims = SmallVec::<[_; GROUP]>::from_iter(self.claims.iter().map(|claim| {
+            let count = claim.opened.len() + claim.closed().len();
+            let terms = terms.split_off(..count).expect("one each");
+            // A bucket's prints take five lines of memory, and most add up without them.
+            if claim.testimony.is_some() && !Sums::agree(sums.of(claim.bucket), total(terms)) {
+                sums.prints.prefetch(sums.prints.classes(claim.bucket)(0));
+            }
+            (claim, terms)
+        }));
+        for ((claim, terms), asked) in
+            claims.into_iter().zip(self.asked.chunk_by(|a, b| a.1 == b.1))
+        {
             let opened = &tokens[claim.opened.clone()];
-            let terms = terms.split_off(..opened.len() + claim.closed().len()).expect("one each");
             let class = sums.prints.classes(claim.bucket);
             let Some(testimony) = claim.testimony else {
                 let found = match sums.prints.get(class(mark_on(&opened[0]))) {
@@ -146,6 +156,11 @@ impl<'a> Hearing<'a> {
 }
 
 #[inline]
+fn total(terms: &[u64]) -> u64 {
+    terms.iter().copied().fold(0, u64::wrapping_add)
+}
+
+#[inline]
 fn print_of(printed: &Printed, class: Class) -> Option<u64> {
     printed.iter().find(|(other, _)| *other == class).map(|(_, print)| *print)
 }
@@ -166,7 +181,7 @@ fn balance(
         return None;
     }
     let known = sums.of(bucket);
-    if Sums::agree(known, terms.iter().copied().fold(0, u64::wrapping_add)) {
+    if Sums::agree(known, total(terms)) {
         return Some(Printed::new());
     }
     let (printed, class) = (sums.prints.of(bucket), sums.prints.classes(bucket));
