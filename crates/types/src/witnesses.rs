@@ -4,6 +4,9 @@
 //! witnesses   count varint | for each: label u32, length u16, little-endian | their bodies
 //! ```
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::{Bytes, BytesMut};
 
 use crate::wire::{DecodeError, Reader, Wire, put_varint};
@@ -11,22 +14,37 @@ use crate::witness::{bare_label, label};
 use crate::{Family, Key, Witness};
 
 const HEADING_BYTES: usize = 6;
+/// Fewer are searched one by one.
+const INDEXED_MIN: usize = 32;
+
+/// A label, and where its body is.
+type Heading = (u32, Range<u32>);
 
 /// Cheap to clone. Decoded by a shared [`Reader`], they are a slice of their message, and keep it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Witnesses(Option<Parts>);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 struct Parts {
     headings: Bytes,
     bodies: Bytes,
+    /// The headings by label, if they are many and were decoded.
+    index: Option<Arc<[Heading]>>,
 }
 
-/// Each one's label and length.
+impl PartialEq for Parts {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.headings, &self.bodies) == (&other.headings, &other.bodies)
+    }
+}
+
 #[inline]
-fn headings(bytes: &[u8]) -> impl Iterator<Item = (u32, usize)> {
-    bytes.as_chunks::<HEADING_BYTES>().0.iter().map(|&[label @ .., low, high]| {
-        (u32::from_le_bytes(label), u16::from_le_bytes([low, high]).into())
+fn headings(bytes: &[u8]) -> impl Iterator<Item = Heading> {
+    let mut end = 0;
+    bytes.as_chunks::<HEADING_BYTES>().0.iter().map(move |&[label @ .., low, high]| {
+        let start = end;
+        end += u32::from(u16::from_le_bytes([low, high]));
+        (u32::from_le_bytes(label), start..end)
     })
 }
 
@@ -48,7 +66,8 @@ impl Witnesses {
         /// About what a payment brings.
         const ROOM: usize = 8;
         if self.len() < Self::COUNT_MAX && self.labelled(witness.label).is_none() {
-            let Parts { headings, bodies } = self.0.get_or_insert_default();
+            let Parts { headings, bodies, index } = self.0.get_or_insert_default();
+            *index = None;
             let heading = u64::from(witness.label) | (witness.body.len() as u64) << 32;
             append(headings, &heading.to_le_bytes()[..HEADING_BYTES], ROOM * HEADING_BYTES);
             append(bodies, &witness.body, ROOM * 256);
@@ -91,19 +110,19 @@ impl Witnesses {
 
     #[inline]
     fn labelled(&self, wanted: u32) -> Option<&[u8]> {
-        let (parts, mut end) = (self.0.as_ref()?, 0);
-        let (_, length) = headings(&parts.headings).find(|(label, length)| {
-            end += length;
-            *label == wanted
-        })?;
-        Some(&parts.bodies[end - length..end])
+        let parts = self.0.as_ref()?;
+        let (label, body) = match &parts.index {
+            Some(index) => index.get(index.partition_point(|it| it.0 < wanted))?.clone(),
+            None => headings(&parts.headings).find(|it| it.0 == wanted)?,
+        };
+        (label == wanted).then(|| &parts.bodies[body.start as usize..body.end as usize])
     }
 }
 
 impl Wire for Witnesses {
     fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.len() as u64);
-        if let Some(Parts { headings, bodies }) = &self.0 {
+        if let Some(Parts { headings, bodies, .. }) = &self.0 {
             out.extend_from_slice(headings);
             out.extend_from_slice(bodies);
         }
@@ -115,8 +134,16 @@ impl Wire for Witnesses {
             count @ ..=Self::COUNT_MAX => {
                 let listed = reader.take_shared(count * HEADING_BYTES)?;
                 let bodies =
-                    reader.take_shared(headings(&listed).map(|(_, length)| length).sum())?;
-                Ok(Self(Some(Parts { headings: listed, bodies })))
+                    reader.take_shared(headings(&listed).map(|(_, body)| body.len()).sum())?;
+                // Empty bodies must not make an index that is larger than their message.
+                let is_worth_it =
+                    count >= INDEXED_MIN && bodies.len() >= count * size_of::<Heading>();
+                let index = is_worth_it.then(|| {
+                    let mut index = Vec::from_iter(headings(&listed));
+                    index.sort_by_key(|(label, _)| *label);
+                    index.into()
+                });
+                Ok(Self(Some(Parts { headings: listed, bodies, index })))
             }
             _ => Err(DecodeError("too many witnesses")),
         }
