@@ -236,10 +236,7 @@ impl<B: Backing> State<B> {
         source: Source,
         tally: &mut Usage,
     ) -> bool {
-        tally.misses += u64::from(usage.is_real());
-        tally.cold_reads += u64::from(usage.is_real() && source != Source::Memory);
-        tally.disk_fills += u64::from(source == Source::Disk);
-        tally.witness_fills += u64::from(source == Source::Witness);
+        tally.count_miss(usage, source);
         self.0.cache.fill(lease, value, usage)
     }
 

@@ -85,6 +85,8 @@ struct Miss {
     /// Whether a witness has answered it, or has failed to.
     answered: bool,
     doubted: bool,
+    /// Its witness's value is not worth a place in the cache.
+    passes_by: bool,
     /// The leader should have a print of it, so its witness is bare.
     is_printed: bool,
 }
@@ -187,6 +189,7 @@ impl<B: Backing> Reader<B> {
                         lease,
                         answered: false,
                         doubted: false,
+                        passes_by: false,
                         is_printed: false,
                     }),
                 }
@@ -221,7 +224,10 @@ impl<B: Backing> Reader<B> {
         let mut settle = |miss: &mut Miss, verdict| match verdict {
             Verdict::Passed(value) => {
                 let Want { token, usage, .. } = wants[miss.at];
-                state.fill(miss.lease, &value, usage, Source::Witness, tally);
+                match miss.passes_by {
+                    true => tally.count_miss(usage, Source::Witness),
+                    false => _ = state.fill(miss.lease, &value, usage, Source::Witness, tally),
+                }
                 done(Loaded::new(token, Ok(value), Source::Witness));
                 miss.answered = true;
             }
@@ -239,10 +245,12 @@ impl<B: Backing> Reader<B> {
             let bodies: SmallVec<[_; GROUP]> = bodies.collect();
             self.names.clear();
             for (miss, body) in
-                misses.iter().zip(&bodies).filter_map(|(miss, it)| Some((miss, (*it)?)))
+                misses.iter_mut().zip(&bodies).filter_map(|(miss, it)| Some((miss, (*it)?)))
             {
                 prefetch(body);
-                self.names.push(miss.lease.name);
+                let name = miss.lease.name;
+                miss.passes_by = wants[miss.at].usage.is_real() && state.0.cache.passes_by(name);
+                self.names.extend((!miss.passes_by).then_some(name));
             }
             state.0.cache.prefetch(&self.names, true);
             let mut hearing = Hearing::new(&sums, &mut self.tokens);

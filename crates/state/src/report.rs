@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use metrics::{Counter, counter};
 
+use crate::{Source, Use};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// Real uses of an entry that had been really used before.
@@ -23,6 +25,16 @@ pub struct Usage {
     pub witnesses_missing: u64,
     /// Disk reads that were to make a witness, and made none.
     pub witnesses_withheld: u64,
+}
+
+impl Usage {
+    #[inline]
+    pub(crate) fn count_miss(&mut self, usage: Use, source: Source) {
+        self.misses += u64::from(usage.is_real());
+        self.cold_reads += u64::from(usage.is_real() && source != Source::Memory);
+        self.disk_fills += u64::from(source == Source::Disk);
+        self.witness_fills += u64::from(source == Source::Witness);
+    }
 }
 
 pub(crate) struct Totals([(AtomicU64, Counter); 8]);

@@ -169,6 +169,12 @@ impl Cache {
         kept.as_ref().map(|(.., value)| value.clone())
     }
 
+    /// Whether a really used key's fill may be left out, because it would soon be dropped. Its next is kept.
+    #[inline]
+    pub fn passes_by(&self, name: Name) -> bool {
+        self.set(name).passes_by(name, self.ways.load(Relaxed))
+    }
+
     /// Offers what was read under `lease`. False if that is void.
     #[inline]
     pub fn fill(&self, Lease { name, version }: Lease, value: &Value, usage: Use) -> bool {

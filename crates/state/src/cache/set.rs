@@ -13,7 +13,8 @@
 //!                stays, and staging moves on to the next way that went unused for a round
 //! ```
 //!
-//! So speculative fills only ever replace one another, or hasten a verdict.
+//! So speculative fills only ever replace one another, or hasten a verdict. A value that is cheap to get
+//! again may [pass by](Set::passes_by) a full set, straight to the ghosts.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{self, AtomicU8, AtomicU32, fence};
@@ -128,6 +129,20 @@ impl Set {
         heat(heats, way)
     }
 
+    /// Counts a use of a key that would only go through staging, and says whether it did. The ring has only
+    /// the first `ways`. A race may lose a ghost.
+    #[inline]
+    pub fn passes_by(&self, name: Name, ways: usize) -> bool {
+        let ((at, print), staging) = (name.ghost(), self.staging());
+        let ghost = &self.ghosts[at % GHOSTS];
+        let is_full = !self.is_empty(staging) && !self.is_empty(next_way(staging, ways));
+        let passes = is_full && ghost.load(Relaxed) != print;
+        if passes {
+            ghost.store(print, Relaxed);
+        }
+        passes
+    }
+
     /// For a fill. `None` if it is locked, or if one of its keys has been written since `leased`.
     #[inline]
     pub fn lock_unwritten(&self, leased: Version) -> Option<Locked<'_>> {
@@ -153,6 +168,11 @@ impl Set {
 }
 
 #[inline]
+fn next_way(way: usize, ways: usize) -> usize {
+    if way + 1 < ways { way + 1 } else { 0 }
+}
+
+#[inline]
 fn heat(heats: u32, way: usize) -> u32 {
     heats >> (2 * way) & HOTTEST
 }
@@ -173,7 +193,7 @@ impl Locked<'_> {
         ways: usize,
         staged: impl FnOnce(usize) -> Name,
     ) -> (usize, bool) {
-        let (set, next) = (self.set, |way| if way + 1 < ways { way + 1 } else { 0 });
+        let (set, next) = (self.set, |way| next_way(way, ways));
         let (mut way, mut heats) = (set.staging(), set.heats.load(Relaxed));
         let stays = match heat(heats, way) {
             UNUSED => false,
