@@ -49,7 +49,7 @@ impl Vector for Avx2 {
     const LANES: usize = 4;
     const SIGNATURES_MIN: usize = 3;
     const PROOFS_MIN: usize = 5;
-    const AFFINE_PROOFS_MIN: usize = 96;
+    const AFFINE_PROOFS_MIN: usize = 64;
     const LIMB_BITS: usize = BITS;
     const ORDER_MULTIPLE: &[u64] = &{
         let mut limbs = [2 * MASK; 9];

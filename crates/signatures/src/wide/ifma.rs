@@ -25,7 +25,7 @@ impl Vector for Ifma {
     const LANES: usize = 8;
     const SIGNATURES_MIN: usize = 2;
     const PROOFS_MIN: usize = 9;
-    const AFFINE_PROOFS_MIN: usize = 128;
+    const AFFINE_PROOFS_MIN: usize = 160;
     const LIMB_BITS: usize = 52;
     const ORDER_MULTIPLE: &[u64] =
         &[2 * (MASK + 1 - FOLD), 2 * MASK, 2 * MASK, 2 * MASK, 2 * TOP_MASK];

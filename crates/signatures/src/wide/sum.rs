@@ -227,7 +227,9 @@ fn affine_sum<V: Vector>(starts: &[Points<V>; 2], terms: &Terms<V>) -> Option<Ja
 
     additions.clear();
     for at in 0..long.count {
-        for digit in 1..if at + 1 == long.count { digits } else { 129 } {
+        let digit_max =
+            if at + 1 == long.count { long.top_digit_max } else { 1 << (long.width - 1) };
+        for digit in 1..=digit_max {
             let sums = [(2 * at, digit % 16), (2 * at + 1, digit / 16)].into_iter();
             additions.extend(sums.filter(|(_, nibble)| *nibble > 0).map(|(window, nibble)| {
                 let (sum, point) = ((16 * window + nibble) as u16, (at * digits + digit) as u32);

@@ -257,3 +257,22 @@ impl Cache {
             .expect("it has every way")
     }
 }
+
+#[test]
+fn a_key_passes_by_only_a_full_set_and_only_once_and_then_stays() {
+    let test = || {
+        let cache = Cache::new(0, [0; 16]);
+        let name = |number: u64| Name::new([number, number << 32 | number << 16]);
+        let get = |number| cache.get(name(number), Use::Speculative, &mut Usage::default(), None);
+        let fill =
+            |number| assert!(cache.fill(get(number).unwrap_err(), &Value::Absent, Use::Real));
+        for number in 1..=WAYS as u64 {
+            assert!(!cache.passes_by(name(number)));
+            fill(number);
+        }
+        assert!(cache.passes_by(name(20)) && !cache.passes_by(name(20)));
+        (20..30).for_each(fill);
+        assert!(get(20).is_ok() && get(21).is_err());
+    };
+    shuttle::check_random(test, 1);
+}

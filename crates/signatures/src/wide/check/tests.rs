@@ -183,6 +183,10 @@ fn an_addition_that_fails_confirms_nothing() {
             assert!(!adder.cancel_out(&terms(&borrowed(&[proven]), || coefficient).unwrap()));
         }
         assert!(adder.cancel_out(&terms(&borrowed(&[right]), || 2).unwrap()));
+        let many = [vec![right], fresh(V::AFFINE_PROOFS_MIN)].concat();
+        let passes =
+            |coefficient| adder.cancel_out(&terms(&borrowed(&many), || coefficient).unwrap());
+        assert_eq!([1, -1, 2].map(passes), [false, false, true]);
     }
     Ifma::is_available().then(run::<Ifma>);
     Avx2::is_available().then(run::<Avx2>);
