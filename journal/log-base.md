@@ -76,6 +76,8 @@ Segments that come back from before the base took minutes of seeds, so the log's
 
 ## What is left
 
+This is the list as it stood then. [The links have since gone](one-archive.md).
+
 **A volume on each node still uses links**, so there are two mechanisms. It needs no migration, has the quick rejoin, and can be changed to a shared archive. As an archive of objects it would need:
 
 1. A holding that its owner alone confirms, in every lane. Each node, the leader too, would then merge its own summaries.

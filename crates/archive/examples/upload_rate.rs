@@ -30,7 +30,9 @@ fn main() {
     let archives = [Archive::reach(objects, "cluster", Raw([1; 16])).unwrap()];
     let (mut state, chain) = (ClusterState::default(), Chain::new(1, 5000, 50_000));
     state.set_nodes(Nodes { voters: Members(vec![Member::new(0, "".into())]), ..Nodes::default() });
-    let command = Command::ReachArchives([(archives[0].id(), true)].into());
+    let command = Command::ReachArchives(
+        [(archives[0].id(), forewarn_cluster::archives::Keeping::Durable)].into(),
+    );
     state.apply(1, &Order { by: Orderer::Node(0), at_ms: 0, command }).unwrap();
 
     let job = Job { archive: archives[0].id(), task: Task::Add, period: 0, step: 0 };

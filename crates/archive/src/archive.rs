@@ -20,6 +20,7 @@ use forewarn_cluster::archives::{Ancestor, ArchiveId, Archives, Digest};
 use forewarn_types::tagged;
 use metrics::counter;
 
+use crate::objects::BadSector;
 use crate::{Error, Objects, Result, cipher};
 
 pub(crate) const MAGIC: &[u8; 8] = b"FWARCHV\x01";
@@ -131,6 +132,22 @@ impl Archive {
         archive.marked()
     }
 
+    /// The archive that is in that place already. It writes nothing.
+    pub fn find(objects: Arc<dyn Objects>, cluster: &str, state: &Archives) -> Result<Self> {
+        let unknown = Self::known(objects, cluster, state, ArchiveId::default());
+        Ok(Self { id: unknown.read_id()?.ok_or_else(|| unknown.replaced())?, ..unknown })
+    }
+
+    /// One that the cluster's state places there, for reading.
+    pub fn known(
+        objects: Arc<dyn Objects>,
+        cluster: &str,
+        state: &Archives,
+        id: ArchiveId,
+    ) -> Self {
+        Self::at(objects, cluster, cluster, state.ancestors(), id)
+    }
+
     /// Neither reads nor writes.
     pub(crate) fn at(
         objects: Arc<dyn Objects>,
@@ -216,6 +233,15 @@ impl Archive {
         Error::Replaced(self.objects.to_string())
     }
 
+    /// For an object that can be mended. That replaces it only with a whole one, so a bad sector may count as
+    /// a loss, even if it would pass.
+    pub(crate) fn get(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        match self.objects.get(path, range) {
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<BadSector>()) => Ok(None),
+            read => Ok(read?),
+        }
+    }
+
     pub(crate) fn read(&self, name: &Name) -> Result<Bytes> {
         self.read_range(name, 0..OBJECT_BYTES_MAX, &name.digest)
     }
@@ -227,7 +253,13 @@ impl Archive {
         range: Range<u64>,
         expected: &[u8],
     ) -> Result<Bytes> {
-        let bytes = self.objects.get(&self.path(name), range)?;
+        let bytes = match name.kind {
+            // A checkpoint that is damaged is given up.
+            Kind::State | Kind::Checkpoint | Kind::Tail => {
+                self.objects.get(&self.path(name), range)?
+            }
+            _ => self.get(&self.path(name), range)?,
+        };
         let length = bytes.as_ref().map_or(0, Bytes::len);
         counter!("forewarn_archive_read_bytes_total").increment(length as u64);
         let damaged = || Error::Damaged(format!("{}/{}", self.objects, self.path(name)));

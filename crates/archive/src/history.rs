@@ -6,7 +6,7 @@
 //! Either takes one request. Unless they were read lately, a block takes one more for its part's table, and a
 //! period up to four for seals.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ pub struct History {
     pages: Recent<Bytes>,
     /// It is asked first, so that one which hangs costs only one read its deadline.
     last_to_answer: Mutex<Option<ArchiveId>>,
+    doubts: Mutex<BTreeSet<(ArchiveId, u64)>>,
 }
 
 /// A table of the index.
@@ -71,11 +72,19 @@ struct Holders<'a> {
 }
 
 impl Holders<'_> {
-    fn ask<T>(&self, what: impl Display, request: impl Fn(&Archive) -> Result<T>) -> Result<T> {
+    fn ask<T>(&self, period: u64, request: impl Fn(&Archive) -> Result<T>) -> Result<T> {
         let (mut all, first) = (self.all.clone(), *self.history.last_to_answer.lock());
         all.sort_by_key(|it| Some(it.0.id()) != first);
-        from_any(all.into_iter().map(|it| it.0), what, |archive| {
-            request(archive).inspect(|_| *self.history.last_to_answer.lock() = Some(archive.id()))
+        from_any(all.into_iter().map(|it| it.0), format_args!("period {period}"), |archive| {
+            let (answer, mut doubts) = (request(archive), self.history.doubts.lock());
+            match answer {
+                Ok(_) => *self.history.last_to_answer.lock() = Some(archive.id()),
+                Err(Error::Damaged(_)) if doubts.len() < CACHED_MAX => {
+                    _ = doubts.insert((archive.id(), period))
+                }
+                Err(_) => {}
+            }
+            answer
         })
     }
 
@@ -92,7 +101,7 @@ impl Holders<'_> {
         let starts = self.all.iter().filter_map(|it| it.1.tip).chain(cached);
         let start = starts.filter(&is_late_enough).min_by_key(|it| it.period).ok_or(MISPLACED)?;
         walk(start, is_late_enough, |id| {
-            seals.get(id.digest, || self.ask("a seal", |it| it.seal(id)))
+            seals.get(id.digest, || self.ask(id.period, |it| it.seal(id)))
         })
     }
 }
@@ -107,21 +116,28 @@ impl History {
         let (name, table) = (part.object.name(seal.period, Kind::Blocks), part.table);
         let full = || {
             let read = |it: &Archive| it.read_range(&name, 0..table.bytes.into(), &table.digest);
-            Ok((name, part::blocks(&holders.ask(name, read)?)?))
+            Ok((name, part::blocks(&holders.ask(seal.period, read)?)?))
         };
-        let thin = || holders.ask(name, |it| it.thin_rows(seal.period, part));
+        let thin = || holders.ask(seal.period, |it| it.thin_rows(seal.period, part));
         let read = |is_thin: bool| {
             let (name, rows) = &*match is_thin {
                 true => self.tables.get(name.digest, thin),
                 false => self.tables.get(table.digest, full),
             }?;
             let row = rows.iter().nth_back((part.last_block - number) as usize).ok_or(MISPLACED)?;
-            holders.ask(name, |it| it.read_range(name, row.range.clone(), &row.digest))
+            holders.ask(seal.period, |it| it.read_range(name, row.range.clone(), &row.digest))
         };
-        match Entry::from_bytes(&thin_or_full(state, seal.period, read)?)?.payload {
+        // What the first form lacked was no damage, unless the second lacks it too.
+        let forgive = || self.doubts.lock().retain(|it| it.1 != seal.period);
+        match Entry::from_bytes(&thin_or_full(state, seal.period, read, forgive)?)?.payload {
             Payload::Block { number: found, bytes } if found == number => Ok(bytes),
             _ => Err(MISPLACED.into()),
         }
+    }
+
+    /// Each archive and period in which a read has met damage, since the last call.
+    pub fn take_doubts(&self) -> BTreeSet<(ArchiveId, u64)> {
+        std::mem::take(&mut self.doubts.lock())
     }
 
     pub fn seal_of_block(
@@ -158,23 +174,23 @@ impl History {
         let read_as = |archive: &Archive, is_thin| {
             let (mut all, places) = (Vec::new(), table.places(archive, &bytes, is_thin));
             for (path, range) in &places {
-                all.extend_from_slice(
-                    &archive.objects.get(path, range.clone())?.unwrap_or_default(),
-                );
+                all.extend_from_slice(&archive.get(path, range.clone())?.unwrap_or_default());
             }
             let path = &places.first().ok_or(MISPLACED)?.0;
             let damaged = || Error::Damaged(format!("{}/{path}", archive.objects));
             is_sound(&all).then(|| all.into()).ok_or_else(damaged)
         };
         let read = |archive: &Archive| match table {
-            Table::Piece(seal) => thin_or_full(state, seal.period, |it| read_as(archive, it)),
+            Table::Piece(seal) => {
+                thin_or_full(state, seal.period, |it| read_as(archive, it), || ())
+            }
             Table::Shard(..) => read_as(archive, false),
         };
         if bytes.end - bytes.start > CACHED_PAGES_BYTES_MAX {
-            return holders.ask("the index", read);
+            return holders.ask(table.period(), read);
         }
         let key = digest(format!("{:?}", table.places(holders.all[0].0, &bytes, false)).as_bytes());
-        self.pages.get(key, || holders.ask("the index", read)).map(|it| Bytes::clone(&it))
+        self.pages.get(key, || holders.ask(table.period(), read)).map(|it| Bytes::clone(&it))
     }
 
     fn holders_of_period<'a>(
@@ -203,15 +219,30 @@ impl History {
 }
 
 /// Archives are thinned each at its own pace, so a read tries the likelier form, and then the other.
-fn thin_or_full<T>(state: &Archives, period: u64, read: impl Fn(bool) -> Result<T>) -> Result<T> {
+fn thin_or_full<T>(
+    state: &Archives,
+    period: u64,
+    read: impl Fn(bool) -> Result<T>,
+    on_other: impl Fn(),
+) -> Result<T> {
     let is_thin = state.thinned().is_some_and(|it| period <= it.period);
     match read(is_thin) {
-        Err(damage @ Error::Damaged(_)) => read(!is_thin).or(Err(damage)),
+        Err(damage @ Error::Damaged(_)) => read(!is_thin).inspect(|_| on_other()).or(Err(damage)),
         outcome => outcome,
     }
 }
 
 impl Table {
+    /// The one with which it is scrubbed.
+    fn period(&self) -> u64 {
+        match self {
+            Self::Piece(seal) => seal.period,
+            Self::Shard(it, shard) => {
+                it.periods.0 + ((shard + 1) * it.length()).saturating_sub(1) / it.shards()
+            }
+        }
+    }
+
     /// The objects that have those bytes, and where in each.
     fn places(
         &self,

@@ -1,8 +1,9 @@
 //! What an archive needs of its storage.
 
-use std::fmt::Display;
-use std::io;
+use std::fmt::{self, Display};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -30,5 +31,51 @@ pub trait Objects: Display + Send + Sync {
     /// Deletes what writers that were killed have left in `folder`, and no listing shows.
     fn tidy(&self, _folder: &str) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Within the error of a `get` that the device has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct BadSector(pub String);
+
+type Get = dyn Fn(&str, Range<u64>) -> io::Result<Option<Bytes>> + Send + Sync;
+
+struct ReadOnly(String, Box<Get>);
+
+/// Storage in that `place` which can only `get`.
+pub fn read_only(place: String, get: Box<Get>) -> Arc<dyn Objects> {
+    Arc::new(ReadOnly(place, get))
+}
+
+impl Objects for ReadOnly {
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.1(name, range)
+    }
+
+    fn put_if_absent(&self, _: &str, _: Bytes) -> io::Result<bool> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn replace(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn list(&self, _: &str) -> io::Result<Vec<String>> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn folders(&self, _: &str) -> io::Result<Vec<String>> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn delete(&self, _: &str) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}
+
+impl Display for ReadOnly {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(out)
     }
 }

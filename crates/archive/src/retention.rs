@@ -9,8 +9,9 @@
 //! a slow one holds up no other.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, LANES, Reach, Task};
+use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Keeping, LANES, Reach, Task};
 use forewarn_cluster::{ClusterState, Command};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{NodeId, alarm};
@@ -25,6 +26,8 @@ const BEHIND_MAX: u64 = 36;
 /// A checkpoint is due before its time once the periods since the last are this many, and this many times
 /// its size.
 const PERIODS_PER_CHECKPOINT: u64 = 8;
+/// Periods in which reads have met damage, for each place. More are met again, or left to the scrub.
+const DOUBTS_MAX: usize = 64;
 
 /// In milliseconds.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +64,7 @@ pub struct View<'a> {
 
 pub struct Retention {
     id: NodeId,
-    is_durable: bool,
+    keeping: Keeping,
     timing: Timing,
     places: Vec<Place>,
 }
@@ -75,6 +78,8 @@ struct Place {
     unreachable: Option<String>,
     /// Why its head could not be written, and how many times running.
     unpinned: Option<(String, u32)>,
+    /// Periods in which a read of this node has met damage. It looks at each before it tells the log.
+    doubts: BTreeSet<u64>,
     lanes: [Watch; LANES],
 }
 
@@ -96,8 +101,8 @@ struct Watch {
 }
 
 impl Retention {
-    pub fn new(id: NodeId, places: usize, is_durable: bool, timing: Timing) -> Self {
-        Self { id, is_durable, timing, places: (0..places).map(|_| Place::default()).collect() }
+    pub fn new(id: NodeId, places: usize, keeping: Keeping, timing: Timing) -> Self {
+        Self { id, keeping, timing, places: (0..places).map(|_| Place::default()).collect() }
     }
 
     /// Whether to do [`Archive::reach`](crate::Archive::reach) now, and tell [`Self::looked`].
@@ -110,11 +115,25 @@ impl Retention {
         self.observe(view);
         let is_first = self.first_with(self.places[place].id()) == Some(place);
         let (archive, holding) = self.places[place].holding(view).filter(|_| is_first)?;
+        let Place { doubts, lanes, .. } = &mut self.places[place];
+        let is_news = |it: &u64| {
+            !holding.suspects.contains_key(it) && !view.state.archives().lost().contains(it)
+        };
+        doubts.retain(|it| is_news(it) && *it < holding.periods() && holding.may_scrub());
+        if lanes[lane].report.is_some() || lanes[lane].rest_until_ms > view.now_ms {
+            return None;
+        } else if let Some(&period) = doubts.first().filter(|_| lane == Task::Mend.lane()) {
+            return Some(Job { archive, task: Task::Mend, period, step: holding.lanes[lane].step });
+        }
         let job = next_job(archive, holding, lane, view, self.timing)?;
         let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
-        let watch = &self.places[place].lanes[lane];
-        let is_time = watch.rest_until_ms.max(watch.due?.1 + wait_ms) <= view.now_ms;
-        (is_time && watch.report.is_none()).then_some(job)
+        (self.places[place].lanes[lane].due?.1 + wait_ms <= view.now_ms).then_some(job)
+    }
+
+    /// Takes what [`History::take_doubts`](crate::History::take_doubts) gives.
+    pub fn doubt(&mut self, archive: ArchiveId, period: u64) {
+        let doubts = self.first_with(Some(archive)).map(|it| &mut self.places[it].doubts);
+        doubts.filter(|it| it.len() < DOUBTS_MAX).map(|it| it.insert(period));
     }
 
     fn patience(&self, lane: usize, view: &View) -> u64 {
@@ -149,6 +168,7 @@ impl Retention {
         if place.id() != Some(job.archive) || matches!(outcome, Err(Error::Overtaken)) {
             return;
         }
+        place.doubts.retain(|it| (Task::Mend, *it) != (job.task, job.period));
         let watch = &mut place.lanes[job.task.lane()];
         watch.report = outcome.as_ref().ok().map(|(finding, _)| (job, *finding));
         let written = matches!(outcome, Ok((Finding::Written(_), _))).then_some(job.period);
@@ -171,7 +191,7 @@ impl Retention {
         view.state.nodes().get(self.id)?;
         let logged = view.state.archives().reach_of(self.id);
         let found = self.places.iter().filter_map(Place::id);
-        let mut reach = Reach::from_iter(found.map(|id| (id, self.is_durable)));
+        let mut reach = Reach::from_iter(found.map(|id| (id, self.keeping)));
         // A start says nothing against the places that have yet to answer.
         let silent = self.places.iter().filter(|it| it.look_at_ms == 0).count();
         let unseen = logged.iter().filter(|(id, _)| !reach.contains_key(id)).take(silent);
@@ -198,7 +218,15 @@ impl Retention {
                 all.push(alarm!(ArchiveUnshared, "archives {} and {} are the same", first, number));
                 continue;
             }
-            if !holding.counts(nodes) && found_ms + self.timing.patience < view.now_ms {
+            let is_unused = !holding.counts(nodes) && found_ms + self.timing.patience < view.now_ms;
+            if view.state.archives().is_outvoted(holding) {
+                all.push(alarm!(ArchiveDamaged, "this node's archive differs from most others"));
+            } else if is_unused && self.keeping == Keeping::Own && holding.nodes.len() > 1 {
+                all.push(alarm!(
+                    ArchiveUnshared,
+                    "another node has this node's archive, or a copy of it"
+                ));
+            } else if is_unused {
                 let reach = holding.nodes.len();
                 all.push(alarm!(
                     ArchiveUnshared,
@@ -303,7 +331,11 @@ fn next_job(
         let work = holding.summaries.next(holding.periods());
         return work.map(|_| job(Task::Summarise, holding.summaries.batches));
     } else if lane == Task::Make.lane() {
+        // A node trims without one, and each would carry some of the backlog as its tail.
+        let waits =
+            holding.owner().is_some() && view.ready_periods > holding.periods() + BEHIND_MAX;
         return checkpoint_task(holding, view, timing)
+            .filter(|_| !waits)
             .map(|it| job(it, holding.checkpoints.periods));
     }
     // Either clock may be wrong, and one that was ahead must not put the scrub off.
@@ -361,5 +393,5 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
     let own = key(&id);
     let before = holding.nodes.keys().filter(|it| key(it) < own).count();
     // If all have had their say, none repeats it at once.
-    Some(before as u64 + u64::from(own.0))
+    Some(before as u64 + u64::from(own.0 && holding.owner().is_none()))
 }

@@ -141,6 +141,10 @@ impl Saved {
         self.head.tip.map_or(0, |it| it.period + 1)
     }
 
+    pub fn last_sealed_block(&self) -> u64 {
+        self.head.tip.map_or(0, |it| it.last_block)
+    }
+
     /// How many of its periods end at or before `block`.
     pub fn periods_through(&self, block: u64) -> Result<u64> {
         Ok(self.first_seal(|it| it.last_block > block)?.map_or(self.periods(), |it| it.period))
@@ -158,7 +162,8 @@ impl Saved {
         let cut = |it: &Ancestor| Ancestor { periods: it.periods.min(periods), ..it.clone() };
         left.ancestors = self.head.ancestors.iter().map(cut).chain([own]).collect();
         left.ancestors.dedup_by_key(|it| it.periods);
-        let others = state.iter().map(|(id, it)| (*id, it.sound_periods().min(periods)));
+        let shared = state.iter().filter(|it| !it.1.is_volume);
+        let others = shared.map(|(id, it)| (*id, it.sound_periods().min(periods)));
         for (id, held) in others.chain([(self.head.id, periods)]).filter(|it| it.1 > 0) {
             left.tips.insert(id, self.seal(held - 1)?.id());
         }

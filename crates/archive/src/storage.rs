@@ -6,6 +6,9 @@ use std::fmt::{self, Display};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -20,6 +23,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::Objects;
+use crate::objects::BadSector;
 
 /// Under way at once. Those that have outlived their deadline count, so a volume that hangs takes no more
 /// threads or memory than this.
@@ -27,6 +31,14 @@ const CALLS_MAX: usize = 16;
 /// Far longer than any deadline.
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(3600);
 const RETRIES_MAX: usize = 2;
+
+/// Calls to any folder that have outlived their deadline.
+static HUNG_CALLS: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether a thread is stuck in a folder. The process cannot end, or be replaced, until it is back.
+pub fn has_hung_folder() -> bool {
+    HUNG_CALLS.load(Relaxed) > 0
+}
 
 struct Storage {
     place: String,
@@ -107,6 +119,22 @@ fn invalid(why: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, why)
 }
 
+fn os_cause<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a io::Error> {
+    let causes = std::iter::successors(Some(error), |it| it.source());
+    causes.filter_map(|it| it.downcast_ref::<io::Error>()).find(|it| it.raw_os_error().is_some())
+}
+
+/// systemd applies `ReadWritePaths` only when it starts the unit, and only to folders that exist then.
+pub fn with_advice(error: io::Error) -> io::Error {
+    if os_cause(&error).is_none_or(|it| it.kind() != ErrorKind::ReadOnlyFilesystem) {
+        return error;
+    }
+    io::Error::other(format!(
+        "it cannot be written (under systemd, list it in ReadWritePaths, and run `systemctl restart \
+         forewarn` once it exists): {error}"
+    ))
+}
+
 impl Storage {
     fn start(
         place: String,
@@ -139,17 +167,24 @@ impl Storage {
         metrics::counter!("forewarn_archive_requests_total").increment(1);
         let path = self.prefix.parts().chain(Path::from(name).parts()).collect();
         let (request, root) = (request(self.store.clone(), path), self.root.clone());
+        let weight = usize::from(root.is_some());
         let answer = async move {
             if let Some(root) = root {
                 tokio::fs::metadata(root).await?;
             }
-            Ok(request.await?)
+            request.await.map_err(|it| with_advice(it.into()))
         };
         let (sender, answered) = mpsc::sync_channel::<io::Result<T>>(1);
         let (turn, deadline) = (self.calls.clone().acquire_owned(), self.deadline);
         self.runtime.as_ref().expect("it is not dropped").spawn(async move {
             if let Ok(_turn) = tokio::time::timeout(deadline, turn).await {
-                let _ = sender.send(answer.await);
+                let mut answer = pin!(answer);
+                if let Ok(answer) = tokio::time::timeout(deadline, &mut answer).await {
+                    return drop(sender.send(answer));
+                }
+                HUNG_CALLS.fetch_add(weight, Relaxed);
+                drop(answer.await);
+                HUNG_CALLS.fetch_sub(weight, Relaxed);
             }
         });
         let silent = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer in {deadline:?}"));
@@ -160,17 +195,21 @@ impl Storage {
 
 impl Objects for Storage {
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        const EIO: i32 = 5;
         self.call(name, |store, path| async move {
             match store.get_range(&path, range.clone()).await {
-                Ok(bytes) => Ok(Some(bytes)),
-                Err(Error::NotFound { .. }) => Ok(None),
+                Ok(bytes) => Ok(Ok(Some(bytes))),
+                Err(Error::NotFound { .. }) => Ok(Ok(None)),
+                Err(error) if os_cause(&error).is_some_and(|it| it.raw_os_error() == Some(EIO)) => {
+                    Ok(Err(io::Error::other(BadSector(error.to_string()))))
+                }
                 // No error of its own says that the range starts past the end.
                 Err(error) => match store.head(&path).await {
-                    Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
+                    Ok(object) if object.size <= range.start => Ok(Ok(Some(Bytes::new()))),
                     _ => Err(error),
                 },
             }
-        })
+        })?
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {

@@ -47,7 +47,7 @@ impl Archive {
     }
 
     fn shard(&self, summary: &Summary, shard: u64) -> Result<Option<Bytes>> {
-        let bytes = self.objects.get(&self.shard_path(summary, shard), 0..OBJECT_BYTES_MAX)?;
+        let bytes = self.get(&self.shard_path(summary, shard), 0..OBJECT_BYTES_MAX)?;
         counter!("forewarn_archive_read_bytes_total")
             .increment(bytes.as_ref().map_or(0, Bytes::len) as u64);
         Ok(bytes)

@@ -2,6 +2,7 @@
 //! period's objects must be, read each, and write those that are missing or wrong.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use bytes::Bytes;
 use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
@@ -9,7 +10,7 @@ use forewarn_cluster::archives::{Archives, Finding, Job, SealId, Task};
 use crate::archive::{Name, from_any};
 use crate::parallel::in_parallel;
 use crate::seal::{copies, walk};
-use crate::{Archive, Error, Result, Seal, Source, checkpoint, period, summaries, thin};
+use crate::{Archive, Error, Result, Seal, Source, checkpoint, part, period, summaries, thin};
 
 /// The most periods that are made from the log to get one lost seal back. Their seals stay in memory.
 const REMADE_MAX: u64 = 4096;
@@ -134,16 +135,13 @@ impl Visitor<'_> {
 
     /// Adds a period that the node lacks, from archives that hold it.
     fn copy(&self) -> Result<SealId> {
-        let (period, previous) = (self.visit.job.period, self.tip(self.target));
+        let period = self.visit.job.period;
         let (id, seal) = self.seal_from_holders()?;
         let is_lost = self.visit.state.lost().contains(&period);
         let seal = match seal {
             Err(Error::Damaged(_)) if is_lost => return Ok(id),
             seal => seal?,
         };
-        if seal.earlier.last().copied() != previous {
-            return Err(Error::Differs(period));
-        }
         self.ensure(|push| seal.names().try_for_each(|it| push((it, None), seal.parts.len() > 1)))?;
         Ok(id)
     }
@@ -174,9 +172,12 @@ impl Visitor<'_> {
                 if !self.holds(&name)? {
                     note(&name);
                     let is_seal = copies(seal.id()).contains(&name);
-                    match if is_seal { Ok((name, seal.encode())) } else { self.borrow(&name) } {
-                        Ok((name, bytes)) => self.write(&name, bytes)?,
-                        Err(_) => lost.push(name),
+                    let borrow = || {
+                        self.borrow(&name).ok().or_else(|| Some((name, self.splice(&seal, &name)?)))
+                    };
+                    match if is_seal { Some((name, seal.encode())) } else { borrow() } {
+                        Some((name, bytes)) => self.write(&name, bytes)?,
+                        None => lost.push(name),
                     }
                 }
             }
@@ -223,8 +224,9 @@ impl Visitor<'_> {
         self.visit.state.get(&archive.id())?.tip
     }
 
+    /// One may have the target's id, if that is a copy of it.
     fn others(&self) -> impl Iterator<Item = &Archive> {
-        self.visit.archives.iter().filter(|it| it.id() != self.target.id())
+        self.visit.archives.iter().filter(|it| !std::ptr::eq(*it, self.target))
     }
 
     /// The others that hold the job's period.
@@ -247,6 +249,9 @@ impl Visitor<'_> {
             );
             match seal {
                 Err(error) if last.period != period => Err(error),
+                Ok(seal) if seal.earlier.last().copied() != self.tip(self.target) => {
+                    Err(Error::Differs(period))
+                }
                 seal => Ok((last, seal)),
             }
         })
@@ -254,6 +259,20 @@ impl Visitor<'_> {
 
     fn borrow(&self, name: &Name) -> Result<(Name, Bytes)> {
         from_any(self.others(), name, |archive| archive.read_either(name))
+    }
+
+    /// Puts a part together from the sound entries of copies that are each damaged.
+    fn splice(&self, seal: &Seal, name: &Name) -> Option<Bytes> {
+        let table = seal.parts.iter().find(|it| it.object.digest == name.digest)?.table;
+        let read = |range: Range<u64>, digest: &[u8]| {
+            from_any(self.visit.archives, name, |it| it.read_range(name, range.clone(), digest))
+                .ok()
+        };
+        let mut whole = read(0..table.bytes.into(), &table.digest)?.to_vec();
+        for (row, _) in part::rows(&whole).ok()? {
+            whole.extend(read(row.range, &row.digest)?);
+        }
+        Some(whole.into())
     }
 
     fn holds(&self, name: &Name) -> Result<bool> {

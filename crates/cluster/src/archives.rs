@@ -3,6 +3,9 @@
 //! An archive *holds* a period once one node has stored it, and another has made the same seal from its
 //! own log and has read every object back. Seals lead to all earlier ones, so only the newest is kept.
 //!
+//! A *volume* is an archive that is one node's own. That node does all its work, and is its own second reader,
+//! since no other drops anything on its word.
+//!
 //! An archive has five *lanes* of work: adding periods, looking after them, checkpoints, summaries and thinning.
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
 
@@ -19,6 +22,7 @@ use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
 pub use inheritance::{Ancestor, Inheritance};
 pub use losses::{Limit, Thinning};
+pub use safe::Cover;
 pub use summaries::{Batch, Shards, Summaries, Summary, Work, binomial_cover};
 
 use crate::{Nodes, Orderer, Stamp};
@@ -47,8 +51,39 @@ pub struct SealId {
     pub digest: Digest,
 }
 
-/// Every archive that a node reaches, and whether its settings declare that one durable.
-pub type Reach = BTreeMap<ArchiveId, bool>;
+/// What a node's settings say of an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub enum Keeping {
+    #[n(0)]
+    Shared,
+    /// Shared, and as safe as two.
+    #[n(1)]
+    Durable,
+    #[n(2)]
+    Own,
+}
+
+/// Every archive that a node reaches.
+pub type Reach = BTreeMap<ArchiveId, Keeping>;
+
+/// The node that reports a job.
+#[derive(Clone, Copy)]
+pub struct Reporter {
+    id: NodeId,
+    is_owner: bool,
+}
+
+impl From<NodeId> for Reporter {
+    fn from(id: NodeId) -> Self {
+        Self { id, is_owner: false }
+    }
+}
+
+impl Reporter {
+    fn may_confirm(self, maker: NodeId) -> bool {
+        self.is_owner || self.id != maker
+    }
+}
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
@@ -60,7 +95,7 @@ pub enum Task {
     /// The next in the pass over all of them.
     #[n(1)]
     Scrub,
-    /// A suspect.
+    /// A suspect, or a period in which a read has met damage.
     #[n(2)]
     Mend,
     /// A checkpoint.
@@ -134,9 +169,9 @@ pub struct Lane {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Holding {
-    /// The nodes that reach the archive, and whether each declares it durable.
+    /// The nodes that reach the archive.
     #[n(0)]
-    pub nodes: BTreeMap<NodeId, bool>,
+    pub nodes: BTreeMap<NodeId, Keeping>,
     /// The newest period that it holds. It holds all before that too.
     #[n(1)]
     pub tip: Option<SealId>,
@@ -159,6 +194,9 @@ pub struct Holding {
     /// All its periods are those of the cluster that this one was restored from.
     #[cbor(n(8), default)]
     pub is_inherited: bool,
+    /// The last node to reach it has it for its own.
+    #[cbor(n(9), default)]
+    pub is_volume: bool,
     #[cbor(n(12), default)]
     pub summaries: Summaries,
     #[cbor(n(13), default)]
@@ -212,14 +250,21 @@ impl Holding {
         &self.lanes[task.lane()]
     }
 
-    /// Only an archive that most voters reach counts. Nodes that are down still name one that has since
+    /// The node whose volume it is. A copy has the same id, so it has none while two nodes name it.
+    pub fn owner(&self) -> Option<NodeId> {
+        let (id, keeping) = self.nodes.first_key_value()?;
+        (self.nodes.len() == 1 && *keeping == Keeping::Own).then_some(*id)
+    }
+
+    /// A shared archive counts only if most voters reach it. Nodes that are down still name one that has since
     /// been emptied, and its place would otherwise count twice.
     pub fn counts(&self, nodes: &Nodes) -> bool {
-        is_majority(nodes, |id| self.nodes.contains_key(id))
+        self.owner().is_some()
+            || is_majority(nodes, |id| self.nodes.get(id).is_some_and(|it| *it != Keeping::Own))
     }
 
     pub fn is_durable(&self, nodes: &Nodes) -> bool {
-        is_majority(nodes, |id| self.nodes.get(id) == Some(&true))
+        is_majority(nodes, |id| self.nodes.get(id) == Some(&Keeping::Durable))
     }
 
     /// Whether a cluster could be restored from it alone.
@@ -236,7 +281,10 @@ impl Holding {
         let is_due = match job.task {
             Task::Add => job.period == self.periods(),
             Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
-            Task::Mend => self.suspects.contains_key(&job.period),
+            Task::Mend => {
+                self.suspects.contains_key(&job.period)
+                    || job.period < self.periods() && self.may_scrub()
+            }
             Task::Make | Task::Review => self.checkpoints.offer.is_none(),
             Task::Check => self.checkpoints.offer.is_some(),
             Task::Summarise => job.period == self.summaries.batches,
@@ -257,9 +305,11 @@ impl Holding {
         is_due && fits && job.step == self.lane(job.task).step
     }
 
-    fn note_next(&mut self, by: NodeId, finding: Finding, at_ms: u64) {
+    fn note_next(&mut self, by: Reporter, finding: Finding, at_ms: u64) {
         match finding {
-            Finding::Whole(seal) if self.offers.iter().any(|it| *it.0 != by && *it.1 == seal) => {
+            Finding::Whole(seal)
+                if self.offers.iter().any(|it| by.may_confirm(*it.0) && *it.1 == seal) =>
+            {
                 if self.tip.replace(seal).is_none() {
                     self.scrubbed_ms = at_ms;
                 }
@@ -269,18 +319,19 @@ impl Holding {
             Finding::Whole(seal) | Finding::Written(seal) => {
                 // What others saw is gone, and this node must not be the one to read its own writes back.
                 self.offers.retain(|_, offer| *offer != seal);
-                self.offers.insert(by, seal);
+                self.offers.insert(by.id, seal);
             }
             _ => self.tip.into_iter().for_each(|tip| self.suspect(tip.period)),
         }
     }
 
-    fn note_held(&mut self, by: NodeId, period: u64, finding: Finding) {
+    fn note_held(&mut self, by: Reporter, period: u64, finding: Finding) {
+        let mender = self.suspects.get(&period).copied().flatten();
         match finding {
-            Finding::Whole(_) if self.suspects.get(&period) == Some(&Some(by)) => {}
+            Finding::Whole(_) if mender.is_some_and(|it| !by.may_confirm(it)) => {}
             Finding::Whole(_) => _ = self.suspects.remove(&period),
             Finding::Written(_) => {
-                self.suspects.insert(period, Some(by));
+                self.suspects.insert(period, Some(by.id));
                 // Losses come in runs, and the scrub may take months to come by.
                 self.suspect(period.saturating_sub(1));
                 self.suspect(period + 1);
@@ -316,7 +367,7 @@ impl Archives {
         self.iter().filter_map(|(id, it)| Some((*id, *it.nodes.get(&node)?))).collect()
     }
 
-    /// How many of the first periods two archives hold, or one that is durable. No others may leave a node.
+    /// How many of the first periods two shared archives hold, or one that is durable. No others may leave a node.
     pub fn safe_periods(&self, nodes: &Nodes) -> u64 {
         self.held_twice(nodes, Holding::sound_periods)
     }
@@ -324,8 +375,10 @@ impl Archives {
     pub(crate) fn set_reach(&mut self, reach: &Reach, stamp: &Stamp, nodes: &Nodes) {
         let Orderer::Node(by) = stamp.by else { return };
         self.holdings.values_mut().for_each(|it| _ = it.nodes.remove(&by));
-        for (id, &is_durable) in reach.iter().take(Self::PER_NODE_MAX) {
-            self.holdings.entry(*id).or_default().nodes.insert(by, is_durable);
+        for (id, &keeping) in reach.iter().take(Self::PER_NODE_MAX) {
+            let holding = self.holdings.entry(*id).or_default();
+            holding.nodes.insert(by, keeping);
+            holding.is_volume = keeping == Keeping::Own;
         }
         self.forget_all_but(nodes);
     }
@@ -337,11 +390,12 @@ impl Archives {
         if !holding.nodes.contains_key(&by) || !holding.expects(job, finding) {
             return;
         }
+        let by = Reporter { id: by, is_owner: holding.owner().is_some() };
         let lane = &mut holding.lanes[job.task.lane()];
         lane.step += 1;
         match finding {
-            Finding::Damaged => lane.done_at.remove(&by),
-            _ => lane.done_at.insert(by, lane.step),
+            Finding::Damaged => lane.done_at.remove(&by.id),
+            _ => lane.done_at.insert(by.id, lane.step),
         };
         if let Finding::Unsummarised(summary) = finding {
             return holding.summaries.give_up(summary);

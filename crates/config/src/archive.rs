@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::path::PathBuf;
 
-use forewarn_cluster::archives::Archives;
+use forewarn_cluster::archives::{Archives, Keeping};
 use serde::{Deserialize, Deserializer, de};
 
 use crate::Upkeep;
@@ -15,13 +15,19 @@ pub enum Location {
 }
 
 impl Upkeep {
-    /// The node's second volume, to which old segments of its own log move. That is what one folder means,
+    /// The node's second volume, which holds an archive of its own. That is what one folder means,
     /// unless it is declared durable: it could never be the cluster's only copy.
     pub fn own_archive(&self) -> Option<&PathBuf> {
         match &self.archive[..] {
             [Location::Folder(path)] if !self.archive_is_durable => Some(path),
             _ => None,
         }
+    }
+
+    /// `None` if there is no archive.
+    pub fn keeping(&self) -> Option<Keeping> {
+        let shared = if self.archive_is_durable { Keeping::Durable } else { Keeping::Shared };
+        self.archive.first().map(|_| self.own_archive().map_or(shared, |_| Keeping::Own))
     }
 
     /// Leaves none, nor any word of their durability.

@@ -11,6 +11,7 @@
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
+//! archive-folders   the node's own archive, and any former one that it still needs
 //! data-mount        empty; data/ has been a mount point. So too log-mount, store-mount and genesis-mount
 //! data/unpacked     with which keys the data last started; see `packing.rs`
 //! data/             everything else; empty it and the node fetches it again from its peers

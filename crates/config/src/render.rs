@@ -119,14 +119,14 @@ copy_rate = "{copy_rate}"
 scrub_rate = "{scrub_rate}"
 # The size of one file of the log.
 segment = "{segment}"
-# A folder on a second volume. Old files of the log move there, and are still served.
+# A folder on a second volume. Old blocks move there, and are still served.
 # Or shared archives, which each get one copy of the cluster's history: "s3://bucket/prefix", or a list.
 {archive}
 # Says that one archive is as safe as two. A single folder is then shared too.
 {archive_is_durable}
-# Encrypts shared archives. The file has 64 hex digits, the same on every node.
+# Encrypts archives. The file has 64 hex digits, the same on every node.
 {archive_key_file}
-# How much of the newest log stays out of the archive.
+# How much of the newest log a node keeps, although an archive holds it.
 archive_after = "{archive_after}"
 # How far back a hash alone finds a transaction or block that has left the node.
 # It takes about 5 bytes of disk for each transaction.

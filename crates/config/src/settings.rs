@@ -106,9 +106,9 @@ pub struct Upkeep {
     pub archive: Vec<Location>,
     /// The operator's word that any one of them may be the only copy of history.
     pub archive_is_durable: bool,
-    /// The key that encrypts shared archives. A relative path starts at the node's folder.
+    /// The key that encrypts archives. A relative path starts at the node's folder.
     pub archive_key_file: Option<std::path::PathBuf>,
-    /// A sealed segment moves to the node's own archive once this much of the log follows it.
+    /// A segment that is archived stays until this much of the log follows it.
     pub archive_after: ByteSize,
     /// How far back a bare hash is searched for, once the log is shorter than that.
     #[serde(with = "humantime_serde")]

@@ -30,7 +30,9 @@ fn open_without_archive(chain: &StoppedChain) -> Result<Ledger, Error> {
     let log = || Log::open(&Folders::new(&chain.data_dir()).log, disk.clone()).unwrap().1;
     let open = || Ledger::open(&chain.data_dir(), disk.clone(), log(), TestChain::OPTIONS);
     fs::create_dir(&archive).unwrap();
-    assert!(log().archive_one(&archive, "tag", u64::MAX, 0, drop).unwrap());
+    assert!(log().segments().len() > 1);
+    let (link, file) = (log().segment_path(1), archive.join("first.log"));
+    std::fs::rename(&link, &file).and_then(|()| std::os::unix::fs::symlink(file, link)).unwrap();
     let _ = fs::remove_dir_all(Folders::new(&chain.data_dir()).log.join("held"));
     drop(open().unwrap());
     fs::rename(&archive, archive.with_extension("away")).unwrap();

@@ -27,6 +27,7 @@ use forewarn_types::{Position, planted, tagged};
 pub use self::earlier::Earlier;
 use crate::catalog::Shared;
 use crate::format::SEGMENT_MAGIC;
+use crate::upkeep::links::HELD_DIR;
 use crate::{Error, Log, LogReader, Result, segment};
 
 const MAGIC: &[u8; 8] = b"FWBASE\0\x01";
@@ -169,6 +170,9 @@ impl Shared {
     fn remove_segments(&self, after: Range<u64>) -> Result<()> {
         let Self { dir, disk, .. } = self;
         for start in segment::list(disk, dir)?.into_iter().filter(|it| after.contains(&it.index)) {
+            if self.is_archived(start) {
+                disk.volume().remove_file(&segment::path(&dir.join(HELD_DIR), start))?;
+            }
             let path = segment::path(dir, start);
             disk.discard(&path, || disk.volume().remove_file(&path))?;
         }

@@ -8,7 +8,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use forewarn_consensus::LogShape;
 use forewarn_disk::{Disk, Priority};
@@ -54,12 +53,6 @@ pub struct Shared {
     /// See [`crate::LogReader::judge_by`].
     pub judge: RwLock<Option<Judge>>,
     pub far: Arc<Far>,
-    /// The segments that are being written anew, each of which has one draft.
-    pub rebuilding: Mutex<BTreeSet<Position>>,
-    /// When the present step of a move to the archive began.
-    pub moving_since: Mutex<Option<Instant>>,
-    /// When each other write to the archive that is under way began.
-    pub writing_since: Mutex<Vec<Instant>>,
 }
 
 /// Holds durable entries only.
@@ -99,24 +92,7 @@ impl Shared {
             has_named_mark: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),
-            rebuilding: Mutex::default(),
-            moving_since: Mutex::default(),
-            writing_since: Mutex::default(),
         })
-    }
-
-    /// Does a `write`, which if it `is_far` may hang in the archive.
-    pub fn timing<T>(&self, is_far: bool, write: impl FnOnce() -> T) -> T {
-        if !is_far {
-            return write();
-        }
-        let began = Instant::now();
-        self.writing_since.lock().push(began);
-        let outcome = write();
-        let mut all = self.writing_since.lock();
-        let at = all.iter().position(|it| *it == began);
-        all.swap_remove(at.expect("each write is listed"));
-        outcome
     }
 
     /// Has the segment that starts at `after` repaired.

@@ -191,6 +191,9 @@ impl LogReader {
         loop {
             let (after, extent) = self.locate(&reached, &record, bytes_max);
             let entries = extent.and_then(|it| it.map_or(Ok(Vec::new()), load));
+            if let Err(Error::BeforeBase(_)) = entries {
+                return entries;
+            }
             // A truncation may have overtaken the read, so only a failure with none between counts.
             if entries.is_err() {
                 let now = *self.shared.truncations.lock();

@@ -1,7 +1,6 @@
-//! Work on whole segments while the log is in use: checking, repairing and archiving.
+//! Work on whole segments while the log is in use: checking and repairing.
 
-mod archive;
-mod held;
+pub(crate) mod links;
 mod rebuild;
 mod repair;
 

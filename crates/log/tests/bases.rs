@@ -55,3 +55,38 @@ fn no_power_cut_makes_a_moving_base_look_like_damage() {
         }
     }
 }
+
+#[test]
+fn nor_does_one_while_the_links_of_an_earlier_release_are_dropped() {
+    for (seed, tearing) in (0..20).zip([Tearing::Ordered, Tearing::Unordered].into_iter().cycle()) {
+        for changes in 0.. {
+            let (memory, dir, far) = (Memory::new(seed), Path::new(DIR), Path::new("/far"));
+            let disk = memory.disk();
+            Log::create_on(dir, &disk, None).unwrap();
+            let (mut writer, log) = Log::open(dir, disk.clone()).unwrap();
+            writer.set_segment_bytes(900);
+            (1..=20).for_each(|index| writer.append(&[block(index)]).unwrap());
+            disk.volume().create_dir_all(far).unwrap();
+            for link in log.segments()[..4].iter().map(|it| log.segment_path(*it)) {
+                let file = far.join(format!("tag-{}", link.file_name().unwrap().display()));
+                disk.volume().rename(&link, &file).unwrap();
+                disk.volume().symlink(&file, &link).unwrap();
+            }
+            [dir, far, Path::new("/")].iter().for_each(|it| disk.sync_dir(it).unwrap());
+            let (base, files) = (log.starts()[3], log.tagged_files(far, "tag").unwrap());
+            memory.kill_after(changes);
+            let remove =
+                |()| files.iter().try_for_each(|it| log.remove_if_before(it, base).map(drop));
+            let has_ended = log.trim(base).and_then(remove).is_ok();
+            assert!(!has_ended || log.tagged_files(far, "tag").unwrap() == files[..1]);
+            memory.cut_power(tearing);
+
+            let (_, log) = Log::salvage(dir, memory.disk()).unwrap();
+            log.verify().unwrap();
+            assert_eq!((Log::loss(dir, &memory.disk()).unwrap(), log.end()), (None, at(20)));
+            if has_ended {
+                break;
+            }
+        }
+    }
+}

@@ -236,6 +236,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         let auditor = self.replica.auditor.clone();
         node.site.keep_base(ledger, log, move || auditor.checked().unwrap_or(0))?;
         self.replica.auditor.caught_up();
+        self.replica.archiver.caught_up();
         self.replica.caught_up.store(true, Ordering::Release);
         tracing::info!(head = self.head(), "caught up");
         Ok(())

@@ -54,7 +54,7 @@ impl<'a> Restart<'a> {
             // A process is replaced only once all its threads have ended.
             let risk =
                 "a restart could hang on the archive, and so could a stop; mend its volume first";
-            node.site.check_archive(&replica.log).context(risk).map_err(for_good)?;
+            replica.archiver.check_folders().context(risk).map_err(for_good)?;
             replica.vitals.is_leaving.store(true, Relaxed);
         }
         *node.vouched_program.lock() = program.or_else(|| successor::digest(&node.program).ok());

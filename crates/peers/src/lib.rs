@@ -102,6 +102,9 @@ pub enum Service {
     /// Its clients' payments and questions, to that source.
     #[n(7)]
     Uplink,
+    /// Reads of the archive that is a node's own.
+    #[n(9)]
+    Volume,
 }
 
 impl Service {
@@ -109,7 +112,7 @@ impl Service {
     /// client could ask for.
     pub fn is_for_replicas(self) -> bool {
         match self {
-            Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink => true,
+            Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink | Self::Volume => true,
             Self::Orders => false,
         }
     }

@@ -84,7 +84,6 @@ pub enum Action {
     CopyLog {
         donor: NodeId,
         applied: u64,
-        archives: bool,
     },
     /// Check the candidate against its block's state root, and make it the store.
     Install,

@@ -14,7 +14,7 @@ use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use crate::{Failure, Order, Result, Source, Survey};
 
 /// Most methods carry out the [`Action`](crate::Action) of the same name. Those with a body are for
-/// files that a host need not have: the store's parts, and the archive.
+/// files that a host need not have: the store's parts.
 pub trait Host {
     type Peer: Peer;
     type Store;
@@ -70,9 +70,6 @@ pub trait Host {
     fn finish(&self) -> Result<()> {
         Ok(())
     }
-
-    /// Between a copy's requests. The node's own volume may have no room for the whole log.
-    fn archive(&self, _donor: &mut Self::Peer, _log: &LogReader, _committed: u64) {}
 
     /// Long `work` has reached entry `done` of `total`.
     fn progress(&self, _work: &'static str, _done: u64, _total: u64) {}

@@ -150,13 +150,10 @@ impl<H: Host> Runner<'_, H> {
                 tracing::info!(block = base.after.block, "the log begins anew");
             }
             Action::CopyBack { donor } => copy_back(only(&mut self.donors, donor)?, reader).await?,
-            Action::CopyLog { donor, applied, archives } => {
+            Action::CopyLog { donor, applied } => {
                 let term = log.writer.term();
                 let copied = |donor: &mut H::Peer, index| {
                     host.progress("copying the log", index, donor.description().position.index);
-                    if archives {
-                        host.archive(donor, reader, index);
-                    }
                     // Only now is it known that the cluster has run, whatever the donor said when it was found.
                     let is_unused =
                         reader.shape().is_unused(term) && !planted("copying-hides-an-old-disk");

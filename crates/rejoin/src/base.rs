@@ -4,7 +4,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use forewarn_archive::Saved;
+use forewarn_cluster::archives::Cover;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
@@ -25,6 +27,14 @@ const POLL: Duration = Duration::from_millis(200);
 /// Between searches that find nothing to copy.
 const SEARCH_PAUSE: Duration = Duration::from_secs(2);
 
+/// A node's archives, as its log needs them. Neither call does I/O.
+pub trait Archived: Send + Sync {
+    fn cover(&self) -> Cover;
+
+    /// What each archive that it can read holds, those of other nodes among them.
+    fn saved(&self) -> Vec<Saved>;
+}
+
 /// See [`forewarn_recovery::supports`].
 pub(crate) fn blocks_before() -> u64 {
     u64::MAX - Ledger::first_to_open(Position { index: u64::MAX, block: u64::MAX })
@@ -41,15 +51,15 @@ impl Site {
     ) -> std::io::Result<()> {
         let (ledger, log) = (ledger.clone(), log.with_priority(Priority::Background));
         // Before the node serves, and so might pass for healthy.
-        self.lack_of_history(&ledger, &log);
+        self.lack_of_history(&log);
         let (mut trimmed, mut search_at) = (None, Instant::now());
         self.repeat("log-base", TRIMMING, POLL, move |site| {
             gauge!("forewarn_log_base_block").set(log.base().block as f64);
-            if holds(log.base(), site.safe_block(&ledger)) {
+            if holds(log.base(), site.cover().stored) {
                 *site.has_peer_with_more.lock() = Some(false);
                 site.note(COPYING, Ok(()));
             } else if Instant::now() >= search_at {
-                site.note(COPYING, site.copy_history(&ledger, &log));
+                site.note(COPYING, site.copy_history(&log).and(site.copy_from_volumes(&log)));
                 (trimmed, search_at) = (None, Instant::now() + SEARCH_PAUSE);
             }
             let mut needs = site.needs(&ledger, checked_block());
@@ -72,9 +82,8 @@ impl Site {
 
     /// While there is one, the node counts as a fault for history. An archive that fails has an alarm of its
     /// own, so what was dropped on its word is missed only if some peer still has it.
-    pub fn lack_of_history(&self, ledger: &Ledger, log: &LogReader) -> Option<Alarm> {
-        let (base, archived) =
-            (log.base(), self.if_shared(ledger.cluster().archives().last_block()));
+    pub fn lack_of_history(&self, log: &LogReader) -> Option<Alarm> {
+        let (base, archived) = (log.base(), self.cover().held);
         let (is_lacking, has_donor) = (!holds(base, archived), *self.has_peer_with_more.lock());
         self.is_copying_history.store(is_lacking && has_donor != Some(false), Relaxed);
         (is_lacking || has_donor == Some(true)).then(|| {
@@ -98,21 +107,15 @@ impl Site {
         donors.iter().any(|it| it.description.base.index > index)
     }
 
-    pub(crate) fn safe_block(&self, ledger: &Ledger) -> u64 {
-        let state = ledger.cluster();
-        self.if_shared(state.archives().safe_block(state.nodes()))
-    }
-
-    /// A node that could not read a block back keeps it, whatever archives the others have.
-    fn if_shared(&self, block: u64) -> u64 {
-        if self.upkeep.shared_archives().is_empty() { 0 } else { block }
+    pub(crate) fn cover(&self) -> Cover {
+        self.archived.get().map(|it| it.cover()).unwrap_or_default()
     }
 
     fn needs(&self, ledger: &Ledger, checked_block: u64) -> Needs {
         // In this order, since a pin that comes later is no older than this.
         let saved = ledger.store().saved();
         Needs {
-            safe_block: self.safe_block(ledger),
+            safe_block: self.cover().safe,
             store: self.pins.oldest().map_or(saved, |it| it.min(saved)),
             blocks_before: blocks_before(),
             unfinished_block: checked_block.min(ledger.needs_log_from()),
@@ -121,26 +124,23 @@ impl Site {
     }
 
     /// Opening the log reads the newest sealed segment, so that one always stays.
-    pub(crate) fn window_segments(&self) -> usize {
+    fn window_segments(&self) -> usize {
         (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize
     }
 
     /// Newest first. What one donor lacks is asked of the next.
-    fn copy_history(&self, ledger: &Ledger, log: &LogReader) -> Result<()> {
+    fn copy_history(&self, log: &LogReader) -> Result<()> {
         let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
         let least = donors.iter().map(|it| it.description.base.index).min().unwrap_or(u64::MAX);
-        let wants = |first| first < log.base().index && !holds(log.base(), self.safe_block(ledger));
+        let wants = |first| first < log.base().index && !holds(log.base(), self.cover().stored);
         *self.has_peer_with_more.lock() = Some(wants(least));
         let (from, mut outcome) = (log.base().block, Ok(()));
         let mut report =
-            Report::new("copying history", "blocks", from.saturating_sub(self.safe_block(ledger)));
+            Report::new("copying history", "blocks", from.saturating_sub(self.cover().stored));
         for mut donor in donors {
             while wants(donor.description.base.index) {
-                // The node's own volume may have no room for history.
-                if log.next_to_archive(self.window_segments()).is_some_and(|it| it.0 == log.base())
-                    && self.upkeep.own_archive().is_some()
-                {
-                    donor.while_busy(|| self.archive_applied(log, ledger))?;
+                if self.upkeep.own_archive().is_some() {
+                    self.ensure_room()?;
                 }
                 outcome = blocking(copy_back(&mut donor, log));
                 if outcome.is_err() {
@@ -154,4 +154,51 @@ impl Site {
         // The donor may have trimmed what has become safe meanwhile.
         if wants(least) { Ok(outcome?) } else { Ok(()) }
     }
+
+    /// A node with no archive keeps all history in its log, though the others may have it only in their volumes.
+    /// Each period becomes a segment.
+    fn copy_from_volumes(&self, log: &LogReader) -> Result<()> {
+        let Some(archived) = self.archived.get().filter(|_| self.upkeep.archive.is_empty()) else {
+            return Ok(());
+        };
+        let mut outcome = Ok(());
+        for saved in archived.saved() {
+            while log.base().index > 0 && holds(log.base(), saved.last_sealed_block()) {
+                self.ensure_room()?;
+                outcome = copy_period(&saved, log);
+                if outcome.is_err() {
+                    break;
+                }
+                gauge!("forewarn_log_base_block").set(log.base().block as f64);
+            }
+        }
+        outcome
+    }
+
+    /// For history that was on another volume, and may not fit on the node's own.
+    pub(crate) fn ensure_room(&self) -> Result<()> {
+        let volume = rustix::fs::statvfs(&self.folders.log)?;
+        let reserve = self.upkeep.archive_after.max(self.upkeep.segment).as_u64();
+        ensure!(
+            volume.f_bavail > (reserve / volume.f_frsize.max(1)).min(volume.f_blocks / 10),
+            "{} has too little room for old blocks",
+            self.folders.log.display()
+        );
+        Ok(())
+    }
+}
+
+/// Moves the base down to the start of its period.
+fn copy_period(saved: &Saved, log: &LogReader) -> Result<()> {
+    let base = log.base();
+    let after = saved.start_of(saved.periods_through(base.block.saturating_sub(1))?)?;
+    let mut segment = log.begin_earlier(after)?;
+    for entries in saved.entries_after(after.block) {
+        let entries = entries?.into_iter().map(|it| it.entry);
+        segment.append(&Vec::from_iter(entries.take_while(|it| it.id.index <= base.index)))?;
+        if segment.lacking().is_empty() {
+            break;
+        }
+    }
+    Ok(segment.finish()?)
 }

@@ -85,16 +85,12 @@ pub fn remove_all(disk: &Disk, dir: &Path) -> Result<()> {
     in_place(disk, dir, Volume::remove_dir_all)
 }
 
-/// Removes the folders in which segments whose names have this `prefix` were being written anew. A run
+/// Removes the folders in which segments were being written anew. A run
 /// that ends meanwhile leaves one, and the next may have no cause to write that segment.
-pub fn remove_rebuilds(disk: &Disk, dir: &Path, prefix: &str) -> Result<()> {
+pub fn remove_rebuilds(disk: &Disk, dir: &Path) -> Result<()> {
     for file in fs::read_dir(dir)? {
         let file = file?;
-        if file
-            .file_name()
-            .to_str()
-            .is_some_and(|it| it.starts_with(prefix) && it.ends_with(".log.new"))
-        {
+        if file.file_name().to_str().is_some_and(|it| it.ends_with(".log.new")) {
             remove_all(disk, &file.path())?;
         }
     }

@@ -25,7 +25,6 @@
 #![forbid(unsafe_code)]
 
 mod alarms;
-mod archive;
 mod base;
 mod donor;
 mod failures;
@@ -34,6 +33,7 @@ mod lender;
 mod log;
 mod open;
 mod pace;
+mod paths;
 mod pins;
 mod pool;
 mod protocol;
@@ -41,6 +41,7 @@ mod restore;
 mod serve;
 mod unreadable;
 mod upkeep;
+mod volume;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -52,20 +53,23 @@ use std::time::{Duration, Instant};
 
 pub use crate::pace::Pace;
 use alloy_primitives::B256;
+pub use base::Archived;
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::Folders;
-use forewarn_log::{Far, LogReader};
+use forewarn_log::Far;
 use forewarn_peers::Peers;
 use forewarn_recovery::Shared;
-use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
+pub use log::linked_folder;
 use parking_lot::Mutex;
+pub use paths::PathList;
 pub use pins::Pins;
 #[cfg(feature = "fuzzing")]
 pub use protocol::decode_each;
 pub use restore::Restore;
+pub use volume::Volume;
 
 /// One node's data folder, and the means to fill it.
 pub struct Site {
@@ -77,11 +81,10 @@ pub struct Site {
     genesis: B256,
     upkeep: Upkeep,
     /// For the folder that `upkeep.archive` names. The log has its own, as its links may lead elsewhere.
-    far: Arc<Far>,
-    /// Once a copy has archived it, and so may be waiting for the archive.
-    copied_log: OnceLock<LogReader>,
-    /// Held while a running node moves segments there.
-    archiving: Mutex<()>,
+    pub far: Arc<Far>,
+    pub volume: Option<Volume>,
+    /// Once the node runs.
+    pub archived: OnceLock<Arc<dyn Archived>>,
     /// Why each job of upkeep failed, if it did the last time.
     failing: Mutex<BTreeMap<upkeep::Job, Alarm>>,
     pub pins: Arc<Pins>,
@@ -93,8 +96,9 @@ pub struct Site {
 
 impl Site {
     pub fn new(data: &Path, disk: Disk, peers: Peers, genesis: B256, upkeep: Upkeep) -> Self {
-        let folders = Folders::new(data);
+        let (folders, far) = (Folders::new(data), Arc::default());
         Self {
+            volume: upkeep.own_archive().map(|it| Volume::new(it, peers.id(), data, &disk, &far)),
             recovery: Shared::new(disk.clone(), &folders.log),
             data: data.into(),
             folders,
@@ -102,9 +106,8 @@ impl Site {
             peers,
             genesis,
             upkeep,
-            far: Arc::default(),
-            copied_log: OnceLock::new(),
-            archiving: Mutex::default(),
+            far,
+            archived: OnceLock::new(),
             failing: Mutex::default(),
             pins: Default::default(),
             has_peer_with_more: Mutex::default(),
@@ -114,11 +117,7 @@ impl Site {
 
     /// What keeps [`Self::recover`] from going on, if anything does.
     pub fn waiting(&self) -> Option<Alarm> {
-        let hang = || {
-            let error = self.copied_log.get()?.check_archive().err()?;
-            Some(alarm!(DataIncomplete, "the archive does not answer").in_full(error))
-        };
-        self.recovery.waiting().or_else(hang)
+        self.recovery.waiting()
     }
 
     /// If `error` is damage, discards the file, and says whether that worked.

@@ -1,11 +1,11 @@
 //! Repairing the log's sealed segments, and taking entries from peers for a running node.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_config::is_unwritable;
 use forewarn_consensus::Piece;
 use forewarn_log::LogReader;
 use forewarn_recovery::{Reach, skip_damage};
@@ -14,7 +14,6 @@ use metrics::counter;
 use rand::seq::IteratorRandom;
 
 use crate::Site;
-use crate::archive::relink;
 use crate::donor::{self, Donor, blocking};
 
 const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
@@ -50,16 +49,12 @@ fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
 
 /// What one donor lacks is asked of the next.
 fn mend(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
-    if site.find_moved(reader, index)? {
-        return Ok(());
+    if let Some(folder) = linked_folder(reader, index) {
+        let keep = || format!("a file may be only in {}, so keep that", folder.display());
+        return replace_link(site, reader, index, &folder).with_context(keep);
     }
     if reader.is_unreadable(index) {
         return rebuild(site, reader, reader.next_to_rebuild(index)?);
-    }
-    let link = reader.segment_path(index);
-    if let Some(old) = reader.timing_archive(|| site.stand_in_if_lost(&link))? {
-        let keep = || format!("a file may be only in {}, so keep that", old.display());
-        return rebuild(site, reader, index).with_context(keep);
     }
     let mut failure = None;
     for mut donor in each_log(site) {
@@ -75,36 +70,37 @@ fn mend(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
             Err(error) => failure = Some(error),
         }
     }
-    match failure {
-        _ if site.mend_from_archive(reader, index) => {
-            counter!("forewarn_log_repairs_total").increment(1);
-            tracing::warn!(segment = index, "repaired the log, from another file in the archive");
-            Ok(())
-        }
-        // An archive that is being left may take no more writes.
-        Some(forewarn_log::Error::Io(error))
-            if is_unwritable(&error) && site.is_in_another_archive(&link) =>
-        {
-            rebuild(site, reader, index)
-        }
-        Some(error) => Err(error.into()),
-        None => bail!("no peer answers"),
+    Err(failure.context("no peer answers")?.into())
+}
+
+/// The folder of the segment that holds `index`, if that is a link. It touches only the node's own volume.
+pub fn linked_folder(log: &LogReader, index: u64) -> Option<PathBuf> {
+    Some(log.segment_path(index).read_link().ok()?.parent()?.into())
+}
+
+/// Puts a file on the node's own volume in the place of a link that an earlier release left.
+fn replace_link(site: &Site, reader: &LogReader, index: u64, folder: &Path) -> Result<()> {
+    reader.check_links()?;
+    // This makes the node's folder on a volume that is new. Any other failure shows below.
+    site.volume.iter().for_each(|it| drop(it.prepare()));
+    // Or a volume that is only away would be copied whole.
+    let there = folder.to_owned();
+    ensure!(
+        site.far.run(move || there.is_dir())?,
+        "that folder is missing. Mount it, or make an empty one if it is lost"
+    );
+    if reader.recheck(index) {
+        return Ok(());
     }
+    site.ensure_room()?;
+    rebuild(site, reader, index)
 }
 
 fn rebuild(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     let (path, mut donor) = (reader.segment_path(index), None);
-    let target = site.place_for(&path)?;
     let fetch = |first| borrow(site, &mut donor, reader, first).map_err(io::Error::other);
-    let link = || {
-        if target == path {
-            Ok(())
-        } else {
-            relink(&site.disk, &path, &target).map_err(io::Error::other)
-        }
-    };
     let began = Instant::now();
-    (reader.rebuild(index, &target, fetch, link))
+    (reader.rebuild(index, fetch))
         // The next attempt writes it all again, on a disk that the running log needs.
         .inspect_err(|_| thread::sleep(REBUILD_PAUSE_MAX.min(4 * began.elapsed())))
         .with_context(|| format!("{} cannot be read", path.display()))?;

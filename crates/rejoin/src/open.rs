@@ -26,7 +26,6 @@ use crate::failures::{of_ledger, of_ledger_on, of_store};
 use crate::protocol::Part;
 use crate::serve::serve_log;
 use crate::unreadable::parts::Suspects;
-use crate::upkeep::ARCHIVING;
 use crate::{Report, Site, folder, log, pool};
 
 /// Copying and indexing this much takes a moment, and spares a young cluster's clients any error.
@@ -125,7 +124,7 @@ impl Host for Start<'_> {
     }
 
     fn tidy(&self) -> Result<()> {
-        let _ = folder::remove_rebuilds(&self.site.disk, &self.site.folders.log, "");
+        let _ = folder::remove_rebuilds(&self.site.disk, &self.site.folders.log);
         folder::remove_all(&self.site.disk, &self.site.offers())
     }
 
@@ -154,10 +153,6 @@ impl Host for Start<'_> {
 
     async fn fetch_state(&self, donor: &mut Donor, keeps_store: bool) -> Result<Option<Position>> {
         self.fetch_parts(donor, keeps_store)
-    }
-
-    fn archive(&self, donor: &mut Donor, log: &LogReader, committed: u64) {
-        donor.while_busy(|| self.site.note(ARCHIVING, self.site.archive_old(log, committed)));
     }
 
     fn progress(&self, work: &'static str, done: u64, total: u64) {

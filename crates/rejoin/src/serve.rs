@@ -87,7 +87,7 @@ impl Server {
 
     fn describe(&self, log: Description) -> Description {
         let (standing, position) = ((self.standing)(), self.ledger.position());
-        Description { standing, position, safe_block: self.site.safe_block(&self.ledger), ..log }
+        Description { standing, position, safe_block: self.site.cover().safe, ..log }
     }
 
     fn stretch(

@@ -1,4 +1,4 @@
-//! What keeps a running node's data whole: threads that mend and archive the log, and one that slowly
+//! What keeps a running node's data whole: threads that mend the log, and one that slowly
 //! reads everything, so that damage is found while peers still hold sound copies.
 
 use std::collections::BTreeMap;
@@ -18,8 +18,6 @@ use forewarn_store::Checkpoint;
 use forewarn_types::alarm::{Alarm, Code};
 use metrics::gauge;
 
-use crate::archive::Patrol;
-use crate::archive::moving::{MOVING, Move, Unset};
 use crate::base::blocks_before;
 use crate::pace::Pace;
 use crate::protocol::Part;
@@ -35,12 +33,31 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// The code of its alarm, and what it does.
 pub(crate) type Job = (Code, &'static str);
 
-pub(crate) const ARCHIVING: Job = (Code::ArchiveFailing, "archiving the log");
 const SCRUBBING: Job = (Code::ScrubFailing, "looking for damage");
 const REPAIRING: Job = (Code::RepairFailing, "repairing the log");
 const REPLACING: Job = (Code::RepairFailing, "replacing a file");
 const ROLL_CALL: Job = (Code::ScrubFailing, "looking for missing files");
 const PATROL: Job = (Code::ScrubFailing, "looking for lost files");
+
+/// Goes round the segments that are `left`, from the newest, and has the log note any that is lost or empty.
+/// Nothing else may read an old one for years.
+fn patrol(log: &LogReader, left: &mut Vec<u64>) -> Result<()> {
+    /// As many damaged segments as the log remembers.
+    const PER_ROUND: usize = 64;
+    if left.is_empty() {
+        *left = log.segments();
+    }
+    for first in (log.all_damage().len()..PER_ROUND).map_while(|_| left.pop()) {
+        let is_lost = match log.segment_path(first).symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            file => file?.len() == 0,
+        };
+        if is_lost {
+            drop(log.verify_segment(first, |_| {}));
+        }
+    }
+    Ok(())
+}
 
 enum File<'a> {
     Part { dir: &'a Path, part: Part },
@@ -109,28 +126,8 @@ impl Site {
             }
             site.call_roll(&*report)
         })?;
-        let (reader, mut patrol) = (log.clone(), Patrol::default());
-        self.repeat("log-patrol", PATROL, POLL, move |_| patrol.round(&reader))?;
-        // Files may be held for an archive that is no longer set.
-        let (applier, reader) = (ledger.clone(), log.clone());
-        self.repeat("log-archive", ARCHIVING, POLL, move |site| {
-            site.archive_applied(&reader, &applier)
-        })?;
-        if let Some(volume) = self.upkeep.own_archive() {
-            let (reader, mut files) = (log.clone(), Move::begin(self, &log, volume));
-            let mut is_tidy = false;
-            self.repeat("archive-move", MOVING, POLL, move |site| {
-                is_tidy =
-                    is_tidy || reader.timing_archive(|| site.remove_archived_drafts()).is_ok();
-                files.round(site, &reader)
-            })?;
-        } else {
-            let (reader, mut links) = (log.clone(), Unset::new(&log));
-            if let Err(error) = links.round(&log) {
-                self.note(MOVING, Err(error));
-                self.repeat("archive-move", MOVING, POLL, move |_| links.round(&reader))?;
-            }
-        }
+        let (reader, mut left) = (log.clone(), Vec::new());
+        self.repeat("log-patrol", PATROL, POLL, move |_| patrol(&reader, &mut left))?;
         if self.upkeep.scrub_rate.as_u64() > 0 {
             let ledger = ledger.clone();
             self.repeat("scrub", SCRUBBING, POLL, move |site| {

@@ -95,7 +95,7 @@ impl World {
         };
         let repaired = match log.is_unreadable(index).then(|| log.ask_to_rebuild(index)) {
             None => log.repair(index, fetch).map(drop),
-            Some(Some(index)) => log.rebuild(index, &log.segment_path(index), fetch, || Ok(())),
+            Some(Some(index)) => log.rebuild(index, fetch),
             Some(None) => return false,
         };
         if self.setup.trace {

@@ -12,7 +12,7 @@ pub use server::S3Server;
 
 use crate::backup::protocol::{Gift, Question};
 use crate::head::Head;
-use crate::{Checkpoint, Seal, SecretKey, checkpoint, encrypted, part};
+use crate::{Checkpoint, Seal, SecretKey, checkpoint, encrypted, part, remote};
 
 /// Gives `input` to each decoder.
 pub fn decode(input: &[u8]) {
@@ -31,6 +31,9 @@ pub fn decode(input: &[u8]) {
     plain.shelf().objects.insert("other".into(), input.to_vec().into());
     assert_eq!(secret.get("one", 0..1 << 30).ok().flatten().as_deref(), Some(input));
     assert!(secret.get("other", 0..1 << 30).ok().flatten().is_none_or(|it| it.is_empty()));
+    let volume = crate::Archive::known(secret, "", &Default::default(), Default::default());
+    let _ = remote::outcome(&remote::reply(Some(&volume), input).into());
+    let _ = remote::outcome(&input.to_vec().into());
     let _ = crate::thin::source_of(input);
     for table in [input, &[b"FWPART\0\x01", input].concat()] {
         let rows = part::blocks(table).unwrap_or_default();

@@ -6,4 +6,5 @@ mod losses;
 mod objects;
 mod retention;
 mod storms;
+mod volumes;
 mod world;

@@ -89,7 +89,7 @@ fn strike(world: &mut World, stores: &[Arc<Memory>], trims: bool) {
     }
 }
 
-fn harm(World { rng, .. }: &mut World, store: &Memory) {
+pub fn harm(World { rng, .. }: &mut World, store: &Memory) {
     let objects = &mut store.shelf().objects;
     let Some(name) = objects.keys().choose(rng).cloned() else { return };
     let mut bytes = objects[&name].to_vec();

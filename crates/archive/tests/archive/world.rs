@@ -11,9 +11,9 @@ use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{
     Archive, Bounds, Error, History, Logged, Objects, Result, Retention, Source, Stored,
-    Summariser, Timing, View, Visit,
+    Summariser, Timing, View, Visit, read_only, remote,
 };
-use forewarn_cluster::archives::{ArchiveId, Finding, Job, LANES, SealId, Task};
+use forewarn_cluster::archives::{ArchiveId, Finding, Job, Keeping, LANES, SealId, Task};
 use forewarn_cluster::{ClusterState, Nodes, Order, Orderer};
 use forewarn_types::alarm::Code;
 use forewarn_types::tagged::Raw;
@@ -51,7 +51,7 @@ pub struct World {
     pub is_lossy: bool,
     /// Nodes write heads.
     pub pins: bool,
-    is_durable: bool,
+    keeping: Keeping,
     in_flight: Vec<(u64, Order)>,
     /// The digests of the checkpoints that nodes with the true chain have made.
     made_right: BTreeSet<[u8; 32]>,
@@ -155,13 +155,14 @@ impl World {
         chain: Chain,
     ) -> Self {
         let (truth, chain) = (chain.objects(CLUSTER), Rc::new(chain));
+        let keeping = if is_durable { Keeping::Durable } else { Keeping::Shared };
         let node = |id| Node {
             id,
             log: Log { chain: chain.clone(), first_period: 0, head: 0 },
             is_paused: false,
             places: (0..stores.len()).map(|store| Place { store, ..Place::default() }).collect(),
             visits: 0,
-            machine: Retention::new(id, stores.len(), is_durable, TIMING),
+            machine: Retention::new(id, stores.len(), keeping, TIMING),
             state: Rc::default(),
             history: History::default(),
         };
@@ -181,13 +182,37 @@ impl World {
             stores,
             is_lossy: false,
             pins: false,
-            is_durable,
+            keeping,
             in_flight: Vec::new(),
             homes: BTreeMap::new(),
             visits: BTreeMap::new(),
         };
         world.log_members(0);
         world
+    }
+
+    /// Each node has the store of its own number.
+    pub fn with_volumes(seed: u64, nodes: NodeId, chain: Chain) -> (Self, Vec<Arc<Memory>>) {
+        let (mut world, stores) = Self::in_memory(seed, nodes, (nodes.into(), false), chain);
+        world.keeping = Keeping::Own;
+        for store in 0..stores.len() {
+            world.nodes[store].places = vec![Place { store, ..Place::default() }];
+            world.restart(store);
+        }
+        (world, stores)
+    }
+
+    /// The volumes that nodes which are up would lend.
+    fn lent(&self) -> Vec<Archive> {
+        let owners = self.nodes.iter().filter(|it| self.keeping == Keeping::Own && !it.is_paused);
+        let lend = |volume: Archive| {
+            let own = volume.clone();
+            let get = move |name: &str, range| {
+                remote::outcome(&remote::reply(Some(&own), &remote::request(name, range)).into())
+            };
+            volume.through(read_only("a peer".into(), Box::new(get)))
+        };
+        owners.flat_map(Node::archives).map(lend).collect()
     }
 
     pub fn log_members(&mut self, founded_at: u64) {
@@ -197,7 +222,7 @@ impl World {
 
     pub fn restart(&mut self, node: usize) {
         let node = &mut self.nodes[node];
-        node.machine = Retention::new(node.id, node.places.len(), self.is_durable, TIMING);
+        node.machine = Retention::new(node.id, node.places.len(), self.keeping, TIMING);
         node.places.iter_mut().for_each(|it| *it = Place { store: it.store, ..Place::default() });
         node.history = History::default();
     }
@@ -291,6 +316,7 @@ impl World {
     fn send(&mut self, node: usize) {
         let state = self.nodes[node].state.clone();
         let (view, node) = (self.view(&state), &mut self.nodes[node]);
+        node.history.take_doubts().into_iter().for_each(|it| node.machine.doubt(it.0, it.1));
         let Some(command) = node.machine.wish(&view).filter(|_| self.leader.is_some()) else {
             return;
         };
@@ -334,6 +360,11 @@ impl World {
 
     fn work(&mut self, at: usize, place: usize, lane: usize) {
         let (state, next_ms) = (self.nodes[at].state.clone(), self.next_ms(at, place));
+        let lent = if self.nodes[at].places[place].busy[lane].is_some() {
+            self.lent()
+        } else {
+            Vec::new()
+        };
         let (view, node) = (self.view(&state), &mut self.nodes[at]);
         self.nodes[at].places[place].busy[lane] = match node.places[place].busy[lane].take() {
             None => {
@@ -341,7 +372,8 @@ impl World {
             }
             Some(busy) if busy.0 > self.now_ms => Some(busy),
             Some((_, job, Stage::Given(state))) => {
-                let (state, archives, id) = (state.archives(), &node.archives(), node.id);
+                let (state, archives, id) =
+                    (state.archives(), &[node.archives(), lent].concat(), node.id);
                 let (source, pace) = (&node.log, &|_| Ok(()));
                 let outcome = Visit { job, state, archives, source, pace }.run();
                 node.visits += u64::from(job.task == Task::Add);
@@ -385,11 +417,17 @@ impl World {
             let newest = holding.checkpoints.newest;
             assert!(newest.is_none_or(|it| self.made_right.contains(&it.digest)), "a wrong state");
             let visits = &self.visits[&(*id, tip.period)];
-            assert!(visits.len() >= 2, "one node alone has vouched for {tip:?}");
+            assert!(
+                visits.len() >= 2 || self.keeping == Keeping::Own,
+                "one node alone has vouched for {tip:?}"
+            );
             let is_lost = self.state.archives().lost().contains(&tip.period);
             assert!(is_lost || visits.values().any(|it| *it), "{tip:?} was never there");
             copies.extend((holding.periods() >= safe).then_some(self.homes[id]));
         }
-        assert!(safe == 0 || copies.len() + usize::from(self.is_durable) >= 2, "too few copies");
+        assert!(
+            safe == 0 || copies.len() + usize::from(self.keeping == Keeping::Durable) >= 2,
+            "too few copies"
+        );
     }
 }

@@ -8,7 +8,7 @@ use forewarn_config::{ByteSize, NodeFolder};
 use rustix::process::{Pid, kill_process};
 
 use crate::harness::{Devnet, Signal, Wallet, eventually, succeeds};
-use crate::{PAYEE, files, pay};
+use crate::{PAYEE, files};
 
 /// `command`, noting in `trace` its calls that sync, rename or make a folder.
 fn traced(command: &Command, trace: &Path) -> Command {
@@ -125,8 +125,8 @@ fn a_replaced_file_is_synced_with_its_name_and_its_new_folders() {
 }
 
 #[test]
-fn a_segment_is_durable_in_the_archive_with_its_folder_before_a_link_replaces_it() {
-    let mut devnet = Devnet::start(4, &[]);
+fn a_period_is_durable_in_the_archive_with_its_folders_before_the_log_drops_it() {
+    let mut devnet = Devnet::start(4, &["--cache", "256KiB"]);
     devnet.end_node(1, Signal::TERM);
     let (folder, volume) = (NodeFolder::new(devnet.node_dir(1)), devnet.scratch().join("archive"));
     fs::create_dir(&volume).unwrap();
@@ -136,16 +136,24 @@ fn a_segment_is_durable_in_the_archive_with_its_folder_before_a_link_replaces_it
     folder.save_config(&config).unwrap();
     let calls = calls_during(&devnet, || {
         let mut wallet = Wallet::new(0);
-        // Two, so that the trace surely has all of the first.
-        while files(&folder.data().join("log"), Path::is_symlink).len() < 2 {
-            pay(&devnet, &mut wallet, 20);
-            assert!(wallet.nonce < 20_000, "nothing is archived");
+        // The size of periods follows the leader's segments.
+        succeeds(&mut devnet.command(&["move-leader", "--to", "1"]));
+        let noise = Vec::from_iter((0..=255).flat_map(|it| alloy_primitives::keccak256([it])));
+        while !folder.data().join("log/base").exists() {
+            devnet.client(1).send_unrefused(&wallet.sign(PAYEE.into(), Default::default(), &noise));
+            assert!(wallet.nonce < 5000, "nothing is trimmed");
         }
     });
 
-    let (before, _) = calls.split_once("link.tmp").expect(&calls);
-    let (copying, named) = before.rsplit_once("/archive/node-1/").expect(&calls);
-    let is_copy = |call: &str| call.contains("sync") && call.contains("/archive/node-1/");
-    assert!(copying.lines().any(is_copy), "{calls}");
-    assert!(syncs(named, &volume.join("node-1")) && syncs(named, &volume), "{calls}");
+    let (before, _) = calls.split_once("log/base").or(calls.split_once("\"base")).expect(&calls);
+    let home = files(&volume.join("node-1"), Path::is_dir).remove(0);
+    let period = home.join("periods/0000/000");
+    for object in files(&period, Path::is_file) {
+        let is_sync =
+            |call: &str| call.contains("sync(") && call.contains(object.to_str().unwrap());
+        assert!(before.lines().any(is_sync), "{}", object.display());
+    }
+    for dir in period.ancestors().take_while(|it| it.starts_with(&volume)) {
+        assert!(syncs(before, dir), "{}", dir.display());
+    }
 }

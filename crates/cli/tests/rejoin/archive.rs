@@ -1,18 +1,53 @@
-//! Old segments on a second volume, and their loss.
+//! Nodes whose history leaves their logs for a volume of their own, and the faults of those volumes.
+
+use std::collections::BTreeMap;
 
 use super::*;
 
+/// Every node has trimmed its first two periods.
 pub fn start() -> Cluster {
-    let cluster = Cluster::start(|upkeep, scratch| {
-        let volume = scratch.join("archive");
-        fs::create_dir_all(&volume).unwrap();
-        upkeep.archive = vec![volume.into()];
-        upkeep.archive_after = ByteSize::kib(8);
-    });
-    for id in 0..5 {
-        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
-    }
+    let mut cluster = Cluster::start(with_volume);
+    outgrow(&mut cluster, &[0, 1, 2, 3, 4]);
     cluster
+}
+
+pub fn with_volume(upkeep: &mut Upkeep, scratch: &Path) {
+    fs::create_dir_all(scratch.join("archive")).unwrap();
+    upkeep.archive = vec![scratch.join("archive").into()];
+    (upkeep.segment, upkeep.archive_after) = (ByteSize::kib(32), ByteSize::kib(64));
+}
+
+/// Pays over two periods' worth.
+pub fn pay_bulky(cluster: &mut Cluster) {
+    let client = cluster.devnet.client(cluster.devnet.leader());
+    let noise = Vec::from_iter((0..512u16).flat_map(|it| keccak256(it.to_le_bytes())));
+    for _ in 0..36 {
+        client.send_unrefused(&cluster.wallet.sign(PAYEE.into(), U256::ONE, &noise));
+        cluster.paid += 1;
+    }
+}
+
+/// Adds two periods, and pays until those nodes have trimmed them.
+pub fn outgrow(cluster: &mut Cluster, ids: &[u8]) {
+    pay_bulky(cluster);
+    let wanted = cluster.paid;
+    pay_bulky(cluster);
+    pay_until_saved(cluster, ids, wanted + 300);
+    eventually("they trim", || ids.iter().all(|id| base(cluster, *id) >= wanted).then_some(()));
+}
+
+pub fn pay_until_saved(cluster: &mut Cluster, ids: &[u8], block: u64) {
+    let saved = |data: PathBuf| forewarn_store::Checkpoint::read(&data.join("store"));
+    while !ids.iter().all(|id| saved(cluster.data(*id)).is_ok_and(|it| it.position.block >= block))
+    {
+        cluster.pay(10);
+        assert!(cluster.paid < block + 5000, "a store is never saved");
+    }
+}
+
+pub fn base(cluster: &Cluster, id: u8) -> u64 {
+    let file = fs::read(Log::base_file(&cluster.data(id).join("log")));
+    file.map_or(0, |it| forewarn_log::Base::decode(&it).unwrap().after.block)
 }
 
 pub fn start_with_archive(cluster: &mut Cluster, id: u8, volume: Option<&Path>) {
@@ -22,47 +57,90 @@ pub fn start_with_archive(cluster: &mut Cluster, id: u8, volume: Option<&Path>) 
     cluster.devnet.start_node(id);
 }
 
-fn own_segments(cluster: &Cluster, id: u8) -> usize {
-    segments(&cluster.data(id)).iter().filter(|path| !path.is_symlink()).count()
-}
-
 pub fn archive(cluster: &Cluster, id: u8) -> PathBuf {
     cluster.devnet.scratch().join(format!("archive/node-{id}"))
 }
 
-/// Each archived file's link and length.
-pub fn archived(cluster: &Cluster, id: u8) -> Vec<(PathBuf, u64)> {
-    let links = segments(&cluster.data(id)).into_iter().filter(|path| path.is_symlink());
-    let archived: Vec<_> =
-        links.map(|link| (link.clone(), link.metadata().unwrap().len())).collect();
-    assert!(archived.len() > 5);
-    archived
+pub type Objects = BTreeMap<PathBuf, Vec<u8>>;
+
+/// Those of the first two periods in a node's folder, which no log has.
+pub fn objects(dir: &Path) -> Objects {
+    let homes = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let periods =
+        homes.flat_map(|it| ["periods/0000/000", "periods/0000/001"].map(|end| it.join(end)));
+    let paths = periods.flat_map(|it| files(&it, |it| !it.contains('#')));
+    let all = Objects::from_iter(paths.map(|it| (it.clone(), fs::read(it).unwrap())));
+    assert!(all.len() >= 6);
+    all
 }
 
-pub fn await_return(cluster: &Cluster, archived: &[(PathBuf, u64)]) {
-    let is_back =
-        |(link, bytes): &(PathBuf, u64)| link.metadata().is_ok_and(|it| it.len() == *bytes);
-    eventually("every file is back", || archived.iter().all(is_back).then_some(()));
+/// The object with the third payment.
+pub fn oldest(objects: &Objects) -> &Path {
+    objects.keys().find(|it| it.extension().unwrap() == "blocks").unwrap()
+}
+
+#[track_caller]
+pub fn await_return(cluster: &Cluster, objects: &Objects) {
+    let is_back = |(path, bytes): (_, &Vec<u8>)| fs::read(path).is_ok_and(|it| it == *bytes);
+    eventually("every file is back", || objects.iter().all(is_back).then_some(()));
+    await_calm(cluster);
+}
+
+#[track_caller]
+pub fn await_calm(cluster: &Cluster) {
     eventually("nothing is wrong", || cluster.devnet.problems().is_empty().then_some(()));
 }
 
+/// Until that many nodes have a problem with those words.
+#[track_caller]
+pub fn await_problem(cluster: &Cluster, nodes: usize, words: &str) {
+    let count = || cluster.devnet.problems().lines().filter(|it| it.contains(words)).count();
+    eventually(words, || (count() == nodes).then_some(()));
+}
+
+/// It is right, or an error.
+pub fn gives_the_past(cluster: &Cluster, id: u8) -> bool {
+    let past = cluster.devnet.client(id).try_call("eth_getBalance", json!([PAYEE, cluster.third]));
+    past.inspect(|it| assert_eq!(it, "0x3")).is_ok()
+}
+
+#[track_caller]
+pub fn await_the_past(cluster: &Cluster, id: u8) {
+    eventually("it gives an old balance", || gives_the_past(cluster, id).then_some(()));
+}
+
 #[test]
-fn old_segments_are_still_served_and_a_rejoin_archives_as_it_copies() {
+fn old_blocks_are_served_and_a_new_volume_is_filled_without_the_nodes_own() {
     let mut cluster = start();
     let (id, emptied) = (cluster.devnet.follower(), cluster.devnet.leader());
-    assert!(!files(&archive(&cluster, id), |it| it == "log").is_empty());
+    let before = objects(&archive(&cluster, emptied));
+    assert!(before.values().eq(objects(&archive(&cluster, id)).values()));
     cluster.wipe(emptied);
-    configure(&cluster.devnet, emptied, |upkeep| upkeep.copy_rate = ByteSize::kib(64));
+    fs::remove_dir_all(archive(&cluster, emptied)).unwrap();
     cluster.devnet.start_node(emptied);
-    // Its store comes only after its log, and nothing else archives until there is one.
-    let mut most = 0;
-    eventually("it has copied", || {
-        most = most.max(own_segments(&cluster, emptied));
-        cluster.data(emptied).join("store/manifest").exists().then_some(())
-    });
-    assert!(most <= 5 && archived(&cluster, emptied).len() > most, "{most} were on its own volume");
+    await_return(&cluster, &before);
+    assert!(base(&cluster, emptied) > 150 && !cluster.log(emptied).contains("copying history"));
     cluster.check(emptied);
     cluster.check(id);
+    succeeds(harness::forewarn(["replay", "--dir"]).arg(archive(&cluster, id)));
+}
+
+#[test]
+fn a_node_with_no_volume_gets_history_from_those_of_its_peers_and_gives_it_to_a_new_one() {
+    let mut cluster = start();
+    let before = objects(&archive(&cluster, 1));
+    cluster.wipe(0);
+    fs::remove_dir_all(archive(&cluster, 0)).unwrap();
+    start_with_archive(&mut cluster, 0, None);
+    await_calm(&cluster);
+    assert_eq!(base(&cluster, 0), 0);
+
+    (1..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
+    (1..5).for_each(|id| fs::remove_dir_all(archive(&cluster, id)).unwrap());
+    (1..5).for_each(|id| cluster.devnet.start_node(id));
+    await_return(&cluster, &before);
+    cluster.check(1);
+    cluster.check(0);
 }
 
 #[test]
@@ -72,7 +150,7 @@ fn an_archive_shows_its_room_and_says_how_to_make_it_writable() {
     let size = || cluster.devnet.client(0).metric("forewarn_archive_size_bytes") as u64;
     eventually("it has a size", || (size() == volume.f_blocks * volume.f_frsize).then_some(()));
     faults.make_read_only(&archive(&cluster, 0));
-    cluster.pay(60);
+    pay_bulky(&mut cluster);
     eventually("it advises", || cluster.devnet.problems().find("systemctl restart"));
 }
 
@@ -80,17 +158,12 @@ fn an_archive_shows_its_room_and_says_how_to_make_it_writable() {
 fn a_lost_file_or_folder_is_copied_again_unasked() {
     let mut cluster = start();
     let id = cluster.devnet.follower();
-    let before = archived(&cluster, id);
-    fs::remove_file(before[1].0.canonicalize().unwrap()).unwrap();
+    let before = objects(&archive(&cluster, id));
+    fs::remove_file(oldest(&before)).unwrap();
     await_return(&cluster, &before);
 
-    // The start needs some of these, for the newest blocks.
-    cluster.devnet.end_node(id, Signal::KILL);
-    fs::remove_dir_all(archive(&cluster, id)).unwrap();
-    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
-    cluster.devnet.start_node(id);
+    fs::rename(archive(&cluster, id), cluster.devnet.scratch().join("lost")).unwrap();
     await_return(&cluster, &before);
-    assert!(before.iter().all(|(link, _)| link.is_symlink()));
     cluster.check(id);
 }
 
@@ -98,77 +171,16 @@ fn a_lost_file_or_folder_is_copied_again_unasked() {
 fn a_lost_volume_is_reported_and_filled_again_once_there_is_another() {
     let mut cluster = start();
     let (id, volume) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
-    let before = archived(&cluster, id);
+    let before = objects(&archive(&cluster, id));
     let away = volume.with_extension("away");
     fs::rename(&volume, &away).unwrap();
-    eventually("every node warns", || {
-        (cluster.devnet.problems().matches("has an alarm: ").count() == 5).then_some(())
-    });
-    assert!(cluster.devnet.problems().contains(&format!("{} is unusable", volume.display())));
-    assert!(cluster.devnet.client(id).metric("forewarn_upkeep_failing") > 0.0);
+    await_problem(&cluster, 5, &format!("{} is unusable", volume.display()));
     cluster.pay(3);
 
     fs::remove_dir_all(away.join(format!("node-{id}"))).unwrap();
     fs::rename(&away, &volume).unwrap();
     await_return(&cluster, &before);
     cluster.check(id);
-
-    // With no archive in its settings, a node takes them back onto its own volume.
-    fs::remove_dir_all(archive(&cluster, id)).unwrap();
-    start_with_archive(&mut cluster, id, None);
-    await_return(&cluster, &before);
-    assert!(before.iter().all(|(link, _)| !link.is_symlink()));
-    cluster.check(id);
-}
-
-/// Before 0.4.0 a file in the archive had its link's name, which another cluster's may have too.
-#[test]
-fn files_without_a_tag_are_served_found_again_and_never_written() {
-    let mut cluster = start();
-    let id = cluster.stop_follower();
-    let (before, dir) = (archived(&cluster, id), archive(&cluster, id));
-    let untagged = |link: &Path| dir.join(link.file_name().unwrap());
-    // Their links now lead nowhere, as if the volume had been mounted elsewhere.
-    for (link, _) in &before {
-        fs::rename(link.canonicalize().unwrap(), untagged(link)).unwrap();
-    }
-    let (sound, damaged) = (&before[0].0, &before[1].0);
-    flip(&untagged(damaged), 100);
-    let theirs = fs::read(untagged(damaged)).unwrap();
-    // One file needs no such reserve.
-    configure(&cluster.devnet, id, |upkeep| upkeep.archive_after = ByteSize::pib(1));
-    cluster.devnet.start_node(id);
-    await_return(&cluster, &before);
-    eventually("it is mended", || (fs::read(damaged).unwrap() != theirs).then_some(()));
-    cluster.check(id);
-    assert_eq!(sound.canonicalize().unwrap(), untagged(sound).canonicalize().unwrap());
-    assert!(fs::read(untagged(damaged)).unwrap() == theirs);
-}
-
-#[test]
-fn files_without_a_tag_that_come_back_after_their_stand_ins_are_used() {
-    let mut cluster = start();
-    let ids = cluster.devnet.ids();
-    release_held(&mut cluster, 3);
-    cluster.devnet.stop();
-    let mut lost = Vec::new();
-    for &id in &ids {
-        for (link, _) in archived(&cluster, id).drain(..3) {
-            let untagged = archive(&cluster, id).join(link.file_name().unwrap());
-            lost.push((link.clone(), untagged, fs::read(&link).unwrap()));
-            fs::remove_file(link.canonicalize().unwrap()).unwrap();
-        }
-    }
-    ids.iter().for_each(|id| cluster.devnet.start_node(*id));
-    // No node can mend the newest of them, which must not keep the others waiting.
-    eventually("each has a stand-in", || lost.iter().all(|it| it.0.exists()).then_some(()));
-    lost.iter().for_each(|(_, untagged, bytes)| fs::write(untagged, bytes).unwrap());
-    await_return(
-        &cluster,
-        &Vec::from_iter(lost.iter().map(|it| (it.0.clone(), it.2.len() as u64))),
-    );
-    assert!(lost.iter().all(|(_, untagged, bytes)| fs::read(untagged).unwrap() == *bytes));
-    cluster.check(0);
 }
 
 #[test]
@@ -182,10 +194,29 @@ fn an_emptied_node_copies_the_chain_while_its_archive_hangs() {
     cluster.devnet.wait_until_serving(id);
     let warns = || cluster.devnet.problems().contains("volume does not answer");
     eventually("it says so", || warns().then_some(()));
+    await_problem(&cluster, 1, "history-incomplete");
+    await_the_past(&cluster, id);
     let error = harness::fails(&mut cluster.devnet.command(&["restart", &id.to_string()]));
     assert!(error.contains("could hang on the archive"), "{error}");
     faults.end();
-    await_return(&cluster, &[]);
+    await_calm(&cluster);
+    cluster.check(id);
+}
+
+#[test]
+fn a_volume_that_hangs_is_not_taken_for_the_nodes_own_disk_and_peers_stand_in() {
+    let (mut cluster, faults) = bad_sectors::with_faults(start());
+    let id = cluster.devnet.follower();
+    await_calm(&cluster);
+    faults.hang(&format!("/archive/node-{id}/"));
+    await_the_past(&cluster, id);
+    await_problem(&cluster, 1, "volume does not answer");
+    pay_bulky(&mut cluster);
+    std::thread::sleep(forewarn_disk::HUNG * 3 / 2);
+    assert!(!cluster.log(id).contains("cannot read its data"), "{}", cluster.log(id));
+    assert_eq!(cluster.devnet.client(id).health_problem(), None);
+    faults.end();
+    await_calm(&cluster);
     cluster.check(id);
 }
 
@@ -193,8 +224,11 @@ fn an_emptied_node_copies_the_chain_while_its_archive_hangs() {
 #[test]
 fn an_archive_for_which_nothing_is_due_is_not_written() {
     let (mut cluster, faults) = bad_sectors::with_faults(start());
-    let id = cluster.stop_follower();
-    configure(&cluster.devnet, id, |upkeep| upkeep.archive_after = ByteSize::gib(1));
+    let id = cluster.devnet.follower();
+    let written = || cluster.devnet.client(id).metric("forewarn_archive_periods{archive=\"1\"}");
+    let is_idle = || written() == cluster.devnet.client(id).metric("forewarn_index_periods");
+    eventually("nothing is due", || is_idle().then_some(()));
+    cluster.devnet.end_node(id, Signal::KILL);
     faults.hang_new_folders(&archive(&cluster, id));
     cluster.devnet.start_node(id);
     cluster.devnet.wait_until_serving(id);
@@ -205,55 +239,29 @@ fn an_archive_for_which_nothing_is_due_is_not_written() {
 }
 
 #[test]
-fn a_file_that_no_node_has_does_not_end_the_search_for_other_lost_ones() {
+fn a_file_that_no_node_has_does_not_keep_a_read_from_getting_another_mended() {
     let mut cluster = start();
-    release_held(&mut cluster, 3);
-    let id = cluster.devnet.follower();
     cluster.devnet.stop();
-    let before = archived(&cluster, id);
+    let before = objects(&archive(&cluster, 0));
     for id in 0..5 {
         configure(&cluster.devnet, id, |upkeep| upkeep.scrub_rate = ByteSize::b(0));
-        fs::remove_file(archived(&cluster, id)[0].0.canonicalize().unwrap()).unwrap();
+        fs::remove_file(oldest(&objects(&archive(&cluster, id)))).unwrap();
         cluster.devnet.start_node(id);
     }
-    cluster.await_log(id, "repairing the log fails");
-    // No peer's first file reaches this far.
-    let (link, bytes) = &before[2];
-    fs::remove_file(link.canonicalize().unwrap()).unwrap();
-    eventually("it is back", || link.metadata().is_ok_and(|it| it.len() == *bytes).then_some(()));
-}
-
-#[test]
-fn a_copy_that_waits_for_its_archive_says_so() {
-    let (mut cluster, faults) = bad_sectors::with_faults(start());
-    let id = cluster.devnet.follower();
-    cluster.wipe(id);
-    // It reads the files that it had there.
-    faults.hang(&format!("/archive/node-{id}/"));
-    cluster.devnet.start_node(id);
-    let warns = || cluster.devnet.problems().contains("the archive's volume takes no writes");
-    eventually("it says so", || warns().then_some(()));
-    faults.end();
-    cluster.check(id);
-}
-
-#[test]
-fn what_an_interrupted_rebuild_left_is_removed_unless_it_is_another_clusters() {
-    let mut cluster = start();
-    let id = cluster.stop_follower();
-    let link = archived(&cluster, id).remove(0).0;
-    let theirs =
-        archive(&cluster, id).join(format!("0123-{}", link.file_name().unwrap().display()));
-    let [here, there, theirs] = [link.clone(), link.canonicalize().unwrap(), theirs].map(|file| {
-        let drafts = file.with_added_extension("new");
-        fs::create_dir(&drafts).unwrap();
-        fs::copy(&link, drafts.join(link.file_name().unwrap())).unwrap();
-        drafts
+    eventually("a read finds the loss", || {
+        assert!(!gives_the_past(&cluster, 0));
+        cluster.devnet.problems().find("archive-damaged")
     });
-    cluster.devnet.start_node(id);
-    eventually("they are removed", || (!here.exists() && !there.exists()).then_some(()));
-    cluster.check(id);
-    assert!(theirs.exists());
+    let (path, bytes) = before.iter().rfind(|it| it.0.extension().unwrap() == "blocks").unwrap();
+    fs::remove_file(path).unwrap();
+    let read = |number| json!([format!("{number:#x}"), false]);
+    for number in 150..base(&cluster, 0) {
+        assert_ne!(
+            cluster.devnet.client(0).try_call("eth_getBlockByNumber", read(number)),
+            Ok(json!(null))
+        );
+    }
+    eventually("it is back", || fs::read(path).ok().filter(|it| it == bytes));
 }
 
 /// A link to another file system stands in for a mount, which needs root.
@@ -263,12 +271,9 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
     let mount = |point: &Path| std::os::unix::fs::symlink(volume.path(), point);
     let mut cluster = Cluster::start(|upkeep, scratch| {
         _ = mount(&scratch.join("archive"));
-        upkeep.archive = vec![scratch.join("archive").into()];
-        upkeep.archive_after = ByteSize::kib(8);
+        with_volume(upkeep, scratch);
     });
-    for id in 0..5 {
-        eventually("segments move", || (own_segments(&cluster, id) <= 4).then_some(()));
-    }
+    outgrow(&mut cluster, &[0, 1, 2, 3, 4]);
     let (id, point) = (cluster.devnet.follower(), cluster.devnet.scratch().join("archive"));
     (0..5).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
     fs::remove_dir_all(cluster.data(id)).unwrap();
@@ -281,80 +286,18 @@ fn the_mount_point_of_a_volume_that_is_away_is_not_taken_for_a_new_volume() {
         (alarms.lines().filter(|it| it.contains("is not mounted")).count() == 5).then_some(())
     });
     fs::remove_dir(&point).and_then(|()| mount(&point)).unwrap();
-    await_return(&cluster, &[]);
+    await_calm(&cluster);
     cluster.check(id);
 }
 
-/// Writes until no node holds any segment up to the `last`, counted from 0.
-pub fn release_held(cluster: &mut Cluster, last: usize) {
-    for id in cluster.devnet.ids() {
-        let is_released = |cluster: &Cluster| {
-            let held = files(&cluster.data(id).join("log/held"), |it| it == "log");
-            let needed = segments(&cluster.data(id)).into_iter().nth(last);
-            needed.zip(held.first()).is_some_and(|(it, held)| it.file_name() < held.file_name())
-        };
-        while !is_released(cluster) {
-            cluster.pay(10);
-            // Payments must outrun neither a follower nor the archiver, which looks once a second.
-            cluster.await_payments();
-            std::thread::sleep(std::time::Duration::from_millis(20));
-            assert!(cluster.paid < 5000, "held files are never released");
-        }
-    }
-}
-
-/// Stops a follower, and writes until what it lacks is only in archives, and in no leader's memory. It
-/// comes back with segments so large that it does not copy the log for itself.
-fn leave_behind(cluster: &mut Cluster) -> u8 {
-    let behind = cluster.stop_follower();
-    let lacking = segments(&cluster.data(behind)).len() + 5;
-    release_held(cluster, lacking);
-    for id in cluster.devnet.ids() {
-        cluster.devnet.end_node(id, Signal::TERM);
-        cluster.devnet.start_node(id);
-        cluster.devnet.wait_until_serving(id);
-    }
-    configure(&cluster.devnet, behind, |upkeep| upkeep.segment = ByteSize::mib(64));
-    behind
-}
-
 #[test]
-fn a_follower_catches_up_with_a_leader_that_cannot_read_its_archive() {
-    let mut cluster = start();
-    let faults = ReadFaults::new(&mut cluster.devnet);
-    let behind = leave_behind(&mut cluster);
-    let leader = cluster.devnet.leader();
-    faults.fail(&format!("/archive/node-{leader}/"));
-    cluster.devnet.start_node(behind);
-    cluster.devnet.wait_until_serving(behind);
-    assert!(cluster.log(leader).contains("peers' copies"), "it needed no archived block");
-    assert_eq!(cluster.devnet.client(leader).health_problem(), None);
-    faults.end();
-    cluster.check(behind);
-}
-
-#[test]
-fn a_leader_raises_an_alarm_while_no_archive_gives_what_a_follower_needs() {
-    let mut cluster = start();
-    let faults = ReadFaults::new(&mut cluster.devnet);
-    let behind = leave_behind(&mut cluster);
-    faults.fail("/archive/");
-    cluster.devnet.start_node(behind);
-    let is_alarmed = || cluster.devnet.problems().contains("reading the log for a follower fails");
-    eventually("the leader says so", || is_alarmed().then_some(()));
-    cluster.pay(3);
-    faults.end();
-    await_return(&cluster, &[]);
-    cluster.check(behind);
-}
-
-#[test]
-fn an_archived_segment_with_a_bad_sector_is_replaced_in_the_archive() {
+fn an_object_with_a_bad_sector_is_replaced() {
     let (mut cluster, mut faults) = bad_sectors::with_faults(start());
-    let link = archived(&cluster, 0).remove(1).0;
-    faults.spoil(&link, 100..101);
-    eventually("it is replaced", || faults.is_replaced(&link).then_some(()));
-    assert!(link.is_symlink());
+    let before = objects(&archive(&cluster, 0));
+    faults.spoil(oldest(&before), 100..101);
+    await_the_past(&cluster, 0);
+    eventually("it is replaced", || faults.is_replaced(oldest(&before)).then_some(()));
+    await_return(&cluster, &before);
     cluster.check(0);
 }
 
@@ -367,27 +310,10 @@ fn a_cluster_starts_and_pays_while_every_archive_is_away() {
     (0..5).for_each(|id| cluster.devnet.start_node(id));
     (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
     cluster.pay(3);
+    assert!(!gives_the_past(&cluster, 0));
     fs::rename(volume.with_extension("away"), &volume).unwrap();
+    await_calm(&cluster);
     cluster.check(0);
-}
-
-/// Earlier versions held nothing that they had archived.
-#[test]
-fn a_start_that_needs_a_hung_archive_waits_for_it_and_holds_up_no_other_node() {
-    let mut cluster = start();
-    let (id, faults) = (cluster.devnet.follower(), ReadFaults::new(&mut cluster.devnet));
-    cluster.wipe(id);
-    cluster.devnet.start_node(id);
-    cluster.check(id);
-    cluster.devnet.stop();
-    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
-    faults.hang(&format!("/archive/node-{id}/"));
-    (0..5).for_each(|id| cluster.devnet.start_node(id));
-    cluster.await_log(id, "the archive's volume does not answer");
-    cluster.pay(3);
-    assert_eq!(cluster.devnet.client(id).role().unwrap(), "recovering");
-    faults.end();
-    cluster.check(id);
 }
 
 #[test]
@@ -396,38 +322,13 @@ fn a_node_that_has_just_copied_its_log_starts_while_its_archive_is_away() {
     let id = cluster.devnet.follower();
     cluster.wipe(id);
     cluster.devnet.start_node(id);
+    await_calm(&cluster);
     cluster.check(id);
     start_without_archive(&mut cluster, id).unwrap();
 }
 
-#[test]
-fn a_node_takes_back_what_its_start_needs_and_an_earlier_version_archived() {
-    let mut cluster = start();
-    let id = cluster.stop_follower();
-    let held = cluster.data(id).join("log/held");
-    fs::remove_dir_all(&held).unwrap();
-    cluster.devnet.start_node(id);
-    eventually("it holds what it needs", || {
-        let saved = forewarn_store::Checkpoint::read(&cluster.data(id).join("store")).ok()?;
-        let log = Log::read_only(&cluster.data(id).join("log"), Disk::cached().unwrap()).ok()?;
-        let first = forewarn_ledger::Ledger::first_to_open(saved.position);
-        log.last_unheld().is_none_or(|(_, end)| end.block < first).then_some(())
-    });
-    cluster.devnet.end_node(id, Signal::KILL);
-    start_without_archive(&mut cluster, id).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known bug H-archive-away")]
-fn the_first_start_after_an_upgrade_does_without_the_archive() {
-    let mut cluster = start();
-    let id = cluster.stop_follower();
-    fs::remove_dir_all(cluster.data(id).join("log/held")).unwrap();
-    start_without_archive(&mut cluster, id).expect("known bug H-archive-away");
-}
-
 /// Fails, with its log, if the node waits.
-fn start_without_archive(cluster: &mut Cluster, id: u8) -> Result<(), String> {
+pub fn start_without_archive(cluster: &mut Cluster, id: u8) -> Result<(), String> {
     let volume = cluster.devnet.scratch().join("archive");
     fs::write(cluster.devnet.node_dir(id).join("node.log"), "").unwrap();
     fs::rename(&volume, volume.with_extension("away")).unwrap();
@@ -438,6 +339,7 @@ fn start_without_archive(cluster: &mut Cluster, id: u8) -> Result<(), String> {
     });
     let said = cluster.log(id);
     fs::rename(volume.with_extension("away"), &volume).unwrap();
+    await_the_past(cluster, id);
     cluster.check(id);
     if serves { Ok(()) } else { Err(said) }
 }
@@ -463,28 +365,8 @@ fn a_bad_sector_that_only_the_archiver_meets_is_mended() {
         });
         faults.spoil(&first, 100..101);
         cluster.devnet.start_node(id);
-        eventually("it is archived", || first.is_symlink().then_some(()));
-        await_return(&cluster, &[]);
+        outgrow(&mut cluster, &[id]);
+        await_calm(&cluster);
         cluster.check(id);
     }
-}
-
-/// The archiver reads the files that an emptied node has left there, by their own paths.
-#[test]
-fn an_archive_that_hangs_under_the_archiver_is_not_taken_for_the_nodes_own_disk() {
-    let (mut cluster, faults) = bad_sectors::with_faults(start());
-    let id = cluster.devnet.follower();
-    let file = archived(&cluster, id).remove(0).0.canonicalize().unwrap();
-    let (tag, _) = file.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
-    let left = format!("{tag}-{:016}-{:016}.log", 2, 1);
-    faults.hang(&left);
-    fs::copy(&file, file.with_file_name(left)).unwrap();
-    while own_segments(&cluster, id) < 6 {
-        cluster.pay(10);
-        assert!(cluster.paid < 5000, "the archiver does not hang");
-    }
-    std::thread::sleep(forewarn_disk::HUNG * 3 / 2);
-    assert!(!cluster.log(id).contains("cannot read its data"), "{}", cluster.log(id));
-    assert!(own_segments(&cluster, id) >= 6, "the archiver did not hang");
-    cluster.devnet.client(id).send(&cluster.wallet.pay(PAYEE, 1));
 }

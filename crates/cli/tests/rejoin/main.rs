@@ -10,6 +10,7 @@ mod grafts;
 mod harness;
 mod history;
 mod last_copies;
+mod links;
 mod members;
 mod missing;
 mod moves;

@@ -1,4 +1,4 @@
-//! Logs with bases, on nodes whose old segments move to a volume of their own.
+//! Logs with bases, on nodes whose history goes to a volume of their own.
 
 use super::bases::{Chain, with_two_archives};
 use super::*;
@@ -9,30 +9,15 @@ fn with_own_volume(upkeep: &mut Upkeep, scratch: &Path) {
 }
 
 #[test]
-fn an_emptied_node_serves_at_once_and_history_goes_to_its_volume_in_place_of_the_old_files() {
-    let mut chain = Chain::start(5, with_own_volume);
-    let id = chain.devnet.follower();
-    let volume = chain.devnet.scratch().join(format!("own/node-{id}"));
-    let oldest =
-        eventually("it has archived", || files(&volume, |it| it == "log").first().cloned());
-    chain.empty(id, ByteSize::kib(200));
-    let links = |chain: &Chain| segments(&chain.data(id)).into_iter().filter(|it| it.is_symlink());
-    eventually("history comes", || links(&chain).nth(2));
-    assert!(chain.base(id) > Some(0) && oldest.exists());
-
-    chain.devnet.end_node(id, Signal::KILL);
-    chain.start_with(id, ByteSize::mib(200));
-    eventually("it has all history", || {
-        let own = segments(&chain.data(id)).into_iter().filter(|it| !it.is_symlink());
-        assert!(own.count() <= 6);
-        chain.base(id).filter(|it| *it == 0)
-    });
-    chain.await_history(id);
+fn every_node_is_replaced_with_its_volume_and_no_history_is_lost() {
+    let mut chain = Chain::start(4, with_own_volume);
+    chain.outgrow(&[0, 1, 2, 3]);
+    let new = chain.replace_every_node();
+    for id in new {
+        assert!(chain.base(id) > Some(0));
+        chain.await_history(id);
+    }
     chain.await_calm();
-    // One may straddle the oldest segment, and go only when the next is moved.
-    assert!(files(&volume, |it| it == "log").len() <= links(&chain).count() + 3);
-    chain.devnet.end_node(id, Signal::TERM);
-    succeeds(&mut chain.devnet.node_command(id, &["verify"]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::archive::{archive, archived, await_return};
+use super::archive::{archive, await_return, objects, outgrow};
 use super::bad_sectors::{await_replaced, cut_entry_by_entry};
 use super::*;
 
@@ -66,13 +66,13 @@ fn a_lost_archive_and_an_emptied_node_are_filled_again() {
     let volume = cluster.devnet.scratch().join("archive");
     fs::create_dir(&volume).unwrap();
     fs::remove_dir_all(cluster.data(0)).unwrap();
-    let count = segments(&cluster.data(2)).len();
     for id in 0..5 {
         configure(&cluster.devnet, id, |it| it.archive_after = ByteSize::kib(8));
         archive::start_with_archive(&mut cluster, id, Some(&volume));
     }
-    eventually("segments move", || segments(&cluster.data(2))[count - 4].read_link().ok());
-    let before = archived(&cluster, 2);
+    (0..5).for_each(|id| cluster.devnet.wait_until_serving(id));
+    outgrow(&mut cluster, &[0, 1, 2, 3, 4]);
+    let before = objects(&archive(&cluster, 2));
     fs::rename(archive(&cluster, 2), cluster.devnet.scratch().join("lost")).unwrap();
     await_return(&cluster, &before);
     check_all(cluster);

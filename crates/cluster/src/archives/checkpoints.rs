@@ -3,7 +3,7 @@
 
 use forewarn_types::{NodeId, tagged};
 
-use super::{Digest, Finding, SealId};
+use super::{Digest, Finding, Reporter, SealId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct CheckpointId {
@@ -49,10 +49,10 @@ impl Checkpoints {
         self.newest.into_iter().chain(self.older)
     }
 
-    pub(super) fn note(&mut self, by: NodeId, finding: Finding, tip: Option<SealId>, at_ms: u64) {
+    pub(super) fn note(&mut self, by: Reporter, finding: Finding, tip: Option<SealId>, at_ms: u64) {
         let (periods, last_block) = tip.map_or((0, 0), |it| (it.period + 1, it.last_block));
         match (finding, self.offer) {
-            (Finding::Made(id), None) => self.offer = Some((id, by)),
+            (Finding::Made(id), None) => self.offer = Some((id, by.id)),
             (Finding::Sound, None) => self.read_ms = at_ms,
             (Finding::Lost(id), None) => {
                 let mut sound = self.kept().filter(|it| *it != id);
@@ -60,7 +60,7 @@ impl Checkpoints {
                 // So that another is due at once, and then a review of the one that is left.
                 (self.periods, self.at_ms, self.read_ms) = (0, 0, 0);
             }
-            (Finding::Sound, Some((_, maker))) if maker == by => {}
+            (Finding::Sound, Some((_, maker))) if !by.may_confirm(maker) => {}
             (Finding::Sound, Some((id, _))) => {
                 let stays = |it: &CheckpointId| self.older.is_none() || it.block <= last_block;
                 let older = self.newest.filter(stays).or(self.older);
@@ -82,10 +82,10 @@ fn no_maker_confirms_its_own_and_one_that_the_periods_reach_is_kept() {
             CheckpointId { step: block, block, bytes: 1, digest, needs_block: 0 },
             Some(SealId { period: 0, last_block, digest }),
         );
-        all.note(1, Finding::Made(id), tip, 0);
-        all.note(1, Finding::Sound, tip, 0);
+        all.note(1.into(), Finding::Made(id), tip, 0);
+        all.note(1.into(), Finding::Sound, tip, 0);
         assert_ne!(all.newest, Some(id));
-        all.note(2, Finding::Sound, tip, 0);
+        all.note(2.into(), Finding::Sound, tip, 0);
         assert_eq!((all.newest, all.older.map(|it| it.block)), (Some(id), older));
     }
 }

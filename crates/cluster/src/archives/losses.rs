@@ -5,7 +5,7 @@
 
 use forewarn_types::NodeId;
 
-use super::{Archives, Finding, Holding, SealId, Task};
+use super::{Archives, Finding, Holding, Reporter, SealId, Task};
 use crate::{Nodes, Outcome};
 
 const LOST_MAX: usize = 1024;
@@ -87,16 +87,16 @@ impl Thinning {
     /// Returns the period, if it is now thin.
     pub(super) fn note(
         &mut self,
-        by: NodeId,
+        by: Reporter,
         finding: Finding,
         limit: Option<Limit>,
     ) -> Option<SealId> {
         match finding {
-            Finding::Whole(seal) if self.offer.is_some_and(|it| it != by) => {
+            Finding::Whole(seal) if self.offer.is_some_and(|it| by.may_confirm(it)) => {
                 *self = Self { periods: self.periods + 1, ..Self::default() };
                 return Some(seal);
             }
-            Finding::Whole(_) | Finding::Written(_) => self.offer = Some(by),
+            Finding::Whole(_) | Finding::Written(_) => self.offer = Some(by.id),
             Finding::Sound => self.stopped_at = limit,
             _ => {}
         }

@@ -1,11 +1,28 @@
 //! How much of history may leave the nodes.
 
-use super::{Archives, Holding};
+use forewarn_types::NodeId;
+
+use super::{Archives, Holding, Keeping};
 use crate::Nodes;
 
+/// How far archives stand in for one node's log. Each is a last block, or 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cover {
+    /// Its log may drop these.
+    pub safe: u64,
+    /// It does not copy these into its log, since its archive has them or gets them from a volume.
+    pub stored: u64,
+    /// It lacks none of these, though its log may.
+    pub held: u64,
+}
+
 impl Holding {
-    fn last_block(&self) -> u64 {
+    pub fn last_block(&self) -> u64 {
         self.tip.map_or(0, |tip| tip.last_block)
+    }
+
+    fn last_block_if_sound(&self) -> u64 {
+        if self.suspects.is_empty() { self.last_block() } else { 0 }
     }
 }
 
@@ -13,21 +30,72 @@ impl Archives {
     /// The last block of the [safe periods](Self::safe_periods), or 0. An archive counts only if it could
     /// give the state there too, and so has a checkpoint, and only while none of its periods is in doubt.
     pub fn safe_block(&self, nodes: &Nodes) -> u64 {
-        let is_whole = |it: &Holding| it.suspects.is_empty() && it.has_checkpoint();
-        self.held_twice(nodes, |it| if is_whole(it) { it.last_block() } else { 0 })
+        self.held_twice(nodes, |it| if it.has_checkpoint() { it.last_block_if_sound() } else { 0 })
     }
 
-    /// The last block that any archive has been seen to hold, whether or not it can be reached now.
-    pub fn last_block(&self) -> u64 {
-        self.holdings.values().map(Holding::last_block).max().unwrap_or(0)
+    pub fn volume_of(&self, node: NodeId) -> Option<&Holding> {
+        self.holdings.values().find(|it| it.owner() == Some(node))
     }
 
-    /// The most that two archives reach by that measure, or one that is durable.
+    /// Whether more volumes have another seal for this one's newest period than have the same.
+    pub fn is_outvoted(&self, volume: &Holding) -> bool {
+        let tips = || self.holdings.values().filter_map(|it| it.owner().and(it.tip));
+        let votes = |tip| tips().filter(|it| *it == tip).count();
+        let own = volume.owner().and(volume.tip);
+        own.is_some_and(|own| tips().any(|it| it.period == own.period && votes(it) > votes(own)))
+    }
+
+    /// For a `node` with those settings, whose earlier volumes hold the blocks up to `former`. Volumes are
+    /// not shared, so each node keeps all history in its own or in its log, whatever the others have.
+    pub fn cover(
+        &self,
+        nodes: &Nodes,
+        node: NodeId,
+        keeping: Option<Keeping>,
+        former: u64,
+    ) -> Cover {
+        let last_block = |is_volume| {
+            let all = self.holdings.values().filter(|it| it.is_volume == is_volume);
+            all.map(Holding::last_block).max().unwrap_or(0)
+        };
+        let offered = self.cover_by_volumes().stored.max(former);
+        let (safe, stored, held) = match (keeping, self.volume_of(node)) {
+            (None, _) => (0, 0, 0),
+            // Its volume is away, and its own disk may have no room for history.
+            (Some(Keeping::Own), None) => (0, last_block(true), 0),
+            (Some(Keeping::Own), Some(own)) => {
+                (own.last_block_if_sound(), offered, own.last_block())
+            }
+            _ => (self.safe_block(nodes), offered, last_block(false)),
+        };
+        Cover { safe, stored: stored.max(safe), held: held.max(former) }
+    }
+
+    /// For a replica whose settings name a volume. It cannot report to the log, so it reads the members'.
+    pub fn cover_by_volumes(&self) -> Cover {
+        let owned = self.holdings.values().filter(|it| it.owner().is_some());
+        let last = owned.map(Holding::last_block_if_sound).max().unwrap_or(0);
+        Cover { safe: last, stored: last, held: last }
+    }
+
+    /// The most that two shared archives reach by that measure, or one that is durable.
     pub(super) fn held_twice(&self, nodes: &Nodes, measure: impl Fn(&Holding) -> u64) -> u64 {
-        let counted = self.holdings.values().filter(|it| it.counts(nodes));
+        let counted = self.holdings.values().filter(|it| it.owner().is_none() && it.counts(nodes));
         let copies = |it: &Holding| vec![measure(it); 1 + usize::from(it.is_durable(nodes))];
         let mut all = Vec::from_iter(counted.flat_map(copies));
         all.sort_unstable();
         all.into_iter().nth_back(1).unwrap_or(0)
     }
+}
+
+#[test]
+fn a_volume_whose_seal_few_others_have_is_outvoted() {
+    let volume = |(node, digest): (u8, u8)| {
+        let tip = Some(super::SealId { period: 3, last_block: 9, digest: [digest; 32] });
+        let nodes = [(node.into(), Keeping::Own)].into();
+        (forewarn_types::tagged::Raw([node; 16]), Holding { nodes, tip, ..Holding::default() })
+    };
+    let holdings = (0..).zip([1, 2, 1]).map(volume).collect();
+    let all = Archives { holdings, ..Archives::default() };
+    assert!(all.iter().map(|it| all.is_outvoted(it.1)).eq([false, true, false]));
 }

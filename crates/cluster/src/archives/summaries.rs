@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use forewarn_types::{NodeId, tagged};
 
-use super::Digest;
+use super::{Digest, Reporter};
 
 /// Periods in the smallest summary. Nodes keep the pieces of twice as many.
 pub const STEP: u64 = 8;
@@ -224,7 +224,7 @@ impl Summaries {
     }
 
     /// A report of other work than the next is ignored. That may change during a job, as periods are added.
-    pub fn note(&mut self, by: NodeId, batch: Batch, has_written: bool, held: u64) {
+    pub fn note(&mut self, by: Reporter, batch: Batch, has_written: bool, held: u64) {
         let Shards { summary, done } = batch.shards;
         let is_next = match self.next(held) {
             Some(Work::Delete(of, shards)) if (of, shards.end) == (summary, done) => {
@@ -238,10 +238,12 @@ impl Summaries {
         };
         if !is_next {
             return;
-        } else if has_written || !self.offers.iter().any(|it| *it.0 != by && *it.1 == batch) {
+        } else if has_written
+            || !self.offers.iter().any(|it| by.may_confirm(*it.0) && *it.1 == batch)
+        {
             // What others saw is gone, and this node must not be the one to read its own writes back.
             self.offers.retain(|_, offer| *offer != batch);
-            self.offers.insert(by, batch);
+            self.offers.insert(by.id, batch);
             return;
         }
         (self.offers, self.batches) = (BTreeMap::new(), self.batches + 1);
@@ -292,12 +294,12 @@ fn run(
             let before = summaries.batches;
             if summaries.merged.iter().all(|it| it.summary != summary) {
                 written += summary.pages / summary.shards() * (shards.end - shards.start);
-                summaries.note(1, batch, true, held);
-                summaries.note(1, batch, false, held);
-                summaries.note(2, Batch { digest: [1; 32], ..batch }, false, held);
+                summaries.note(1.into(), batch, true, held);
+                summaries.note(1.into(), batch, false, held);
+                summaries.note(2.into(), Batch { digest: [1; 32], ..batch }, false, held);
                 assert_eq!(summaries.batches, before);
             }
-            summaries.note(3, batch, false, held);
+            summaries.note(3.into(), batch, false, held);
             assert_eq!(summaries.batches, before + 1);
         }
         check(&summaries, held);

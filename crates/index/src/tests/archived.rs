@@ -131,8 +131,9 @@ impl Shelf {
             }
             let batch = Batch { shards: Shards { summary, done: shards.end }, digest: [0; 32] };
             let reports = if is_old { 1 } else { 2 };
-            (0..reports)
-                .for_each(|by| self.summaries.lock().note(by, batch, false, index.periods()));
+            (0..reports).for_each(|by| {
+                self.summaries.lock().note(by.into(), batch, false, index.periods())
+            });
         }
     }
 

@@ -122,17 +122,9 @@ impl Shared {
         }
     }
 
+    /// See [`crate::upkeep::links`].
     pub fn is_archived(&self, after: Position) -> bool {
         self.disk.volume().is_link(&segment::path(&self.dir, after))
-    }
-
-    /// How many of these first segments are archived. They move in order, and one that is added before
-    /// the base moves before another is added.
-    pub fn count_links(&self, segments: &[Position]) -> usize {
-        match segments.first() {
-            Some(&first) if !self.is_archived(first) => 0,
-            _ => segments.partition_point(|&after| self.is_archived(after)),
-        }
     }
 
     /// Does `work` on the segment that starts at `after`, with a deadline if that is in the archive.

@@ -81,54 +81,39 @@ impl LogReader {
         Ok(index)
     }
 
-    /// Writes the sealed segment that holds `index` anew, renames that to `target`, and calls `link`
-    /// to make the segment's name lead there. `fetch` gives what is not readable here, as
-    /// [`Self::own_among`] returns it.
+    /// Writes the sealed segment that holds `index` anew, in the log's own folder. `fetch` gives what is not
+    /// readable here, as [`Self::own_among`] returns it. One thread at a time may do this.
     pub fn rebuild(
         &self,
         index: u64,
-        target: &Path,
         fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
-        link: impl FnOnce() -> io::Result<()>,
     ) -> Result<()> {
         let shared @ Shared { dir, disk, truncations, .. } = &*self.shared;
         let truncations_before = *truncations.lock();
         let bounds @ Bounds { after, sealed, .. } = self.bounds(index);
+        let target = segment::path(dir, after);
         let drafts = target.with_added_extension("new");
-        // A second writer would empty the draft that the first is about to rename.
-        if !shared.rebuilding.lock().insert(after) {
-            return Err(io::Error::other("it is being written anew already").into());
-        }
-        let is_far = !target.starts_with(dir);
         let replace = || {
-            shared.timing(is_far, || disk.volume().create_dir_all(&drafts))?;
+            disk.volume().create_dir_all(&drafts)?;
             self.write_anew(&bounds, &drafts, fetch)?;
-            // What is archived is committed, and a rename that hangs there must not hold the writer's lock.
-            let now = (!shared.is_archived(after)).then(|| truncations.lock());
-            if !sealed || now.as_ref().is_some_and(|now| **now != truncations_before) {
+            let now = truncations.lock();
+            if !sealed || *now != truncations_before {
                 return Err(io::Error::other(TRUNCATED).into());
             }
-            if is_far {
-                shared.timing(is_far, || self.keep_if_unmatched(target))?;
-            }
-            shared
-                .timing(is_far, || disk.volume().rename(&segment::path(&drafts, after), target))?;
+            disk.volume().rename(&segment::path(&drafts, after), &target)?;
             drop(now);
             shared.forget(after);
-            shared.timing(is_far, || disk.sync_dir(drafts.join("..")))?;
-            link()?;
             Result::Ok(disk.sync_dir(dir)?)
         };
         let replaced: Result<()> = replace();
-        let _ = shared.timing(is_far, || disk.volume().remove_dir_all(&drafts));
-        shared.rebuilding.lock().remove(&after);
+        let _ = disk.volume().remove_dir_all(&drafts);
         replaced?;
         shared.forget(after);
         shared.damage.lock().remove(&(after.index + 1));
         Ok(())
     }
 
-    pub(super) fn write_anew(
+    fn write_anew(
         &self,
         &Bounds { after, end, .. }: &Bounds,
         dir: &Path,
@@ -141,14 +126,10 @@ impl LogReader {
             return Err(io::Error::other(TRUNCATED).into());
         }
         shape.truncate_after(end.index);
-        let is_far = !dir.starts_with(&self.shared.dir);
-        let create = || disk.create(segment::path(dir, after), self.priority);
-        let file = self.shared.timing(is_far, create)?;
-        self.shared.timing(is_far, || file.write_all_at(SEGMENT_MAGIC, 0))?;
-        let write = |bytes: &[u8], offset| {
-            self.shared
-                .timing(is_far, || file.write_all_at(bytes, offset).and_then(|()| file.sync()))
-        };
+        let file = disk.create(segment::path(dir, after), self.priority)?;
+        file.write_all_at(SEGMENT_MAGIC, 0)?;
+        let write =
+            |bytes: &[u8], offset| file.write_all_at(bytes, offset).and_then(|()| file.sync());
         // On a device that fails every read, a new file would be no better.
         Walk::new(disk, dir, after, self.priority)?.has_magic()?;
         while let first = after.index + 1 + table.records() as u64

@@ -43,15 +43,16 @@ impl LogReader {
         let shared @ Shared { dir, disk, truncations, .. } = &*self.shared;
         let mut shape = self.shape();
         shape.truncate_after(end.index);
-        // What is archived is committed, and a write that hangs there must not hold the writer's lock.
-        let may_be_cut = !shared.is_archived(after);
+        // Another cluster may link to that file too.
+        if shared.is_archived(after) {
+            return Err(io::Error::other("a file behind a link is never written").into());
+        }
         let unless_truncated = |change: &mut dyn FnMut() -> io::Result<()>| {
-            let truncations = may_be_cut.then(|| truncations.lock());
-            let is_trimmed = after.index < self.base().index;
-            if is_trimmed || truncations.as_ref().is_some_and(|now| **now != truncations_before) {
+            let truncations = truncations.lock();
+            if after.index < self.base().index || *truncations != truncations_before {
                 return Err(io::Error::other(TRUNCATED));
             }
-            shared.timing(!may_be_cut, change)
+            change()
         };
         let path = segment::path(dir, after);
         if sealed && !disk.volume().exists(&path)? {
@@ -60,7 +61,7 @@ impl LogReader {
         let mut file = disk.open_for_write(&path, self.priority)?;
         let mut walk = Walk::new(disk, dir, after, self.priority)?;
         if !walk.has_magic()? {
-            shared.timing(!may_be_cut, || file.write_all_at(SEGMENT_MAGIC, 0))?;
+            file.write_all_at(SEGMENT_MAGIC, 0)?;
         }
 
         let (mut fetched, mut foreign_through) = (VecDeque::<Entry>::new(), 0);
@@ -103,7 +104,7 @@ impl LogReader {
                 file.set_len(offset + footer.len() as u64)
             })?;
         }
-        shared.timing(!may_be_cut, || file.sync())?;
+        file.sync()?;
         disk.sync_dir(dir)?;
         if sealed {
             shared.by_footer((after, end), self.priority)?;

@@ -6,8 +6,8 @@
     reason = "the tests damage real files"
 )]
 
-mod archive;
 mod kinds;
+mod links;
 mod signs;
 mod strangers;
 
@@ -423,8 +423,7 @@ fn the_term_survives_a_restart_and_a_damaged_one_is_not_believed() {
 fn archived_segments_are_still_served() {
     let mut subject = Subject::filled();
     let archive = TempDir::new().unwrap();
-    assert!(!subject.reader.archive_one(archive.path(), "tag", 5, 1, |_| {}).unwrap());
-    while subject.reader.archive_one(archive.path(), "tag", u64::MAX, 1, |_| {}).unwrap() {}
+    links::link_all(&subject, &archive, "tag-");
     let segments = subject.segments();
     let moved = segments.iter().filter(|path| path.is_symlink()).count();
     assert_eq!(moved, segments.len() - 2);

@@ -81,7 +81,7 @@ fn logs_that_have_each_lost_a_footer_and_other_records_mend_each_other() {
 #[test]
 fn a_bad_footer_after_a_lost_archive_does_not_end_the_start() {
     let (mut subject, archive) = (Subject::filled(), TempDir::new().unwrap());
-    while subject.reader.archive_one(archive.path(), "tag", u64::MAX, 1, |_| {}).unwrap() {}
+    links::link_all(&subject, &archive, "tag-");
     subject.reader.set_commit_mark(subject.expected.len() as u64).unwrap();
     drop(archive);
     let newest = subject.segments().into_iter().nth_back(1).unwrap();

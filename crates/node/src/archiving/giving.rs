@@ -8,6 +8,7 @@ use forewarn_archive::backup::{Description, Donor, give};
 use forewarn_archive::{Result, Saved, Source, Stored};
 use forewarn_ledger::Folders;
 use forewarn_peers::Connection;
+use forewarn_rejoin::Archived;
 use forewarn_store::Scratch;
 use forewarn_types::{Key, Niceness, Value};
 
@@ -36,11 +37,7 @@ impl Donor for Giver<'_> {
     }
 
     fn archives(&self) -> Vec<Saved> {
-        let (state, reached) = (self.archiver.own.ledger.cluster(), self.archiver.reached.lock());
-        let held = |(it, _): &(forewarn_archive::Archive, _)| {
-            Some(Saved::periods_of(it, state.archives().get(&it.id())?.tip))
-        };
-        reached.iter().flatten().filter_map(held).collect()
+        self.archiver.saved()
     }
 
     fn is_lost(&self, period: u64) -> bool {

@@ -1,34 +1,43 @@
-//! Runs this node's part in the shared archives: [`Retention`] decides, and threads do as it says.
+//! Runs this node's part in the archives: [`Retention`] decides, and threads do as it says.
 //!
 //! Each place has a thread for each lane, one that looks at which archive is there, and one for its head.
 //! Nothing else waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod formers;
 mod giving;
+mod leaving;
+mod lending;
 mod pins;
+mod places;
 mod reads;
 mod source;
 
 use std::cell::RefCell;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
-use std::{env, io, thread};
+use std::{io, thread};
 
-use forewarn_archive::{Archive, Error, Objects, Retention, SecretKey, Timing, View, Visit};
+use forewarn_archive::{Archive, Error, History, Retention, Saved, Timing, View, Visit};
 use forewarn_audit::Auditor;
-use forewarn_cluster::archives::{Job, LANES, Task};
+use forewarn_cluster::archives::{Cover, Job, Keeping, LANES, Task};
 use forewarn_cluster::{ClusterState, Periods};
-use forewarn_config::{Location, Upkeep};
+use forewarn_config::Upkeep;
 use forewarn_disk::Priority;
 use forewarn_ledger::{Leave, Ledger};
-use forewarn_log::LogReader;
-use forewarn_rejoin::Pace;
+use forewarn_log::{Far, LogReader};
+use forewarn_rejoin::{Archived, Pace, Volume};
 use forewarn_replication::Replication;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
-use forewarn_types::{Moment, Niceness, NodeId, certificate_stamp};
+use forewarn_types::{Moment, Niceness, NodeId, alarm, certificate_stamp};
+use formers::Formers;
+use lending::Lenders;
+pub use places::open_place;
+use places::{Place, Reached};
+
 use metrics::gauge;
 use parking_lot::Mutex;
 use source::Own;
@@ -37,23 +46,23 @@ use crate::Node;
 use crate::orders::Orders;
 
 const TICK: Duration = Duration::from_millis(100);
-/// For one object, of about 16 MiB.
-const JOB_DEADLINE: Duration = Duration::from_secs(60);
-/// For each request of a read, for which a client waits.
-const READ_DEADLINE: Duration = Duration::from_secs(2);
 /// Bytes a second. A node that is slower than this is joined by the next.
 const SLOW_RATE: u64 = 10 << 20;
 const PATIENCE_MS_MIN: u64 = 10_000;
-/// One node scrubs an archive for all, at the rate of this many.
+/// One node scrubs a shared archive for all, at the rate of this many.
 const SCRUBBERS: u64 = 8;
 /// Each scrubbed period is an entry in the log, however small it is.
 const SCRUB_GAP_MS_MIN: u64 = 200;
 const DAY_MS: u64 = 24 * 3_600_000;
 
 pub(crate) struct Archiver {
+    id: NodeId,
+    is_replica: bool,
     own: Own,
     /// A copy, since threads of low priority must not take the lock of consensus.
     leader: Mutex<Option<NodeId>>,
+    /// Until then its state may name archives that have since been lost.
+    has_caught_up: AtomicBool,
     auditor: Arc<Auditor>,
     log_pins: Arc<forewarn_rejoin::Pins>,
     upkeep: Upkeep,
@@ -61,8 +70,14 @@ pub(crate) struct Archiver {
     /// Names this cluster's objects.
     cluster: String,
     machine: Mutex<Retention>,
-    /// What is in each place: for jobs, and for reads.
-    reached: Mutex<Vec<Option<(Archive, Archive)>>>,
+    /// What is in each place.
+    reached: Arc<Mutex<Vec<Option<Reached>>>>,
+    volume: Option<Volume>,
+    far: Arc<Far>,
+    formers: Formers,
+    lenders: Arc<Lenders>,
+    /// For reads of the node's own places.
+    history: History,
     ready_periods: AtomicU64,
     alarms: Mutex<Vec<Alarm>>,
 }
@@ -74,28 +89,11 @@ fn ms_to_copy(upkeep: &Upkeep, bytes: u64) -> u64 {
 fn timing(upkeep: &Upkeep) -> Timing {
     let period_bytes = Periods::bytes_for(upkeep.segment.as_u64());
     let patience = PATIENCE_MS_MIN + ms_to_copy(upkeep, period_bytes);
-    let gap = (period_bytes * 1000 / SCRUBBERS).checked_div(upkeep.scrub_rate.as_u64());
+    let scrubbers = upkeep.own_archive().map_or(SCRUBBERS, |_| 1);
+    let gap = (period_bytes * 1000 / scrubbers).checked_div(upkeep.scrub_rate.as_u64());
     let scrub_gap = gap.unwrap_or(u64::MAX).max(SCRUB_GAP_MS_MIN);
     let scrub = scrub_gap.saturating_mul(64);
     Timing { patience, retry: 1000, look: patience / 4, scrub, scrub_gap, checkpoint: DAY_MS }
-}
-
-/// A bucket's keys come from this process's environment.
-pub fn open_place(
-    location: &Location,
-    key_file: Option<&Path>,
-    deadline: Duration,
-) -> io::Result<Arc<dyn Objects>> {
-    let variables = env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    let key = key_file.map(SecretKey::read).transpose()?;
-    let plain = match location {
-        Location::Folder(path) => forewarn_archive::folder(path, deadline),
-        Location::Bucket { name, prefix } => {
-            forewarn_archive::bucket(name, prefix, variables, deadline)
-        }
-    }?;
-    Ok(key.iter().fold(plain, forewarn_archive::encrypted))
 }
 
 impl Archiver {
@@ -107,19 +105,31 @@ impl Archiver {
         orders: &Orders,
     ) -> io::Result<Arc<Self>> {
         let (upkeep, log) = (&node.config.upkeep, log.with_priority(Priority::Background));
-        let places = upkeep.shared_archives();
-        let machine =
-            Retention::new(node.config.id, places.len(), upkeep.archive_is_durable, timing(upkeep));
+        let (id, volume) = (node.config.id, node.site.volume.clone());
+        let places =
+            volume.as_ref().map_or(upkeep.archive.clone(), |it| vec![it.dir.clone().into()]);
+        let keeping = upkeep.keeping().unwrap_or(Keeping::Shared);
+        let reached = Arc::new(Mutex::new(vec![None::<Reached>; places.len()]));
+        let lent = volume.as_ref().map(|_| reached.clone());
+        let lend = move || Some(lent.as_ref()?.lock()[0].clone()?.for_jobs);
         let archiver = Arc::new(Self {
+            id,
+            is_replica: node.peers.is_replica(),
+            formers: Formers::of(node, volume.clone(), &log),
             own: Own { ledger: ledger.clone(), log, disk: node.disk.clone() },
             leader: Mutex::default(),
+            has_caught_up: false.into(),
             auditor: auditor.clone(),
             log_pins: node.site.pins.clone(),
             upkeep: upkeep.clone(),
             key_file: upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it)),
             cluster: certificate_stamp(node.authority.as_bytes()),
-            machine: machine.into(),
-            reached: vec![None; places.len()].into(),
+            machine: Retention::new(id, places.len(), keeping, timing(upkeep)).into(),
+            reached,
+            volume,
+            far: node.site.far.clone(),
+            lenders: Lenders::start(&node.peers, lend),
+            history: History::default(),
             ready_periods: 0.into(),
             alarms: Mutex::default(),
         });
@@ -129,23 +139,52 @@ impl Archiver {
             *own.leader.lock() = replication.status().leader;
             own.ask(state, Retention::wish)
         });
-        if places.is_empty() {
-            return Ok(archiver);
-        }
-        archiver.repeat(Self::take_stock)?;
-        for (place, location) in places.iter().cloned().enumerate() {
-            let mut storage = None;
-            archiver.repeat(move |own| own.look(place, &location, &mut storage))?;
-            let mut pins = pins::Pins::new(&node.config);
-            archiver.repeat(move |own| pins.keep_up(own, place))?;
-            (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(place, lane)))?;
-        }
+        node.site.archived.get_or_init(|| archiver.clone());
         reads::serve(&archiver);
+        leaving::start(&archiver)?;
+        if !places.is_empty() {
+            archiver.repeat(Self::take_stock)?;
+        }
+        for (number, location) in places.into_iter().enumerate() {
+            let mut place = Place::new(location);
+            archiver.repeat(move |own| own.look(number, &mut place))?;
+            let mut pins = pins::Pins::new(&node.config);
+            archiver.repeat(move |own| pins.keep_up(own, number))?;
+            (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(number, lane)))?;
+        }
         Ok(archiver)
     }
 
+    pub fn caught_up(&self) {
+        self.has_caught_up.store(true, Relaxed);
+    }
+
     pub fn alarms(&self) -> Vec<Alarm> {
-        self.alarms.lock().clone()
+        let hung = self.check_folders().err();
+        let hung = hung.map(|it| alarm!(ArchiveFailing, "an archive hangs").because(it));
+        let found = self.alarms.lock().clone();
+        found.into_iter().chain(hung).chain(self.formers.alarm(self.own.log.base())).collect()
+    }
+
+    /// Fails while a thread is overdue from an archive's folder.
+    pub fn check_folders(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !forewarn_archive::has_hung_folder(),
+            "the archive's volume does not answer"
+        );
+        self.far.check()?;
+        Ok(self.own.log.check_links()?)
+    }
+
+    /// Those in its places, and those that it had before.
+    fn own_archives(&self) -> Vec<Reached> {
+        let present = self.reached.lock().clone();
+        present.into_iter().flatten().chain(self.formers.reached.lock().clone()).collect()
+    }
+
+    /// Its own, and then other nodes'.
+    fn readable(&self, state: &ClusterState) -> impl Iterator<Item = Reached> {
+        self.own_archives().into_iter().chain(self.lenders.volumes(&self.cluster, state.archives()))
     }
 
     fn repeat(self: &Arc<Self>, mut round: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
@@ -187,53 +226,54 @@ impl Archiver {
             }
         }
         self.ready_periods.store(unsure.start, Relaxed);
+        for (archive, period) in self.history.take_doubts() {
+            self.machine.lock().doubt(archive, period);
+        }
         *self.alarms.lock() = self.ask(&state, Retention::alarms);
 
         let archives = state.archives();
         gauge!("forewarn_archive_ready_periods").set(unsure.start as f64);
-        gauge!("forewarn_archive_safe_periods").set(archives.safe_periods(state.nodes()) as f64);
+        let own = archives.volume_of(self.id).map(|it| it.sound_periods());
+        let safe = own.unwrap_or_else(|| archives.safe_periods(state.nodes()));
+        gauge!("forewarn_archive_safe_periods").set(safe as f64);
         for (number, reached) in (1..).zip(self.reached.lock().clone()) {
-            let Some(held) = reached.and_then(|it| archives.get(&it.0.id())) else { continue };
+            let Some(held) = reached.and_then(|it| archives.get(&it.for_jobs.id())) else {
+                continue;
+            };
             let (labels, checkpoint) =
                 ([("archive", format!("{number}"))], held.checkpoints.newest);
             gauge!("forewarn_archive_periods", &labels).set(held.sound_periods() as f64);
             gauge!("forewarn_archive_summarised_periods", &labels)
                 .set(held.summaries.periods() as f64);
             gauge!("forewarn_archive_thinned_periods", &labels).set(held.thinning.periods as f64);
-            gauge!("forewarn_archive_last_block", &labels)
-                .set(held.tip.map_or(0, |it| it.last_block) as f64);
+            gauge!("forewarn_archive_last_block", &labels).set(held.last_block() as f64);
             gauge!("forewarn_archive_checkpoint_block", &labels)
                 .set(checkpoint.map_or(0, |it| it.block) as f64);
         }
     }
 
-    fn look(&self, place: usize, location: &Location, storage: &mut Option<[Arc<dyn Objects>; 2]>) {
+    fn look(&self, number: usize, place: &mut Place) {
         // Until its founding is applied, a restored cluster does not know what it has inherited.
         let state = self.own.ledger.cluster();
         if state.nodes().founded_at != self.own.ledger.logged_founding()
-            || !self.machine.lock().should_look(place, Moment::now().steady_ms)
+            || !self.machine.lock().should_look(number, Moment::now().steady_ms)
         {
             return;
         }
-        let open = |deadline| open_place(location, self.key_file.as_deref(), deadline);
-        let mut reach = || {
-            let [for_jobs, for_reads] = match storage {
-                Some(opened) => opened,
-                None => storage.insert([open(JOB_DEADLINE)?, open(READ_DEADLINE)?]),
-            };
-            let (objects, fresh) = (for_jobs.clone(), Raw(rand::random()));
-            let archive = Archive::reach_as_heir(objects, &self.cluster, state.archives(), fresh)?;
-            Ok::<_, Error>((
-                archive.clone(),
-                archive.through(Arc::new(reads::ByLeave(for_reads.clone()))),
-            ))
-        };
-        let found = reach();
-        self.reached.lock()[place] = found.as_ref().ok().cloned();
-        self.machine.lock().looked(place, found.map(|it| it.0.id()), Moment::now().steady_ms);
+        let found = place.reach(self.key_file.as_deref(), |objects| {
+            self.volume.iter().try_for_each(Volume::prepare)?;
+            self.formers.note_present()?;
+            Archive::reach_as_heir(objects, &self.cluster, state.archives(), Raw(rand::random()))
+        });
+        self.reached.lock()[number] = found.as_ref().ok().cloned();
+        let found = found.map(|it| it.for_jobs.id());
+        self.machine.lock().looked(number, found, Moment::now().steady_ms);
     }
 
     fn work(&self, place: usize, lane: usize) {
+        if !self.has_caught_up.load(Relaxed) {
+            return;
+        }
         let state = self.own.ledger.cluster();
         let Some(job) = self.ask(&state, |machine, view| machine.job(place, lane, view)) else {
             return;
@@ -242,7 +282,7 @@ impl Archiver {
         let visit = Visit {
             job,
             state: state.archives(),
-            archives: &Vec::from_iter(self.reached.lock().iter().flatten().map(|it| it.0.clone())),
+            archives: &Vec::from_iter(self.readable(&state).map(|it| it.for_jobs)),
             source: &self.own,
             pace: &|bytes| {
                 rate.borrow_mut().pay(bytes);
@@ -262,5 +302,24 @@ impl Archiver {
     fn is_open(&self, job: &Job) -> bool {
         let state = self.own.ledger.cluster();
         state.archives().get(&job.archive).is_some_and(|it| it.lane(job.task).step == job.step)
+    }
+}
+
+impl Archived for Archiver {
+    fn cover(&self) -> Cover {
+        let state = self.own.ledger.cluster();
+        if self.is_replica && self.volume.is_some() {
+            return state.archives().cover_by_volumes();
+        }
+        let former = self.formers.last_block(state.archives());
+        state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), former)
+    }
+
+    fn saved(&self) -> Vec<Saved> {
+        let state = self.own.ledger.cluster();
+        let held = |Reached { for_jobs, .. }| {
+            Some(Saved::periods_of(&for_jobs, state.archives().get(&for_jobs.id())?.tip))
+        };
+        self.readable(&state).filter_map(held).collect()
     }
 }

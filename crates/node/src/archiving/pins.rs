@@ -1,5 +1,5 @@
-//! Keeps an archive's head up with the log, so that the archive can be restored without it. The leader
-//! writes it at once. Others look now and then, in case it cannot, or the head is damaged.
+//! Keeps an archive's head up with the log, so that the archive can be restored without it. The leader,
+//! or a volume's owner, writes it at once. Others look now and then, in case it cannot, or the head is damaged.
 
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,8 @@ impl Pins {
 
     pub fn keep_up(&mut self, archiver: &Archiver, place: usize) {
         let (state, leader) = (archiver.own.ledger.cluster(), *archiver.leader.lock());
-        let Some(archive) = archiver.reached.lock()[place].as_ref().map(|it| it.0.clone()) else {
+        let Some(archive) = archiver.reached.lock()[place].as_ref().map(|it| it.for_jobs.clone())
+        else {
             return;
         };
         let holding = state.archives().get(&archive.id());
@@ -42,7 +43,8 @@ impl Pins {
         let wrong_block = archiver.auditor.wrong_block();
         let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
         let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block, ordered);
-        if Instant::now() < self.due && (leader != Some(self.id) || wanted == self.tried) {
+        let writer = holding.owner().or(leader);
+        if Instant::now() < self.due && (writer != Some(self.id) || wanted == self.tried) {
             return;
         }
         let (settings, version) = (self.settings.clone(), state.version());

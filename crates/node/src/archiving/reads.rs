@@ -1,18 +1,18 @@
 //! Lets the ledger read from the archives what this node has dropped or lost.
 
-use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_archive::{Archive, Error, History, Objects, Summariser, Table};
+use forewarn_archive::{Archive, Error, History, Summariser, Table};
 use forewarn_cluster::archives::{ArchiveId, Archives, SealId, Shards, Summary};
 use forewarn_ledger::{IndexArchive, Leave, Pages};
 use metrics::counter;
 
-use super::{Archiver, Own};
+use super::{Archiver, Own, Reached};
 
+/// The second is for other nodes' volumes, which are asked only for what the node's own archives do not give.
 #[derive(Clone)]
 struct Reads(Arc<Archiver>, Arc<History>);
 
@@ -30,16 +30,27 @@ pub fn serve(archiver: &Arc<Archiver>) {
 }
 
 impl Reads {
-    fn reached(&self) -> Vec<Archive> {
-        self.0.reached.lock().iter().flatten().map(|it| it.1.clone()).collect()
-    }
-
     fn ask<T>(
         &self,
-        question: impl FnOnce(&History, &Archives, &[Archive]) -> forewarn_archive::Result<T>,
+        question: impl Fn(&History, &Archives, &[Archive]) -> forewarn_archive::Result<T>,
     ) -> io::Result<T> {
         let state = self.0.own.ledger.cluster();
-        question(&self.1, state.archives(), &self.reached()).map_err(|error| match error {
+        let ask = |history, all: Vec<Reached>| {
+            question(
+                history,
+                state.archives(),
+                &Vec::from_iter(all.into_iter().map(|it| it.for_reads)),
+            )
+        };
+        let own = || ask(&self.0.history, self.0.own_archives());
+        let lent = || ask(&self.1, self.0.lenders.volumes(&self.0.cluster, state.archives()));
+        let [first, second]: [&dyn Fn() -> _; 2] =
+            if forewarn_archive::has_hung_folder() { [&lent, &own] } else { [&own, &lent] };
+        let answer = first().or_else(|error| match error {
+            Error::NotHeld(_) => second(),
+            _ => second().or(Err(error)),
+        });
+        answer.map_err(|error| match error {
             Error::Io(error) => error,
             Error::NotHeld(_) => io::Error::new(ErrorKind::NotFound, error),
             _ => io::Error::other(error),
@@ -74,7 +85,8 @@ impl IndexArchive for Reads {
 
     fn summaries(&self) -> Vec<Shards> {
         let state = self.0.own.ledger.cluster();
-        let holdings = self.reached().into_iter().filter_map(|it| state.archives().get(&it.id()));
+        let holdings =
+            self.0.readable(&state).filter_map(|it| state.archives().get(&it.for_jobs.id()));
         holdings.flat_map(|it| it.summaries.all.clone()).collect()
     }
 
@@ -88,7 +100,7 @@ struct Archived(Reads, Table);
 impl Pages for Archived {
     fn read(&self, bytes: Range<u64>, is_sound: &dyn Fn(&[u8]) -> bool) -> io::Result<Bytes> {
         self.0.ask(|history, state, archives| {
-            history.pages((state, archives), &self.1, bytes, is_sound)
+            history.pages((state, archives), &self.1, bytes.clone(), is_sound)
         })
     }
 }
@@ -124,42 +136,5 @@ impl Summariser for Own {
             .archives()
             .get(&archive)
             .is_some_and(|it| it.summaries.all.iter().any(|it| it.summary == *summary))
-    }
-}
-
-/// Storage that can only be read, and only by a thread that has [`Leave`].
-pub struct ByLeave(pub Arc<dyn Objects>);
-
-impl Objects for ByLeave {
-    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
-        Leave::check()?;
-        counter!("forewarn_archive_history_requests_total").increment(1);
-        self.0.get(name, range)
-    }
-
-    fn put_if_absent(&self, _: &str, _: Bytes) -> io::Result<bool> {
-        Err(ErrorKind::Unsupported.into())
-    }
-
-    fn replace(&self, _: &str, _: Bytes) -> io::Result<()> {
-        Err(ErrorKind::Unsupported.into())
-    }
-
-    fn list(&self, _: &str) -> io::Result<Vec<String>> {
-        Err(ErrorKind::Unsupported.into())
-    }
-
-    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.0.folders(folder)
-    }
-
-    fn delete(&self, _: &str) -> io::Result<()> {
-        Err(ErrorKind::Unsupported.into())
-    }
-}
-
-impl fmt::Display for ByLeave {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(out)
     }
 }

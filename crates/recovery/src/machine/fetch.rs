@@ -193,7 +193,7 @@ impl Recovery {
             (_, Ok(Finding::Donors(donors)))
                 if let Some(&(donor, _)) = donors.iter().find(|(_, it)| self.suits(it)) =>
             {
-                Action::CopyLog { donor, applied, archives: true }
+                Action::CopyLog { donor, applied }
             }
             (Action::Search { .. } | Action::CopyLog { .. }, _) => self.succeed(),
             (done, outcome) => self.unexpected(done, outcome),
@@ -266,7 +266,7 @@ impl Recovery {
 
     fn copy_log(&self) -> Action {
         let (donor, _) = self.fetch.donor.expect("one has been chosen");
-        Action::CopyLog { donor, applied: self.applied(), archives: true }
+        Action::CopyLog { donor, applied: self.applied() }
     }
 
     fn fetch_failed(&mut self, failure: Failure) -> Action {

@@ -46,7 +46,7 @@ impl Recovery {
             }
             (_, Ok(Finding::Donors(donors))) => {
                 if let Ok((donor, _)) = self.choose(donors) {
-                    return Action::CopyLog { donor, applied: 0, archives: false };
+                    return Action::CopyLog { donor, applied: 0 };
                 }
             }
             // In a stopped cluster no donor may have committed that far, so a failure here ends nothing.

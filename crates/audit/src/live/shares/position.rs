@@ -34,6 +34,8 @@ pub(super) struct Position {
     read: Option<Checked>,
     read_old: Option<Turns>,
     heard: Option<Checked>,
+    /// One whose block could not be read. The log may have been trimmed since it was saved.
+    unread: Option<Checked>,
 }
 
 impl Position {
@@ -50,8 +52,8 @@ impl Position {
         }
         let read_old = read(&disk, data_dir.join(OLD_FILE_NAME), OLD_MAGIC);
         let read = read(&disk, data_dir.join(FILE_NAME), MAGIC);
-        let (data_dir, (known, saved, heard)) = (data_dir.into(), <_>::default());
-        Self { ledger, data_dir, disk, known, saved, read, read_old, heard }
+        let (data_dir, (known, saved, heard, unread)) = (data_dir.into(), <_>::default());
+        Self { ledger, data_dir, disk, known, saved, read, read_old, heard, unread }
     }
 
     /// This node's committed block of that number, if it can be read.
@@ -72,7 +74,17 @@ impl Position {
         let reached =
             [&mut self.read, &mut self.heard].map(|it| it.take_if(|it| it.through.number <= head));
         reached.into_iter().chain([old]).flatten().for_each(|checked| self.learn(checked));
+        self.known = self.known.or_else(|| self.by_archives(self.unread?));
         self.known
+    }
+
+    /// They are given only blocks that have been checked.
+    fn by_archives(&self, unread: Checked) -> Option<Checked> {
+        let last = self.ledger.cluster().archives().iter().map(|it| it.1.last_block()).max();
+        Some(Checked {
+            through: self.mark(last.filter(|it| *it > unread.through.number)?)?,
+            ..unread
+        })
     }
 
     pub fn learn(&mut self, checked: Checked) {
@@ -80,10 +92,12 @@ impl Position {
         if number > self.ledger.head_number() {
             // The nearer stays, or a node that always lags would reach none.
             self.heard = self.heard.filter(|it| it.through.number < number).or(Some(checked));
-        } else if self.known.is_none_or(|known| known.through.number < number)
-            && self.mark(number) == Some(checked.through)
-        {
-            self.known = Some(checked);
+        } else if self.known.is_none_or(|known| known.through.number < number) {
+            match self.mark(number) {
+                Some(own) if own == checked.through => self.known = Some(checked),
+                Some(_) => {}
+                None => self.unread = Some(checked),
+            }
         }
     }
 

@@ -1,0 +1,80 @@
+//! Nodes read each other's volumes: to fill or mend their own, and to answer clients meanwhile.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use forewarn_archive::{Archive, Objects, read_only, remote};
+use forewarn_cluster::archives::Archives;
+use forewarn_peers::{Channel, Connection, Peers, Service};
+use forewarn_types::NodeId;
+use parking_lot::Mutex;
+
+use super::places::{JOB_DEADLINE, READ_DEADLINE, Reached};
+
+/// A call is used again within this long. The owner waits twice that.
+const IDLE_MAX: Duration = Duration::from_secs(5);
+
+pub struct Lenders {
+    peers: Peers,
+    /// Calls that no thread is using, and since when. There are no more than threads that read.
+    idle: Mutex<BTreeMap<NodeId, Vec<(Connection, Instant)>>>,
+}
+
+impl Lenders {
+    /// Also lends this node's `volume`, whenever it has one in reach.
+    pub fn start(
+        peers: &Peers,
+        volume: impl Fn() -> Option<Archive> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        peers.serve_for(Service::Volume, move |_, call| {
+            call.set_timeout(2 * IDLE_MAX)?;
+            while let Ok(request) = call.receive() {
+                let volume = volume().filter(|_| !forewarn_archive::has_hung_folder());
+                call.send(&[remote::reply(volume.as_ref(), &request)])?;
+            }
+            Ok(())
+        });
+        Arc::new(Self { peers: peers.clone(), idle: Mutex::default() })
+    }
+
+    /// The volumes of the peers that are up, from the next node's on, so that not all ask the same one.
+    pub fn volumes(self: &Arc<Self>, cluster: &str, state: &Archives) -> Vec<Reached> {
+        let mut all = Vec::from_iter(state.iter().filter_map(|(id, it)| Some((it.owner()?, *id))));
+        // A replica has no links by which to tell.
+        all.retain(|it| self.peers.is_replica() || self.peers.is_connected(it.0, Channel::Control));
+        all.sort_by_key(|it| it.0.wrapping_sub(self.peers.id()));
+        let reach = |(owner, id)| {
+            let archive = Archive::known(self.through(owner, JOB_DEADLINE), cluster, state, id);
+            Reached::new(archive, self.through(owner, READ_DEADLINE))
+        };
+        all.into_iter().map(reach).collect()
+    }
+
+    fn through(self: &Arc<Self>, owner: NodeId, deadline: Duration) -> Arc<dyn Objects> {
+        let own = self.clone();
+        let get = move |name: &str, range| {
+            let read = own.ask(owner, &remote::request(name, range), deadline);
+            // Of another kind, since callers give some kinds a meaning.
+            let failed = |error| io::Error::other(format!("node {owner}'s archive: {error}"));
+            read.and_then(|it| remote::outcome(&it)).map_err(failed)
+        };
+        read_only(format!("node {owner}'s archive"), Box::new(get))
+    }
+
+    fn ask(&self, owner: NodeId, request: &[u8], deadline: Duration) -> io::Result<Bytes> {
+        let idle = self.idle.lock().get_mut(&owner).and_then(|calls| {
+            calls.retain(|it| it.1.elapsed() < IDLE_MAX);
+            calls.pop()
+        });
+        let mut call =
+            idle.map_or_else(|| self.peers.call_for(Service::Volume, owner), |it| Ok(it.0))?;
+        call.set_timeout(deadline)?;
+        call.send(&[request])?;
+        let reply = call.receive()?;
+        self.idle.lock().entry(owner).or_default().push((call, Instant::now()));
+        Ok(reply)
+    }
+}

@@ -1,0 +1,91 @@
+//! The node's own second volume. Its archive is in a folder named after the node, so that several can share one.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use forewarn_config::is_mount_point;
+use forewarn_disk::Disk;
+use forewarn_log::Far;
+use forewarn_types::NodeId;
+use metrics::gauge;
+
+use crate::PathList;
+
+#[derive(Clone)]
+pub struct Volume {
+    root: PathBuf,
+    pub dir: PathBuf,
+    /// The same with no symbolic link, once it has been seen.
+    pub real_dir: Arc<OnceLock<PathBuf>>,
+    /// A mount point whose volume is away looks like a new volume, so each that is seen mounted is noted.
+    mounts: PathList,
+    disk: Disk,
+    far: Arc<Far>,
+}
+
+impl Volume {
+    pub(crate) fn new(root: &Path, id: NodeId, data: &Path, disk: &Disk, far: &Arc<Far>) -> Self {
+        let dir = root.join(format!("node-{id}"));
+        disk.leave_out(&dir);
+        Self {
+            root: root.into(),
+            dir,
+            real_dir: Arc::default(),
+            mounts: PathList(data.with_file_name("archive-mount")),
+            disk: disk.clone(),
+            far: far.clone(),
+        }
+    }
+
+    /// Makes the node's folder, once the volume has shown within a deadline that it is there.
+    pub fn prepare(&self) -> io::Result<()> {
+        let own = self.clone();
+        let prepared = self.far.run(move || own.ensure_mounted().and_then(|()| own.enter()));
+        prepared.flatten().map_err(|error| {
+            io::Error::other(format!("the archive {} is unusable: {error}", self.root.display()))
+        })
+    }
+
+    fn ensure_mounted(&self) -> io::Result<()> {
+        let mut noted = self.mounts.read()?;
+        // It must be there, mounted or not.
+        if self.root.metadata().and_then(|_| is_mount_point(&self.root))? {
+            if noted.insert(self.root.clone()) {
+                // A full disk is no reason not to archive.
+                let _ = self.mounts.write(&self.disk, &noted);
+            }
+        } else if noted.contains(&self.root) {
+            return Err(io::Error::other(format!(
+                "its volume is not mounted. If it is a plain folder from now on, remove {}",
+                self.mounts.0.display()
+            )));
+        }
+        Ok(())
+    }
+
+    fn enter(&self) -> io::Result<()> {
+        if let Ok(room) = rustix::fs::statvfs(&self.root) {
+            let bytes = |blocks: u64| blocks as f64 * room.f_frsize as f64;
+            gauge!("forewarn_archive_free_bytes").set(bytes(room.f_bavail));
+            gauge!("forewarn_archive_size_bytes").set(bytes(room.f_blocks));
+        }
+        // On a volume that is frozen, even a folder that exists cannot be made without a wait.
+        if !self.dir.is_dir() {
+            // Not its parents: they are the operator's word that the volume is there.
+            match fs::create_dir(&self.dir) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                    return Err(forewarn_archive::with_advice(error));
+                }
+                _ => {}
+            }
+        }
+        // Even if an earlier run made it, which may have been killed just then.
+        if fs::read_dir(&self.dir)?.next().is_none() {
+            self.disk.sync_dir(&self.root)?;
+        }
+        let _ = self.real_dir.set(self.dir.canonicalize()?);
+        Ok(())
+    }
+}
