@@ -1,10 +1,15 @@
 //! The thread that makes the core's writes durable, in order. Entries that arrive during one sync
 //! share the next.
+//!
+//! A block's own commit shows nobody anything: all wait for its pass, which follows within milliseconds. So
+//! the core hears of both writes at once. That saves an acknowledgement and a commit notice for each follower
+//! and block. To the core it is only a slower disk.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use forewarn_block::Escrow;
 use forewarn_consensus::LogWrite;
 use forewarn_log::LogWriter;
 use forewarn_types::Entry;
@@ -21,6 +26,8 @@ const QUEUE_BYTES_MAX: usize = 64 << 20;
 /// Far longer than a leader waits before it resigns, because a stalled node turns clients away.
 pub const HUNG_MS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a durable block waits for its pass, before the core hears of it alone. Half a heartbeat.
+const UNREPORTED_MAX: Duration = Duration::from_millis(25);
 const IDLE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -34,6 +41,12 @@ struct Group {
     ticket: u64,
     write: LogWrite,
     bytes: usize,
+}
+
+impl Group {
+    fn awaits_pass(&self) -> bool {
+        matches!(&self.write, LogWrite::Append(entries) if entries.iter().all(Escrow::needs_pass))
+    }
 }
 
 impl WriteQueue {
@@ -86,9 +99,16 @@ impl Driver {
         let durations = histogram!("forewarn_log_write_seconds");
         let failures = counter!("forewarn_log_write_failures_total");
         let mut state = self.state.lock();
+        // The last durable write that the core has not heard of, and when it must.
+        let mut unreported: Option<(u64, Instant)> = None;
         while !state.stopped {
+            if let Some((ticket, _)) = unreported.take_if(|(_, due)| *due <= Instant::now()) {
+                self.step(&mut state, |state, now_ms| state.core.flushed(now_ms, ticket));
+            }
             let Some(group) = state.writes.groups.pop_front() else {
-                if self.wake.writer.wait_for(&mut state, IDLE_POLL).timed_out() {
+                if let Some((_, due)) = unreported {
+                    self.wake.writer.wait_until(&mut state, due);
+                } else if self.wake.writer.wait_for(&mut state, IDLE_POLL).timed_out() {
                     MutexGuard::unlocked(&mut state, || self.seal_if_asked(&mut log));
                 }
                 continue;
@@ -107,7 +127,8 @@ impl Driver {
                     state.writes.bytes -= group.bytes;
                     let settled = state.writes.settled(self.log.end().index);
                     state.tail.trim(settled);
-                    self.step(&mut state, |state, now_ms| state.core.flushed(now_ms, group.ticket));
+                    let due = Instant::now() + UNREPORTED_MAX * u32::from(group.awaits_pass());
+                    unreported = Some((group.ticket, unreported.map_or(due, |it| it.1.min(due))));
                 }
                 Err(error @ forewarn_log::Error::OutOfOrder { .. }) => panic!("{error}"),
                 Err(error) => {
