@@ -68,9 +68,12 @@ use crate::warm::Lessons;
 /// The least time between blocks. Every block costs each node a write, an fsync and several
 /// wake-ups, whatever it holds. After a quiet spell a block is cut at once.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(3);
-/// Each transaction lengthens it by this, up to a limit, because in a burst CPU is scarcer than
-/// milliseconds: a block lasts 4 ms at 20,000 a second, and 7.5 ms at 60,000.
+/// Each transaction lengthens it by this, because a busier node has less CPU to spare.
 const BLOCK_INTERVAL_STEP: Duration = Duration::from_micros(10);
+/// But sealing, sending, decoding and checking each take a whole block, so a millisecond more costs a payment
+/// about three. So it ends at this, and a quarter of the backlog's time: only a leader that falls behind makes
+/// long blocks.
+const BLOCK_INTERVAL_CALM_MAX: Duration = Duration::from_millis(4);
 const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(14);
 /// Execution pauses while blocks that are cut and not applied are older or larger than this, or
 /// this many refusals wait for them. That bounds uncommitted state, and moves the wait to admission.
@@ -296,7 +299,8 @@ impl Leader {
         }
         self.meter.note_turn(self.windows.backlog(), has_slack, self.intake.queue.has_pile());
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
-        if self.now >= self.cut_at + interval.min(BLOCK_INTERVAL_MAX) {
+        let limit = BLOCK_INTERVAL_CALM_MAX + self.meter.time_of(self.windows.backlog()) / 4;
+        if self.now >= self.cut_at + interval.min(limit).min(BLOCK_INTERVAL_MAX) {
             self.end_block(host);
         }
         self.ask_to_vouch(host);
