@@ -147,16 +147,24 @@ impl Subject {
         Ok(AtItsTurn { subject: self, lineage, trail, applied, state, wrong_old: None })
     }
 
-    /// What it will probably read and has no value for: all that its rehearsal read, or without a hint,
-    /// the keys that its block says it writes. They can be read together, before its first run.
+    /// What it will probably ask its state for: all that its rehearsal read, or else the keys that its block says it
+    /// is the first to write, and that its hint did not read. They can be read together, before its first run,
+    /// even where one's value picks the next.
     pub fn likely_reads(&self, lineage: &Lineage) -> Vec<Key> {
-        match (&*self.rehearsal.borrow(), &self.reads, lineage.claims().trail()) {
-            (Some(rehearsal), ..) => rehearsal.reads().iter().map(|(key, _)| *key).collect(),
-            (None, None, Ok(trail)) => {
-                trail.written_by(self.index).map(|it| trail.net(lineage.block(), it).key).collect()
-            }
-            _ => Vec::new(),
+        if let Some(rehearsal) = &*self.rehearsal.borrow() {
+            return rehearsal.reads().iter().map(|(key, _)| *key).collect();
         }
+        let (block, Ok(trail)) = (lineage.block(), lineage.claims().trail()) else {
+            return Vec::new();
+        };
+        // Other cores made them all, and the run will need each.
+        self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
+        trail.written_by(self.index).for_each(|place| prefetch(trail.net(block, place)));
+        (trail.written_by(self.index))
+            .filter(|place| trail.left_before(block, *place, self.index).is_none())
+            .map(|place| trail.net(block, place).key)
+            .filter(|key| self.reads.as_ref().is_none_or(|reads| reads.get(key).is_none()))
+            .collect()
     }
 
     /// Executes it, and compares all that its block claims of it. `machine` should be plain revm.
@@ -172,7 +180,8 @@ impl Subject {
     ) -> Result<(), Finding> {
         let (block, index, trail) = (lineage.block(), self.index, lineage.claims().trail()?);
         let included = &block.transactions[index];
-        self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
+        let hinted = self.reads.iter().flat_map(|reads| &reads.values).take(SCANNED_MAX);
+        hinted.for_each(|(key, _)| lineage.prefetch(Hashed::new(key)));
         let mut view = self.at_its_turn(lineage, (applied, state))?;
         assert!(
             !(planted("fatal-check") && included.raw.windows(20).any(|it| it == [0x77; 20])),

@@ -66,14 +66,15 @@ impl<'a> Before<'a> {
         self.error.take().map_or(Ok(is_exact), Err)
     }
 
-    /// Adds these to the next round of reads.
-    pub fn want(&mut self, keys: impl Iterator<Item = Key>) -> Result<()> {
-        for key in keys.take(MISSES_MAX) {
+    /// Adds these to the next round of reads. Returns whether any needs that.
+    pub fn want(&mut self, keys: Vec<Key>) -> Result<bool> {
+        let earlier = self.misses.len();
+        for key in keys.into_iter().take(MISSES_MAX - earlier) {
             if !self.known.contains_key(&key) && !self.is_overwritten(&key)? {
                 self.misses.insert(key);
             }
         }
-        Ok(())
+        Ok(self.misses.len() > earlier)
     }
 
     pub fn read_misses(&mut self, reader: &mut Reader) -> Result<()> {

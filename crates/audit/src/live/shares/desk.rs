@@ -51,6 +51,8 @@ pub struct Desk {
     pub fit: RwLock<Vec<NodeId>>,
     /// On a leader, a block that has long waited for its check, or 0.
     pub stalled_at: AtomicU64,
+    /// The last block that is known to have passed. The applier may be far behind it.
+    passed: AtomicU64,
     /// The first held block that does not decode.
     malformed: Mutex<Option<u64>>,
     /// What the courier has learnt.
@@ -169,10 +171,10 @@ impl Desk {
             first: None,
             early: BTreeSet::new(),
         });
-        let (queues, fit, stalled_at, malformed, news, queued_bytes, running, finished) =
+        let (queues, fit, stalled_at, passed, malformed, news, queued_bytes, running, finished) =
             Default::default();
         let books = Arc::new(Books { notes, queued_bytes, running, finished });
-        Self { id, share, ledger, intake, queues, books, fit, stalled_at, malformed, news }
+        Self { id, share, ledger, intake, queues, books, fit, stalled_at, passed, malformed, news }
     }
 
     pub fn is_on(&self) -> bool {
@@ -210,7 +212,10 @@ impl Desk {
         let (is_new, reached) = match arrival {
             Arrival::Appended(reached) => (window.append(block), reached),
             Arrival::Held => (window.hold(block), Instant::now()),
-            Arrival::Passed => (window.commit(block), Instant::now()),
+            Arrival::Passed => {
+                self.passed.store(block.number(), Relaxed);
+                (window.commit(block), Instant::now())
+            }
         };
         let ordered = Vec::from_iter(early.extract_if(.., |it| it.block.number <= window.last()));
         let has_share = block.shares.as_ref().is_some_and(|it| {
@@ -305,7 +310,8 @@ impl Desk {
     /// take searches of history, and make it late for the next block too. An idle node does go on with its own
     /// share, which may show that it is damaged.
     pub(super) fn is_moot(&self, job: &Job) -> bool {
-        self.ledger.head_number() >= job.task.block.number + u64::from(!job.is_late)
+        let (head, number) = (self.ledger.head_number(), job.task.block.number);
+        if job.is_late { head.max(self.passed.load(Relaxed)) >= number } else { head > number }
     }
 
     pub(super) fn take_finished(&self) -> Vec<(Task, Outcome)> {

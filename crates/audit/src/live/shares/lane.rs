@@ -27,11 +27,11 @@ impl Lane {
         [Self::Ordinary, Self::Reading, Self::Costly, Self::Roots, Self::StandIn, Self::Late];
 
     /// A piece without hints mostly waits for the disk, so there are more threads than a lane keeps busy.
-    pub fn threads(self) -> (&'static str, usize) {
+    pub const fn threads(self) -> (&'static str, usize) {
         match self {
             Self::Ordinary => ("check", 6),
             Self::Reading => ("check-reading", 6),
-            Self::Costly => ("check-costly", 4),
+            Self::Costly => ("check-costly", 6),
             Self::Roots => ("check-roots", 1),
             Self::StandIn => ("check-stand-in", 6),
             Self::Late => ("check-late", 4),
@@ -41,19 +41,14 @@ impl Lane {
     /// Every node's answers wait for a check, and only this node's for its API and its hinters.
     pub(super) fn niceness(self) -> Niceness {
         match self {
-            Self::Ordinary | Self::Reading | Self::Roots => Niceness::Pipeline,
+            Self::Ordinary | Self::Reading | Self::Costly | Self::Roots => Niceness::Pipeline,
             Self::StandIn => Niceness::Api,
-            Self::Costly => Niceness::Costly,
             Self::Late => Niceness::Upkeep,
         }
     }
 
     pub(super) fn priority(self) -> Priority {
-        match self {
-            Self::Ordinary | Self::Reading | Self::Roots | Self::StandIn => Priority::Needed,
-            Self::Costly => Priority::Guess,
-            Self::Late => Priority::Audit,
-        }
+        if self == Self::Late { Priority::Audit } else { Priority::Needed }
     }
 }
 

@@ -9,8 +9,8 @@ use super::stopwatch::Kind;
 const HINTED_MAX: usize = 12;
 /// Signatures are recovered by eights. These take about 2 ms, and their reads as long again.
 const UNHINTED_MAX: usize = 8;
-/// A thread waits for the disk in each such piece, so more pieces than threads would only add waits.
-const UNHINTED_PIECES_MAX: usize = 6;
+/// A thread may wait for the disk in any piece, so more pieces than threads would only add waits.
+const PIECES_MAX: usize = Lane::Ordinary.threads().1;
 /// Of a piece that is larger for that reason.
 const TRANSACTIONS_MAX: usize = 32;
 /// A transaction that used more is a piece by itself, in the costly lane.
@@ -66,17 +66,19 @@ pub(super) fn cut(
         pieces.extend([(roots, Work::StateRoot), (ordinary, Work::Header)]);
         pieces.extend((1..lineage.claims().parts()).map(|part| (ordinary, Work::Writes(part))));
     }
-    let count = hinted.len().div_ceil(HINTED_MAX);
-    pieces.extend(evenly(hinted, count).map(|it| (ordinary, Work::Transactions(Kind::Hinted, it))));
-    let count = unhinted.len().div_ceil(UNHINTED_MAX).min(UNHINTED_PIECES_MAX);
-    let count = count.max(unhinted.len().div_ceil(TRANSACTIONS_MAX));
-    pieces.extend(
-        evenly(unhinted, count).map(|it| (reading, Work::Transactions(Kind::Unhinted, it))),
-    );
+    let kinds = [
+        (ordinary, Kind::Hinted, evenly(hinted, HINTED_MAX)),
+        (reading, Kind::Unhinted, evenly(unhinted, UNHINTED_MAX)),
+    ];
+    for (lane, kind, parts) in kinds {
+        pieces.extend(parts.map(|it| (lane, Work::Transactions(kind, it))));
+    }
     Some(pieces)
 }
 
-fn evenly(all: Vec<Wanted>, count: usize) -> impl Iterator<Item = Vec<Wanted>> {
+fn evenly(all: Vec<Wanted>, usual_max: usize) -> impl Iterator<Item = Vec<Wanted>> {
+    let count = all.len().div_ceil(usual_max).min(PIECES_MAX);
+    let count = count.max(all.len().div_ceil(TRANSACTIONS_MAX));
     let mut all = all.into_iter();
     (1..=count).rev().map(move |left| {
         let size = all.len() / left;

@@ -19,7 +19,7 @@ use crate::live::makers::Makers;
 use crate::live::ordered::check_ordered;
 use crate::live::whole::{StateRoots, check_old_values, count, examine};
 
-/// A transaction is run this often to find its cold keys. After that it waits for each in turn.
+/// After so many rounds of reads a transaction is still run to find its cold keys. Then it waits for each in turn.
 const GUESSING_ROUNDS: usize = 4;
 
 pub(super) enum Outcome {
@@ -131,23 +131,30 @@ impl Worker {
         before.gives_up = &is_moot;
         // Every read from here on is of this block's state, or a later one's.
         let applied = ledger.head_number();
-        before.want(subjects.iter().flat_map(|subject| subject.likely_reads(lineage)))?;
+        let mut unready = Vec::new();
+        for subject in &subjects {
+            if before.want(subject.likely_reads(lineage))? {
+                unready.push(subject.index());
+            }
+        }
         let (machine, runner) = self.machines.get_or_insert_with(|| {
             (Machine::for_checks(ledger.spec()), Runner::new(&self.programs))
         });
         let uncovered =
             read_ahead((runner, &mut self.reader), &subjects, lineage, (applied, &mut before))?;
+        // The others run first, so that whatever they miss is read in the same wait.
+        let mut waiting =
+            Vec::from_iter(subjects.extract_if(.., |it| unready.contains(&it.index())));
         for round in 0.. {
-            before.read_misses(&mut self.reader)?;
-            before.may_guess = round < GUESSING_ROUNDS;
-            for subject in std::mem::take(&mut subjects) {
+            before.may_guess = round <= GUESSING_ROUNDS;
+            for subject in subjects {
                 if before.has_given_up || is_moot() {
                     return Ok(Outcome::Declined);
                 }
                 last_words::reach(subject.index());
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
-                    (_, false) => subjects.push(subject),
+                    (_, false) => waiting.push(subject),
                     // A node that makes no hints has no other way to learn paths.
                     (Ok(()), true)
                         if self.lane == Lane::Reading && uncovered.contains(&subject.index()) =>
@@ -164,9 +171,11 @@ impl Worker {
                     }
                 }
             }
-            if subjects.is_empty() {
+            if waiting.is_empty() {
                 break;
             }
+            before.read_misses(&mut self.reader)?;
+            subjects = std::mem::take(&mut waiting);
         }
         Ok(Outcome::Passed)
     }
