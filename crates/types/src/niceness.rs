@@ -31,7 +31,28 @@ impl Niceness {
     /// Sets it for the calling thread, and those that it starts. Going below the present value
     /// takes `CAP_SYS_NICE` or a raised `RLIMIT_NICE`, and without them does nothing.
     pub fn set(self) {
-        // SAFETY: no pointers are passed. On Linux, 0 names the calling thread alone.
-        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, self as i32) };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: self as i32,
+            sched_priority: 0,
+            sched_runtime: self.slice_ns(),
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads the attributes, and no more than their size. 0 names the calling thread.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+
+    /// A nice value sets only a thread's share. Unless its time slice is also the shorter, a thread that wakes waits
+    /// out the running one's, up to 3 ms, and a block passes some twenty wake-ups. Zero is the kernel's default, and
+    /// kernels before 6.12 ignore any other.
+    fn slice_ns(self) -> u64 {
+        match self {
+            Self::Urgent => 400_000,
+            Self::Executor | Self::Pipeline => 1_000_000,
+            _ => 0,
+        }
     }
 }
