@@ -11,9 +11,9 @@ use forewarn_types::Value;
 use crate::claims::{Claims, Hashed};
 use crate::stamps::{Stamp, Stamps};
 
-/// Applied blocks are kept for the sake of values that were read before them. This is a fifth of a
-/// second or more, and an older hint's values are read again.
-const APPLIED_MAX: u64 = 64;
+/// Applied blocks are kept for the sake of values that were read before them. This is most of a
+/// second at 20,000 payments a second, and a fifth at 100,000. An older hint's values are read again.
+const APPLIED_MAX: u64 = 256;
 const APPLIED_BYTES_MAX: usize = 48 << 20;
 
 /// Each block is the child of the one before. The last applied one is always among them.

@@ -293,15 +293,15 @@ fn a_window_follows_the_log_through_a_change_of_leader_and_lets_old_blocks_go() 
     let mut kept = Chain::new(rng);
     let mut lost = kept.clone();
     (0..2).for_each(|_| lost.grow(rng));
-    (0..100).for_each(|_| kept.seal(Vec::new(), rng));
+    (0..300).for_each(|_| kept.seal(Vec::new(), rng));
     let [kept, lost] = [kept, lost].map(|it| Vec::from_iter(it.blocks.into_iter().map(|it| it.0)));
     let mut window = Window::new(kept[6].clone());
     assert!(!window.append(&lost[8]) && window.append(&lost[7]) && window.append(&lost[8]));
     assert!(window.append(&kept[7]) && !window.commit(&kept[7]) && !window.append(&lost[7]));
     assert!(window.lineage(8, lost[8].hash).is_none());
     assert!(kept[8..].iter().all(|block| window.commit(block)));
-    let floor = |window: &Window| window.lineage(106, kept[106].hash).unwrap().floor();
+    let floor = |window: &Window| window.lineage(306, kept[306].hash).unwrap().floor();
     assert_eq!(floor(&window), 5, "a block that is not applied must stay");
-    window.applied(100);
-    assert_eq!(floor(&window), 35);
+    window.applied(300);
+    assert_eq!(floor(&window), 43);
 }
