@@ -272,6 +272,10 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
         Ok(held)
     }
 
+    fn has_guessed(&self) -> bool {
+        self.state.has_guessed()
+    }
+
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         self.lineage.get(number).map_or_else(|| self.state.block_hash(number), |it| Ok(it.hash))
     }

@@ -178,6 +178,10 @@ impl StateView for Before<'_> {
         }
     }
 
+    fn has_guessed(&self) -> bool {
+        self.has_guessed
+    }
+
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         let read = || Ok(self.ledger.committed_block(number)?.hash);
         self.ledger.block_hash(number).map_or_else(read, Ok).map_err(|error| self.fail(error))

@@ -9,7 +9,7 @@ use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
 use super::desk::{Desk, Job, Piece};
-use super::forecast::read_ahead;
+use super::forecast::{read_ahead, scout};
 use super::lane::Lane;
 use super::last_words;
 use super::pieces::{Wanted, Work};
@@ -154,7 +154,13 @@ impl Worker {
                 last_words::reach(subject.index());
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
-                    (_, false) => waiting.push(subject),
+                    (_, false) => {
+                        // Most that miss in the first round lack only a key or two.
+                        if round > 0 {
+                            scout(machine, &subject, lineage, (applied, &mut before))?;
+                        }
+                        waiting.push(subject);
+                    }
                     // A node that makes no hints has no other way to learn paths.
                     (Ok(()), true)
                         if self.lane == Lane::Reading && uncovered.contains(&subject.index()) =>
