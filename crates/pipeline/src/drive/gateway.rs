@@ -144,6 +144,11 @@ impl Shared {
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
 
+    /// See [`Gateway::needs_hint`].
+    pub fn needs_hint(&self, ticket: u64) -> bool {
+        self.gateway.lock().needs_hint(ticket)
+    }
+
     /// Ends the calls that have waited too long for a leader or a credit. Returns whether any were waiting.
     pub fn watch_waits(&self) -> bool {
         let has_waits = self.gateway.lock().has_waits();

@@ -20,6 +20,8 @@ use crate::warm::{Order, Progress, Warmer, Warmth};
 /// A hint that would take longer than this, and the leader's line, is not begun, since the leader would have
 /// gone on without it. So a follower that is slow or flooded spends its time on forwarding and answering.
 const WAIT_MAX: Duration = Duration::from_millis(40);
+/// No block comes sooner with a transaction whose hint the leader did without.
+const OVERTAKEN_AFTER: Duration = Duration::from_millis(15);
 /// Transactions that a node's hinters run at once, by tier. A large one can take 2 MB. Others go without a hint.
 const IN_HAND_MAX: [usize; 2] = [4096, 192];
 
@@ -122,10 +124,12 @@ impl Hinter {
         let expected =
             now.saturating_duration_since(wanted.since) + self.took * in_hand.min(1) as u32;
         let line = Duration::from_millis(self.shared.line_ms.load(Relaxed).into());
+        let is_moot =
+            || now > wanted.since + OVERTAKEN_AFTER && !self.shared.needs_hint(wanted.ticket);
         match fault {
             Some(HintFault::Missing) => return self.hints.push((wanted.ticket, Hint::default())),
             Some(HintFault::Late) => return self.late.push_back((now + WAIT_MAX, wanted.ticket)),
-            _ if expected > WAIT_MAX + line || in_hand >= self.in_hand_max => {
+            _ if expected > WAIT_MAX + line || in_hand >= self.in_hand_max || is_moot() => {
                 self.skipped.increment(1);
                 let cost = self.tier.cost_min();
                 return self.hints.push((wanted.ticket, Hint { cost, ..Hint::default() }));

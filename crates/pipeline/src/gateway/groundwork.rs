@@ -21,6 +21,11 @@ impl<C> Gateway<C> {
         }
     }
 
+    /// Whether a hint could still help the leader, or this node's check.
+    pub fn needs_hint(&self, ticket: u64) -> bool {
+        self.kept.get(&ticket).is_some_and(|kept| !kept.is_in_block)
+    }
+
     /// Hands over what it has of the transactions at these indexes of a block. Call it before
     /// [`Self::committed`] forgets them, and so before the block is applied.
     pub fn groundwork(
@@ -32,6 +37,7 @@ impl<C> Gateway<C> {
         let of = |index: &usize| {
             let tickets = self.tickets.get(&block.transactions[*index].hash)?;
             let kept = self.kept.get_mut(tickets.first()?)?;
+            kept.is_in_block = true;
             let (transaction, reads) = (kept.checked.transaction.clone(), kept.reads.take());
             self.read_bytes -= reads.as_ref().map_or(0, Reads::bytes);
             let is_costly = costs.guess(Function::of(&transaction)).tier() != Tier::Ordinary;

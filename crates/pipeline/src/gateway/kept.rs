@@ -29,6 +29,8 @@ pub(super) struct Kept<C> {
     pub hint: HintState,
     /// What its hint was made from, for its check.
     pub reads: Option<Reads>,
+    /// A block has come with it, and its check has begun.
+    pub is_in_block: bool,
     /// The rounds that it was forwarded in.
     pub copies: u8,
     pub behind: Option<Gap>,

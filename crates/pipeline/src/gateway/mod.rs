@@ -232,6 +232,7 @@ impl<C: Client> Gateway<C> {
             call,
             hint,
             reads: None,
+            is_in_block: false,
             copies: 0,
             behind,
             is_outdone: false,
