@@ -100,3 +100,4 @@ A fourth set, with 16e653a4. **These had AVX2 and no AVX-512, and other tenants 
 
 Witnesses are most of the bytes that reach the leader, and only a real network prices them. Do sums twice as large, which halve them, raise the rate?
 And what happens at rates that one machine cannot reach: one call in each request with five look-ups, at 40,000, and a storm of twenty at 20,000?
+Do the changes since the third answer (a pass sent with the acknowledgement, short blocks, scouted lists, cheaper sums) mend `mix`, against 0.4.0 on the same machines?
