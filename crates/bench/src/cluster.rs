@@ -36,6 +36,7 @@ fn parse_endpoint<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Endpoint,
 pub enum Role {
     Leader,
     Follower,
+    Replica,
     Recovering,
 }
 

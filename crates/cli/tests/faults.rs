@@ -5,6 +5,9 @@ mod harness;
 use harness::{Devnet, Ports, forewarn, succeeds};
 use serde_json::Value;
 
+const PLAIN_KINDS: &str =
+    "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,amnesia";
+
 fn last_line(output: &str) -> Value {
     serde_json::from_str(output.lines().last().expect("no verdict")).unwrap()
 }
@@ -16,9 +19,7 @@ fn faults(ports: &Ports, flags: &str) -> std::process::Command {
 
 #[test]
 fn one_fault_of_each_kind_of_machine_disk_and_network_breaks_no_promise() {
-    let kinds =
-        "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,amnesia";
-    breaks_no_promise(&format!("--faults 13 --seed 1 --fault-kinds {kinds}"), 13);
+    breaks_no_promise(&format!("--faults 13 --seed 1 --fault-kinds {PLAIN_KINDS}"), 13);
 }
 
 #[test]
@@ -49,6 +50,20 @@ fn changes_of_rules_among_other_faults_break_no_promise() {
 fn changes_of_keys_among_other_faults_break_no_promise() {
     let kinds = "renew-keys,operator,replace-authority,blackout,roll-back,empty";
     breaks_no_promise(&format!("--faults 12 --seed 1 --fault-kinds {kinds}"), 6);
+}
+
+#[test]
+fn replicas_under_faults_of_machine_disk_and_network_break_no_promise() {
+    breaks_no_promise(
+        &format!("--faults 13 --replicas 3 --seed 1 --fault-kinds {PLAIN_KINDS}"),
+        13,
+    );
+}
+
+#[test]
+fn replicas_under_changes_of_members_and_keys_break_no_promise() {
+    let kinds = "resize,replace,renew-keys,kill,pause,blackout,roll-back";
+    breaks_no_promise(&format!("--faults 14 --replicas 3 --seed 1 --fault-kinds {kinds}"), 7);
 }
 
 fn breaks_no_promise(flags: &str, kinds: usize) {

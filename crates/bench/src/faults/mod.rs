@@ -56,6 +56,16 @@ pub(crate) struct Flags {
     /// Only these kinds of fault [default: all]
     #[arg(long, requires = "faults", value_delimiter = ',', action = clap::ArgAction::Set, value_name = "KINDS", help_heading = "Faults")]
     fault_kinds: Vec<Kind>,
+    /// Add this many replicas. Clients use them too, and any of them may share a fault.
+    #[arg(
+        long,
+        requires = "faults",
+        conflicts_with = "endpoints",
+        default_value_t = 0,
+        value_name = "COUNT",
+        help_heading = "Faults"
+    )]
+    replicas: u8,
     /// Give the nodes this archive, which may be repeated, and periods of about a second. They trim all they may.
     #[arg(long, requires = "faults", value_name = "PLACE", help_heading = "Faults")]
     archive: Vec<String>,

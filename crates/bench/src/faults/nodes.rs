@@ -33,6 +33,7 @@ pub(super) struct Node {
     /// The same as the seat, until members change.
     pub id: usize,
     pub vacant: Arc<AtomicBool>,
+    pub is_replica: bool,
     /// Only in a run that shifts clocks.
     clock: Option<FakeClock>,
     /// When its clock is to be set right, or last was.
@@ -64,7 +65,11 @@ pub(super) async fn create(
     let draws = |some: [Kind; 2]| some.iter().any(|kind| options.faults.kinds().contains(kind));
     let spare = if draws([Kind::Resize, Kind::Replace]) { SPARE_SEATS } else { 0 };
     let (founders, nodes_max) = (options.nodes as usize, NODES_MAX - spare);
-    ensure!(founders <= nodes_max, "a run with these faults has at most {nodes_max} nodes");
+    let replicas = usize::from(options.faults.replicas);
+    ensure!(
+        founders + replicas <= nodes_max,
+        "a run with these faults has at most {nodes_max} nodes"
+    );
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut devnet = Command::new(&binary);
     devnet.args(["devnet", "--create-only", "--base-port", &options.base_port.to_string()]);
@@ -73,7 +78,7 @@ pub(super) async fn create(
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
     let programs = options.faults.next_binary.clone().map(|next| [binary.clone(), next]);
     let mut nodes = Vec::new();
-    for seat in 0..founders + spare {
+    for seat in 0..founders + replicas + spare {
         let rpc = options.base_port + seat as u16;
         network.proxy(seat, rpc).await?;
         let clock = draws([Kind::Clock, Kind::BootClock])
@@ -82,6 +87,7 @@ pub(super) async fn create(
             seat,
             id: 0,
             vacant: Arc::new(true.into()),
+            is_replica: (founders..founders + replicas).contains(&seat),
             clock: clock.transpose().context("cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or mend this")?,
             true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,

@@ -2,6 +2,7 @@
 //! go on. When a change is done, some nodes get disks from before it.
 //!
 //! The cluster never has fewer members than it began with. A new node takes a vacant seat's ports.
+//! A replica may be replaced too, or promoted while another is left.
 
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -42,17 +43,37 @@ impl Injector {
         let growth = seated.len() - self.founders;
         let shrinks =
             kind == Kind::Resize && growth > 0 && (growth == GROWTH_MAX || self.random.random());
+        let replica = self.some_replicas().pop().filter(|_| !shrinks && self.random.random());
+        if let Some(at) = replica.filter(|_| kind == Kind::Resize && self.replicas().len() > 1) {
+            self.begin(vec!["promote-node".into(), self.nodes[at].id.to_string()], None, None)?;
+            self.nodes[at].is_replica = false;
+            self.health[at] = Health::Returning;
+            return Ok(vec![at]);
+        }
         let leaving = (shrinks || kind == Kind::Replace).then(|| {
             let any = *seated.choose(&mut self.random).expect("a cluster has nodes");
-            self.leader.filter(|_| self.random.random()).unwrap_or(any)
+            replica.or(self.leader.filter(|_| self.random.random())).unwrap_or(any)
         });
-        let mut arguments = match leaving.map(|at| self.nodes[at].id.to_string()) {
+        let arguments = match leaving.map(|at| self.nodes[at].id.to_string()) {
             Some(id) if shrinks => vec!["remove-node".into(), id],
             Some(id) => vec!["replace-node".into(), id],
             None => vec!["add-node".into()],
         };
         let vacant = self.health.iter().position(|health| matches!(health, Health::Vacant));
         let joining = vacant.filter(|_| !shrinks);
+        joining.inspect(|&at| self.nodes[at].is_replica = replica.is_some() && replica == leaving);
+        self.begin(arguments, joining, leaving)?;
+        Ok(leaving.into_iter().chain(joining).collect())
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        mut arguments: Vec<String>,
+        joining: Option<usize>,
+        leaving: Option<usize>,
+    ) -> Result<()> {
+        let members_min =
+            self.all_but(&[]).len() - usize::from(leaving.is_some() && joining.is_none());
         if let Some(at) = joining {
             let id = self.nodes.iter().map(|node| node.id).max().unwrap_or_default() + 1;
             arguments.extend(["--host".into(), self.nodes[at].endpoint.address.to_string()]);
@@ -61,10 +82,9 @@ impl Injector {
             self.health[at] = Health::Returning;
         }
         let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
-        let members_min = seated.len() - usize::from(shrinks);
         self.change =
             Some(Change { arguments, command, began, kill_at: None, leaving, members_min });
-        Ok(leaving.into_iter().chain(joining).collect())
+        Ok(())
     }
 
     /// Runs a command again if a fault made it fail, as an operator would.

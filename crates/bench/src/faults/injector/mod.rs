@@ -5,6 +5,7 @@
 
 mod keys;
 mod members;
+mod replicas;
 mod rules;
 mod upgrade;
 
@@ -151,6 +152,7 @@ impl Injector {
             random,
         };
         injector.await_room(injector.tolerated()).await?;
+        injector.add_replicas().await?;
         Ok(injector)
     }
 
@@ -177,7 +179,10 @@ impl Injector {
     }
 
     fn serving(&self) -> Vec<usize> {
-        (0..self.nodes.len()).filter(|&at| matches!(self.health[at], Health::Serving)).collect()
+        self.all_but(&[])
+            .into_iter()
+            .filter(|&at| matches!(self.health[at], Health::Serving))
+            .collect()
     }
 
     /// How many more nodes may fail.
@@ -236,7 +241,7 @@ impl Injector {
         self.ports.recorder.put(fault);
     }
 
-    /// Nodes that serve. Half the time, the leader is among them.
+    /// Members that serve, and some replicas. Half the time, the leader is among them.
     fn choose(&mut self, kind: Kind, count: usize) -> Vec<usize> {
         let mut victims = self.serving();
         victims.shuffle(&mut self.random);
@@ -247,11 +252,13 @@ impl Injector {
             victims.retain(|&at| at < (self.founders - 1) / 2);
         }
         victims.truncate(count);
+        victims.extend(self.some_replicas());
         victims
     }
 
     fn hit(&mut self, kind: Kind, victims: &[usize], held: Duration) -> Result<()> {
-        let others = self.all_but(victims);
+        let others =
+            Vec::from_iter(self.ports.seated().into_iter().filter(|at| !victims.contains(at)));
         if matches!(kind, Kind::Kill | Kind::RollBack | Kind::Empty) {
             victims.iter().for_each(|&at| self.nodes[at].signal(libc::SIGKILL));
         }
@@ -325,8 +332,13 @@ impl Injector {
         self.hit(Kind::Partition, &fresh, held)
     }
 
+    /// Of the members.
     fn all_but(&self, some: &[usize]) -> Vec<usize> {
-        self.ports.seated().into_iter().filter(|at| !some.contains(at)).collect()
+        self.ports
+            .seated()
+            .into_iter()
+            .filter(|at| !some.contains(at) && !self.nodes[*at].is_replica)
+            .collect()
     }
 
     fn apply_cuts(&self) {
@@ -408,6 +420,8 @@ impl Injector {
         for ((health, role), node) in self.health.iter_mut().zip(roles).zip(&self.nodes) {
             match role {
                 Some(_) if node.may_have_wrong_clock() => *health = Health::Returning,
+                // Its promotion has yet to restart it.
+                Some(Role::Replica) if !node.is_replica => *health = Health::Returning,
                 Some(Role::Recovering) => *health = Health::Returning,
                 Some(_) => *health = Health::Serving,
                 None => {}

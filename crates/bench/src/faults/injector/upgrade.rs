@@ -1,17 +1,25 @@
 //! The end of an upgrade, in a run whose nodes have had two programs.
 
+use std::time::Instant;
+
 use anyhow::{Result, ensure};
 
-use super::{Injector, Kind};
+use super::{Health, Injector, Kind};
+use crate::faults::COMEBACK;
 
 impl Injector {
     /// Gives every node the next program, and finalizes. The copies of their disks are then from before that.
     pub async fn finalize_upgrade(&mut self) -> Result<()> {
         for at in 0..self.nodes.len() {
-            if self.nodes[at].stay_on_next_program() && self.all_but(&[]).contains(&at) {
+            if self.nodes[at].stay_on_next_program() && self.ports.seated().contains(&at) {
                 self.hit(Kind::Kill, &[at], Default::default())?;
                 self.await_room(self.tolerated()).await?;
             }
+        }
+        let deadline = Instant::now() + COMEBACK;
+        while self.replicas().iter().any(|&at| !matches!(self.health[at], Health::Serving)) {
+            ensure!(Instant::now() < deadline, "a replica did not come back");
+            self.tend().await?;
         }
         let mut command = self.nodes[0].operate(&["finalize-upgrade".into()])?;
         while command.try_wait()?.is_none() {
