@@ -160,6 +160,8 @@ struct Registry {
     replicas: Members,
     /// Where each node that has dialled this one last said that it listens.
     advertised: BTreeMap<NodeId, String>,
+    /// The same for replicas. They are dialled there only to keep their calls across a new key.
+    replicas_advertised: BTreeMap<NodeId, String>,
     /// What else each last said of itself.
     profiles: BTreeMap<NodeId, Profile>,
     gate: Gate,
@@ -373,7 +375,9 @@ impl Shared {
     /// configured here. Any may be out of date, and the certificate shows who answered.
     fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
         let registry = self.registry.read();
-        let replica = registry.replicas.get(to).map(|it| &it.address);
+        let is_renewal = purpose == Purpose::Call(Service::Renewal);
+        let caller = registry.replicas_advertised.get(&to).filter(|_| is_renewal);
+        let replica = caller.or(registry.replicas.get(to).map(|it| &it.address));
         let (members, advertised) =
             (registry.members.clone(), registry.advertised.get(&to).or(replica).cloned());
         drop(registry);

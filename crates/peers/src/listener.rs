@@ -27,6 +27,7 @@ fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
         let has_room = registry.gate.admit(hello.from, hello.purpose, &connection)?;
         // So no member ever copies from a replica, or waits for one.
         if is_replica {
+            registry.replicas_advertised.insert(hello.from, hello.address.clone());
             return Ok(has_room.then_some(hello));
         }
         // Even if this node is not ready: to become so, it may need a copy from the dialler.
