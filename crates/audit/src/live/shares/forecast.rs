@@ -123,7 +123,7 @@ fn a_list_whose_every_entry_is_guarded_takes_one_round_of_reads() {
     let (env, shares) =
         (BlockEnv { number: 1, timestamp: 1, rules: None }, Shares::deal(1, 0, vec![1], &[1]));
     let body = Body::shared(env, 1000, calls, vec![0], shares, Changes::of([writes]), &Alone);
-    let lineage = Lineage::alone(leader.tip.seal(body).0.into());
+    let lineage = Lineage::alone(leader.tip.seal(body).0);
     let subject = &Subject::identify(SPEC.chain_id, &lineage, [(0, None)]).unwrap()[0];
 
     let (machine, reader) =
