@@ -14,8 +14,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_cluster::{Access, AccessChange, Command, Order, Orderer};
 use forewarn_config::{
-    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_cache,
-    parse_share, parse_witness_share,
+    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster,
+    parse_block_interval, parse_cache, parse_share, parse_witness_share,
 };
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
@@ -81,6 +81,9 @@ pub struct Settings {
     /// Whether common calls run as programs; with false, revm runs everything [default: true]
     #[arg(long, value_name = "true|false")]
     programs: Option<bool>,
+    /// The least time between blocks, up to 500ms, for indexers that fetch every block [default: 0s]
+    #[arg(long, value_name = "TIME", value_parser = parse_block_interval)]
+    min_block_interval: Option<std::time::Duration>,
     /// Threads for requests, signatures and warming [default: by the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     worker_threads: Option<u16>,
@@ -93,6 +96,7 @@ impl Settings {
         config.warming = self.warming.unwrap_or(config.warming);
         config.witness_share = self.witness_share.unwrap_or(config.witness_share);
         config.audit_share = self.audit_share.unwrap_or(config.audit_share);
+        config.min_block_interval = self.min_block_interval.unwrap_or(config.min_block_interval);
         config.programs = self.programs.unwrap_or(config.programs);
         config.worker_threads = self.worker_threads.map(usize::from).or(config.worker_threads);
     }

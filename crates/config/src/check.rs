@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use forewarn_types::Members;
@@ -55,6 +56,7 @@ impl NodeConfig {
             ("cache", check_cache(self.cache)),
             ("witness_share", check_witness_share(self.witness_share)),
             ("audit_share", check_share(self.audit_share)),
+            ("min_block_interval", check_block_interval(self.min_block_interval)),
             (
                 "history_blocks",
                 require(
@@ -120,6 +122,15 @@ fn offset_of(source: &str, key: &str) -> Option<usize> {
     offset
 }
 
+/// With a longer one, a final status could come over 2 s after its deadline.
+fn check_block_interval(interval: Duration) -> Result<(), String> {
+    if interval <= Duration::from_millis(500) {
+        Ok(())
+    } else {
+        Err("must be at most 500ms".into())
+    }
+}
+
 /// Accepts `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
 pub fn check_address(address: &str) -> Result<(), String> {
     let is_name = |host: &str| {
@@ -177,6 +188,13 @@ fn check_witness_share(share: f64) -> Result<(), String> {
 pub fn parse_witness_share(text: &str) -> Result<f64, String> {
     let share = text.parse().map_err(|_| "must be a number from 0 to 0.5")?;
     check_witness_share(share).map(|()| share)
+}
+
+/// Parses a command line's least time between blocks by the file's rules.
+pub fn parse_block_interval(text: &str) -> Result<Duration, String> {
+    let interval =
+        humantime_serde::re::humantime::parse_duration(text).map_err(|it| it.to_string())?;
+    check_block_interval(interval).map(|()| interval)
 }
 
 /// Parses a command line's cache size by the file's rules.

@@ -17,6 +17,7 @@ impl Display for NodeConfig {
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
         let (upkeep, programs, stretches) = (&self.upkeep, self.programs, self.stretches);
+        let min_block_interval = format_duration(self.min_block_interval);
         let genesis = cluster.genesis;
         let members = cluster.members.0.iter();
         let members: Vec<_> = members
@@ -58,6 +59,10 @@ programs = {programs}
 # Whether the EVM runs hot code in a translated form, and takes hashes and signature checks from this
 # node's other threads. With false it is plain revm, at three to seven times the cost.
 stretches = {stretches}
+
+# The least time between blocks, up to "500ms", for indexers that fetch every block. A receipt waits
+# for up to this much longer. Give every node the same value.
+min_block_interval = "{min_block_interval}"
 
 # Serve state only this many blocks back. Nothing is deleted.
 {history_blocks}

@@ -35,6 +35,11 @@ pub struct NodeConfig {
     /// as long (journal/stretches.md): for an operator who has cause to distrust that.
     #[serde(default = "default_stretches")]
     pub stretches: bool,
+    /// The least time between blocks while this node leads. It lets an indexer that fetches every block keep
+    /// up. It is off because a receipt then waits for up to this long: turn it on for such an indexer
+    /// (journal/block-interval.md).
+    #[serde(default, with = "humantime_serde")]
+    pub min_block_interval: Duration,
     /// How many blocks back state can be read. `None` is all the way to the genesis.
     pub history_blocks: Option<u64>,
     /// Threads for requests, signatures and warming. `None` lets the node choose.
@@ -148,6 +153,7 @@ impl NodeConfig {
             audit_share: default_audit_share(),
             programs: default_programs(),
             stretches: default_stretches(),
+            min_block_interval: Duration::ZERO,
             history_blocks: None,
             worker_threads: None,
             listen,

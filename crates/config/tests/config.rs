@@ -28,6 +28,7 @@ fn faulty() -> NodeConfig {
         worker_threads: Some(3),
         witness_share: 0.25,
         audit_share: 0.125,
+        min_block_interval: Duration::from_millis(100),
         ..example()
     }
 }
@@ -65,6 +66,7 @@ fn a_mistake_is_named_with_its_line() {
         ("warming = \"hints\"", "warming = hints", "quote"),
         ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
         ("audit_share = 1.0", "audit_share = 5", "from 0 to 1"),
+        ("min_block_interval = \"0s\"", "min_block_interval = \"2s\"", "at most 500ms"),
         ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
         ("id = 2\n", "id = 9\n", "not in cluster.members"),
         ("rpc = \"0.0.0.0:8545\"", "rpc = \"8545\"", "host:port"),

@@ -252,6 +252,7 @@ fn lead(node: &Node, replica: &Replica, term: u64, tip: Tip) -> io::Result<()> {
     let options = LeaderOptions {
         term,
         warming: node.config.warming,
+        min_block_interval: node.config.min_block_interval,
         workers: workers(&node.config),
         capacity: router.gateway().leaders_capacity(),
         lessons: router.gateway().lessons().clone(),

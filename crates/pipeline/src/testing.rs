@@ -104,6 +104,7 @@ impl<B: Backing> Rig<B> {
             warming,
             capacity: 0,
             capacity_assumed: crate::leader::CAPACITY_ASSUMED,
+            min_block_interval: Duration::ZERO,
             rehearsals_max: 2,
             remembered_keys_max: 100_000,
             head: env.number - 1,

@@ -118,6 +118,7 @@ fn play_once(data: &Path, tape: &Path, rate: f64, lessons: Lessons) -> Result<Ve
     let options = LeaderOptions {
         term: TERM,
         warming: Warming::Hints,
+        min_block_interval: Duration::ZERO,
         workers: 8,
         capacity: 0,
         lessons,

@@ -66,6 +66,8 @@ pub trait Cluster: Send + Sync + 'static {
 pub struct LeaderOptions {
     pub term: u64,
     pub warming: Warming,
+    /// See [`Options::min_block_interval`].
+    pub min_block_interval: Duration,
     /// The most threads that check and warm transactions.
     pub workers: usize,
     /// The last leader's.
@@ -128,7 +130,8 @@ impl LeaderDriver {
         disk: Disk,
         cluster: Arc<dyn Cluster>,
     ) -> io::Result<Self> {
-        let LeaderOptions { term, warming, workers, capacity, lessons, barred } = options;
+        let LeaderOptions { term, warming, workers, capacity, lessons, barred, min_block_interval } =
+            options;
         let (inputs, receiver) = crossbeam_channel::unbounded();
         let (head, head_timestamp_ms) = (tip.header.number, tip.timestamp_ms);
         let rules = ledger.head().rules;
@@ -155,6 +158,7 @@ impl LeaderDriver {
                 warming,
                 capacity,
                 capacity_assumed: crate::leader::CAPACITY_ASSUMED,
+                min_block_interval,
                 rehearsals_max,
                 remembered_keys_max: REMEMBERED_KEYS_MAX,
                 head,

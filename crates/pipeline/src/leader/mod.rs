@@ -155,6 +155,8 @@ pub struct Options {
     pub capacity: u32,
     /// [`CAPACITY_ASSUMED`], except in a simulation, which is too small to exceed that.
     pub capacity_assumed: u32,
+    /// The operator's, on top of the usual few milliseconds. A block that is full does not wait for it.
+    pub min_block_interval: Duration,
     /// The slow transactions that may run at once.
     pub rehearsals_max: usize,
     /// Written keys that are kept for packs. Beyond this, the oldest packs go stale.
@@ -300,7 +302,8 @@ impl Leader {
         self.meter.note_turn(self.windows.backlog(), has_slack, self.intake.queue.has_pile());
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
         let limit = BLOCK_INTERVAL_CALM_MAX + self.meter.time_of(self.windows.backlog()) / 4;
-        if self.now >= self.cut_at + interval.min(limit).min(BLOCK_INTERVAL_MAX) {
+        let is_due = self.now >= self.cut_at + interval.min(limit).min(BLOCK_INTERVAL_MAX);
+        if is_due && !self.is_too_soon() {
             self.end_block(host);
         }
         self.ask_to_vouch(host);
@@ -339,9 +342,13 @@ impl Leader {
         self.follow_rules(host);
         let is_idle = self.pending.open_len() == 0 && self.unapplied.is_empty();
         if is_new_second && is_idle && !host.is_halted() {
-            self.cut(host);
+            if self.is_too_soon() { self.pending.owe_block_after(unix_ms) } else { self.cut(host) }
         }
         true
+    }
+
+    fn is_too_soon(&self) -> bool {
+        self.now < self.cut_at + self.options.min_block_interval
     }
 
     /// Jobs under way need no care at a change: whatever was computed ahead names the rules that it

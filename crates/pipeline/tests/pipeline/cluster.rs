@@ -167,6 +167,20 @@ impl Cluster {
         more: impl IntoIterator<Item = (Key, Value)>,
         cold: impl IntoIterator<Item = (Key, Value)>,
     ) -> Self {
+        Self::build(code, wallets, more, cold, Duration::ZERO)
+    }
+
+    pub fn with_block_interval(wallets: usize, min_block_interval: Duration) -> Self {
+        Self::build(&[0], wallets, [], [], min_block_interval)
+    }
+
+    fn build(
+        code: &[u8],
+        wallets: usize,
+        more: impl IntoIterator<Item = (Key, Value)>,
+        cold: impl IntoIterator<Item = (Key, Value)>,
+        min_block_interval: Duration,
+    ) -> Self {
         static WALLETS: LazyLock<Vec<Wallet>> =
             LazyLock::new(|| (0..WALLETS_MAX).map(Wallet::new).collect());
         let mut wallets = WALLETS[..wallets].to_vec();
@@ -184,7 +198,10 @@ impl Cluster {
         let _recording = metrics::set_default_local_recorder(counters);
         let (env, store) = (BlockEnv { number: 1, timestamp: 0, rules: None }, state.clone());
         let mut rig = Rig::adjusted(
-            |it, _| it.capacity_assumed = CAPACITY_ASSUMED,
+            |it, _| {
+                (it.capacity_assumed, it.min_block_interval) =
+                    (CAPACITY_ASSUMED, min_block_interval)
+            },
             &SPEC,
             env,
             state,

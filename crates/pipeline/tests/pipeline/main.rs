@@ -13,6 +13,7 @@ mod flood;
 mod gateway;
 mod heap;
 mod holds;
+mod interval;
 mod overdue;
 mod overload;
 mod protocol;

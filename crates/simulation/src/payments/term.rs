@@ -77,6 +77,7 @@ impl Term {
             capacity_assumed: load.capacity_assumed,
             rehearsals_max: 2,
             remembered_keys_max: 4,
+            min_block_interval: std::time::Duration::ZERO,
             head: head.number(),
             head_timestamp_ms: head.timestamp_ms,
         };
