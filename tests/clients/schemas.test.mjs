@@ -21,7 +21,6 @@ const NOT_SERVED = {
   eth_getBlockAccessList: "it belongs to a later fork",
   eth_config: "it describes fork schedules and system contracts, and there are none",
   eth_capabilities: "not written",
-  eth_simulateV1: "not written",
 };
 
 const root = process.env.FOREWARN_CONFORMANCE;
@@ -75,6 +74,11 @@ async function calls() {
     ...["eth_call", "eth_estimateGas", "eth_createAccessList"].map((method) => [method, { from, ...transfer(1n) }]),
     ["eth_createAccessList", { from, ...transfer(999n) }],
     ...["0x0", "0x1", "0x2"].map((type) => ["eth_fillTransaction", { from, type, ...transfer(1n) }]),
+    ...[true, false].map((flag) => {
+      const calls = [transfer(1n), transfer(999n), { to, value: "0x1" }, { data: "0xfe", gas: "0x20000" }];
+      const blockStateCalls = [{}, { calls: calls.map((call) => ({ from, ...call })) }];
+      return ["eth_simulateV1", { blockStateCalls, traceTransfers: flag, returnFullTransactions: flag }];
+    }),
     ["eth_fillTransaction", { from, data: "0x00" }],
     ...[...receipts, missing].flatMap(({ transactionHash, blockHash, blockNumber }) => [
       ["eth_getTransactionByHash", transactionHash],

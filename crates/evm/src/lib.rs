@@ -31,5 +31,8 @@ pub use program::{
 };
 pub use refusal::{check_funds, precheck, precheck_near};
 pub use rehearsal::{Rehearsal, Rehearser};
-pub use sandbox::{CallError, OpcodeOptions, PrestateOptions, Sandbox, Tracer, check_request};
+pub use sandbox::{
+    CallError, OpcodeOptions, PrestateOptions, Sandbox, Simulated, SimulationOptions, Tracer,
+    check_request,
+};
 pub use view::{MemoryState, StateView, Unavailable};

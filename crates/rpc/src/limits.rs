@@ -69,6 +69,9 @@ pub(crate) const PAGE_EVENTS_MAX: usize = 10_000;
 pub(crate) const STATEMENT_EVENTS_MAX: usize = 1_000;
 /// How long a search by time waits for a block past that time. An idle chain makes one each second.
 pub(crate) const TIME_WAIT: Duration = Duration::from_secs(3);
+/// The blocks that one `eth_simulateV1` may span, as in geth, and the calls in them all.
+pub(crate) const SIMULATED_BLOCKS_MAX: u64 = 256;
+pub(crate) const SIMULATED_CALLS_MAX: u64 = 1_000;
 /// Slots in one `eth_getStorageValues`, as in geth.
 pub(crate) const STORAGE_VALUES_MAX: usize = 1_024;
 

@@ -6,6 +6,7 @@
 mod estimate;
 mod meter;
 mod overlay;
+mod simulate;
 mod trace;
 
 use std::time::Instant;
@@ -28,6 +29,7 @@ use revm_inspectors::access_list::AccessListInspector;
 
 use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
+pub use self::simulate::{Simulated, SimulationOptions};
 pub use self::trace::{OpcodeOptions, PrestateOptions, Tracer};
 use crate::environment::{Evm, new_evm, spec_id};
 use crate::refusal::refusal;

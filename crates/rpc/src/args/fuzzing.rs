@@ -1,8 +1,10 @@
-//! Gives any text to the readers of cursors and queries, for `fuzz/`.
+//! Gives any text to the readers of cursors, queries and simulations, for `fuzz/`.
 
 use serde::de::IgnoredAny;
 
-use super::{Arg, Cursor, Filter, Followed, FollowedTransfers, LogsQuery, TransfersQuery};
+use super::{
+    Arg, Cursor, Filter, Followed, FollowedTransfers, LogsQuery, Simulation, TransfersQuery,
+};
 
 /// Takes `text` as one value, and as an object's fields. Panics if a reader does, or if a cursor
 /// differs from what its token gives back.
@@ -12,7 +14,7 @@ pub fn read_queries(text: &str) {
             continue;
         }
         let _ = (Filter::read(json), Followed::read(json), FollowedTransfers::read(json));
-        let _ = (LogsQuery::read(json), TransfersQuery::read(json));
+        let _ = (LogsQuery::read(json), TransfersQuery::read(json), Simulation::read(json));
         if let Ok(cursor) = Cursor::read(json) {
             assert_eq!(Cursor::read(&format!("\"{}\"", cursor.token())), Ok(cursor));
         }

@@ -10,6 +10,7 @@ mod filter;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod page;
+mod simulation;
 mod trace;
 
 use std::borrow::Cow;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::filter::{Blocks, Filter, Followed, FollowedTransfers};
 pub(crate) use self::page::{Cursor, LogsQuery, PageQuery, TransfersQuery};
+pub(crate) use self::simulation::Simulation;
 pub(crate) use self::trace::{TraceCallOptions, TraceOptions};
 use crate::shape::{each_element, each_entry, string};
 

@@ -199,6 +199,16 @@ impl Setting {
     }
 }
 
+/// Runs `job` as a call, on the state after the block whose environment is `env`.
+pub(super) async fn run_after<T: Send + 'static>(
+    request: &Request<'_>,
+    env: BlockEnv,
+    job: impl FnOnce(&mut Sandbox) -> Ran<T> + Clone + Send + 'static,
+) -> Result<T> {
+    let setting = Setting { height: env.number, env, ..Setting::default() };
+    run(request, &request.api.pools.calls, setting, job).await
+}
+
 async fn run<T: Send + 'static>(
     request: &Request<'_>,
     pool: &Pool,

@@ -16,6 +16,7 @@ mod matcher;
 mod node;
 mod prefetch;
 mod seams;
+mod simulate;
 mod state;
 mod statements;
 mod submit;
@@ -150,6 +151,7 @@ async fn read(request: &Request<'_>, method: &str, params: &Params<'_>) -> Resul
         "eth_estimateGas" => execute::estimate_gas(request, params).await,
         FILL => Box::pin(fill::fill(request, params)).await,
         "eth_createAccessList" => execute::access_list(request, params).await,
+        "eth_simulateV1" => simulate::simulate(request, params).await,
         "debug_traceCall" => execute::trace_call(request, params).await,
         "debug_traceTransaction" => execute::trace_transaction(request, params).await,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => {

@@ -94,6 +94,7 @@ pub(crate) static METHODS: &[Method] = &[
     method("eth_getTransactionByBlockHashAndIndex", READ, Class::Read),
     method("eth_uninstallFilter", READ, Class::Read),
     method("eth_coinbase", READ, Class::Read),
+    method("eth_simulateV1", READ, Class::Read),
     method("debug_traceCall", READ, Class::Read),
     method("debug_traceTransaction", READ, Class::Read),
     method("debug_traceBlockByNumber", READ, Class::Read),

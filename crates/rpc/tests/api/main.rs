@@ -23,6 +23,7 @@ mod pages;
 mod polls;
 mod resumption;
 mod server;
+mod simulate;
 mod stale;
 mod statements;
 mod submit;

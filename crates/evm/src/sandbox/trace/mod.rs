@@ -77,7 +77,7 @@ impl Sandbox<'_> {
         Ok(TxEnv { data: Default::default(), ..tx })
     }
 
-    fn keep(&mut self, ran: &ResultAndState) -> Result<()> {
+    pub(super) fn keep(&mut self, ran: &ResultAndState) -> Result<()> {
         let writes = net_writes(&ran.state, &mut self.state).map_err(|_| self.state.failure())?;
         self.state.extend(writes.into_iter().map(|write| (write.key, write.new)));
         self.logs_before += ran.result.logs().len() as u64;

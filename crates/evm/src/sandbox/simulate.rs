@@ -1,0 +1,165 @@
+//! `eth_simulateV1`'s calls, each of which runs on what the earlier ones wrote.
+
+use alloy_consensus::{SignableTransaction, TxEnvelope, TxType};
+use alloy_primitives::{Address, B256, Bytes, Log, Signature, U256, keccak256};
+use alloy_rpc_types_eth::TransactionRequest;
+use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX, Value};
+use revm::Inspector;
+use revm::context::TxEnv;
+use revm::context::result::InvalidTransaction as Invalid;
+use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
+
+use super::meter::meter;
+use super::{Context, Result, Sandbox, output};
+
+/// The contract that moves of ether are ascribed to, by ERC-7528.
+const ETHER: Address = Address::repeat_byte(0xee);
+/// What a log counts for against the size of a trace, besides its data.
+const LOG_BYTES: usize = 700;
+
+pub struct Simulated {
+    /// With a signature of zeros.
+    pub transaction: TxEnvelope,
+    pub sender: Address,
+    pub gas_used: u64,
+    /// Before refunds.
+    pub gas_spent: u64,
+    pub logs: Vec<Log>,
+    /// What it returned, or why it reverted or halted.
+    pub output: Result<Bytes>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct SimulationOptions {
+    /// Holds a call to its nonce, the base fee and a transaction's gas cap.
+    pub validates: bool,
+    /// Logs each move of ether as an ERC-20 transfer.
+    pub traces_transfers: bool,
+}
+
+impl Sandbox<'_> {
+    /// Runs a call with at most `gas_max`, and keeps its writes. Fails only if it cannot be in a block.
+    pub fn simulate(
+        &mut self,
+        request: TransactionRequest,
+        gas_max: u64,
+        options: SimulationOptions,
+    ) -> Result<Simulated> {
+        let (nonce, names_price) = (request.nonce, request.gas_price.is_some());
+        let is_capped = options.validates && request.gas.is_none();
+        let cap = TRANSACTION_GAS_MAX;
+        let mut tx = self.prepare(request, if is_capped { gas_max.min(cap) } else { gas_max })?;
+        tx.nonce = nonce.unwrap_or(tx.nonce);
+        if !names_price {
+            tx.tx_type = tx.tx_type.max(TxType::Eip1559 as u8);
+            tx.gas_priority_fee.get_or_insert(0);
+        }
+        if !options.validates {
+            let key = Key::Account(tx.caller);
+            let sender = Account { nonce: tx.nonce, ..self.state.read(&key)?.account() };
+            self.state.extend(nonce.map(|_| (key, Value::Account(sender))));
+        } else if tx.gas_price < self.base_fee().into() {
+            return Err(self.explain(Invalid::GasPriceLessThanBasefee.into(), &tx));
+        } else if tx.gas_limit > cap {
+            let invalid = Invalid::TxGasLimitGreaterThanCap { gas_limit: tx.gas_limit, cap };
+            return Err(self.explain(invalid.into(), &tx));
+        }
+        let mut logger = Logger { traces_transfers: options.traces_transfers, ..Logger::default() };
+        let ran = self.inspect(tx.clone(), &mut logger)?;
+        self.keep(&ran)?;
+        self.state.meter.traced += 2 * ran.result.output().map_or(0, |output| output.len());
+        self.state.meter.check()?;
+        let gas_used = ran.result.tx_gas_used();
+        Ok(Simulated {
+            sender: tx.caller,
+            transaction: unsigned(tx),
+            gas_used,
+            gas_spent: ran.result.gas().total_gas_spent().max(gas_used),
+            logs: logger.logs,
+            output: output(ran.result),
+        })
+    }
+}
+
+fn unsigned(tx: TxEnv) -> TxEnvelope {
+    let signature = Signature::new(U256::ZERO, U256::ZERO, false);
+    let authorizations = tx.authorization_list.into_iter().map(|authorization| {
+        authorization.left_or_else(|recovered| recovered.into_parts().0.into_signed(signature))
+    });
+    let request = TransactionRequest {
+        to: Some(tx.kind),
+        gas: Some(tx.gas_limit),
+        gas_price: tx.gas_priority_fee.is_none().then_some(tx.gas_price),
+        max_fee_per_gas: tx.gas_priority_fee.and(Some(tx.gas_price)),
+        max_priority_fee_per_gas: tx.gas_priority_fee,
+        value: Some(tx.value),
+        input: tx.data.into(),
+        nonce: Some(tx.nonce),
+        chain_id: tx.chain_id,
+        access_list: (tx.tx_type != TxType::Legacy as u8).then_some(tx.access_list),
+        authorization_list: (tx.tx_type == TxType::Eip7702 as u8).then(|| authorizations.collect()),
+        ..TransactionRequest::default()
+    };
+    request.build_typed_tx().expect("it has every field").into_signed(signature).into()
+}
+
+/// Keeps the logs and transfers of the frames that succeed, in order.
+#[derive(Default)]
+struct Logger {
+    traces_transfers: bool,
+    logs: Vec<Log>,
+    /// For each open frame, how many came before it.
+    marks: Vec<usize>,
+}
+
+impl Logger {
+    fn transfer(&mut self, at: usize, from: Address, to: Address, value: U256) {
+        if self.traces_transfers && !value.is_zero() {
+            let topics = vec![
+                keccak256("Transfer(address,address,uint256)"),
+                from.into_word(),
+                to.into_word(),
+            ];
+            self.logs.insert(at, Log::new_unchecked(ETHER, topics, B256::from(value).into()));
+        }
+    }
+
+    /// `payee` is `None` if the frame has failed.
+    fn close(&mut self, payer: Address, payee: Option<Address>, value: U256) {
+        let mark = self.marks.pop().unwrap_or_default();
+        match payee {
+            Some(payee) => self.transfer(mark, payer, payee, value),
+            None => self.logs.truncate(mark),
+        }
+    }
+}
+
+impl Inspector<Context<'_, '_>> for Logger {
+    fn call(&mut self, _: &mut Context, _: &mut CallInputs) -> Option<CallOutcome> {
+        self.marks.push(self.logs.len());
+        None
+    }
+
+    fn call_end(&mut self, _: &mut Context, call: &CallInputs, end: &mut CallOutcome) {
+        let payee = end.result.is_ok().then_some(call.target_address);
+        self.close(call.caller, payee, call.transfer_value().unwrap_or_default());
+    }
+
+    fn create(&mut self, _: &mut Context, _: &mut CreateInputs) -> Option<CreateOutcome> {
+        self.marks.push(self.logs.len());
+        None
+    }
+
+    fn create_end(&mut self, _: &mut Context, create: &CreateInputs, end: &mut CreateOutcome) {
+        self.close(create.caller(), end.address.filter(|_| end.result.is_ok()), create.value());
+    }
+
+    fn log(&mut self, context: &mut Context, log: Log) {
+        meter(context).traced += LOG_BYTES + 2 * log.data.data.len();
+        self.logs.push(log);
+    }
+
+    fn selfdestruct(&mut self, contract: Address, heir: Address, value: U256) {
+        self.transfer(self.logs.len(), contract, heir, value);
+    }
+}

@@ -1,0 +1,120 @@
+//! `eth_simulateV1`.
+
+use alloy_rpc_types_eth::Block;
+use forewarn_ledger::testing::{REGISTER, Wallet};
+use serde_json::{Value, from_value, json};
+
+use crate::cluster::{Cluster, assert_error, quantity};
+use crate::execute::{PROBE, word};
+
+fn block(code: &str, calls: Value) -> Value {
+    json!({"stateOverrides": {PROBE.to_string(): {"code": code}}, "calls": calls})
+}
+
+#[tokio::test]
+async fn simulated_calls_give_the_receipts_that_their_transactions_get() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    cluster.commit([wallet.register(1, 5), wallet.register(1, 0), wallet.pay(PROBE, 3)]);
+    let real = node.ask("eth_getBlockByNumber", json!(["0x1", true])).await;
+    let mut calls = real["transactions"].clone();
+    calls.as_array_mut().unwrap().iter_mut().for_each(|call| call["gasPrice"] = Value::Null);
+    let payload = json!({"blockStateCalls": [{"calls": calls}], "validation": true, "returnFullTransactions": true});
+    let simulated = node.ask("eth_simulateV1", json!([payload, "0x0"])).await[0].take();
+    for field in ["receiptsRoot", "logsBloom", "gasUsed", "parentHash", "number", "baseFeePerGas"] {
+        assert_eq!(simulated[field], real[field], "{field}");
+    }
+    assert_eq!(simulated["transactions"][2]["from"], json!(wallet.address));
+    let clearing = &simulated["calls"][1];
+    assert_ne!(clearing["maxUsedGas"], clearing["gasUsed"]);
+    assert_eq!(clearing["logs"][0]["logIndex"], "0x1");
+    let Block { header, .. }: Block = from_value(simulated).unwrap();
+    assert_eq!(header.inner.hash_slow(), header.hash);
+}
+
+#[tokio::test]
+async fn later_blocks_see_earlier_ones_and_the_ledger_sees_none() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    // Returns its parent's hash.
+    let first = block("0x60014303405f5260205ff3", json!([]));
+    let last = json!({"blockOverrides": {"number": "0x4"}, "calls": [{"to": PROBE}]});
+    let blocks = node.ask("eth_simulateV1", json!([{"blockStateCalls": [first, last]}])).await;
+    assert_eq!(blocks[2]["number"], "0x3");
+    assert_eq!(
+        [&blocks[3]["calls"][0]["returnData"], &blocks[3]["parentHash"]],
+        [&blocks[2]["hash"]; 2]
+    );
+    assert_eq!(node.ask("eth_getCode", json!([PROBE])).await, "0x");
+}
+
+#[tokio::test]
+async fn every_type_of_call_has_a_transaction() {
+    let cluster = Cluster::start(1).await;
+    let authorization = json!({"chainId": "0x0", "address": PROBE, "nonce": "0x0", "yParity": "0x0", "r": "0x1", "s": "0x1"});
+    for (call, kind) in [
+        (json!({"gasPrice": "0x0"}), "0x0"),
+        (json!({"gasPrice": "0x0", "accessList": []}), "0x1"),
+        (json!({"nonce": "0x9", "authorizationList": []}), "0x2"),
+        (json!({"to": PROBE, "authorizationList": [authorization]}), "0x4"),
+        (json!({"to": PROBE, "gasPrice": "0x0", "authorizationList": [authorization]}), "0x4"),
+    ] {
+        let payload =
+            json!([{"blockStateCalls": [{"calls": [call]}], "returnFullTransactions": true}]);
+        assert_eq!(
+            cluster.nodes[0].ask("eth_simulateV1", payload).await[0]["transactions"][0]["type"],
+            kind
+        );
+    }
+}
+
+#[tokio::test]
+async fn transfers_are_logged_in_order_unless_their_frame_fails() {
+    let cluster = Cluster::start(1).await;
+    let call =
+        json!([{"from": Wallet::new(0).address, "to": PROBE, "value": "0x5", "gas": "0x30000"}]);
+    // Logs, and pays 2 wei to 0xbb. Then it stops, reverts or halts.
+    let blocks = ["00", "5f5ffd", "fe"]
+        .map(|end| block(&format!("0x5f5fa05f5f5f5f600260bb5af1{end}"), call.clone()));
+    let payload = json!([{"blockStateCalls": blocks, "traceTransfers": true}]);
+    let blocks = cluster.nodes[0].ask("eth_simulateV1", payload).await;
+    let [paid, reverted, halted] = [0, 1, 2].map(|at| &blocks[at]["calls"][0]);
+    let data =
+        Vec::from_iter(paid["logs"].as_array().unwrap().iter().map(|log| log["data"].clone()));
+    assert_eq!(data, [word(5), json!("0x"), word(2)]);
+    assert_eq!(paid["logs"][2]["topics"][2], word(0xbb));
+    assert_eq!([&reverted["logs"], &halted["logs"]], [&json!([]); 2]);
+    assert_error(&reverted["error"], 3, "execution reverted");
+    assert_error(&halted["error"], -32015, "invalid opcode");
+}
+
+#[tokio::test]
+async fn what_cannot_be_a_chain_or_is_past_a_limit_has_its_own_code() {
+    let cluster = Cluster::start(1).await;
+    let mut wallet = Wallet::new(0);
+    cluster.commit([wallet.register(1, 1)]);
+    let with = |field: &str, value: Value| {
+        let mut call = json!({"from": wallet.address, "to": REGISTER, "maxFeePerGas": "0x10"});
+        call[field] = value;
+        json!([{"calls": [call]}])
+    };
+    let burn = json!({"from": wallet.address, "to": PROBE, "maxFeePerGas": "0x10", "gas": quantity(15_000_000u64)});
+    for (blocks, code, words) in [
+        (json!([]), -32602, "empty input"),
+        (with("nonce", json!("0x0")), -38010, "nonce too low"),
+        (with("nonce", json!("0x2")), -38011, "nonce too high"),
+        (with("maxFeePerGas", Value::Null), -38012, "base fee"),
+        (with("gas", json!("0x1")), -38013, "intrinsic gas"),
+        (with("from", json!(PROBE)), -38014, "insufficient funds"),
+        (with("gas", quantity(u64::MAX)), -38015, "block gas limit"),
+        (json!([{"blockOverrides": {"number": "0x1"}}]), -38020, "in order"),
+        (json!([{"blockOverrides": {"time": "0x0"}}]), -38021, "in order"),
+        (json!([{"blockOverrides": {"number": "0x102"}}]), -38026, "256 blocks"),
+        (json!(vec![json!({}); 257]), -38026, "256 blocks"),
+        (json!(vec![json!({"calls": vec![json!({}); 501]}); 2]), -38026, "1000 calls"),
+        (json!([block("0xfe", json!(vec![burn; 4]))]), -38026, "call_gas_max"),
+    ] {
+        let payload = json!([{"blockStateCalls": blocks, "validation": true}]);
+        assert_error(&cluster.nodes[0].error("eth_simulateV1", payload).await, code, words);
+    }
+}
