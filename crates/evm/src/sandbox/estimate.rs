@@ -9,7 +9,7 @@ use forewarn_types::{Key, TRANSACTION_GAS_MAX, Value};
 use revm::context::result::{ExecutionResult, HaltReason};
 use revm::context::{Transaction, TxEnv};
 
-use super::{CallError, Result, Sandbox, TRANSFER_GAS, output};
+use super::{CallError, Result, Sandbox, TRANSFER_GAS};
 
 /// The search stops once the answer is within one part in this many of the least limit.
 const PRECISION: u64 = 64;
@@ -80,7 +80,9 @@ fn least_gas(
         return Err(CallError::Failed(format!("gas required exceeds allowance ({enough})")));
     }
     let spent = result.gas().total_gas_spent().max(result.gas().floor_gas());
-    output(result)?;
+    if let ExecutionResult::Revert { output, .. } = result {
+        return Err(CallError::Reverted(output));
+    }
 
     // Nearly every transaction is settled by one of these two guesses.
     let mut guesses = [spent, (spent + CALL_STIPEND) * 64 / 63].into_iter();

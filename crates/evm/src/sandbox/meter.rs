@@ -9,6 +9,7 @@ use revm::bytecode::opcode::CREATE;
 use revm::interpreter::interpreter_types::{Jumps, MemoryTr, ReturnData};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
 
+use super::halt::LastStep;
 use super::{CallError, Context, Result};
 use crate::modexp;
 
@@ -40,6 +41,7 @@ pub(super) struct Meter<'v> {
     /// The most that any run has had. The allocator keeps it for the next.
     running: usize,
     pub traced: usize,
+    pub last_step: LastStep,
     stopped: Option<CallError>,
 }
 
@@ -53,6 +55,7 @@ impl<'v> Meter<'v> {
             kept: 0,
             running: 0,
             traced: 0,
+            last_step: LastStep::default(),
             stopped: None,
         }
     }
@@ -139,8 +142,10 @@ impl Watch {
 impl Inspector<Context<'_, '_>> for Watch {
     #[inline]
     fn step(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
+        let (opcode, stack_len) = (interpreter.bytecode.opcode(), interpreter.stack.len());
+        meter(context).last_step = LastStep { opcode, stack_len };
         // From `CREATE` up are the instructions that leave a frame.
-        if self.steps_left == 0 || interpreter.bytecode.opcode() >= CREATE {
+        if self.steps_left == 0 || opcode >= CREATE {
             self.check(interpreter, context);
         } else {
             self.steps_left -= 1;

@@ -4,6 +4,7 @@
 //! [`crate::Machine`] must keep: any sender, no fee, more gas, overridden state.
 
 mod estimate;
+mod halt;
 mod meter;
 mod overlay;
 mod simulate;
@@ -27,6 +28,7 @@ use revm::precompile::{PrecompileSpecId, Precompiles};
 use revm::{InspectEvm, Inspector};
 use revm_inspectors::access_list::AccessListInspector;
 
+use self::halt::LastStep;
 use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
 pub use self::simulate::{Simulated, SimulationOptions};
@@ -143,7 +145,7 @@ impl<'v> Sandbox<'v> {
         {
             self.check_funds(&tx, self.gas_max)?;
         }
-        output(result)
+        output(result, self.state.meter.last_step)
     }
 
     /// `eth_createAccessList`. A revert is part of the answer, not an error.
@@ -164,7 +166,8 @@ impl<'v> Sandbox<'v> {
             let access_list = inspector.into_access_list();
             if access_list == tx.access_list {
                 let gas_used = U256::from(result.tx_gas_used());
-                let error = output(result).err().map(|error| error.to_string());
+                let error =
+                    output(result, self.state.meter.last_step).err().map(|error| error.to_string());
                 return Ok(AccessListResult { access_list, gas_used, error });
             }
             tx.access_list = access_list;
@@ -240,8 +243,14 @@ impl<'v> Sandbox<'v> {
         self.block.base_fee.map_or(self.spec.base_fee, |fee| fee.saturating_to())
     }
 
+    /// A halt is an error, unless more gas could avoid it.
     fn run(&mut self, tx: TxEnv) -> Result<ExecutionResult> {
-        self.inspect(tx, NoOpInspector).map(|ran| ran.result)
+        match self.inspect(tx, NoOpInspector)?.result {
+            ExecutionResult::Halt { reason, .. } if !matches!(reason, HaltReason::OutOfGas(_)) => {
+                Err(CallError::Failed(self.state.meter.last_step.explain(reason.into())))
+            }
+            result => Ok(result),
+        }
     }
 
     fn inspect<I>(&mut self, tx: TxEnv, inspector: I) -> Result<ResultAndState>
@@ -297,25 +306,11 @@ impl<'v> Sandbox<'v> {
 /// The gas of a plain transfer, and the least of any transaction.
 const TRANSFER_GAS: u64 = 21_000;
 
-fn output(result: ExecutionResult) -> Result<Bytes> {
+fn output(result: ExecutionResult, last: LastStep) -> Result<Bytes> {
     match result {
         ExecutionResult::Success { output, .. } => Ok(output.into_data()),
         ExecutionResult::Revert { output, .. } => Err(CallError::Reverted(output)),
-        ExecutionResult::Halt { reason, .. } => Err(CallError::Failed(match reason {
-            HaltReason::OutOfGas(_) => "out of gas".into(),
-            HaltReason::InvalidFEOpcode => "invalid opcode: INVALID".into(),
-            HaltReason::OpcodeNotFound | HaltReason::NotActivated => "invalid opcode".into(),
-            HaltReason::StackOverflow => "stack limit reached".into(),
-            HaltReason::OutOfOffset => "return data out of bounds".into(),
-            HaltReason::CreateCollision => "contract address collision".into(),
-            HaltReason::CreateContractStartingWithEF => {
-                "invalid code: must not begin with 0xef".into()
-            }
-            HaltReason::InvalidJump => "invalid jump destination".into(),
-            HaltReason::CreateContractSizeLimit => "max code size exceeded".into(),
-            HaltReason::CreateInitCodeSizeLimit => "max initcode size exceeded".into(),
-            other => other.to_string(),
-        })),
+        ExecutionResult::Halt { reason, .. } => Err(CallError::Failed(last.explain(reason.into()))),
     }
 }
 

@@ -10,7 +10,9 @@ use revm::context::result::InvalidTransaction as Invalid;
 use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
 
 use super::meter::meter;
-use super::{Context, Result, Sandbox, output};
+use super::{CallError, Context, Result, Sandbox, output};
+use crate::Failure;
+use crate::allowlist::check_sender;
 
 /// The contract that moves of ether are ascribed to, by ERC-7528.
 const ETHER: Address = Address::repeat_byte(0xee);
@@ -31,7 +33,7 @@ pub struct Simulated {
 
 #[derive(Clone, Copy, Default)]
 pub struct SimulationOptions {
-    /// Holds a call to its nonce, the base fee and a transaction's gas cap.
+    /// Holds a call to its nonce, the base fee, a transaction's gas cap and the allowlists.
     pub validates: bool,
     /// Logs each move of ether as an ERC-20 transfer.
     pub traces_transfers: bool,
@@ -58,11 +60,8 @@ impl Sandbox<'_> {
             let key = Key::Account(tx.caller);
             let sender = Account { nonce: tx.nonce, ..self.state.read(&key)?.account() };
             self.state.extend(nonce.map(|_| (key, Value::Account(sender))));
-        } else if tx.gas_price < self.base_fee().into() {
-            return Err(self.explain(Invalid::GasPriceLessThanBasefee.into(), &tx));
-        } else if tx.gas_limit > cap {
-            let invalid = Invalid::TxGasLimitGreaterThanCap { gas_limit: tx.gas_limit, cap };
-            return Err(self.explain(invalid.into(), &tx));
+        } else {
+            self.validate(&tx)?;
         }
         let mut logger = Logger { traces_transfers: options.traces_transfers, ..Logger::default() };
         let ran = self.inspect(tx.clone(), &mut logger)?;
@@ -76,7 +75,24 @@ impl Sandbox<'_> {
             gas_used,
             gas_spent: ran.result.gas().total_gas_spent().max(gas_used),
             logs: logger.logs,
-            output: output(ran.result),
+            output: output(ran.result, self.state.meter.last_step),
+        })
+    }
+
+    /// The chain's rules that a call is spared, but for those on signatures and senders with code.
+    fn validate(&mut self, tx: &TxEnv) -> Result<()> {
+        let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
+        if tx.gas_price < self.base_fee().into() {
+            return Err(self.explain(Invalid::GasPriceLessThanBasefee.into(), tx));
+        } else if gas_limit > cap {
+            return Err(
+                self.explain(Invalid::TxGasLimitGreaterThanCap { gas_limit, cap }.into(), tx)
+            );
+        }
+        let listed = check_sender(&mut self.state, self.env.rules, tx.caller, tx.kind.is_create());
+        listed.map_err(|failure| match failure {
+            Failure::Unlisted(refusal, _) => CallError::Failed(refusal.to_string()),
+            _ => self.state.failure(),
         })
     }
 }

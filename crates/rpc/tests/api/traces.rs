@@ -34,7 +34,7 @@ async fn the_opcode_logger_shows_each_step_as_geth_does() {
         (&json!(19_900), &json!({&zero: zero}))
     );
     assert_eq!((&steps[9]["memory"], &steps[10]["memory"]), (&Value::Null, &json!([zero])));
-    assert_eq!(steps[10]["error"], "stack underflow");
+    assert_eq!(steps[10]["error"], "stack underflow (0 <=> 1)");
     assert_eq!((&traced["gas"], &traced["failed"]), (&json!(600_000), &json!(true)));
     assert_eq!(traced["returnValue"], "0x");
 }
@@ -194,9 +194,13 @@ async fn a_call_and_its_trace_name_a_halt_in_geths_words() {
         (SPIN, "out of gas"),
         ("0x630100000051", "out of gas"),
         ("0xfe", "invalid opcode: INVALID"),
-        ("0x0c", "invalid opcode"),
-        ("0x50", "stack underflow"),
-        ("0x5b5f5f56", "stack limit reached"),
+        ("0x0c", "invalid opcode: opcode 0xc not defined"),
+        ("0x50", "stack underflow (0 <=> 1)"),
+        ("0x5f01", "stack underflow (1 <=> 2)"),
+        ("0x5f82", "stack underflow (1 <=> 3)"),
+        ("0x5f90", "stack underflow (1 <=> 2)"),
+        ("0x5f1951", "gas uint64 overflow"),
+        ("0x5b5f5f56", "stack limit reached 1024 (1023)"),
         ("0x5f56", "invalid jump destination"),
         ("0x60015f5f3e", "return data out of bounds"),
         ("0x620100005f5ff0", "max initcode size exceeded"),
@@ -206,4 +210,19 @@ async fn a_call_and_its_trace_name_a_halt_in_geths_words() {
         let traced = trace(node, code, json!({"tracer": "callTracer"})).await.unwrap();
         assert_eq!([&node.error("eth_call", call).await["message"], &traced["error"]], [words; 2]);
     }
+}
+
+#[tokio::test]
+async fn each_inner_frame_has_the_words_of_its_own_halt() {
+    let cluster = Cluster::start(1).await;
+    // Creates contracts that self-destruct, pop nothing and run 0x0c, with a precompile's call after each.
+    let create = |init| format!("61{init}5f526002601e5ff05f5f5f5f60045afa");
+    let code = format!("0x{}", ["5fff", "5000", "0c00"].map(create).concat());
+    let options =
+        json!({"tracer": "callTracer", "stateOverrides": {PROBE.to_string(): {"code": code}}});
+    let top =
+        cluster.nodes[0].ask("debug_traceCall", json!([{"to": PROBE}, "latest", options])).await;
+    let errors = [0, 1, 2, 3, 4, 5].map(|at| top["calls"][at]["error"].as_str().unwrap_or(""));
+    let halts = ["stack underflow (0 <=> 1)", "invalid opcode: opcode 0xc not defined"];
+    assert_eq!(errors, ["", "", halts[0], "", halts[1], ""]);
 }

@@ -4,7 +4,9 @@ use alloy_primitives::{Address, Log, U256};
 use alloy_rpc_types_trace::geth::{CallConfig, CallFrame, FourByteFrame};
 use revm::Inspector;
 use revm::context::TxEnv;
-use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult};
+use revm::interpreter::{
+    CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, InterpreterResult,
+};
 use revm_inspectors::tracing::{FourByteInspector, TracingInspector, TracingInspectorConfig};
 
 use super::{Traced, write};
@@ -26,6 +28,8 @@ impl Sandbox<'_> {
             depth: 0,
             has_heir: false,
             earlier_logs: Vec::new(),
+            halts: Vec::new(),
+            open: Vec::new(),
         };
         let ran = self.inspect(tx.clone(), &mut recorder)?;
         let mut tracer = recorder.tracer;
@@ -33,7 +37,7 @@ impl Sandbox<'_> {
         tracer.set_transaction_caller(tx.caller);
         let mut top = tracer.geth_builder().geth_call_traces(options, ran.result.tx_gas_used());
         drop(tracer);
-        reword(&mut top);
+        reword(&mut top, &mut recorder.halts.into_iter());
         // The library drops the logs of every frame that fails, but for the top one.
         if !ran.result.is_success() {
             top.logs.clear();
@@ -61,14 +65,12 @@ impl Sandbox<'_> {
     }
 }
 
-/// Puts geth's words where the library has its own.
-fn reword(frame: &mut CallFrame) {
-    match frame.error.as_deref() {
-        Some("Out of stack") => frame.error = Some("stack limit reached".into()),
-        Some("out of gas: out of memory") => frame.error = Some("out of gas".into()),
-        _ => {}
+/// Puts geth's words in place of the library's. `halts` has one for each frame that began, in that order.
+fn reword(frame: &mut CallFrame, halts: &mut impl Iterator<Item = Option<String>>) {
+    if frame.typ != "SELFDESTRUCT" {
+        frame.error = halts.next().flatten().or(frame.error.take());
     }
-    frame.calls.iter_mut().for_each(reword);
+    frame.calls.iter_mut().for_each(|call| reword(call, halts));
 }
 
 /// Gives each log its index in the block, as its receipt does. Reverted ones are gone already.
@@ -95,6 +97,9 @@ struct Recorder {
     has_heir: bool,
     /// For each log of the top frame, how many of the transaction's come before it.
     earlier_logs: Vec<u64>,
+    /// Why each recorded frame halted, if it did, and which of them have yet to end.
+    halts: Vec<Option<String>>,
+    open: Vec<usize>,
 }
 
 impl Recorder {
@@ -104,13 +109,33 @@ impl Recorder {
         meter(context).traced += if wanted { bytes } else { 0 };
         wanted
     }
+
+    fn begins(&mut self, context: &mut Context, input_bytes: usize) -> bool {
+        self.depth += 1;
+        let wanted = self.records(context, RECORD_BYTES + input_bytes);
+        if wanted {
+            self.open.push(self.halts.len());
+            self.halts.push(None);
+        }
+        wanted
+    }
+
+    fn ends(&mut self, context: &mut Context, end: &InterpreterResult) -> bool {
+        let wanted = self.records(context, end.output.len());
+        (self.depth, self.has_heir) = (self.depth - 1, false);
+        if let Some(frame) = self.open.pop_if(|_| wanted)
+            && !end.is_ok()
+            && end.result != InstructionResult::Revert
+        {
+            self.halts[frame] = Some(meter(context).last_step.explain(end.result));
+        }
+        wanted
+    }
 }
 
 impl Inspector<Context<'_, '_>> for Recorder {
     fn call(&mut self, context: &mut Context, inputs: &mut CallInputs) -> Option<CallOutcome> {
-        self.depth += 1;
-        let bytes = RECORD_BYTES + inputs.input.len();
-        self.records(context, bytes).then(|| self.tracer.call(context, inputs))?
+        self.begins(context, inputs.input.len()).then(|| self.tracer.call(context, inputs))?
     }
 
     fn call_end(&mut self, context: &mut Context, inputs: &CallInputs, end: &mut CallOutcome) {
@@ -120,11 +145,9 @@ impl Inspector<Context<'_, '_>> for Recorder {
             let balance = context.journaled_state.state.get(&own).map(|it| it.info.balance);
             self.selfdestruct(own, own, balance.unwrap_or_default());
         }
-        self.has_heir = false;
-        if self.records(context, end.result.output.len()) {
+        if self.ends(context, &end.result) {
             self.tracer.call_end(context, inputs, end);
         }
-        self.depth -= 1;
     }
 
     fn create(
@@ -132,9 +155,8 @@ impl Inspector<Context<'_, '_>> for Recorder {
         context: &mut Context,
         inputs: &mut CreateInputs,
     ) -> Option<CreateOutcome> {
-        self.depth += 1;
-        let bytes = RECORD_BYTES + inputs.init_code().len();
-        self.records(context, bytes).then(|| self.tracer.create(context, inputs))?
+        self.begins(context, inputs.init_code().len())
+            .then(|| self.tracer.create(context, inputs))?
     }
 
     fn create_end(
@@ -143,11 +165,9 @@ impl Inspector<Context<'_, '_>> for Recorder {
         inputs: &CreateInputs,
         end: &mut CreateOutcome,
     ) {
-        self.has_heir = false;
-        if self.records(context, end.result.output.len()) {
+        if self.ends(context, &end.result) {
             self.tracer.create_end(context, inputs, end);
         }
-        self.depth -= 1;
     }
 
     fn log(&mut self, context: &mut Context, log: Log) {

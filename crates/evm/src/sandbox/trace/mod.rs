@@ -42,7 +42,8 @@ impl Sandbox<'_> {
     /// Runs a transaction out of its turn, only for the reads that it makes.
     pub fn explore(&mut self, transaction: &Transaction, sender: Address) -> Result<()> {
         let nonce = self.state.read(&Key::Account(sender))?.account().nonce;
-        self.run(TxEnv { nonce, ..transaction_env(transaction, sender) }).map(drop)
+        self.inspect(TxEnv { nonce, ..transaction_env(transaction, sender) }, NoOpInspector)
+            .map(drop)
     }
 
     /// Like [`Self::replay`], with a trace.

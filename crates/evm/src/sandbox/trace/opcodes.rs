@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use alloy_primitives::map::AddressMap;
 use alloy_primitives::{B256, Bytes, U256};
 use revm::Inspector;
-use revm::bytecode::opcode::{OpCode, SLOAD, SSTORE};
+use revm::bytecode::opcode::{SLOAD, SSTORE};
 use revm::context::TxEnv;
 use revm::interpreter::interpreter_types::{Jumps, LoopControl, ReturnData};
 use revm::interpreter::{InstructionResult, Interpreter};
 use serde::Serialize;
 
 use super::{Traced, write};
+use crate::sandbox::halt::opcode_name;
 use crate::sandbox::meter::{TRACE_BYTES_MAX, meter};
 use crate::sandbox::{Context, Result, Sandbox};
 
@@ -67,7 +68,7 @@ struct Step {
     gas_cost: u64,
     depth: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<&'static str>,
+    error: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     stack: Option<Vec<U256>>,
     #[serde(skip_serializing_if = "<[u8]>::is_empty")]
@@ -81,10 +82,7 @@ struct Step {
 }
 
 fn name<S: serde::Serializer>(opcode: &u8, out: S) -> std::result::Result<S::Ok, S::Error> {
-    match OpCode::new(*opcode) {
-        Some(known) => out.serialize_str(known.as_str()),
-        None => out.collect_str(&format_args!("opcode {opcode:#x} not defined")),
-    }
+    out.serialize_str(&opcode_name(*opcode))
 }
 
 impl Inspector<Context<'_, '_>> for Logger {
@@ -119,12 +117,12 @@ impl Inspector<Context<'_, '_>> for Logger {
         step.gas_cost = step.gas.saturating_sub(interpreter.gas.remaining());
         // geth logs a step once it is paid for, so it shows only the failures that come before.
         step.error = interpreter.bytecode.instruction_result().and_then(|end| match end {
-            InstructionResult::StackUnderflow => Some("stack underflow"),
-            InstructionResult::StackOverflow => Some("stack limit reached"),
-            InstructionResult::OutOfGas
+            InstructionResult::StackUnderflow
+            | InstructionResult::StackOverflow
+            | InstructionResult::OutOfGas
             | InstructionResult::MemoryOOG
             | InstructionResult::InvalidOperandOOG
-            | InstructionResult::ReentrancySentryOOG => Some("out of gas"),
+            | InstructionResult::ReentrancySentryOOG => Some(meter(context).last_step.explain(end)),
             _ => None,
         });
         self.refunds.truncate(step.depth - 1);
