@@ -1,27 +1,24 @@
 // A closed cluster behind the shipped HAProxy: each library with only the role `pay`, deadlines, quotas, removal, TLS and the page.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { promisify } from "node:util";
 
 import * as ethers from "ethers";
 import { createWalletClient, encodeFunctionData, http, parseEther, publicActions, webSocket } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Web3 } from "web3";
 
-import { launch } from "./support/browser.mjs";
+import { launch, lookUp } from "./support/browser.mjs";
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
 import { rpc, until } from "./support/rpc.mjs";
+import { run } from "./support/run.mjs";
 import { binary, chain, connect, deployToken, newAccount, whilePaused } from "./support/setting.mjs";
 
-const run = async (command, args, env) =>
-  (await promisify(execFile)(command, args.map(String), { env: { ...process.env, ...env } })).stdout.trim();
 const cluster = await startCluster("keys");
 const { url, dir } = cluster;
 const operate = (...args) => run(binary, [...args, "--dir", dir]);
@@ -234,6 +231,7 @@ test("the status page works with a monitor's key, in its path or as a password",
       const page = await browser.newPage(options);
       await page.goto(address);
       await until("the page", async () => /5 of 5 nodes serving/.test(await page.locator("#summary").innerText()));
+      assert.match(await lookUp(page, ethers.ZeroHash), /needs a key with the role pay or read/);
       await page.click("text=metrics");
       await until("the metrics", async () => /forewarn_client_calls_total/.test(await page.content().catch(() => "")));
     }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { launch } from "./support/browser.mjs";
+import { launch, lookUp } from "./support/browser.mjs";
 import { roles, until } from "./support/rpc.mjs";
 import { balancer, connect, deployToken, followers, newAccount, nodes, whilePaused } from "./support/setting.mjs";
 
@@ -51,6 +51,29 @@ test("is not green while every payment reverts", async () => {
     return (await shows("#summary.warn", /Most payments are reverting/)) && shows("#payments .note", /^[1-9]/);
   });
   await waitFor("#summary", /nodes serving(?!.*reverting)/);
+  assert.deepEqual(errors, []);
+});
+
+test("looks a payment up by its hash or its signed bytes", async () => {
+  const [{ page, errors }, client, to] = [await open(balancer), connect(balancer), newAccount().address];
+  const token = await deployToken(client, 100n);
+  const pay = (amount) => client.writeContract({ ...token, functionName: "transfer", args: [to, amount], gas: 99_000n });
+  const sign = async (more) => client.signTransaction(await client.prepareTransactionRequest({ to, ...more }));
+  const [overtaken, paid, zero] = [await sign(), await pay(7n), `0x${"0".repeat(64)}`];
+  const accessList = [{ address: `0x${"4657".padStart(40, "0")}`, storageKeys: [zero] }];
+  for (const [text, answer] of [
+    [paid, new RegExp(`^Paid, in block.*7 units of ${token.address} from .* to ${to}`, "is")],
+    [` "${paid.slice(2).toUpperCase()}" `, /^Paid/],
+    [await pay(999n), /^Not paid: it reverted/],
+    [zero, /^Not found/],
+    [overtaken, /used its nonce/],
+    [await sign({ accessList }), /deadline has passed/],
+    [await sign(), /may still be applied/],
+    ["<b>0x12</b>", /64 hex digits/],
+    [`${zero}00`, /^The look-up failed/],
+  ]) {
+    assert.match(await lookUp(page, text), answer);
+  }
   assert.deepEqual(errors, []);
 });
 

@@ -10,3 +10,10 @@ export function launch() {
   if (!executablePath) throw new Error("install chromium, or name a browser in CHROMIUM");
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
+
+/** What the status page says of a payment. */
+export async function lookUp(page, text) {
+  await page.fill("#payment", text);
+  await page.click("#lookup button");
+  return page.locator("output:not(.muted)").innerText();
+}

@@ -21,6 +21,7 @@ use crate::{Status, prometheus};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const PAGE: &str = include_str!("../../page/index.html");
+const LOOKUP_SCRIPT: &str = include_str!("../../page/lookup.js");
 const PAGE_SCRIPT: &str = include_str!("../../page/status.js");
 
 impl Server {
@@ -78,6 +79,7 @@ impl Server {
     fn get(&self, path: &str, hold: Hold) -> Response {
         match path {
             "/" => ok("text/html; charset=utf-8", PAGE),
+            "/lookup.js" => ok("text/javascript; charset=utf-8", LOOKUP_SCRIPT),
             "/status.js" => ok("text/javascript; charset=utf-8", PAGE_SCRIPT),
             "/metrics" => {
                 gauge!("forewarn_rpc_held_bytes").set(self.api.budget.used() as f64);

@@ -98,7 +98,7 @@ async fn a_closed_cluster_takes_a_key_in_three_ways_and_shows_only_its_health_wi
         assert!(response.status() == 401 && response.headers().contains_key("www-authenticate"));
         assert!(!response.text().await.unwrap().contains(&key));
     }
-    for path in ["/", "/metrics", "/status.js"] {
+    for path in ["/", "/metrics", "/status.js", "/lookup.js"] {
         assert_eq!(node.get(path).await.status(), 401);
         assert_eq!(node.get(&format!("/{key}{path}")).await.status(), 200);
     }
