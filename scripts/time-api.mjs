@@ -1,31 +1,49 @@
 #!/usr/bin/env node
-// Times each reading method on a running node, one call at a time, and prints a Markdown table.
+// Times each reading method on a running node, through each interface, and prints a Markdown table.
 //
 //   node scripts/time-api.mjs URL [SAMPLES]
 //
-// The arguments of the calls come from transactions drawn evenly from the whole chain.
+// The arguments of the calls come from transactions drawn evenly from the whole chain, anew for each interface.
+// It needs `npm ci --prefix tests/clients`.
 
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
 import http from "node:http";
+import { createRequire } from "node:module";
 
+const WebSocket = createRequire(new URL("../tests/clients/", import.meta.url))("ws");
 const [url, count = 200] = process.argv.slice(2);
 const agent = new http.Agent({ keepAlive: true });
 const hex = (number) => `0x${number.toString(16)}`;
 const REVERTED = 3;
 
-async function timed(method, ...params) {
-  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-  const [start, chunks] = [performance.now(), []];
+const socket = new WebSocket(url.replace("http", "ws"));
+await once(socket, "open");
+
+async function post(body) {
   const [response] = await once(http.request(url, { method: "POST", agent }).end(body), "response");
-  for await (const chunk of response) chunks.push(chunk);
-  const ms = performance.now() - start;
-  const { result, error } = JSON.parse(Buffer.concat(chunks));
-  if (error && error.code !== REVERTED) throw new Error(`${method}: ${error.message}`);
-  return { ms, result };
+  return Buffer.concat(await response.toArray());
 }
 
-const ask = async (...call) => (await timed(...call)).result;
+async function frame(body) {
+  socket.send(body);
+  return (await once(socket, "message"))[0];
+}
+
+const INTERFACES = { HTTP: [post, 1], WebSocket: [frame, 1], "Batch of 16": [post, 16] };
+
+/** Sends one request, with a call for each list of parameters. */
+async function timed(send, method, lists) {
+  const calls = lists.map((params, id) => ({ jsonrpc: "2.0", id, method, params }));
+  const [body, start] = [JSON.stringify(calls.length > 1 ? calls : calls[0]), performance.now()];
+  const text = await send(body);
+  const [ms, replies] = [performance.now() - start, [JSON.parse(text)].flat()];
+  const failure = replies.find(({ error }) => error && error.code !== REVERTED);
+  if (failure) throw new Error(`${method}: ${failure.error.message}`);
+  return { ms, result: replies[0].result };
+}
+
+const ask = async (method, ...params) => (await timed(post, method, [params])).result;
 const hashesIn = async (number) => (await ask("eth_getBlockByNumber", hex(number), false)).transactions;
 // An idle chain ends in empty blocks.
 let head = Number(await ask("eth_blockNumber"));
@@ -34,17 +52,19 @@ if (!head) throw new Error("the chain has no transactions to sample");
 
 const samples = [];
 let transactions = 0;
-while (samples.length < count) {
+while (samples.length < count * Object.keys(INTERFACES).length) {
   const number = randomInt(head) + 1;
-  const { hash: blockHash, transactions: hashes } = await ask("eth_getBlockByNumber", hex(number), false);
+  const { hash: blockHash, transactions: hashes, timestampMillis } = await ask("eth_getBlockByNumber", hex(number), false);
   if (!hashes.length) continue;
   const hash = hashes[randomInt(hashes.length)];
-  const { from, to, input, value } = await ask("eth_getTransactionByHash", hash);
+  const { from, to, input, value, nonce } = await ask("eth_getTransactionByHash", hash);
+  const raw = await ask("eth_getRawTransactionByHash", hash);
   const { logs } = await ask("eth_getTransactionReceipt", hash);
   const topic = `0x${from.slice(2).padStart(64, "0")}`;
   const position = Math.max(1, logs[0]?.topics.indexOf(topic) ?? 1);
   const wallet = { address: logs[0]?.address, topics: [...Array(position).fill(null), topic] };
-  samples.push({ number, block: hex(number), blockHash, hash, from, to, wallet, call: { from, to, input, value } });
+  const [time, call] = [Number(timestampMillis), { from, to, input, value }];
+  samples.push({ number, block: hex(number), blockHash, hash, from, to, nonce, raw, time, wallet, call });
   transactions += hashes.length;
 }
 
@@ -75,16 +95,26 @@ const cases = [
   ["eth_call", "a payment, any block", (sample) => [sample.call, before(sample)]],
   ["eth_estimateGas", "a payment", ({ call }) => [call]],
   ["eth_createAccessList", "a payment", ({ call }) => [call]],
+  ["eth_simulateV1", "a payment", ({ call }) => [{ blockStateCalls: [{ calls: [call] }] }]],
+  ["forewarn_transactionStatus", "any", ({ raw }) => [raw]],
+  ["eth_getTransactionBySenderAndNonce", "any", ({ from, nonce }) => [from, nonce]],
+  ["forewarn_getBlockByTime", "any", ({ time }) => [time]],
+  ["forewarn_getTransfers", "a wallet's last 50", ({ from }) => [{ account: from, limit: 50 }]],
+  ["forewarn_getLogs", "a wallet's last 50", ({ wallet }) => [{ ...wallet, limit: 50, order: "desc" }]],
   ["debug_traceTransaction", "any, `callTracer`", ({ hash }) => [hash, { tracer: "callTracer" }]],
 ];
 
-console.log(`${head} blocks; ${Math.round(transactions / count)} transactions in a sampled block\n`);
-console.log("| Method | Case | Median, ms | p95, ms |\n|---|---|---|---|");
+console.log(`${head} blocks; ${Math.round(transactions / samples.length)} transactions in a sampled block\n`);
+console.log(`Median/p95 in ms\n\n| Method | Case | ${Object.keys(INTERFACES).join(" | ")} |\n|---|---|---|---|---|`);
 for (const [method, name, params] of cases) {
-  const times = [];
-  for (const sample of samples) times.push((await timed(method, ...params(sample))).ms);
-  times.sort((a, b) => a - b);
-  const at = (share) => times[Math.floor(share * times.length)].toFixed(1);
-  console.log(`| \`${method}\` | ${name} | ${at(0.5)} | ${at(0.95)} |`);
+  const [unused, cells] = [[...samples], []];
+  for (const [send, calls] of Object.values(INTERFACES)) {
+    const [own, times] = [unused.splice(0, count), []];
+    while (own.length) times.push((await timed(send, method, own.splice(0, calls).map(params))).ms);
+    times.sort((a, b) => a - b);
+    cells.push([0.5, 0.95].map((share) => times[Math.floor(share * times.length)].toFixed(1)).join("/"));
+  }
+  console.log(`| \`${method}\` | ${name} | ${cells.join(" | ")} |`);
 }
+socket.close();
 agent.destroy();

@@ -77,10 +77,12 @@ pub(crate) fn settings(
         threads * options.shard.count <= world.wallets.count(),
         "too few wallets for so many generators"
     );
+    let tomorrow_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64 + 86_400_000;
     let settings = Settings {
         endpoints,
         streams,
         confirm,
+        first_deadline_ms: options.deadlines.then_some(tomorrow_ms),
         after_refusal: options.after_refusal,
         batch_calls_max: options.batch.into(),
         alone_one_in: options.alone.filter(|&count| count > 0).map(|count| count as usize),

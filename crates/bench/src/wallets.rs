@@ -7,8 +7,9 @@
 
 use alloy_consensus::transaction::RlpEcdsaEncodableTx;
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702};
+use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_eips::eip7702::SignedAuthorization;
-use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, Signature, U256, address, keccak256};
 use rayon::prelude::*;
 use secp256k1::{PublicKey, SecretKey};
 
@@ -23,6 +24,16 @@ pub const BASE_FEE: u64 = 1_000_000_000;
 const FEE_MAX: u128 = 100 * BASE_FEE as u128;
 /// Nodes refuse a transaction that offers more than one coin in all.
 const TOTAL_FEE_MAX: u128 = 10u128.pow(18);
+
+const DEADLINE: Address = address!("0000000000000000000000000000000000004657");
+const DEADLINE_GAS: u64 = 4_300;
+
+/// The access list that gives a transaction this deadline, if any.
+pub(crate) fn deadline_list(deadline_ms: Option<u64>) -> AccessList {
+    let entry =
+        |ms| AccessListItem { address: DEADLINE, storage_keys: vec![U256::from(ms).into()] };
+    Vec::from_iter(deadline_ms.map(entry)).into()
+}
 
 /// What a transaction does, apart from who sends it.
 #[derive(Clone, Debug)]
@@ -60,6 +71,8 @@ impl Wallets {
 pub struct Signer {
     first_secret: U256,
     presignatures: Vec<Presignature>,
+    /// If there is one, each transaction's deadline is this plus its serial number.
+    pub first_deadline_ms: Option<u64>,
 }
 
 struct Presignature {
@@ -79,7 +92,7 @@ impl Signer {
                     y_is_odd: point[0] == 3,
                 }
             });
-        Self { first_secret: wallets.first_secret, presignatures }
+        Self { first_secret: wallets.first_secret, presignatures, first_deadline_ms: None }
     }
 
     /// Replaces `raw` with a signed transaction, and returns its hash. It is of EIP-7702 if there
@@ -89,11 +102,13 @@ impl Signer {
         &self,
         wallet: u32,
         nonce: u64,
-        call: Call,
+        mut call: Call,
         delegations: Vec<SignedAuthorization>,
         serial: usize,
         raw: &mut Vec<u8>,
     ) -> B256 {
+        let deadline_ms = self.first_deadline_ms.map(|first| first + serial as u64);
+        call.gas += deadline_ms.map_or(0, |_| DEADLINE_GAS);
         let transaction = TxEip1559 {
             chain_id: CHAIN_ID,
             nonce,
@@ -103,12 +118,13 @@ impl Signer {
             to: call.to.into(),
             value: U256::from(call.value),
             input: call.input,
-            access_list: Default::default(),
+            access_list: deadline_list(deadline_ms),
         };
         if delegations.is_empty() {
             return self.seal(&transaction, wallet, serial, raw);
         }
-        let TxEip1559 { chain_id, gas_limit, max_fee_per_gas, value, input, .. } = transaction;
+        let TxEip1559 { chain_id, gas_limit, max_fee_per_gas, value, input, access_list, .. } =
+            transaction;
         let transaction = TxEip7702 {
             chain_id,
             nonce,
@@ -117,6 +133,7 @@ impl Signer {
             to: call.to,
             value,
             input,
+            access_list,
             authorization_list: delegations,
             ..Default::default()
         };

@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync, rmSync } from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
@@ -30,11 +30,13 @@ async function freeBasePort() {
 }
 
 export async function startDevnet(binary, dir, more = []) {
-  const options = ["--dir", dir, "--nodes", 5, "--cache", "64MiB", "--base-port", await freeBasePort()];
+  const options = ["--dir", dir, "--nodes", 5, "--base-port", await freeBasePort()];
+  if (!more.includes("--cache")) options.push("--cache", "64MiB");
+  const manifest = join(dir, "cluster.json");
+  rmSync(manifest, { force: true });
   const devnet = spawn(binary, ["devnet", ...options, ...more], { stdio: ["ignore", "ignore", "inherit"] });
   await once(devnet, "spawn");
   const exited = once(devnet, "exit");
-  const manifest = join(dir, "cluster.json");
   while (!existsSync(manifest)) {
     if (devnet.exitCode !== null || devnet.signalCode) throw new Error("the devnet did not start");
     await sleep(50);

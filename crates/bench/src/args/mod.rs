@@ -152,6 +152,9 @@ pub(crate) struct Options {
     /// Give the main traffic this gas limit, instead of its workload's own.
     #[arg(long, value_parser = value_parser!(u64).range(1..), value_name = "GAS", help_heading = "Load")]
     pub gas_limit: Option<u64>,
+    /// Give each payment a deadline of its own, about a day ahead.
+    #[arg(long, help_heading = "Load")]
+    pub deadlines: bool,
     /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,

@@ -5,10 +5,7 @@ use std::ops::Range;
 
 use alloy_consensus::transaction::RlpEcdsaEncodableTx;
 use alloy_consensus::{SignableTransaction, TxEip1559};
-use alloy_eips::eip2930::AccessListItem;
-use alloy_primitives::{
-    Address, B256, Bytes, Signature, TxKind, U64, U128, U256, address, hex, keccak256,
-};
+use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U64, U128, U256, hex, keccak256};
 use anyhow::{Context, Result, ensure};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, SecretKey};
@@ -18,12 +15,12 @@ use serde_json::{Value, json};
 use super::ports::{Call, Ports};
 use super::record::{self, Action, Event, Item, Opening, Read, Span};
 use crate::client::Receipt;
+use crate::wallets::deadline_list;
 
 /// Client `i` has the rich wallet `i`, and the wallet `CLIENTS + i`, which starts with nothing.
 pub(super) const CLIENTS: usize = 256;
 /// The wallets of further clients, whose payments have deadlines.
 pub(super) const HURRIED: Range<usize> = 2 * CLIENTS..2 * CLIENTS + 16;
-const DEADLINE: Address = address!("0000000000000000000000000000000000004657");
 pub(super) const LOCKERS: u64 = 2_048;
 pub(super) const SEND_SYNC: &str = "eth_sendRawTransactionSync";
 
@@ -167,8 +164,6 @@ impl Corner {
         gas_limit: u64,
         input: Vec<u8>,
     ) -> Bytes {
-        let deadline =
-            |ms| AccessListItem { address: DEADLINE, storage_keys: vec![U256::from(ms).into()] };
         let transaction = TxEip1559 {
             chain_id: self.chain_id,
             nonce,
@@ -178,7 +173,7 @@ impl Corner {
             to,
             value: U256::from(value),
             input: input.into(),
-            access_list: Vec::from_iter(deadline_ms.map(deadline)).into(),
+            access_list: deadline_list(deadline_ms),
         };
         let digest = Message::from_digest(transaction.signature_hash().0);
         let (id, bytes) =

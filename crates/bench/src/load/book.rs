@@ -380,6 +380,7 @@ fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
         endpoints: Vec::new(),
         streams: vec![Stream { part: 0, method: 0, pace, senders, turn: 1, quirks }],
         confirm: Confirm::Sync,
+        first_deadline_ms: None,
         after_refusal: AfterRefusal::Fill,
         batch_calls_max: 1,
         alone_one_in: None,

@@ -130,6 +130,8 @@ pub struct Settings {
     pub endpoints: Vec<Endpoint>,
     pub streams: Vec<Stream>,
     pub confirm: Confirm,
+    /// See [`Signer::first_deadline_ms`].
+    pub first_deadline_ms: Option<u64>,
     pub after_refusal: AfterRefusal,
     pub batch_calls_max: usize,
     /// One payment in this many gets a request of its own, so that no other delays its answer.
@@ -198,7 +200,8 @@ impl Load {
     pub fn new(world: Arc<World>, settings: Settings) -> Result<Self> {
         let mut sent = settings.streams.iter().map(|stream| &world.parts[stream.part].workload);
         sent.try_for_each(|workload| workload.check_installed())?;
-        let signer = Signer::new(&world.wallets, settings.seed);
+        let mut signer = Signer::new(&world.wallets, settings.seed);
+        signer.first_deadline_ms = settings.first_deadline_ms;
         let shared = Arc::new(Shared { world, signer, settings, epoch: Instant::now() });
         let threads = 0..shared.settings.threads;
         let generators = threads.map(|thread| Generator::new(shared.clone(), thread));
