@@ -64,10 +64,19 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
       path = `/${await run(forewarn, ["add-client", "bank", "--dir", dir, "--role", "pay,read,monitor", ...quotas])}`;
       await run(forewarn, ["set-access", "--dir", dir, "--closed"]);
     }
-    const keyed = cluster.nodes.map((node) => ({ rpc: node.rpc + path }));
-    const followers = async () => (await roles(keyed)).followers.map((node) => node.rpc);
+    const followers = async () => (await roles(cluster.nodes, path)).followers.map((node) => node.rpc + path);
     const [urls, total] = [await followers(), rate * seconds];
-    const load = run(forewarn, ["bench", ...state, "--rate", rate, "--seconds", seconds, "--endpoints", urls, ...flags]);
+    const load = run(forewarn, [
+      "bench",
+      ...state,
+      "--rate",
+      rate,
+      "--seconds",
+      seconds,
+      "--endpoints",
+      urls,
+      ...flags,
+    ]);
     if (!timesReads) {
       const [micros] = await Promise.all([cpuEach(cluster.nodes, urls[0], total / 4, total), load]);
       return `${micros.toFixed(1)} µs of CPU a payment`;

@@ -151,6 +151,7 @@ need_clients() {
     need_packages openssl
     need_python tests/clients/requirements.txt
     [[ -n ${CHROMIUM:-} ]] || command -v chromium >/dev/null || need_packages chromium
+    need_npm_packages tests/clients/tools
     need_npm_packages tests/clients --ignore-scripts
     need_npm_packages contracts/published
 }

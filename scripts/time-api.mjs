@@ -54,7 +54,11 @@ const samples = [];
 let transactions = 0;
 while (samples.length < count * Object.keys(INTERFACES).length) {
   const number = randomInt(head) + 1;
-  const { hash: blockHash, transactions: hashes, timestampMillis } = await ask("eth_getBlockByNumber", hex(number), false);
+  const {
+    hash: blockHash,
+    transactions: hashes,
+    timestampMillis,
+  } = await ask("eth_getBlockByNumber", hex(number), false);
   if (!hashes.length) continue;
   const hash = hashes[randomInt(hashes.length)];
   const { from, to, input, value, nonce } = await ask("eth_getTransactionByHash", hash);

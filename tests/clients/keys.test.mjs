@@ -20,15 +20,13 @@ import { run } from "./support/run.mjs";
 import { binary, chain, connect, deployToken, newAccount, whilePaused } from "./support/setting.mjs";
 
 const cluster = await startCluster("keys");
-const { url, dir } = cluster;
-const operate = (...args) => run(binary, [...args, "--dir", dir]);
+const { url, dir, operate } = cluster;
 const addClient = (name, role, ...more) => operate("add-client", name, "--role", role, ...more);
 const socketUrl = (key) => `${url.replace("http", "ws")}/${key}`;
 
 let issuerKey, key, issuer, token, byPath, byPassword;
 before(async () => {
-  [issuerKey, key] = [await addClient("issuer", "pay,read,monitor"), await addClient("bank", "pay")];
-  await operate("set-access", "--closed");
+  [issuerKey, key] = [await cluster.close(), await addClient("bank", "pay")];
   issuer = connect(`${url}/${issuerKey}`);
   token = await deployToken(issuer, 10n ** 9n);
   [byPath, byPassword] = [`${url}/${key}`, url.replace("//", `//bank:${key}@`)];

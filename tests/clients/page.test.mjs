@@ -57,7 +57,8 @@ test("is not green while every payment reverts", async () => {
 test("looks a payment up by its hash or its signed bytes", async () => {
   const [{ page, errors }, client, to] = [await open(balancer), connect(balancer), newAccount().address];
   const token = await deployToken(client, 100n);
-  const pay = (amount) => client.writeContract({ ...token, functionName: "transfer", args: [to, amount], gas: 99_000n });
+  const pay = (amount) =>
+    client.writeContract({ ...token, functionName: "transfer", args: [to, amount], gas: 99_000n });
   const sign = async (more) => client.signTransaction(await client.prepareTransactionRequest({ to, ...more }));
   const [overtaken, paid, zero] = [await sign(), await pay(7n), `0x${"0".repeat(64)}`];
   const accessList = [{ address: `0x${"4657".padStart(40, "0")}`, storageKeys: [zero] }];

@@ -34,6 +34,8 @@ const SUITES = {
   haproxy: node("haproxy.test.mjs"),
   statements: node("statements.test.mjs"),
   keys: node("keys.test.mjs"),
+  guide: node("guide.test.mjs"),
+  tools: node("tools.test.mjs"),
   faults: node("faults.test.mjs"),
 };
 

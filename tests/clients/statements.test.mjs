@@ -38,16 +38,6 @@ async function pay(count) {
   paid.push(...signed.map((raw) => keccak256(raw)));
 }
 
-/** Repeats each of `steps` until every node has restarted. */
-async function duringRestart(...steps) {
-  let isOver = false;
-  const repeat = async (step) => {
-    while (!isOver) await step();
-  };
-  await cluster.whole();
-  await Promise.all([...steps.map(repeat), cluster.restart().finally(() => (isOver = true))]);
-}
-
 async function collect(events) {
   const all = [];
   for await (const event of events) all.push(event);
@@ -76,7 +66,7 @@ test("no page fails, and each statement has every receipted payment once", { tim
     // The first is the mint.
     statements.push([known, hashes(logs.slice(1)), ofToken]);
   };
-  await duringRestart(() => pay(10), withViem, withEthers);
+  await cluster.duringRestart(() => pay(10), withViem, withEthers);
   context.diagnostic(`${statements.length} statements of up to ${paid.length} payments`);
   for (const [known, found, wanted] of statements) {
     assert.ok(found.length >= wanted(paid.slice(0, known)).length);
@@ -128,7 +118,7 @@ test("every kind of feed gives each event once", { timeout: 600_000 }, async (co
     const child = follow("--logs", "--output", file);
     await Promise.all([once(child, "exit"), sleep(300).then(() => child.kill("SIGKILL"))]);
   };
-  await duringRestart(() => pay(10), crash);
+  await cluster.duringRestart(() => pay(10), crash);
   count = paid.length + 2 - earlier;
   await pay(2);
   context.diagnostic(`${count} payments`);

@@ -9,11 +9,12 @@ import { promisify } from "node:util";
 
 import { startDevnet } from "./devnet.mjs";
 import { roles, rpc, until } from "./rpc.mjs";
+import { run } from "./run.mjs";
 import { binary, scratch } from "./setting.mjs";
 
-export async function startCluster(name) {
+export async function startCluster(name, flags) {
   const dir = join(scratch, name);
-  const { nodes, stop } = await startDevnet(binary, dir);
+  const { nodes, stop } = await startDevnet(binary, dir, flags);
   const children = [];
   after(async () => {
     const running = children.filter((child) => child.kill());
@@ -44,6 +45,8 @@ export async function startCluster(name) {
     return `http://${address}`;
   }
 
+  const operate = (...args) => run(binary, [...args, "--dir", dir]);
+  let path = "";
   return {
     dir,
     nodes,
@@ -56,7 +59,7 @@ export async function startCluster(name) {
       return { old, next: start("haproxy", [...old.spawnargs.slice(1), "-sf", old.pid]) };
     },
     /** The leader and the followers, once no node is down or recovering. */
-    whole: () => until("every node", () => roles(nodes).catch(() => null)),
+    whole: () => until("every node", () => roles(nodes, path).catch(() => null)),
     async kill(node) {
       process.kill(node.pid, "SIGKILL");
       await until("its end", () => fetch(node.rpc).then(() => false, Boolean));
@@ -65,5 +68,23 @@ export async function startCluster(name) {
       node.pid = start(binary, ["node", "--dir", join(dir, `node${node.id}`)], env).pid;
     },
     restart: () => promisify(execFile)(binary, ["restart", "--dir", dir]),
+    /** Repeats each of `steps` until every node has restarted. */
+    async duringRestart(...steps) {
+      let isOver = false;
+      const repeat = async (step) => {
+        while (!isOver) await step();
+      };
+      await this.whole();
+      await Promise.all([...steps.map(repeat), this.restart().finally(() => (isOver = true))]);
+    },
+    operate,
+    /** Shuts strangers out, and gives a key with every role. */
+    async close() {
+      const key = await operate("add-client", "issuer", "--role", "pay,read,monitor");
+      await operate("set-access", "--closed");
+      path = `/${key}`;
+      return key;
+    },
+    sparePort: () => --port,
   };
 }

@@ -21,7 +21,7 @@ async function isFree(port) {
   return free;
 }
 
-async function freeBasePort() {
+export async function freeBasePort() {
   for (let base = FIRST_PORT; base < FIRST_PORT + 1000; base += DEVNET_PORTS) {
     const ports = Array.from({ length: DEVNET_PORTS }, (_, offset) => base + offset);
     if ((await Promise.all(ports.map(isFree))).every(Boolean)) return base;

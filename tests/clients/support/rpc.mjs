@@ -20,9 +20,9 @@ export async function until(what, check) {
 }
 
 /** The leader and the followers, once every node is one or the other. */
-export function roles(nodes) {
+export function roles(nodes, path = "") {
   return until("a leader and its followers", async () => {
-    const statuses = await Promise.all(nodes.map((node) => rpc(node.rpc, "forewarn_status")));
+    const statuses = await Promise.all(nodes.map((node) => rpc(node.rpc + path, "forewarn_status")));
     const having = (role) => nodes.filter((_, index) => statuses[index].role === role);
     const [[leader], followers] = [having("leader"), having("follower")];
     return leader && followers.length === nodes.length - 1 && { leader, followers };
