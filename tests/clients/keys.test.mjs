@@ -1,11 +1,13 @@
 // A closed cluster behind the shipped HAProxy: each library with only the role `pay`, deadlines, quotas, removal, TLS and the page.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import * as ethers from "ethers";
 import { createWalletClient, encodeFunctionData, http, parseEther, publicActions, webSocket } from "viem";

@@ -64,6 +64,11 @@ const show = ([className, ...lines]) =>
   Object.assign(document.querySelector("output"), { className, textContent: lines.join("\n") });
 
 let newest;
+// An answer must not stand beside another payment's hash.
+document.querySelector("input").addEventListener("input", (event) => {
+  newest = event;
+  show(["muted"]);
+});
 document.querySelector("form").addEventListener("submit", async (event) => {
   event.preventDefault();
   newest = event;

@@ -14,6 +14,7 @@ export function launch() {
 /** What the status page says of a payment. */
 export async function lookUp(page, text) {
   await page.fill("#payment", text);
-  await page.click("#lookup button");
+  await page.waitForSelector("#lookup button:enabled");
+  await page.press("#payment", "Enter");
   return page.locator("output:not(.muted)").innerText();
 }
