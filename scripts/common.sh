@@ -146,14 +146,31 @@ has_seaweedfs() {
     micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge seaweedfs || exit
 }
 
+# Sets PONDER_NODE to Node.js 22.12 or later, which Ponder needs and Debian lacks, so it may come
+# from conda-forge. Fails if it is not here, and nor is micromamba.
+has_ponders_node() {
+    local prefix=$target/node22
+    PONDER_NODE=$(command -v node)
+    if ! at_least "$(node --print process.versions.node)" 22.12; then
+        PONDER_NODE=$prefix/bin/node
+        if [[ ! -x $PONDER_NODE ]]; then
+            command -v micromamba >/dev/null || return
+            say "Installing Node.js 22"
+            micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge 'nodejs>=22.12,<23' || exit
+        fi
+    fi
+    export PONDER_NODE
+}
+
 need_clients() {
     need_haproxy
     need_packages openssl
     need_python tests/clients/requirements.txt
     [[ -n ${CHROMIUM:-} ]] || command -v chromium >/dev/null || need_packages chromium
-    need_npm_packages tests/clients/tools
+    need_npm_packages tests/clients/tools --ignore-scripts
     need_npm_packages tests/clients --ignore-scripts
     need_npm_packages contracts/published
+    has_ponders_node || say "Skipping the test of Ponder. It needs Node.js 22.12 on the path, or micromamba"
 }
 
 # With the client libraries, whose types they check against.

@@ -44,7 +44,7 @@ const url = `${cluster.url}/${await cluster.close()}`;
 const client = connect(url);
 const token = await deployToken(client, 10n ** 9n);
 
-/** Runs a command of the tools, under their own Node, until the test ends. Gives its URL once `path` is served. */
+/** Runs a command of the tools until the test ends. Gives its URL once `path` is served. */
 async function serve(context, command, path, more) {
   const PORT = cluster.sparePort();
   const PATH = join(modules, ".bin") + delimiter + process.env.PATH;
@@ -56,7 +56,10 @@ async function serve(context, command, path, more) {
   return own;
 }
 
-test("Ponder follows 100 payments a second, and indexes each once", LONG, async (context) => {
+const { PONDER_NODE } = process.env;
+const PONDER = { ...LONG, skip: !PONDER_NODE && "PONDER_NODE names no Node.js 22" };
+
+test("Ponder follows 100 payments a second, and indexes each once", PONDER, async (context) => {
   copyFileSync(exampleFile("tools.md", "ponder.config.ts"), join(folder, "ponder.config.ts"));
   save("package.json", '{"type": "module"}');
   save(
@@ -83,9 +86,11 @@ test("Ponder follows 100 payments a second, and indexes each once", LONG, async 
     API_KEY: await addClient("ponder", "read"),
     CHAIN_ID: chain.id,
     COIN: token.address,
+    PONDER_NODE,
     PONDER_TELEMETRY_DISABLED: 1,
   };
-  const ponder = await serve(context, "ponder start --schema test --hostname 127.0.0.1", "/ready", env);
+  const command = '"$PONDER_NODE" node_modules/.bin/ponder start --schema test --hostname 127.0.0.1';
+  const ponder = await serve(context, command, "/ready", env);
   const get = async (path) => (await fetch(ponder + path)).json();
 
   const { sendAll } = await example("payments.md", "send-all.mjs");

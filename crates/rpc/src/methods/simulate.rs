@@ -201,6 +201,12 @@ impl Chain {
     /// Whether a call has failed with all the gas that was left. Its failure may then be the limit's, and not its own.
     fn has_starved(&self, ran: &std::result::Result<Simulated, CallError>) -> bool {
         match ran {
+            // Any halt takes all the gas, and more would not help these.
+            Ok(Simulated { output: Err(CallError::Failed(halt)), .. })
+                if !halt.starts_with("out of gas") =>
+            {
+                false
+            }
             // Each frame keeps back a 64th.
             Ok(call) => call.output.is_err() && call.gas_spent >= self.gas_left / 8 * 7,
             Err(error) => matches!(error.clone().into(), Stop::Refused(Error { code: -38013, .. })),

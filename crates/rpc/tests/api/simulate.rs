@@ -89,6 +89,14 @@ async fn transfers_are_logged_in_order_unless_their_frame_fails() {
 }
 
 #[tokio::test]
+async fn a_call_that_names_no_gas_and_halts_has_its_own_error() {
+    let cluster = Cluster::start(1).await;
+    let payload = json!([{"blockStateCalls": [block("0xfe", json!([{"to": PROBE}]))]}]);
+    let blocks = cluster.nodes[0].ask("eth_simulateV1", payload).await;
+    assert_error(&blocks[0]["calls"][0]["error"], -32015, "invalid opcode: INVALID");
+}
+
+#[tokio::test]
 async fn what_cannot_be_a_chain_or_is_past_a_limit_has_its_own_code() {
     let cluster = Cluster::start(1).await;
     let mut wallet = Wallet::new(0);
@@ -112,7 +120,8 @@ async fn what_cannot_be_a_chain_or_is_past_a_limit_has_its_own_code() {
         (json!([{"blockOverrides": {"number": "0x102"}}]), -38026, "256 blocks"),
         (json!(vec![json!({}); 257]), -38026, "256 blocks"),
         (json!(vec![json!({"calls": vec![json!({}); 501]}); 2]), -38026, "1000 calls"),
-        (json!([block("0xfe", json!(vec![burn; 4]))]), -38026, "call_gas_max"),
+        // It asks for more memory than any gas buys.
+        (json!([block("0x63ffffffff51", json!(vec![burn; 4]))]), -38026, "call_gas_max"),
     ] {
         let payload = json!([{"blockStateCalls": blocks, "validation": true}]);
         assert_error(&cluster.nodes[0].error("eth_simulateV1", payload).await, code, words);
