@@ -23,6 +23,8 @@ use crate::limits::STALL_TIMEOUT;
 pub(super) const HEALTH: &str = "/health";
 /// A query, since an older node ignores that, and would answer another path with 404.
 pub(super) const DRAIN: &str = "/health?drain";
+/// For a supervisor, which must not restart a node for a problem that only time mends.
+pub(super) const LIVE: &str = "/health?live";
 const HEADERS_MAX: usize = 100;
 /// Any of these shows that a request comes through a proxy.
 const PROXY_HEADERS: [&str; 5] =
@@ -80,7 +82,7 @@ pub(super) enum Target {
 
 impl Target {
     pub fn is_health(&self) -> bool {
-        matches!(self, Self::Get(path) if [HEALTH, DRAIN].contains(&path.as_str()))
+        matches!(self, Self::Get(path) if [HEALTH, DRAIN, LIVE].contains(&path.as_str()))
     }
 
     pub fn stamped(&self) -> Stamped {
@@ -252,6 +254,7 @@ impl Head {
                 _ => Ok(key),
             }),
             "GET" if path == HEALTH && uri.query() == Some("drain") => Target::Get(DRAIN.into()),
+            "GET" if path == HEALTH && uri.query() == Some("live") => Target::Get(LIVE.into()),
             "GET" | "HEAD" => Target::Get(path.into()),
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.

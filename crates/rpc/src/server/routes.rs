@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::Server;
 use super::gate::Pass;
-use super::http::{DRAIN, HEALTH, Target};
+use super::http::{DRAIN, HEALTH, LIVE, Target};
 use super::response::{JSON, Response};
 use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
@@ -86,11 +86,12 @@ impl Server {
                 let text = counted(prometheus::render(), hold, Claim::Request);
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
-            HEALTH | DRAIN => {
+            HEALTH | DRAIN | LIVE => {
                 let status = self.api.backend.status();
                 let problem = self.problem(&status);
                 let code = match problem {
                     None => StatusCode::OK,
+                    Some(_) if path == LIVE => StatusCode::OK,
                     Some(_) if path == DRAIN => self.status_to_drain(&status),
                     Some(_) => StatusCode::SERVICE_UNAVAILABLE,
                 };
