@@ -29,20 +29,28 @@ pub enum Niceness {
 
 impl Niceness {
     /// Sets it for the calling thread, and those that it starts. Going below the present value
-    /// takes `CAP_SYS_NICE` or a raised `RLIMIT_NICE`, and without them does nothing.
+    /// takes `CAP_SYS_NICE` or a raised `RLIMIT_NICE`, and without them it goes as far as it may.
     pub fn set(self) {
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_OTHER as u32,
-            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-            sched_nice: self as i32,
-            sched_priority: 0,
-            sched_runtime: self.slice_ns(),
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: the kernel only reads the attributes, and no more than their size. 0 names the calling thread.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+        self.set_by(|sched_nice| {
+            let attributes = libc::sched_attr {
+                size: size_of::<libc::sched_attr>() as u32,
+                sched_policy: libc::SCHED_OTHER as u32,
+                sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+                sched_nice,
+                sched_priority: 0,
+                sched_runtime: self.slice_ns(),
+                sched_deadline: 0,
+                sched_period: 0,
+            };
+            // SAFETY: the kernel only reads the attributes, and no more than their size. 0 names the calling thread.
+            unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
+        });
+    }
+
+    /// Linux refuses a value past the limit, and does not round it. So under a partial limit only the
+    /// least urgent threads would be raised, unless the others settle for what they can get.
+    fn set_by(self, grants: impl FnMut(i32) -> bool) {
+        (self as i32..=(self as i32).max(0)).any(grants);
     }
 
     /// A nice value sets only a thread's share. Unless its time slice is also the shorter, a thread that wakes waits
@@ -53,6 +61,18 @@ impl Niceness {
             Self::Urgent => 400_000,
             Self::Executor | Self::Pipeline => 1_000_000,
             _ => 0,
+        }
+    }
+}
+
+#[test]
+fn no_limit_turns_the_priorities_over() {
+    use Niceness::*;
+    for limit in -20..=0 {
+        for niceness in [Executor, Urgent, Pipeline, Api, Ordinary, Spare] {
+            let mut given = 0;
+            niceness.set_by(|value| (value >= limit).then(|| given = value).is_some());
+            assert_eq!(given, limit.max(niceness as i32));
         }
     }
 }
