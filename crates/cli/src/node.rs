@@ -89,7 +89,7 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn run_once(dir: &Path, start: Start, signals: StopSignals, retry: Command) -> Result<Exit> {
-    let config = NodeFolder::new(dir).load_config()?;
+    let config = NodeFolder::new(dir).config_to_run()?;
     start_queued_logging(&config.logging).context("cannot start logging")?;
     threads::retry_after_panic(retry);
     forewarn_rpc::tidy_pools_with(forewarn_heap::tidy);

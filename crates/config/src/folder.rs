@@ -17,11 +17,12 @@
 //! data/             everything else; empty it and the node fetches it again from its peers
 //! ```
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use crate::{ConfigError, FolderLock, NodeConfig};
+use crate::{ConfigError, FolderLock, NodeConfig, environment};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeFolder(PathBuf);
@@ -63,7 +64,7 @@ impl NodeFolder {
     pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
         // Before the settings, of which a later version may have more.
         self.check_version()?;
-        let (config, lock) = (self.load_config()?, FolderLock::take_to_run(&self.0)?);
+        let (config, lock) = (self.config_to_run()?, FolderLock::take_to_run(&self.0)?);
         // A full disk must not keep the node down. `restart` then refuses to go back, and names the line.
         let _ = self.note_added_settings();
         Ok((config, lock.shut_out_old_releases(&self.0)?))
@@ -78,7 +79,20 @@ impl NodeFolder {
         }
     }
 
+    /// The file's settings alone.
     pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
+        self.read_config([])
+    }
+
+    /// With those of this process's environment in their place.
+    pub fn config_to_run(&self) -> Result<NodeConfig, ConfigError> {
+        self.read_config(std::env::vars_os())
+    }
+
+    fn read_config(
+        &self,
+        variables: impl IntoIterator<Item = (OsString, OsString)>,
+    ) -> Result<NodeConfig, ConfigError> {
         let path = self.config_file();
         let bytes = fs::read(&path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
@@ -88,8 +102,10 @@ impl NodeFolder {
         })?;
         let is_added = |name: &str| self.added_settings().iter().any(|it| it == name);
         // Lossy, so that a comment in another encoding is harmless, and anything else has its line.
-        NodeConfig::parse_later(&String::from_utf8_lossy(&bytes), self.allows_faults(), is_added)
-            .map_err(|mistake| ConfigError::Mistake { path, mistake })
+        let source = String::from_utf8_lossy(&bytes);
+        let parse = |source: &str| NodeConfig::parse_later(source, self.allows_faults(), is_added);
+        let config = parse(&source).map_err(|mistake| ConfigError::Mistake { path, mistake })?;
+        Ok(environment::laid_over(&source, variables, parse)?.unwrap_or(config))
     }
 
     /// Comments that an operator added are not kept.

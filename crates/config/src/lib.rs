@@ -5,6 +5,7 @@
 mod added;
 mod archive;
 mod check;
+mod environment;
 mod folder;
 mod limits;
 mod lock;
@@ -62,6 +63,8 @@ pub enum ConfigError {
     Io { path: PathBuf, error: io::Error },
     #[error("{}, {mistake}", .path.display())]
     Mistake { path: PathBuf, mistake: Mistake },
+    #[error("the environment variable {name}: {message}")]
+    Variable { name: String, message: String },
 }
 
 /// Something wrong in a configuration file.

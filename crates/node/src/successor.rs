@@ -134,7 +134,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     );
     let folder = NodeFolder::new(dir);
     folder.check_version()?;
-    let config = folder.load_config()?;
+    let config = folder.config_to_run()?;
     crate::memory::check_cache_and_rest(config.cache)?;
     let keys = Credentials::load(&folder.keys()).context("cannot load the node's keys")?;
     let subject = keys.check(config.id).context("cannot load the node's keys")?;
