@@ -36,6 +36,7 @@ const SUITES = {
   keys: node("keys.test.mjs"),
   guide: node("guide.test.mjs"),
   tools: node("tools.test.mjs"),
+  containers: node("containers.test.mjs"),
   faults: node("faults.test.mjs"),
 };
 
