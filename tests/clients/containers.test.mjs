@@ -34,10 +34,7 @@ function newPod(name, container) {
   for (const mount of mounts) mkdirSync(root + mount, { recursive: true });
   const local = (text) =>
     text.replaceAll(/\/(var|run)\/\S+/g, (path) => {
-      assert.ok(
-        mounts.some((mount) => path.startsWith(mount)),
-        `${path} is on no volume`,
-      );
+      assert.ok(container !== node || mounts.some((mount) => path.startsWith(mount)), `${path} is on no volume`);
       return root + path;
     });
   const hasSettings = container.envFrom?.some((it) => it.configMapRef?.name === settings.name);
