@@ -101,3 +101,31 @@ A fourth set, with 16e653a4. **These had AVX2 and no AVX-512, and other tenants 
 Witnesses are most of the bytes that reach the leader, and only a real network prices them. Do sums twice as large, which halve them, raise the rate?
 And what happens at rates that one machine cannot reach: one call in each request with five look-ups, at 40,000, and a storm of twenty at 20,000?
 Do the changes since the third answer (a pass sent with the acknowledgement, short blocks, scouted lists, cheaper sums) mend `mix`, against 0.4.0 on the same machines?
+
+## The fifth answer
+
+A fifth set, with f1680e68 and the seven changes after it, in thin LTO. Other tenants stole 1-10% of each machine. Steps were 10-12 s, each run once. No answer was wrong.
+
+| `checkout` | New: p50 / p99 | `witness_share = 0.5` | 0.4.0 |
+|---|---|---|---|
+| 20,000 | 94 / 200, under a robbed first leader | 31 / 67 | 28 / 64 |
+| 40,000 | 51 / 257, as the lead moved | 37 / 57 | 45 / 115 |
+| 60,000 | 61 / 111 | 61 / 141 | 57,300 a second |
+| 80,000 | 76,100 a second | 61,800 a second | 47,800 a second |
+| 100,000; 140,000 | 54,000; 57,200 | 57,300; 54,600 | 42,200; 46,000 |
+
+- **Larger sums gained nothing that this run could show,** so the default stays. The runs had different leaders, which matters more.
+- `mix` had p99 77 at 40,000 and 168 at 60,000, where the third answer had 176 and 313. At 80,000 all got receipts, where 64,100 had.
+- **One or two slow followers ran 4-8 s behind and went on taking payments,** from 80,000 `checkout`, 80,000 `mix` and 120,000 `pay`. The other followers' p99 was 70-430. 358 calls timed out.
+- Overload still did not level off: the leader went from 70 to 102 µs a payment.
+- After the lead had moved, the leader served an eighth of the clients. Their checks have no hints, and were last for 60-85% of the wait.
+- One load machine could not send the look-ups of either storm, so those runs say nothing about the nodes.
+
+## The sixth question
+
+One machine carries 25,000 a second in all, and has no room for ten minutes of history.
+
+1. Can all nine nodes be replaced in turn at 20,000 a second, with an archive and without, within a p99 of 100 ms? Does the cluster pay again from the bucket alone?
+2. Does the tenth minute of `mix` at 60,000 a second, with history going to an archive, look like the first?
+
+That takes nine machines, a spare, one for the archive and one more for the load.
