@@ -107,6 +107,22 @@ for (const name of Object.keys(libraries)) {
   });
 }
 
+test("with no leader it serves reads of named blocks, and no old `latest`", { timeout: 300_000 }, async () => {
+  const bank = await newBank("viem");
+  const [raw] = await bank.sign(payments(bank, 1));
+  const { blockNumber } = await rpc(url, "eth_sendRawTransactionSync", raw);
+  const [survivor, ...lost] = cluster.nodes;
+  await rpc(survivor.rpc, "eth_getBalance", bank.to, "pending");
+  await Promise.all(lost.map(cluster.kill));
+  const read = (block) => rpc(url, "eth_getBalance", bank.to, block).catch((error) => error);
+  await until("the node's leaving", async () => (await fetch(`${survivor.rpc}/health?drain`)).status === 503);
+  await until("a refusal", async () => /name a block/.test((await read("latest")).message));
+  assert.equal(await read(blockNumber), "0x1");
+  lost.forEach((node) => cluster.revive(node));
+  await whole();
+  await until("its return", async () => (await read("latest")) === "0x1");
+});
+
 test("each payment is made once, during kills and a rolling restart", { timeout: 600_000 }, async (context) => {
   const banks = [await newBank("viem"), await newBank("ethers")];
   let isOver = false;

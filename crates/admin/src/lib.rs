@@ -10,6 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
+use forewarn_cluster::Sites;
 use forewarn_peers::{Connection, Operator};
 use forewarn_types::alarm::Conditions;
 use forewarn_types::{Address, Member, Members, NodeId, Version};
@@ -183,6 +184,9 @@ pub struct Report {
     /// As far as it has applied the log.
     #[serde(default)]
     pub replicas: Members,
+    /// The same.
+    #[serde(default)]
+    pub sites: Sites,
     /// Where its log ends, once it has looked.
     #[serde(default)]
     pub last_entry: Option<LastEntry>,

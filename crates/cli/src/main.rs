@@ -17,7 +17,7 @@ mod threads;
 use clap::Parser;
 
 use crate::operate::{
-    backup, clients, halt, init, keys, members, orders, restart, resume, rules, status,
+    backup, clients, halt, init, keys, members, orders, restart, resume, rules, sites, status,
     system_calls,
 };
 use crate::process::say;
@@ -86,6 +86,10 @@ enum Command {
     ReplaceNode(members::ReplaceArgs),
     /// Take a node out of the cluster.
     RemoveNode(members::RemoveArgs),
+    /// Name the site that nodes are in: a data centre, a zone or a rack.
+    SetSite(sites::SetArgs),
+    /// Have the lead return to one site, whenever a member there is fit for it.
+    PreferSite(sites::PreferArgs),
     /// List the certificates of the authority, the nodes and the operators, and when each expires.
     Keys(operate::ClusterDir),
     /// Give nodes new keys and certificates while they run. Their old keys stop working.
@@ -145,6 +149,8 @@ fn main() {
         Command::PromoteNode(args) => operate::replicas::promote(&args),
         Command::ReplaceNode(args) => members::replace(&args),
         Command::RemoveNode(args) => members::remove(&args),
+        Command::SetSite(args) => sites::set(&args),
+        Command::PreferSite(args) => sites::prefer(&args),
         Command::Keys(dir) => keys::list(&dir),
         Command::RenewKeys(args) => keys::nodes::renew(&args),
         Command::AddOperator(args) => keys::operators::add(&args),

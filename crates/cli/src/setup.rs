@@ -28,6 +28,7 @@ use forewarn_types::{Entry, Key, LogId, Members, Moment, Payload, Versions, Warm
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::operate::backup::Restoration;
+use crate::operate::sites::FirstSites;
 use crate::process::{StopSignals, say};
 use crate::progress::ProgressLine;
 
@@ -104,7 +105,7 @@ impl Settings {
 
 /// What a new cluster's chain starts from.
 pub enum Origin<'a> {
-    Genesis { args: &'a GenesisArgs, is_closed: bool },
+    Genesis { args: &'a GenesisArgs, is_closed: bool, sites: &'a FirstSites },
     Backup(&'a Restoration<'a>),
 }
 
@@ -188,7 +189,8 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             inherited.clone_from(&backup.settings);
             backup.fill(&members.ids().map(|id| draft.node(id)).collect::<Vec<_>>(), &members)?
         }
-        Origin::Genesis { args, is_closed } => {
+        Origin::Genesis { args, is_closed, sites } => {
+            let commands = sites.commands(&members)?;
             let fresh = scratch.0.join("genesis");
             let (genesis, imported) = match &args.genesis_from {
                 Some(dir) => find_genesis(dir)?,
@@ -205,7 +207,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
                 forewarn_ledger::create(data, &genesis, &members)?;
             }
             for id in members.ids() {
-                give_first_orders(&draft.node(id), &members, is_closed, made_ms)?;
+                give_first_orders(&draft.node(id), &members, is_closed, &commands, made_ms)?;
             }
             genesis
         }
@@ -267,11 +269,12 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 }
 
 /// Puts orders in a new log, so that the cluster is never at an older version than this program's newest,
-/// nor open if it is to be closed.
+/// nor open if it is to be closed. The operator's `commands` follow.
 fn give_first_orders(
     node: &NodeFolder,
     members: &Members,
     is_closed: bool,
+    commands: &[Command],
     at_ms: u64,
 ) -> Result<()> {
     let (mut orders, own) = (Vec::new(), Versions::SUPPORTED);
@@ -285,6 +288,7 @@ fn give_first_orders(
         orders.push((Orderer::Operator, Command::SetAccess(change)));
         forewarn_node::access::save(node, &Access { is_closed, ..Access::default() })?;
     }
+    orders.extend(commands.iter().map(|it| (Orderer::Operator, it.clone())));
     if orders.is_empty() {
         return Ok(());
     }

@@ -90,6 +90,12 @@ pub enum Command {
     AddReplica(#[n(0)] Member),
     #[n(36)]
     RemoveReplica(#[n(0)] NodeId),
+    /// Names the site of these nodes, or takes its name away.
+    #[n(45)]
+    SetSite(#[n(0)] Vec<NodeId>, #[n(1)] Option<String>),
+    /// Names the site to which the lead returns.
+    #[n(46)]
+    PreferSite(#[n(0)] Option<String>),
     #[n(40)]
     ChangeTrust(#[n(0)] Trust),
     /// From this block time, in Unix milliseconds, or else at once.
@@ -122,6 +128,7 @@ impl Command {
             }
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
+            Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
             Self::ChangeTrust(_) => Versions::FIRST,
             // A program that lacks a fork would read the order without it.
             Self::ChangeRules(RuleChange { fork, .. }, ..) => match fork {
@@ -148,6 +155,7 @@ impl Command {
             Self::SetPeriod(_) => true,
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
             Self::AddReplica(_) | Self::RemoveReplica(_) => false,
+            Self::SetSite(..) | Self::PreferSite(_) => false,
             Self::ChangeTrust(_) => true,
             Self::ChangeRules(..) | Self::CancelRules(_) | Self::CallSystem(..) => false,
             #[cfg(feature = "next-version")]
@@ -172,6 +180,7 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
             Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
+            Self::SetSite(..) | Self::PreferSite(_) => false,
             // Going back must not lift a restriction. But the allowlist is state, and goes back with the rest.
             Self::ChangeRules(..) | Self::CancelRules(_) => true,
             Self::CallSystem(..) => false,
@@ -214,6 +223,16 @@ impl fmt::Display for Command {
             Self::EndLeave(_) => write!(out, "end a leave"),
             Self::AddReplica(replica) => write!(out, "add node {} as a replica", replica.id),
             Self::RemoveReplica(id) => write!(out, "remove the replica {id}"),
+            Self::SetSite(nodes, site) => {
+                // A record is kept in the state, even of a refusal.
+                let nodes = format!("{nodes:?}");
+                match site {
+                    Some(site) => write!(out, "put the nodes {nodes:.200} in site {site:.32}"),
+                    None => write!(out, "give the nodes {nodes:.200} no site"),
+                }
+            }
+            Self::PreferSite(Some(site)) => write!(out, "prefer site {site:.32}"),
+            Self::PreferSite(None) => write!(out, "prefer no site"),
             Self::ChangeTrust(change) => change.fmt(out),
             Self::ChangeRules(change, None, _) => write!(out, "set the rules: {change}"),
             Self::ChangeRules(change, Some(at_ms), _) => {

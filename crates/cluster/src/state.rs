@@ -8,7 +8,7 @@ use crate::archives::Archives;
 use crate::replicas::Replicas;
 use crate::versions::Versioning;
 use crate::{
-    Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Rulebook, Trust,
+    Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Rulebook, Sites, Trust,
 };
 
 /// Every save of the store carries these. The log has them all.
@@ -48,6 +48,8 @@ pub struct ClusterState {
     trust: Trust,
     #[cbor(n(10), default)]
     rulebook: Rulebook,
+    #[cbor(n(15), default)]
+    sites: Sites,
 }
 
 /// The last run of `forewarn backup` that succeeded, wherever it wrote.
@@ -169,6 +171,10 @@ impl ClusterState {
         &self.replicas.list
     }
 
+    pub fn sites(&self) -> &Sites {
+        &self.sites
+    }
+
     pub fn disabled_paths(&self) -> &DisabledPaths {
         &self.disabled_paths
     }
@@ -203,6 +209,7 @@ impl ClusterState {
         self.leaves.forget_all_but(&nodes);
         self.replicas.follow(&nodes);
         self.disabled_paths.refound(nodes.founded_at);
+        self.sites.refound(nodes.founded_at);
         self.archives.forget_all_but(&nodes);
         self.nodes = nodes;
     }
@@ -244,6 +251,8 @@ impl ClusterState {
             Command::ChangeTrust(change) => next.trust.apply(change, &stamp.by)?,
             Command::AddReplica(replica) => next.replicas.add(replica, nodes)?,
             Command::RemoveReplica(id) => next.replicas.remove(*id),
+            Command::SetSite(ids, site) => next.sites.set(ids, site.as_deref())?,
+            Command::PreferSite(site) => next.sites.prefer(site.as_deref(), nodes)?,
             Command::EndLeave(number) => next.leaves.end(*number, stamp),
             #[cfg(feature = "next-version")]
             Command::SetLabel(label) => match stamp.by {

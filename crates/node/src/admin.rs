@@ -276,6 +276,11 @@ impl Node {
                 .get()
                 .map(|it| it.ledger.cluster().replicas().clone())
                 .unwrap_or_default(),
+            sites: self
+                .replica
+                .get()
+                .map(|it| it.ledger.cluster().sites().clone())
+                .unwrap_or_default(),
             is_away,
             unheard: nodes.iter().filter(|it| !it.reachable).map(|it| it.id).collect(),
             members: consensus.map(|it| it.members).unwrap_or_default(),

@@ -73,11 +73,18 @@ impl Node {
         let consensus = self.replica.get().map(|replica| replica.replication.status());
         commits.push_back(consensus.as_ref().map_or(0, |it| it.committed));
         commits.drain(..commits.len().saturating_sub(WORKING_INTERVALS + 1));
-        let working = consensus.as_ref().filter(|_| status.role == Role::Leader).map_or(0, |it| {
+        let leading = consensus.as_ref().filter(|_| status.role == Role::Leader);
+        let working = leading.map_or_else(Vec::new, |it| {
             let voters = it.followers.iter().filter(|follower| it.members.contains(follower.id));
-            1 + voters.filter(|it| !it.recovering && it.durable >= commits[0]).count()
+            let working = voters.filter(|it| !it.recovering && it.durable >= commits[0]);
+            working.map(|it| it.id).chain([status.id]).collect()
         });
-        gauge!("forewarn_members_working").set(working as f64);
+        gauge!("forewarn_members_working").set(working.len() as f64);
+        let critical = leading.zip(self.replica.get()).map_or(0, |(it, replica)| {
+            let members = Vec::from_iter(it.members.ids());
+            replica.ledger.cluster().sites().critical(&members, &working).len()
+        });
+        gauge!("forewarn_sites_critical").set(critical as f64);
 
         let members = consensus.map_or_else(|| self.peers.members(), |it| it.members);
         let reaches = |id: &_| *id == status.id || self.peers.is_connected(*id, Channel::Control);

@@ -111,7 +111,7 @@ impl Replica {
         let vitals = Vitals::start(
             peers.clone(),
             replication.clone(),
-            ledger.state().clone(),
+            ledger.clone(),
             (node.disk.clone(), store),
         )?;
         let timekeeper = Timekeeper::start(

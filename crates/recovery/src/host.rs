@@ -122,6 +122,16 @@ pub enum Standing {
     Opening,
 }
 
+/// From the asker, by their sites. The donor says it, since an asker with no data knows no sites.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Distance {
+    Near,
+    /// No member is known to be nearer.
+    #[default]
+    Any,
+    Far,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Description {
     pub standing: Standing,
@@ -134,12 +144,14 @@ pub struct Description {
     pub log_bytes: u64,
     /// See [`Needs::safe_block`](crate::Needs::safe_block).
     pub safe_block: u64,
+    pub distance: Distance,
 }
 
 impl Description {
     /// Less is better.
     pub fn rank(&self) -> impl Ord + use<> {
-        (self.standing, Reverse((self.standing == Standing::Recovering).then_some(self.position)))
+        let position = (self.standing == Standing::Recovering).then_some(self.position);
+        (self.standing, Reverse(position), self.distance)
     }
 }
 
@@ -152,7 +164,7 @@ impl Standing {
 
 impl Wire for Description {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.standing as u8);
+        out.extend([self.standing as u8, self.distance as u8]);
         let Self { position, unapplied_bytes, base, log_bytes, safe_block, .. } = *self;
         let (applied, log) = ([position.index, position.block], [base.index, base.block]);
         for number in
@@ -166,8 +178,11 @@ impl Wire for Description {
         let standings =
             [Standing::Follower, Standing::Leader, Standing::Recovering, Standing::Opening];
         let standing = standings.get(usize::from(reader.byte()?));
+        let distance =
+            [Distance::Near, Distance::Any, Distance::Far].get(usize::from(reader.byte()?));
         Ok(Self {
             standing: *standing.ok_or(DecodeError("unknown standing"))?,
+            distance: *distance.ok_or(DecodeError("unknown distance"))?,
             position: Position { index: reader.varint()?, block: reader.varint()? },
             base: Position { index: reader.varint()?, block: reader.varint()? },
             unapplied_bytes: reader.varint()?,

@@ -35,7 +35,7 @@ pub use floor::{Headway, Needs, holds, supports};
 pub use forewarn_consensus::Order;
 pub use forewarn_log::Loss;
 pub use history::{copy_back, skip_damage};
-pub use host::{Description, Host, Peer, Reach, Standing};
+pub use host::{Description, Distance, Host, Peer, Reach, Standing};
 pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings};
 pub use record::{NodeRecord, Note, Place};
 pub use runner::{Opened, Setup, start};

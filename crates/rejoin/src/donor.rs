@@ -10,7 +10,7 @@ use forewarn_consensus::Piece;
 use forewarn_log::Base;
 use forewarn_peers::{Connection, Peers};
 use forewarn_recovery::{
-    CHUNK_BYTES, Cause, Description, Failure, Peer, Reach, Result, Standing, ensure,
+    CHUNK_BYTES, Cause, Description, Distance, Failure, Peer, Reach, Result, Standing, ensure,
 };
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Members, NodeId, Position};
@@ -45,11 +45,14 @@ pub struct Donor {
     ahead: Option<(RangeInclusive<u64>, bool)>,
 }
 
-/// Up to `count` peers to share a copy with donor `first`, best first. The leader is spared.
-pub fn find_more(site: &Site, first: NodeId, count: usize) -> Vec<Donor> {
+/// Up to `count` peers to share a copy with donor `first`, best first. The leader is spared, and so are
+/// the links between sites if `first` is near.
+pub fn find_more(site: &Site, (first, distance): (NodeId, Distance), count: usize) -> Vec<Donor> {
     // `first` answers too.
     let found = search_for(site, u64::MAX, Standing::Recovering, Reach::Near, count + 1);
-    let is_other = |it: &Donor| it.id != first && it.description.standing != Standing::Leader;
+    let is_other = |Donor { id, description, .. }: &Donor| {
+        *id != first && description.standing != Standing::Leader && description.distance <= distance
+    };
     found.into_iter().filter(is_other).take(count).collect()
 }
 
@@ -119,8 +122,9 @@ fn search_for(
     drop(sender);
     let (mut donors, mut deadline) = (Vec::<Donor>::new(), Instant::now() + SEARCH_PATIENCE);
     while let Ok(donor) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-        let is_follower = donor.description.standing == Standing::Follower;
-        followers = followers.saturating_sub(is_follower.into());
+        let Description { standing, distance, .. } = donor.description;
+        let will_do = standing == Standing::Follower && distance != Distance::Far;
+        followers = followers.saturating_sub(will_do.into());
         let patience = if followers == 0 { STRAGGLER_PATIENCE } else { FOLLOWER_PATIENCE };
         if reach == Reach::Near {
             deadline = deadline.min(Instant::now() + patience);

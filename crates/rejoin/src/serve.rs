@@ -11,7 +11,7 @@ use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_peers::Connection;
-use forewarn_recovery::{CHUNK_BYTES, Description, Source, Standing};
+use forewarn_recovery::{CHUNK_BYTES, Description, Distance, Source, Standing};
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId};
@@ -59,7 +59,7 @@ impl Server {
             || _ = pin.get_or_insert_with(|| self.site.pins.add_for_peer(self.ledger.position()));
         converse(call, |request| match request {
             Request::Describe { applied } => {
-                Reply(Ok(self.describe(source.describe(applied)))).to_bytes()
+                Reply(Ok(self.describe(from, source.describe(applied)))).to_bytes()
             }
             Request::Offer => {
                 hold_log();
@@ -85,9 +85,16 @@ impl Server {
         })
     }
 
-    fn describe(&self, log: Description) -> Description {
+    fn describe(&self, asker: NodeId, log: Description) -> Description {
         let (standing, position) = ((self.standing)(), self.ledger.position());
-        Description { standing, position, safe_block: self.site.cover().safe, ..log }
+        let state = self.ledger.cluster();
+        let is_near = |id| id != asker && state.sites().are_together(id, asker);
+        let distance = match () {
+            _ if is_near(self.site.peers.id()) => Distance::Near,
+            _ if state.nodes().ids().any(is_near) => Distance::Far,
+            _ => Distance::Any,
+        };
+        Description { standing, position, distance, safe_block: self.site.cover().safe, ..log }
     }
 
     fn stretch(

@@ -31,14 +31,15 @@ export async function startCluster(name, flags) {
   /** Starts a HAProxy in front of `chosen`, and gives its URL. `wait` replaces its time for a reply. */
   async function balance(chosen, wait) {
     const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
+    const servers = chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`);
     const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
       .replace("bind :8545", `bind ${address}`)
       .replaceAll("127.0.0.1:8544", `127.0.0.2:${port}`)
       // More would need a higher limit on open files than a test can count on.
       .replace(/maxconn \d+/g, "maxconn 400")
       .replace(/(?<=timeout server ).*/, (shipped) => wait ?? shipped)
-      .replace(/ *server node.*\n/g, "");
-    writeFileSync(file, own + chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`).join(""));
+      .replace(/( *server node.*\n)+/g, servers.join(""));
+    writeFileSync(file, own);
     balancers.set(`http://${address}`, start("haproxy", ["-db", "-f", file]));
     await once(children.at(-1), "spawn");
     await until("HAProxy", () => rpc(`http://${address}`, "eth_blockNumber").catch(() => null));

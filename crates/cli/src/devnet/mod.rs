@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use self::children::Children;
 use crate::client::Client;
 use crate::operate::resume;
+use crate::operate::sites::FirstSites;
 use crate::process::{StopSignals, print, say};
 use crate::progress::ProgressLine;
 use crate::setup::{
@@ -46,6 +47,8 @@ pub struct Args {
     create_only: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
+    #[command(flatten)]
+    sites: FirstSites,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -167,7 +170,7 @@ fn create(args: &Args, lock: &ClusterLock, signals: &StopSignals) -> Result<Rost
             hosts,
             for_testing: true,
             is_shipped: false,
-            origin: Origin::Genesis { args: &args.genesis, is_closed: false },
+            origin: Origin::Genesis { args: &args.genesis, is_closed: false, sites: &args.sites },
             settings: &args.settings,
         },
         signals,

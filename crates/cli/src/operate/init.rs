@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use forewarn_config::{Host, OperatorFolder, Roster};
 use forewarn_types::{Members, NodeId};
 
+use super::sites::FirstSites;
 use crate::process::{StopSignals, print};
 use crate::setup::{
     ClusterLock, GenesisArgs, Origin, Plan, RPC_PORT_DEFAULT, Settings, create_cluster,
@@ -20,6 +21,8 @@ pub struct Args {
     cluster: NewCluster,
     #[command(flatten)]
     genesis: GenesisArgs,
+    #[command(flatten)]
+    sites: FirstSites,
 }
 
 #[derive(clap::Args)]
@@ -40,7 +43,7 @@ pub struct NewCluster {
 
 pub fn run(args: &Args) -> Result<()> {
     let is_closed = !args.open && !args.cluster.for_testing;
-    args.cluster.create(Origin::Genesis { args: &args.genesis, is_closed })
+    args.cluster.create(Origin::Genesis { args: &args.genesis, is_closed, sites: &args.sites })
 }
 
 impl NewCluster {

@@ -14,6 +14,7 @@ use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
+use super::sites::{Absence, parse_name};
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
 use crate::progress::ProgressLine;
@@ -38,6 +39,9 @@ struct NewNode {
     /// Where the new node will run. PORT is its JSON-RPC port [default: 8545]
     #[arg(long, value_name = "HOST[:PORT]")]
     host: String,
+    /// The site that it is in [default: none, or that of the node which it replaces on the same host]
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    site: Option<String>,
     /// Make the node's folder and stop. Run again without this once the node is started
     #[arg(long)]
     create_only: bool,
@@ -54,6 +58,9 @@ pub struct RemoveArgs {
     /// Your word that no copy of its keys can ever be started, for a node that cannot be told
     #[arg(long)]
     destroyed: bool,
+    /// Go on even if one more site's loss would then stop payments
+    #[arg(long)]
+    ignore_sites: bool,
 }
 
 #[derive(clap::Args)]
@@ -66,13 +73,20 @@ pub struct ReplaceArgs {
 
 pub fn add(AddArgs { new, replica }: &AddArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
-    join(&mut cluster, new, None, *replica).map(drop)
+    join(&mut cluster, new, None, *replica)?;
+    if !new.create_only {
+        cluster.print_layout();
+    }
+    Ok(())
 }
 
 pub fn remove(args: &RemoveArgs) -> Result<()> {
     let (mut cluster, id) = (Cluster::open(&args.cluster)?, args.id);
     cluster.follow_log(Some(id))?;
     if !(args.destroyed && cluster.roster.retired.contains(&id)) {
+        if !args.ignore_sites {
+            cluster.check_sites(id, Absence::Removal)?;
+        }
         dismiss(&mut cluster, id)?;
     }
     if args.destroyed && !cluster.roster.silenced.contains(&id) {
@@ -150,6 +164,11 @@ fn join(
         "node {id}'s folder is {folder}; copy it to {}, and start `forewarn node` on it",
         args.host
     ));
+    let site = args.site.clone().or_else(|| cluster.inherited_site(&host));
+    // Before it starts, so that its copy comes from near by. A folder can be made with no leader.
+    if site.is_some() && (!args.create_only || cluster.find_leader().is_ok()) {
+        cluster.order(&Command::SetSite(vec![id], site))?;
+    }
     if args.create_only {
         return Ok(host);
     }
@@ -265,6 +284,9 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
     if report.replicas.contains(id) {
         cluster.order(&Command::RemoveReplica(id))?;
     }
+    if report.sites.of(id).is_some() {
+        cluster.order(&Command::SetSite(vec![id], None))?;
+    }
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
     cluster.retire(id)?;
     // Not its data: after a forced start, that may have the only copy of what was given up.
@@ -275,5 +297,6 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
             print(format_args!("it could not be told ({error:#}), so do not start it again"));
         }
     }
+    cluster.print_layout();
     Ok(())
 }

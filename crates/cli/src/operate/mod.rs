@@ -14,6 +14,7 @@ pub mod restart;
 pub mod resume;
 mod roster;
 pub mod rules;
+pub mod sites;
 pub mod status;
 pub mod system_calls;
 

@@ -58,7 +58,7 @@ pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()
     make_member(&mut cluster, &host, None).inspect_err(|_| {
         print(format_args!("node {id} serves nobody until this has been run again to its end"))
     })?;
-    cluster.follow_log(None).map(drop)
+    cluster.follow_log(None).map(|_| cluster.print_layout())
 }
 
 impl Cluster {

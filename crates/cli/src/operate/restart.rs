@@ -10,6 +10,7 @@ use forewarn_node::successor;
 use forewarn_types::{NodeId, Versions};
 use humantime_serde::re::humantime::parse_duration;
 
+use super::sites::Absence;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
 
@@ -33,6 +34,9 @@ pub struct Args {
     /// Let a node run a new program that is not a copy of this one, such as its host's own build
     #[arg(long)]
     any_program: bool,
+    /// Go on even if, with the members that are down, one more site's loss would stop payments
+    #[arg(long)]
+    ignore_sites: bool,
 }
 
 fn parse_drain(text: &str) -> Result<Duration> {
@@ -103,6 +107,9 @@ impl Cluster {
     }
 
     fn restart(&self, host: &Host, program: Option<[u8; 32]>, args: &Args) -> Result<()> {
+        if !host.is_replica && !args.ignore_sites {
+            self.check_sites(host.id, Absence::Restart)?;
+        }
         let able = if host.is_replica { Vec::new() } else { self.spare(host)? };
         let request = Request::Restart { program, able, drain: args.drain };
         let failed = format!("cannot restart node {}", host.id);

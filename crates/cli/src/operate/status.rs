@@ -7,6 +7,7 @@ use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 use serde_json::json;
 
+use super::sites::Layout;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::print;
 
@@ -36,15 +37,24 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     // Only an earlier release can have let a cluster grow so.
     problems.extend(survey.leader().and_then(|(host, _)| cluster.tell_silenced(host).ok()?));
     problems.extend(survey.reminders());
+    let layout = survey.layout();
     if args.json {
         let nodes = survey.0.iter().map(|(host, report)| {
             json!({"id": host.id, "rpc": format!("http://{}", host.rpc), "status": report.as_ref().ok()})
         });
-        print(json!({"leader": leader, "problems": problems, "nodes": nodes.collect::<Vec<_>>()}));
+        let (nodes, sites) =
+            (Vec::from_iter(nodes), layout.map(|it| it.json()).unwrap_or_default());
+        print(json!({"leader": leader, "problems": problems, "nodes": nodes, "sites": sites}));
     } else {
-        print(row(["node", "role", "term", "head", "lag", "version", "rpc"].map(String::from)));
-        survey.0.iter().for_each(|(host, report)| print(describe(host, report.as_ref().ok())));
-        problems.iter().for_each(print);
+        let site = |id| layout.as_ref().map(|it| it.sites.of(id).unwrap_or("-"));
+        let width = survey.0.iter().filter_map(|(host, _)| site(host.id)).map(str::len).max();
+        let cell = |text| width.map(|it| format!("{text:<0$}  ", it.max(4))).unwrap_or_default();
+        print(row(["node", "role", "term", "head", "lag", "version", &cell("site"), "rpc"]
+            .map(String::from)));
+        for (host, report) in &survey.0 {
+            print(describe(host, report.as_ref().ok(), cell(site(host.id).unwrap_or_default())));
+        }
+        layout.iter().flat_map(Layout::lines).chain(problems).for_each(print);
     }
     if let Some(why) = survey.refusal() {
         bail!("the nodes refuse this operator: {why}");
@@ -81,12 +91,19 @@ pub fn move_leader(args: &MoveLeaderArgs) -> Result<()> {
         Ok(leader)
     })?;
     print(format_args!("node {leader} leads"));
+    if let Some(Layout { sites, .. }) = cluster.survey().layout()
+        && let Some(site) = sites.preferred().filter(|_| !sites.is_preferred(leader))
+    {
+        print(format_args!(
+            "the lead will return to the preferred site, {site}; see `forewarn prefer-site`"
+        ));
+    }
     Ok(())
 }
 
 impl Survey {
     /// The members that do not answer or are not in the roster, that hear no leader, or that the leader does not hear.
-    fn down(&self) -> Vec<NodeId> {
+    pub(super) fn down(&self) -> Vec<NodeId> {
         let Some((_, leader)) = self.leader() else { return Vec::new() };
         let hears = |id| self.reports().any(|(host, report)| host.id == id && !report.leaderless);
         let is_down = |&id: &NodeId| leader.unheard.contains(&id) || !hears(id);
@@ -195,7 +212,7 @@ fn alarms(report: &Report) -> Option<String> {
     each.reduce(|all, next| format!("{all}; {next}"))
 }
 
-fn describe(host: &Host, report: Option<&Report>) -> String {
+fn describe(host: &Host, report: Option<&Report>, site: String) -> String {
     let [role, term, head, lag, version] = match report {
         None => ["down", "-", "-", "-", "-"].map(String::from),
         Some(Report { role, term, head, lag, version, .. }) => [
@@ -207,10 +224,10 @@ fn describe(host: &Host, report: Option<&Report>) -> String {
         ],
     };
     let source = report.and_then(|it| it.source).map(|id| format!("  follows node {id}"));
-    row([host.id.to_string(), role, term, head, lag, version, host.rpc.clone()])
+    row([host.id.to_string(), role, term, head, lag, version, site, host.rpc.clone()])
         + &source.unwrap_or_default()
 }
 
-fn row([id, role, term, head, lag, version, rpc]: [String; 7]) -> String {
-    format!("{id:<5} {role:<10} {term:>5} {head:>11} {lag:>5}  {version:<8} {rpc}")
+fn row([id, role, term, head, lag, version, site, rpc]: [String; 8]) -> String {
+    format!("{id:<5} {role:<10} {term:>5} {head:>11} {lag:>5}  {version:<8} {site}{rpc}")
 }

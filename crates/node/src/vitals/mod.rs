@@ -3,9 +3,10 @@
 //! Every node measures its own machine in the same way four times a second, and the results travel
 //! with the clock's questions. A leader that is ill in one [`Vital`] leaves within seconds, by the
 //! [`rule`]. Lesser differences take longer to be sure of, and are for the [`ranking`]. A leader that
-//! payments cannot reach leaves by its [`links`].
+//! payments cannot reach leaves by its [`links`]. One outside the preferred site leaves by [`homing`].
 
 mod disk;
+mod homing;
 mod links;
 mod power;
 mod ranking;
@@ -25,9 +26,9 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use forewarn_disk::Disk;
+use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Peers};
 use forewarn_replication::{Replication, Role, Status};
-use forewarn_state::State;
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
 use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
@@ -37,7 +38,7 @@ use parking_lot::Mutex;
 use self::disk::{DiskProbe, Pages};
 use self::links::{Ages, Links};
 use self::power::{Probe, time_sum};
-use self::ranking::{Period, Ranking};
+use self::ranking::{Period, Ranking, Reason};
 pub(crate) use self::report::Report;
 use self::report::{Levels, Vital};
 use self::rule::{Finding, Reading, Rule};
@@ -66,7 +67,7 @@ pub(crate) struct Vitals {
     links: Mutex<Links>,
     started: Instant,
     replication: Replication,
-    state: State,
+    ledger: Ledger,
     rule: Mutex<Rule>,
     ranking: Mutex<Ranking>,
     tally: Mutex<Tally>,
@@ -85,7 +86,7 @@ impl Vitals {
     pub fn start(
         peers: Peers,
         replication: Replication,
-        state: State,
+        ledger: Ledger,
         (device, store): (Disk, PathBuf),
     ) -> io::Result<Arc<Self>> {
         let id = peers.id();
@@ -97,7 +98,7 @@ impl Vitals {
             links: Mutex::default(),
             started,
             replication,
-            state,
+            ledger,
             rule,
             ranking,
             tally,
@@ -189,6 +190,7 @@ impl Vitals {
         let gauges = Vital::ALL.map(|it| gauge!("forewarn_vital_seconds", "vital" => it.name()));
         let handovers = |vital| counter!("forewarn_unfit_handovers_total", "vital" => vital);
         Vital::ALL.map(Vital::name).into_iter().chain([WORK]).for_each(|it| drop(handovers(it)));
+        let returns = counter!("forewarn_site_returns_total");
         // A handover takes a moment, and must be counted once.
         let mut ceded_term = None;
         let (mut probe, mut is_readable) = (Probe::new(), true);
@@ -209,10 +211,10 @@ impl Vitals {
             let finding = rule.step(now_ms, reading, &status.members, leads);
             self.disk.pages_wanted.store(rule.pages_wanted(now_ms), Relaxed);
             let levels = rule.report(now_ms).map_or(reading.levels, |report| report.levels);
-            let ill = rule.ill(now_ms);
+            let unwell = (rule.ill(now_ms), rule.deposed());
             drop(rule);
             gauges.iter().zip(levels.0).for_each(|(gauge, us)| gauge.set(us as f64 / 1e6));
-            let fitter = self.rank(&mut probe, &reading, &status, &ill).filter(|_| leads);
+            let fitter = self.rank(&mut probe, &reading, &status, &unwell).filter(|_| leads);
 
             let accepts = |to: &NodeId| self.replication.start_handover(status.term, *to);
             if let Some(Finding { vital, own_us, others_us, mut successors }) = finding {
@@ -227,9 +229,14 @@ impl Vitals {
                     "handing over to node {to}, since this machine is unfit to lead: {own}; on the \
                      others, {others}"
                 );
-            } else if let Some((to, times)) = fitter.filter(|(to, _)| accepts(to)) {
+            } else if let Some((to, reason)) = fitter.filter(|(to, _)| accepts(to)) {
                 ceded_term = Some(status.term);
-                self.ranking.lock().handed_over(now_ms);
+                self.ranking.lock().handed_over(now_ms, reason);
+                let Reason::Slower(times) = reason else {
+                    returns.increment(1);
+                    tracing::info!("handing over to node {to}, which is in the preferred site");
+                    continue;
+                };
                 handovers(WORK).increment(1);
                 tracing::warn!(
                     "handing over to node {to}, whose machine is {times:.1} times as fast"
@@ -263,8 +270,11 @@ impl Vitals {
         probe: &mut Probe,
         reading: &Reading,
         status: &Status,
-        ill: &[NodeId],
-    ) -> Option<(NodeId, f64)> {
+        (ill, deposed): &(Vec<NodeId>, Vec<NodeId>),
+    ) -> Option<(NodeId, Reason)> {
+        let state = self.ledger.cluster();
+        let home =
+            Vec::from_iter(status.members.ids().filter(|id| state.sites().is_preferred(*id)));
         let own = status.members.0.iter().find(|member| member.id == self.id);
         let host = own.and_then(|it| it.address.rsplit_once(':')).map_or("", |(host, _)| host);
         let sum = Duration::from_micros(reading.levels[Vital::Speed]);
@@ -277,7 +287,7 @@ impl Vitals {
             members: &status.members,
             leader: status.leader,
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
-            has_sums: self.state.bucket_bits().is_some(),
+            has_sums: self.ledger.state().bucket_bits().is_some(),
             means: Means {
                 is_able: self.has_time.load(Relaxed)
                     && !self.is_leaving.load(Relaxed)
@@ -288,6 +298,8 @@ impl Vitals {
                 has_history: self.has_history.load(Relaxed),
             },
             ill,
+            deposed,
+            home: &home,
         };
         let mut ranking = self.ranking.lock();
         let fitter = ranking.step(&period);

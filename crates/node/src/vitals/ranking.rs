@@ -1,10 +1,14 @@
 //! Compares the members' [`Power`]. The leader names its heir, hands over to it if that is much
 //! fitter, and says which followers may shed their clients. It does no I/O and reads no clock.
+//!
+//! A preferred site narrows the comparison: while a member there could lead, no other is considered. So
+//! the lead leaves that site only for an illness, and the two reasons to move it cannot take turns.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use forewarn_types::{Members, NodeId};
 
+use super::homing::Homing;
 use super::power::{Power, Spell};
 use super::rule::{EXCUSE_MS, HANDOVERS_SPAN_MS, REPORT_LIFE_MS};
 use super::standing::{Means, Orders, Standing};
@@ -46,6 +50,17 @@ pub(super) struct Period<'a> {
     pub means: Means,
     /// The members that would hand over at once if they led.
     pub ill: &'a [NodeId],
+    /// Those that have lately handed over for an illness.
+    pub deposed: &'a [NodeId],
+    /// The members in the preferred site.
+    pub home: &'a [NodeId],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Reason {
+    /// This machine is so many times slower.
+    Slower(f64),
+    PreferredSite,
 }
 
 pub(super) struct Ranking {
@@ -59,6 +74,7 @@ pub(super) struct Ranking {
     leader: Option<NodeId>,
     relieved_max: usize,
     strain: Strain,
+    homing: Homing,
     handovers_ms: VecDeque<u64>,
     weak_since_ms: Option<u64>,
     heir_since_ms: u64,
@@ -67,7 +83,7 @@ pub(super) struct Ranking {
 
 impl Ranking {
     pub fn new(id: NodeId) -> Self {
-        let (spells, own, others, strain, handovers_ms) = Default::default();
+        let (spells, own, others, strain, homing, handovers_ms) = Default::default();
         let (leader, relieved_max, weak_since_ms, heir_since_ms, excused_until_ms) =
             Default::default();
         Self {
@@ -78,6 +94,7 @@ impl Ranking {
             leader,
             relieved_max,
             strain,
+            homing,
             handovers_ms,
             weak_since_ms,
             heir_since_ms,
@@ -109,8 +126,8 @@ impl Ranking {
         self.own.is_strained && leader.is_some_and(|(_, it)| it.orders.relieved.contains(&self.id))
     }
 
-    /// Returns the member to hand over to, and how many times slower this one is.
-    pub fn step(&mut self, period: &Period) -> Option<(NodeId, f64)> {
+    /// Returns the member to hand over to.
+    pub fn step(&mut self, period: &Period) -> Option<(NodeId, Reason)> {
         let Period { now_ms, members, leader, .. } = *period;
         (self.leader, self.relieved_max) = (leader, RELIEVED_MAX.min(members.majority() - 1));
         // The standing of a member that has gone quiet is kept for the handovers that it counts.
@@ -118,16 +135,28 @@ impl Ranking {
             .retain(|id, (at_ms, _)| members.contains(*id) && now_ms < *at_ms + HANDOVERS_SPAN_MS);
         self.measure(period);
         self.relieve(now_ms);
+        self.homing.step(now_ms, period.home, leader);
         if !self.leads() {
             (self.weak_since_ms, self.excused_until_ms, self.heir_since_ms) = (None, 0, now_ms);
             return None;
         }
-        let candidates = self.candidates(period);
+        let (is_home, mut candidates) = (period.home.contains(&self.id), self.candidates(period));
+        let may_host =
+            |(id, _): &(NodeId, f64)| period.home.contains(id) && !period.deposed.contains(id);
+        let has_host = candidates.iter().any(may_host);
+        if has_host {
+            candidates.retain(may_host);
+        }
         let theirs = self.others.values().map(|(_, it)| usize::from(it.handovers));
         let handovers = self.handovers_ms.len() + theirs.sum::<usize>();
         let margin = if handovers == 0 { TIMES_SLOWER } else { TIMES_SLOWER_AGAIN };
         let fitter = &candidates[..candidates.partition_point(|(_, times)| *times >= margin)];
-        let is_weak = self.own.is_ready && fitter.len() >= FITTER_MIN && !self.excuse(now_ms);
+        // Power moves the lead neither into the preferred site nor out of it.
+        let is_among_equals = is_home == has_host;
+        let is_weak = is_among_equals
+            && self.own.is_ready
+            && fitter.len() >= FITTER_MIN
+            && !self.excuse(now_ms);
         if !is_weak || handovers >= HANDOVERS_MAX {
             self.weak_since_ms = None;
             let best = candidates.first().map_or(0.0, |(_, times)| *times);
@@ -135,8 +164,9 @@ impl Ranking {
             fit.retain(|(_, times)| times * HEIR_TIMES_SLOWER > best);
             // Among equals, the one that would be heir if none were named.
             fit.sort_by_key(|(id, _)| members.turn(*id, self.id));
-            self.keep_heir_among(&fit, now_ms);
-            return None;
+            let (heir, _) = self.keep_heir_among(&fit, now_ms)?;
+            let is_due = has_host && !is_home && self.homing.is_due(now_ms, self.heir_since_ms);
+            return is_due.then_some((heir, Reason::PreferredSite));
         }
         // The fittest, which then has the whole wait in which to warm its cache.
         let fittest = fitter.partition_point(|(_, times)| times * AS_FIT > fitter[0].1);
@@ -144,6 +174,7 @@ impl Ranking {
         let heir = self.keep_heir_among(choice, now_ms);
         let since_ms = *self.weak_since_ms.get_or_insert(now_ms);
         heir.filter(|_| now_ms >= (since_ms + WEAK_MS).max(self.heir_since_ms + HEIR_MS_MIN))
+            .map(|(heir, times)| (heir, Reason::Slower(times)))
     }
 
     /// On the leader.
@@ -151,8 +182,11 @@ impl Ranking {
         self.own.orders.heir.is_some() && now_ms >= self.heir_since_ms + HEIR_MS_MIN
     }
 
-    pub fn handed_over(&mut self, now_ms: u64) {
-        self.handovers_ms.push_front(now_ms);
+    pub fn handed_over(&mut self, now_ms: u64, reason: Reason) {
+        match reason {
+            Reason::Slower(_) => self.handovers_ms.push_front(now_ms),
+            Reason::PreferredSite => self.homing.note_return(now_ms),
+        }
     }
 
     fn leads(&self) -> bool {

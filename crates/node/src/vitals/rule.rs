@@ -165,6 +165,11 @@ impl Rule {
         self.fresh(now_ms).filter(|(_, report)| is_ill(report)).map(|(id, _)| id).collect()
     }
 
+    /// The others that have lately handed over for an illness, which may come with the office.
+    pub fn deposed(&self) -> Vec<NodeId> {
+        self.reports.iter().filter(|(_, (_, it))| it.handovers > 0).map(|(id, _)| *id).collect()
+    }
+
     fn pages(&self, periods: usize, count: impl Fn(&Reading) -> u64) -> u64 {
         median(self.readings.iter().take(periods).map(count))
     }

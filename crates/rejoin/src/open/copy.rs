@@ -64,8 +64,8 @@ impl Start<'_> {
                 &Vec::from_iter(needed.filter(|_| is_graft)),
             )?;
         }
-        let id = donor.id;
-        pool.fill(donor, &wanted, |count| donor::find_more(site, id, count))?;
+        let first = (donor.id, donor.description.distance);
+        pool.fill(donor, &wanted, |count| donor::find_more(site, first, count))?;
         if !own.genesis_is_whole || !unreadable.is_empty() {
             folder::assemble(disk, &pool.dir, &folders.genesis, &genesis)?;
         }

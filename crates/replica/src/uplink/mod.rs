@@ -36,6 +36,8 @@ use crate::{HEARTBEAT_INTERVAL, Host, Post};
 const PAUSE: Duration = Duration::from_millis(20);
 /// Between rounds of calls that find none. Each costs the other node a handshake.
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// Between looks for a source in this node's site, while it follows one elsewhere.
+const FAR_PAUSE: Duration = Duration::from_secs(5);
 const ALARM_DELAY: Duration = Duration::from_secs(2);
 /// For so long after a heartbeat its time is taken as agreed.
 const TIME_LIFE: Duration = Duration::from_secs(2);
@@ -143,6 +145,7 @@ impl Uplink {
 
     fn keep_source(self: Arc<Self>) {
         let (mut earlier, mut search_at) = (Vec::<Arc<Session>>::new(), Instant::now());
+        let mut look_near_at = search_at;
         loop {
             earlier.retain(|it| !it.end_if_idle());
             let session = self.session();
@@ -152,30 +155,41 @@ impl Uplink {
                     .lock()
                     .get_or_insert_with(|| (Instant::now(), "none has answered".into()));
             }
-            if search_at <= Instant::now() && session.as_ref().is_none_or(|it| it.is_to_be_left()) {
+            let (now, must_move) =
+                (Instant::now(), session.as_ref().is_none_or(|it| it.is_to_be_left()));
+            if now >= if must_move { search_at } else { look_near_at } {
                 // A second session with a node would end the first.
                 let taken = Vec::from_iter(earlier.iter().chain(&session).map(|it| it.source));
-                match self.search(&taken) {
+                let kept = session.as_ref().filter(|_| !must_move).map(|it| it.source);
+                match self.search(&taken, kept) {
                     true => earlier.extend(session),
-                    false => search_at = Instant::now() + ROUND_PAUSE,
+                    false if must_move => search_at = Instant::now() + ROUND_PAUSE,
+                    false => {}
                 }
+                look_near_at = Instant::now() + FAR_PAUSE;
             }
             thread::sleep(PAUSE);
         }
     }
 
-    /// Tries followers first, and then replicas from the lowest id up, which keeps the tree shallow.
-    fn search(self: &Arc<Self>, taken: &[NodeId]) -> bool {
-        let replicas = self.ledger.cluster().replicas().clone();
+    /// Tries followers first, and then replicas from the lowest id up, which keeps the tree shallow. But
+    /// all in its own site come before the rest, and only those may take the place of a source that could be `kept`.
+    fn search(self: &Arc<Self>, taken: &[NodeId], kept: Option<NodeId>) -> bool {
+        let state = self.ledger.cluster();
+        let (replicas, is_near) =
+            (state.replicas(), |id| state.sites().are_together(self.peers.id(), id));
         self.peers.set_replicas(replicas.clone());
         let leader = self.last_heard(|it| it.leader).and_then(|it| it.1);
         let last = self.current.borrow().as_ref().map(|it| it.source);
         let mut nodes = Vec::from_iter(self.peers.known());
         nodes
             .retain(|id| !taken.contains(id) && (*id < self.peers.id() || !replicas.contains(*id)));
+        nodes.retain(|&id| {
+            kept.is_none_or(|kept| is_near(id) && !is_near(kept) && Some(id) != leader)
+        });
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|&id| {
-            ([leader, last].contains(&Some(id)), replicas.contains(id).then_some(id))
+            ([leader, last].contains(&Some(id)), !is_near(id), replicas.contains(id).then_some(id))
         });
         let mut reasons = Vec::new();
         for id in nodes {

@@ -114,7 +114,14 @@ impl Request<'_> {
             BlockNumberOrTag::Earliest => Ok(0),
             BlockNumberOrTag::Pending => self.current().await,
             // Every block that a node shows is final.
-            _ => self.latest().await,
+            _ => match self.head().await? {
+                Head { number, current: false } if self.refuses_stale => {
+                    Err(Error::unavailable(format_args!(
+                        "this node hears no leader, so there may be later blocks than {number}; name a block"
+                    )))
+                }
+                Head { number, .. } => Ok(number),
+            },
         }
     }
 

@@ -60,6 +60,8 @@ pub(crate) struct Request<'a> {
     pub attempt: Attempt,
     /// Whether its client is known to read a reply of any size. Otherwise it may be viem.
     pub reads_any_size: bool,
+    /// Whether `latest` must fail if it is not known to be current.
+    pub refuses_stale: bool,
     /// If it has several calls.
     pub batch: Option<Batch>,
     /// Or why the request is not served.
@@ -104,6 +106,7 @@ impl<'a> Request<'a> {
             arrived: Arrival { earliest: arrived, is_relayed: false },
             attempt: Attempt::default(),
             reads_any_size: false,
+            refuses_stale: false,
             batch: None,
             ledger: api.backend.ledger().ok_or(RECOVERING),
             head: OnceCell::new(),

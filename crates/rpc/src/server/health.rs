@@ -59,6 +59,19 @@ impl Server {
         })
     }
 
+    /// The same for reads of blocks that the node has, which need no leader.
+    pub(super) fn problem_for_reads(&self, status: &Status) -> Option<String> {
+        Some(match status {
+            _ if let Some(alarm) = status.alarms.text(|it| it == Effect::OutOfService) => {
+                format!("alarm: {alarm}")
+            }
+            _ if self.stopping.load(Relaxed) => "stopping".into(),
+            Status { is_restarting: true, .. } => "about to restart".into(),
+            _ if self.api.backend.ledger().is_none() => "recovering".into(),
+            _ => return None,
+        })
+    }
+
     /// For a balancer that closes the connections of a node which fails its check, and only drains one
     /// that answers 404. Most problems pass, and few libraries outlive their WebSocket.
     pub(super) fn status_to_drain(&self, status: &Status) -> StatusCode {

@@ -25,6 +25,8 @@ pub(super) const HEALTH: &str = "/health";
 pub(super) const DRAIN: &str = "/health?drain";
 /// For a supervisor, which must not restart a node for a problem that only time mends.
 pub(super) const LIVE: &str = "/health?live";
+/// For a balancer's last resort, when no node has a leader.
+pub(super) const READS: &str = "/health?reads";
 const HEADERS_MAX: usize = 100;
 /// Any of these shows that a request comes through a proxy.
 const PROXY_HEADERS: [&str; 5] =
@@ -69,6 +71,8 @@ pub(super) enum Target {
         attempt: Attempt,
         /// Whether its client is known to read a reply of any size.
         reads_any_size: bool,
+        /// It would rather have an error than a `latest` that may be old.
+        refuses_stale: bool,
     },
     /// A `POST` whose body is compressed.
     Encoded,
@@ -82,7 +86,7 @@ pub(super) enum Target {
 
 impl Target {
     pub fn is_health(&self) -> bool {
-        matches!(self, Self::Get(path) if [HEALTH, DRAIN, LIVE].contains(&path.as_str()))
+        matches!(self, Self::Get(path) if [HEALTH, DRAIN, LIVE, READS].contains(&path.as_str()))
     }
 
     pub fn stamped(&self) -> Stamped {
@@ -239,6 +243,7 @@ impl Head {
                     values("forewarn-try").next(),
                 ),
                 reads_any_size: values("accept-encoding").eq([b"gzip"]) && !has_any(&FETCH_HEADERS),
+                refuses_stale: lists("forewarn-stale", "refuse"),
             },
             "GET" if let Some(key) = text("sec-websocket-key") => Target::WebSocket(match () {
                 _ if is_old
@@ -255,6 +260,7 @@ impl Head {
             }),
             "GET" if path == HEALTH && uri.query() == Some("drain") => Target::Get(DRAIN.into()),
             "GET" if path == HEALTH && uri.query() == Some("live") => Target::Get(LIVE.into()),
+            "GET" if path == HEALTH && uri.query() == Some("reads") => Target::Get(READS.into()),
             "GET" | "HEAD" => Target::Get(path.into()),
             "OPTIONS" => match text("access-control-request-headers") {
                 // No browser asks so. It is how HAProxy checks a server, on `/` unless told otherwise.

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::Server;
 use super::gate::Pass;
-use super::http::{DRAIN, HEALTH, LIVE, Target};
+use super::http::{DRAIN, HEALTH, LIVE, READS, Target};
 use super::response::{JSON, Response};
 use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
@@ -35,12 +35,12 @@ impl Server {
         seat: &Seat,
     ) -> Response {
         match target {
-            Target::Post { attempt, reads_any_size } => {
+            Target::Post { attempt, reads_any_size, refuses_stale } => {
                 let mut request =
                     Request::new(&self.api, &pass.client, Origin::Http(seat), hold, arrived);
                 (request.attempt, request.arrived) =
                     (attempt, attempt.began(arrived, stamp, &*self.api.backend));
-                request.reads_any_size = reads_any_size;
+                (request.reads_any_size, request.refuses_stale) = (reads_any_size, refuses_stale);
                 if !pass.is_current {
                     request.keep_recovering();
                 }
@@ -86,9 +86,13 @@ impl Server {
                 let text = counted(prometheus::render(), hold, Claim::Request);
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
-            HEALTH | DRAIN | LIVE => {
+            HEALTH | DRAIN | LIVE | READS => {
                 let status = self.api.backend.status();
-                let problem = self.problem(&status);
+                let problem = if path == READS {
+                    self.problem_for_reads(&status)
+                } else {
+                    self.problem(&status)
+                };
                 let code = match problem {
                     None => StatusCode::OK,
                     Some(_) if path == LIVE => StatusCode::OK,

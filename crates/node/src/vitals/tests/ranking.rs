@@ -41,6 +41,8 @@ struct Cluster {
     calls: Calls,
     silent: Vec<NodeId>,
     ill: Vec<NodeId>,
+    deposed: Vec<NodeId>,
+    home: Vec<NodeId>,
     without_sums: Vec<NodeId>,
     without_time: Vec<NodeId>,
     without_room: Vec<NodeId>,
@@ -90,9 +92,11 @@ impl Cluster {
                         has_room: !self.without_room.contains(&id),
                     },
                     ill: &self.ill,
+                    deposed: &self.deposed,
+                    home: &self.home,
                 };
-                if let Some((to, _)) = node.step(&period) {
-                    node.handed_over(now_ms);
+                if let Some((to, reason)) = node.step(&period) {
+                    node.handed_over(now_ms, reason);
                     self.leader = to;
                     moves.push((now_ms - began_ms, to));
                 }
@@ -234,6 +238,80 @@ fn at_most_two_are_relieved_and_they_keep_their_places_under_a_new_leader() {
     assert_eq!(starve(&[1, 2, 7, 8], 0), (vec![7, 8], 2));
     assert_eq!(starve(&[1, 2, 7, 8], 3), (vec![7, 8], 2));
     assert_eq!(starve(&[1, 2, 8], 3), (vec![1, 8], 2));
+}
+
+impl Cluster {
+    /// Node 0 has led for a minute, and now the site of nodes 3 to 5 is preferred.
+    fn away() -> Self {
+        let mut cluster = Self::new();
+        cluster.run(MINUTE_MS, |it| it.slower(1.0));
+        cluster.home = vec![3, 4, 5];
+        cluster
+    }
+}
+
+#[test]
+fn the_lead_goes_to_the_fittest_of_the_preferred_site_and_its_heir_is_there_too() {
+    let mut cluster = Cluster::away();
+    cluster.home.clear();
+    cluster.run(MINUTE_MS, |it| it.slower_if(it.id == 3, 1.4));
+    cluster.home = vec![3, 4, 5];
+    let moves = cluster.run(60 * MINUTE_MS, |it| it.slower_if(it.id == 3, 1.4));
+    assert!(matches!(moves[..], [(10_000..=11_000, 4)]), "{moves:?}");
+    assert_eq!(cluster.heir(), Some(5));
+}
+
+#[test]
+fn a_slow_preferred_site_keeps_the_lead_though_its_own_fittest_may_take_it() {
+    for home in [vec![3], vec![3, 4], vec![3, 4, 5]] {
+        let mut cluster = Cluster { home, ..Cluster::away() };
+        let moves = cluster.run(60 * MINUTE_MS, |it| it.slower_if((3..6).contains(&it.id), 2.5));
+        assert!(matches!(moves[..], [(_, 3)]), "{moves:?}");
+        assert!(cluster.heir().is_some());
+    }
+    let mut cluster = Cluster::away();
+    cluster.run(MINUTE_MS, |it| it.slower(1.0));
+    let moves = cluster.run(60 * MINUTE_MS, |it| it.slower_if(it.id == 3, 2.0));
+    assert!(matches!(moves[..], [(_, 4 | 5)]), "{moves:?}");
+}
+
+#[test]
+fn it_returns_to_none_that_is_unfit_or_has_left_for_an_illness_and_meanwhile_the_fittest_leads() {
+    let mut cluster = Cluster::away();
+    (cluster.ill, cluster.deposed, cluster.without_room) = (vec![3], vec![4], vec![5]);
+    let moves = cluster.run(10 * MINUTE_MS, |it| it.slower_if(it.id == 0, 2.0));
+    assert!(matches!(moves[..], [(_, 1)]), "{moves:?}");
+    cluster.without_room.clear();
+    assert!(matches!(cluster.run(MINUTE_MS, |it| it.slower(1.0))[..], [(..=11_000, 5)]));
+}
+
+#[test]
+fn a_site_that_comes_and_goes_does_not_get_it() {
+    let mut cluster = Cluster::away();
+    for _ in 0..100 {
+        for (silent, ms) in [(vec![3, 4, 5], 3000), (vec![], 8000)] {
+            cluster.silent = silent;
+            assert_eq!(cluster.run(ms, |it| it.slower(1.0)), []);
+        }
+    }
+}
+
+#[test]
+fn a_site_that_keeps_losing_the_lead_gets_it_at_most_five_times_in_half_an_hour() {
+    let (mut cluster, mut returns_ms) = (Cluster::away(), Vec::new());
+    while cluster.now_ms < 180 * MINUTE_MS {
+        if !cluster.run(PERIOD_MS, |it| it.slower(1.0)).is_empty() {
+            returns_ms.push(cluster.now_ms);
+            cluster.run(2000, |it| it.slower(1.0));
+            // Another node each time, which has only watched.
+            cluster.leader = [0, 1, 2, 6, 7, 8][returns_ms.len() % 6];
+        }
+    }
+    assert!(returns_ms.len() > 12, "{returns_ms:?}");
+    assert!(returns_ms.windows(6).all(|six| six[5] - six[0] >= 30 * MINUTE_MS), "{returns_ms:?}");
+    // An operator's new choice does not wait for that.
+    (cluster.leader, cluster.home) = (0, vec![6, 7, 8]);
+    assert!(matches!(cluster.run(MINUTE_MS, |it| it.slower(1.0))[..], [(..=11_000, 6..)]));
 }
 
 proptest! {
