@@ -59,6 +59,13 @@ pub enum Request {
         lost: Vec<NodeId>,
         /// Named as lost too, but they run. Only what they cannot read is done without.
         running: Vec<NodeId>,
+        /// The furthest that any node has found.
+        archived: Archived,
+    },
+    /// Reads the heads of the node's archives, but for those whose ids are among the `lost`.
+    /// Answered by an [`Archived`] for each.
+    Archived {
+        lost: Vec<NodeId>,
     },
     /// Answered by the term of the latest forced start and the last block that it kept, if there was one.
     LastForced,
@@ -226,6 +233,14 @@ pub struct LastEntry {
     pub index: u64,
     /// The node's own log was lost, or its last write was unreadable.
     pub emptied: bool,
+}
+
+/// The last entry that an archive holds, and the last block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Archived {
+    pub term: u64,
+    pub index: u64,
+    pub block: u64,
 }
 
 /// What a node's store holds after `block`.

@@ -183,6 +183,16 @@ impl Saved {
         })
     }
 
+    /// A block about so many `bytes` of entries before `block`, but in its period or at the end of the last.
+    pub fn block_before(&self, block: u64, bytes: u64) -> Result<u64> {
+        let first = self.start_of(self.periods_through(block.saturating_sub(1))?)?.block;
+        let earlier = self
+            .parts_from(first + 1)
+            .take_while(|it| !it.as_ref().is_ok_and(|it| it.1.last_block >= block));
+        let ends = earlier.map(|it| Ok(it?.1.last_block)).collect::<Result<Vec<_>>>()?;
+        Ok(ends.into_iter().nth_back(bytes as usize / part::OBJECT_BYTES).unwrap_or(first))
+    }
+
     /// Reads all that no restore would, from `block` on: the heads' copies, and the index.
     pub fn check_the_rest(&self, block: u64) -> Result<()> {
         self.damaged.clone().map_or(Ok(()), |it| Err(Error::Damaged(it)))?;

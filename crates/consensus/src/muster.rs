@@ -109,6 +109,7 @@ impl Core {
         self.voter
             .order(self.now_ms)
             .filter(|_| !self.voter.abstains(self.now_ms))
+            .filter(|it| self.log.covers(it.archived))
             .map(|it| &it.force)
     }
 

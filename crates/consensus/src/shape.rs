@@ -156,6 +156,13 @@ impl LogShape {
         id.index <= self.last_index && self.id_at(id.index) == id
     }
 
+    /// Whether the log has that committed entry, or goes on from a forced start that gave it up.
+    pub fn covers(&self, id: LogId) -> bool {
+        self.contains(id)
+            || Force::came_between(id.term, self.last().term)
+            || forewarn_types::planted("forced-start-ignores-the-archive")
+    }
+
     /// The index of the last entry that both have.
     pub fn shared_with(&self, other: &Self) -> u64 {
         let same = self.term_starts.iter().zip(&other.term_starts).take_while(|(a, b)| a == b);

@@ -61,6 +61,8 @@ pub struct Order {
     pub force: Force,
     /// Named as lost too, but they run.
     pub running: Vec<NodeId>,
+    /// The last entry in the archives. No log leads unless it [covers](crate::LogShape::covers) that.
+    pub archived: LogId,
 }
 
 #[derive(Debug, PartialEq)]
@@ -79,7 +81,7 @@ impl Order {
 
 impl From<Force> for Order {
     fn from(force: Force) -> Self {
-        Self { force, running: Vec::new() }
+        Self { force, running: Vec::new(), archived: LogId::default() }
     }
 }
 

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
 use forewarn_cluster::Trust;
-use forewarn_log::LogReader;
 use forewarn_peers::{Connection, Subject, serve_operators};
-use forewarn_replication::{ChangeError, Force};
+use forewarn_replication::ChangeError;
 use forewarn_rpc::Backend;
 use forewarn_types::alarm::{Audience, Effect};
 use forewarn_types::wire::Wire;
-use forewarn_types::{AgreedClock, Entry, Moment, Payload, Versions};
+use forewarn_types::{AgreedClock, Moment, Versions};
 use serde_json::{Value, json};
 
 use crate::operators::orderer;
@@ -30,19 +29,6 @@ pub(crate) fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     Ok(serve_operators(listener, node.peers.keyring().clone(), move |call| {
         node.serve_operator(call)
     })?)
-}
-
-/// The term that the latest forced start began, and the last block that it kept.
-fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
-    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
-    for index in (1..forced.index).rev() {
-        if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
-            log.chain_entries(index, 1)?[..]
-        {
-            return Ok(Some((forced.term, number)));
-        }
-    }
-    Ok(Some((forced.term, 0)))
 }
 
 impl Node {
@@ -152,17 +138,14 @@ impl Node {
                     ))),
                 };
             }
-            Request::Force { members, lost, running } => {
-                let force = Force { members: members.clone(), lost: lost.clone() };
-                let order = forewarn_replication::Order { force, running: running.clone() };
-                self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
-                if let Some(replica) = self.replica.get() {
-                    replica.replication.force(order, self.site.recovery.has_unread());
-                }
-                return Ok(Value::Null);
+            Request::Force { members, lost, running, archived } => {
+                return self.force(members, lost, running, *archived).map(Value::from);
             }
+            Request::Archived { lost } => return self.archived(lost).map(|it| json!(it)),
             Request::LastForced => {
-                return last_forced(&replica()?.log).map(|it| json!(it)).map_err(for_good);
+                return crate::forced::last_forced(&replica()?.log)
+                    .map(|it| json!(it))
+                    .map_err(for_good);
             }
             Request::Retire => return self.retire().map(|()| Value::Null).map_err(for_good),
             Request::Silenced(nodes) => {

@@ -13,6 +13,7 @@ mod borrow;
 mod clock;
 mod correction;
 mod filters;
+mod forced;
 mod gauges;
 mod keys;
 mod machine;

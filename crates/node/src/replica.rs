@@ -77,7 +77,7 @@ impl Replica {
         node.voting.speak_for(node.clone());
         let order = || node.voting.with(|voter, now_ms| voter.order(now_ms).cloned()).flatten();
         let Opened { writer, reader, store: ledger } =
-            site.recover(&options, node.remembered.past.remembered, &order)?;
+            site.recover(&options, node.remembered.past.remembered, &order, &|| node.places())?;
         let (copied, mut voter) = (site.recovery.is_emptied(), node.voting.end());
         voter.has_unread = site.recovery.has_unread();
         let damaged = node.damaged.clone();

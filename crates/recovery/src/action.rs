@@ -62,6 +62,8 @@ pub enum Action {
         applied: u64,
         reach: Reach,
     },
+    /// Open the node's archives as donors. Finds [`Finding::Archives`].
+    AskArchives,
     /// Complete the genesis. Complete the store too if it is kept, and the donor has its missing parts.
     /// Otherwise copy the donor's checkpoint beside it, and find [`Finding::Candidate`].
     FetchState {
@@ -131,6 +133,8 @@ pub enum Finding {
     Unreadable(Vec<String>),
     /// The best comes first.
     Donors(Vec<(NodeId, Description)>),
+    /// Each with its last entry.
+    Archives(Vec<Result<(NodeId, Description, LogId)>>),
     Candidate(Position),
     Base(Box<Base>),
     /// The log is the donor's, and committed, up to this index.
@@ -172,6 +176,8 @@ pub struct Survey {
     pub candidate: Option<StoreView>,
     /// Of a checkpoint that is half copied: how long it took to fetch what only its donor has.
     pub sunk_ms: u64,
+    /// The runner adds this: see [`Shared::note_archived`](crate::Shared::note_archived).
+    pub archived: LogId,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -5,7 +5,7 @@ use forewarn_log::{Base, LogReader, LogWriter};
 use forewarn_types::{Entry, NodeId};
 
 use crate::source::marked;
-use crate::{Cause, Failure, Peer, Result, ensure};
+use crate::{Cause, DonorName, Failure, Peer, Result, ensure};
 
 const LEFT_TO_THE_LEADER_BYTES: usize = 16 << 20;
 
@@ -48,7 +48,7 @@ pub(crate) fn parting(
     committed: u64,
     applied: u64,
 ) -> Result<Option<u64>> {
-    let shared = log.shared_with(&base.shape);
+    let (shared, donor) = (log.shared_with(&base.shape), DonorName(id));
     if shared == log.last_index.min(base.after.index) {
         return Ok(None);
     } else if shared >= committed.max(applied) {
@@ -57,7 +57,7 @@ pub(crate) fn parting(
     Err(Failure::new(
         if shared < committed { Cause::Diverged } else { Cause::Other },
         format_args!(
-            "entry {} is committed here, but node {id} has committed another: the cluster has lost \
+            "entry {} is committed here, but {donor} has committed another: the cluster has lost \
              committed entries, or this disk belongs to another history",
             shared + 1
         ),
@@ -82,7 +82,7 @@ async fn reach_base(
         writer.truncate_after(shared)?;
     }
     let index = base.after.index;
-    ensure!(index <= reader.end().index, "node {id} holds only the entries after {index}");
+    ensure!(index <= reader.end().index, "{} holds only the entries after {index}", DonorName(id));
     Ok(index)
 }
 
@@ -96,7 +96,7 @@ async fn copy_up_to<P: Peer>(
     mut copied: impl FnMut(&mut P, u64) -> Result<()>,
 ) -> Result<usize> {
     let base = reach_base(donor, writer, reader, applied).await?;
-    let (mut shape, id, mut bytes) = (reader.shape(), donor.id(), 0);
+    let (mut shape, name, mut bytes) = (reader.shape(), DonorName(donor.id()), 0);
     // One shared entry proves that all before it are. Each miss goes back a whole term.
     let mut held = shape.last_index.min(end);
     while held > base
@@ -108,17 +108,16 @@ async fn copy_up_to<P: Peer>(
     while held < end {
         copied(donor, held)?;
         let entries = donor.stretch(held + 1..=u64::MAX, true).await?;
-        ensure!(!entries.is_empty(), "node {id} sent no entries");
+        ensure!(!entries.is_empty(), "{name} sent no entries");
         held = entries[entries.len() - 1].id.index;
         let shared = entries.iter().take_while(|it| shape.contains(it.id)).count();
         if let Some(first) = entries.get(shared).map(|entry| entry.id.index) {
             if first <= reader.end().index {
                 ensure!(
                     first > applied,
-                    "entry {first} is committed here, but node {id} has committed another"
+                    "entry {first} is committed here, but {name} has committed another"
                 );
-                let newest = donor.pieces().await?.iter().map(|piece| piece.last().term).max();
-                reader.keep_if_forced_out(first - 1, newest.unwrap_or(0))?;
+                reader.keep_if_forced_out(first - 1, donor.newest_term().await?)?;
                 writer.truncate_after(first - 1)?;
                 shape.truncate_after(first - 1);
             }

@@ -5,24 +5,24 @@ use forewarn_block::Block;
 use forewarn_log::LogReader;
 use forewarn_types::Payload;
 
-use crate::{Peer, Result, Standing, ensure, holds};
+use crate::{DonorName, Peer, Result, Standing, ensure, holds};
 
 /// Gives the log one more segment before its first, from a `donor` whose log begins earlier.
 pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
-    let (id, base, shape) = (donor.id(), log.base(), log.shape());
-    let after = donor.segment_start(base.index).await?;
+    let (name, base, shape) = (DonorName(donor.id()), log.base(), log.shape());
+    let after = donor.segment_start(base).await?;
     let mut segment = log.begin_earlier(after)?;
     // Terms tell entries apart only within one cluster, so the blocks must lead up to this log's.
     let mut parent: Option<(u64, Bytes)> = None;
     let check = |parent: &Option<(u64, Bytes)>, child: &[u8]| {
         let follows = parent.as_ref().is_none_or(|it| Block::follows(child, &it.1) != Ok(false));
-        ensure!(follows, "node {id} has blocks of another chain");
+        ensure!(follows, "{name} has blocks of another chain");
         Ok(())
     };
     while !segment.lacking().is_empty() {
         // The shape shows them to be committed, which a donor that waits for its cluster may not know.
         let entries = donor.stretch(segment.lacking(), false).await?;
-        ensure!(!entries.is_empty(), "node {id} sent no entries");
+        ensure!(!entries.is_empty(), "{name} sent no entries");
         for entry in entries.iter().filter(|it| !shape.has_withdrawn(it)) {
             if let Payload::Block { number, bytes } = &entry.payload {
                 check(&parent, bytes)?;

@@ -27,6 +27,8 @@ pub trait Host {
 
     /// The peers that answer, and stand no worse than `worst`. Any order of equals is kept.
     async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<Self::Peer>;
+    /// Each shared archive, with its last entry. One whose chain `log` shows to be another is a failure.
+    async fn archives(&self, log: &LogReader) -> Vec<Result<(Self::Peer, LogId)>>;
     /// Whom to call from now on, besides those in the settings and any node that has dialled this one.
     fn set_members(&self, members: Members);
     /// Answer peers' calls from `source`, as [`Standing::Opening`].
@@ -87,7 +89,13 @@ pub trait Peer {
     async fn rosters(&mut self) -> Result<Vec<Members>>;
     async fn has_unread(&mut self) -> Result<bool>;
     async fn base_before(&mut self, block: u64) -> Result<Base>;
-    async fn segment_start(&mut self, index: u64) -> Result<Position>;
+    /// Of the segment that has the entry at `end`.
+    async fn segment_start(&mut self, end: Position) -> Result<Position>;
+
+    /// Of any entry that it has.
+    async fn newest_term(&mut self) -> Result<u64> {
+        Ok(self.pieces().await?.iter().map(|piece| piece.last().term).max().unwrap_or(0))
+    }
 
     /// The first few of these entries. The rest will be asked for next, so a call may read ahead.
     async fn stretch(

@@ -11,8 +11,10 @@
 //!                                  +- ReachingStore +
 //! ```
 //!
-//! A step that fails is made again after a pause: see `stall.rs`.
+//! A step that fails is made again after a pause: see `stall.rs`. Planning may go to Fetching by way of
+//! AskingArchives: see `archive.rs`.
 
+mod archive;
 mod base;
 mod fetch;
 mod inspect;
@@ -27,6 +29,7 @@ use forewarn_consensus::Claim;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{LogId, Members, NodeId};
 
+use self::archive::Recourse;
 use self::fetch::Fetch;
 use self::stall::Stall;
 use crate::{Action, Failure, Finding, Input, LogView, Order, PeerLog, Result, Survey};
@@ -48,6 +51,7 @@ pub struct Settings {
     pub blocks_before: u64,
     /// A node with no log copies all of one that is no longer than this before it serves.
     pub short_log_bytes: u64,
+    pub has_archives: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,6 +63,8 @@ pub enum Phase {
     RepairingLog,
     /// Looks at what the store lacks. Every attempt begins here.
     Planning,
+    /// Sees whether an archive must be the donor.
+    AskingArchives,
     /// Copies state and committed entries from one donor.
     Fetching,
     /// Checks a copied checkpoint, and puts it in the store's place.
@@ -128,6 +134,7 @@ pub struct Recovery {
     sound_ballot: Ballot,
     stall: Stall,
     fetch: Fetch,
+    recourse: Recourse,
 }
 
 impl Recovery {
@@ -148,6 +155,7 @@ impl Recovery {
             sound_ballot: Ballot::None,
             stall: Stall::default(),
             fetch: Fetch::default(),
+            recourse: Recourse::default(),
         }
     }
 
@@ -176,6 +184,7 @@ impl Recovery {
                 Phase::Inspecting => self.inspecting(done, outcome),
                 Phase::RepairingLog => self.repairing_log(done, outcome),
                 Phase::Planning => self.planning(done, outcome),
+                Phase::AskingArchives => self.asking_archives(done, outcome),
                 Phase::Fetching => self.fetching(done, outcome),
                 Phase::Installing => self.installing(done, outcome),
                 Phase::OpeningStore => self.opening_store(done, outcome),

@@ -11,7 +11,7 @@ use forewarn_types::{NodeId, planted};
 use self::mend::{Holder, OpenLog};
 use crate::{
     Action, Cause, Context, Failure, Finding, Host, Input, Loss, Peer, Reach, Recovery, Result,
-    Settings, Shared, Standing, copy_back, copy_log,
+    Settings, Shared, Standing, Survey, copy_back, copy_log, is_archive,
 };
 
 #[derive(Clone, Debug)]
@@ -72,7 +72,12 @@ impl<H: Host> Runner<'_, H> {
                 blank::remove_drafts(shared);
                 shared.adopt_record()?;
             }
-            Action::Survey => return host.survey().map(Finding::Survey),
+            Action::Survey => {
+                return Ok(Finding::Survey(Survey {
+                    archived: shared.archived(),
+                    ..host.survey()?
+                }));
+            }
             Action::OpenLog { applied_block } => self.log = Some(self.open_log(applied_block)?),
             Action::Mark(loss) => shared.mark(loss)?,
             Action::ReadInPlace => {
@@ -149,18 +154,37 @@ impl<H: Host> Runner<'_, H> {
                 log.writer.rebase(&base).step("cannot begin the log anew")?;
                 tracing::info!(block = base.after.block, "the log begins anew");
             }
+            Action::AskArchives => {
+                self.hang_up();
+                let mut keep = |(archive, last): (H::Peer, _)| {
+                    let found = (archive.id(), archive.description(), last);
+                    self.donors.push(archive);
+                    found
+                };
+                let all = host.archives(reader).await.into_iter();
+                return Ok(Finding::Archives(all.map(|it| it.map(&mut keep)).collect()));
+            }
             Action::CopyBack { donor } => copy_back(only(&mut self.donors, donor)?, reader).await?,
             Action::CopyLog { donor, applied } => {
                 let term = log.writer.term();
+                // No leader may be left to say that these are committed.
+                let mark = |index| match is_archive(donor) && index > 1 {
+                    true => reader.set_commit_mark(index),
+                    false => Ok(()),
+                };
                 let copied = |donor: &mut H::Peer, index| {
                     host.progress("copying the log", index, donor.description().position.index);
                     // Only now is it known that the cluster has run, whatever the donor said when it was found.
                     let is_unused =
                         reader.shape().is_unused(term) && !planted("copying-hides-an-old-disk");
-                    if is_unused { shared.mark(Loss::Unused) } else { Ok(()) }
+                    if is_unused {
+                        shared.mark(Loss::Unused)?;
+                    }
+                    Ok(mark(index)?)
                 };
                 let donor = only(&mut self.donors, donor)?;
                 let end = copy_log(donor, &mut log.writer, reader, applied, copied).await?;
+                mark(end)?;
                 return Ok(Finding::Copied(end));
             }
             Action::Install => {
@@ -217,6 +241,7 @@ impl<H: Host> Runner<'_, H> {
     fn finish(self) -> Result<Opened<H::Store>> {
         let (OpenLog { writer, own, .. }, store) = self.log.zip(self.store).expect("both are open");
         self.host.finish()?;
+        self.shared.forget_archived();
         self.shared.disk.volume().check_in_place()?;
         Ok(Opened { writer, reader: own.log, store })
     }

@@ -294,7 +294,7 @@ impl Peer for Donor {
         Ok(Base::decode(&bytes)?)
     }
 
-    async fn segment_start(&mut self, index: u64) -> Result<Position> {
+    async fn segment_start(&mut self, Position { index, .. }: Position) -> Result<Position> {
         self.ask(&Request::SegmentStart { index }).map(|Start(it)| it)
     }
 

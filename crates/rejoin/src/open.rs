@@ -1,10 +1,12 @@
 //! The real [`Host`] of a start: sockets, sleeps and the store's files. `forewarn-recovery` decides what
 //! is done with them.
 
+mod any_donor;
 mod copy;
 mod spares;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
@@ -17,16 +19,17 @@ use forewarn_recovery::{
     Survey, ensure,
 };
 use forewarn_store::Checkpoint;
-use forewarn_types::{LogId, Members, Moment, Position};
+use forewarn_types::{LogId, Members, Moment, NodeId, Position};
 
+use self::any_donor::AnyDonor;
 use self::spares::Spares;
 use crate::base::blocks_before;
-use crate::donor::{self, Donor, blocking};
+use crate::donor::{self, blocking};
 use crate::failures::{of_ledger, of_ledger_on, of_store};
 use crate::protocol::Part;
 use crate::serve::serve_log;
 use crate::unreadable::parts::Suspects;
-use crate::{Report, Site, folder, log, pool};
+use crate::{History, Places, Report, Site, folder, log, pool};
 
 /// Copying and indexing this much takes a moment, and spares a young cluster's clients any error.
 const SHORT_LOG_BYTES: u64 = 16 << 20;
@@ -35,6 +38,9 @@ struct Start<'a> {
     site: &'a Site,
     options: &'a ledger::Options,
     order: &'a dyn Fn() -> Option<Order>,
+    places: &'a dyn Fn() -> Places,
+    /// How often each archive has been asked for a checkpoint.
+    checkpoints_tried: RefCell<BTreeMap<NodeId, usize>>,
     /// As the last survey found them.
     own: RefCell<OwnFiles>,
     /// The parts of the checkpoint being copied that only its donor has.
@@ -62,11 +68,14 @@ impl Site {
         options: &ledger::Options,
         remembered: LogId,
         order: &dyn Fn() -> Option<Order>,
+        places: &dyn Fn() -> Places,
     ) -> Result<Opened<Ledger>> {
         let host = Start {
             site: self,
             options,
             order,
+            places,
+            checkpoints_tried: RefCell::default(),
             own: RefCell::default(),
             donors_own: RefCell::default(),
             was_rejected: Cell::default(),
@@ -77,8 +86,16 @@ impl Site {
         let (id, members) = (self.peers.id(), self.peers.members());
         let (segment_bytes, blocks_before) = (self.upkeep.segment.as_u64(), blocks_before());
         let short_log_bytes = SHORT_LOG_BYTES;
-        let settings =
-            Settings { id, members, remembered, segment_bytes, blocks_before, short_log_bytes };
+        let has_archives = !self.upkeep.archive.is_empty();
+        let settings = Settings {
+            id,
+            members,
+            remembered,
+            segment_bytes,
+            blocks_before,
+            short_log_bytes,
+            has_archives,
+        };
         let manifests =
             [&self.folders.genesis, &self.folders.store].map(|it| it.join(folder::MANIFEST));
         let setup = Setup { settings, manifests: manifests.into() };
@@ -96,7 +113,7 @@ impl Site {
 }
 
 impl Host for Start<'_> {
-    type Peer = Donor;
+    type Peer = AnyDonor;
     type Store = Ledger;
 
     fn now_ms(&self) -> u64 {
@@ -111,8 +128,23 @@ impl Host for Start<'_> {
         std::thread::sleep(Duration::from_millis(ms));
     }
 
-    async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<Donor> {
-        donor::search(self.site, applied, worst, reach)
+    async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<AnyDonor> {
+        let found = donor::search(self.site, applied, worst, reach);
+        found.into_iter().map(|it| AnyDonor::Node(it.into())).collect()
+    }
+
+    async fn archives(&self, log: &LogReader) -> Vec<Result<(AnyDonor, LogId)>> {
+        let offer = |history: History| {
+            let (tried, last) =
+                (self.checkpoints_tried.borrow().get(&history.id).copied(), history.last);
+            Ok((AnyDonor::Archive(history.into_donor(tried.unwrap_or(0))?.into()), last))
+        };
+        let lost = self.order().map(|it| it.force.lost).unwrap_or_default();
+        (self.places)()
+            .histories(&lost, Some(log))
+            .into_iter()
+            .map(|it| it.and_then(offer))
+            .collect()
     }
 
     fn set_members(&self, members: Members) {
@@ -140,7 +172,7 @@ impl Host for Start<'_> {
         let parts = self.donors_own.borrow();
         let held = parts.iter().map(|it| pool::gathered_bytes(&site.pool(), it));
         let sunk_ms = held.sum::<u64>() / site.upkeep.copy_rate.as_u64().div_ceil(1_000).max(1);
-        Ok(Survey { genesis_is_whole, store, candidate, sunk_ms })
+        Ok(Survey { genesis_is_whole, store, candidate, sunk_ms, ..Survey::default() })
     }
 
     fn check_seam(&self, log: &LogReader) -> Result<()> {
@@ -151,8 +183,15 @@ impl Host for Start<'_> {
         self.suspects.borrow_mut().confirm(self.site).iter().map(|it| it.name.clone()).collect()
     }
 
-    async fn fetch_state(&self, donor: &mut Donor, keeps_store: bool) -> Result<Option<Position>> {
-        self.fetch_parts(donor, keeps_store)
+    async fn fetch_state(
+        &self,
+        donor: &mut AnyDonor,
+        keeps_store: bool,
+    ) -> Result<Option<Position>> {
+        match donor {
+            AnyDonor::Node(donor) => self.fetch_parts(donor, keeps_store),
+            AnyDonor::Archive(donor) => self.import_checkpoint(donor).map(Some),
+        }
     }
 
     fn progress(&self, work: &'static str, done: u64, total: u64) {

@@ -2,16 +2,17 @@
 
 use forewarn_disk::simulated::Faults;
 use forewarn_log::Log;
-use forewarn_recovery::{Needs, Peer, Standing, copy_back, holds, supports};
-use forewarn_types::{Entry, NodeId, Position};
+use forewarn_recovery::{Needs, Order, Peer, Shared, Source, Standing, copy_back, holds, supports};
+use forewarn_types::{Entry, LogId, NodeId, Position};
 use rand::RngExt;
 
 use crate::checkers::{Checked, Promise, require};
-use crate::disk::{Files, LOG, Stored};
+use crate::disk::{Files, Image, LOG, Stored};
 use crate::world::{Crash, World};
 
 /// A real store reads 256.
 pub const BLOCKS_BEFORE: u64 = 2;
+const CHECKPOINT_BLOCKS: u64 = 16;
 const PIN_MS: u64 = 500;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -119,24 +120,41 @@ impl World {
     }
 
     /// The last entry that the archives hold.
-    pub fn archived_index(&self) -> u64 {
-        let last =
-            self.history.entries().rfind(|it| it.block_number() == Some(self.bases.safe_block));
-        last.map_or(0, |it| it.id.index)
+    pub fn archived(&self) -> LogId {
+        self.history.entry_of_block(self.bases.safe_block)
+    }
+
+    /// The operator's command has asked the nodes where the archives end.
+    pub fn order(&self) -> Option<Order> {
+        self.force.clone().map(|it| Order { archived: self.archived(), ..it.into() })
+    }
+
+    /// The archive's entries, and its checkpoint. `None` if it has none yet.
+    pub fn open_archive(&self) -> Option<(Source, Stored)> {
+        let log =
+            Vec::from_iter(self.history.entries().take(self.archived().index as usize).cloned());
+        log.last()?;
+        let block = self.bases.safe_block / CHECKPOINT_BLOCKS * CHECKPOINT_BLOCKS;
+        let disk =
+            Files::holding(&Image { log, ..Image::default() }, self.setup.segment_bytes).disk();
+        let (_, log) = Log::open(LOG.as_ref(), disk.clone()).expect("it is sound");
+        let source = Shared::new(disk, LOG.as_ref()).source(&log);
+        Some((source, Stored { id: self.history.entry_of_block(block), block }))
     }
 
     /// Whether one of these nodes has a store that its own base supports, and their logs have every
-    /// entry since that base. Otherwise the cluster must be restored from an archive.
+    /// entry since that base. With an archive, none need have.
     pub fn can_open_a_store(&self, ids: &[NodeId]) -> bool {
         let disks = Vec::from_iter(ids.iter().map(|&id| self.files(id).healed()));
         let images = Vec::from_iter(disks.iter().map(Files::image));
         let is_held = |entry: &Entry| images.iter().any(|it| it.copy_of(entry.id) == Some(entry));
-        disks.iter().any(|disk| {
-            disk.stored().is_some_and(|store| {
-                supports(disk.base(), store.position(), BLOCKS_BEFORE)
-                    && self.history.entries().skip(disk.base().index as usize).all(is_held)
+        self.bases.safe_block > 0
+            || disks.iter().any(|disk| {
+                disk.stored().is_some_and(|store| {
+                    supports(disk.base(), store.position(), BLOCKS_BEFORE)
+                        && self.history.entries().skip(disk.base().index as usize).all(is_held)
+                })
             })
-        })
     }
 
     /// For a stopped node whose disk has met nothing worse than crashes since it was last emptied.

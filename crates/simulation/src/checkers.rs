@@ -100,6 +100,13 @@ impl History {
         self.committed.iter().map(|(entry, _)| entry)
     }
 
+    pub fn entry_of_block(&self, number: u64) -> LogId {
+        self.entries()
+            .rfind(|it| it.block_number() == Some(number))
+            .map(|it| it.id)
+            .unwrap_or_default()
+    }
+
     /// For an operator's forced start, which gives up what only the lost members hold.
     pub fn forget_after(&mut self, index: u64) {
         self.committed.truncate(index as usize);

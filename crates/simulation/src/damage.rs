@@ -252,7 +252,7 @@ impl World {
             held.extend(files.ignored());
         }
         held.sort_by_key(|it| it.id);
-        let archived = self.archived_index();
+        let archived = self.archived().index;
         let is_held = |entry: &&Entry| {
             entry.id.index <= archived
                 || held[held.partition_point(|it| it.id < entry.id)..].contains(entry)
@@ -263,9 +263,11 @@ impl World {
     /// The same, but a base stands for all before it, and an archive for nothing. A chain can go on from there.
     pub fn reached_by(&self, ids: impl Iterator<Item = NodeId>) -> u64 {
         let disks = Vec::from_iter(self.healed_volumes(ids).map(|it| it.image()));
+        let archived = self.archived().index;
         let is_held = |entry: &&Entry| {
             let mut copies = disks.iter().filter_map(|it| it.copy_of(entry.id));
-            copies.any(|it| it == *entry || it.payload == Image::BEFORE_BASE)
+            entry.id.index <= archived
+                || copies.any(|it| it == *entry || it.payload == Image::BEFORE_BASE)
         };
         self.history.entries().take_while(is_held).count() as u64
     }

@@ -175,7 +175,11 @@ impl World {
                 }
                 if let (Some(force), Some(run)) = (&self.force, run) {
                     core.set_unread(run.shared.has_unread());
-                    core.force(now_ms, force.clone());
+                    let archived = self.history.entry_of_block(self.bases.safe_block);
+                    core.force(
+                        now_ms,
+                        forewarn_consensus::Order { archived, ..force.clone().into() },
+                    );
                 }
             }
             Input::Wake | Input::Poll | Input::Upkeep | Input::Record | Input::Volume(_) => {

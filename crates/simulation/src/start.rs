@@ -10,8 +10,7 @@ use std::task::{Context, Poll, Waker};
 use forewarn_consensus::{Bug, Message, Past, Reply, Voter};
 use forewarn_disk::Disk;
 use forewarn_recovery::{
-    Cause, Host as _, NodeRecord, Opened, Order, Phase, Reach, Result, Settings, Shared, Source,
-    Standing,
+    Cause, Host as _, NodeRecord, Opened, Phase, Reach, Result, Settings, Shared, Source, Standing,
 };
 use forewarn_types::NodeId;
 use rand::RngExt;
@@ -93,8 +92,16 @@ impl World {
         let (remembered, segment_bytes) = (past.remembered, self.setup.segment_bytes);
         let short_log_bytes = if self.setup.has_bases { segment_bytes } else { u64::MAX };
         let blocks_before = BLOCKS_BEFORE;
-        let settings =
-            Settings { id, members, remembered, segment_bytes, blocks_before, short_log_bytes };
+        let has_archives = self.setup.has_archive;
+        let settings = Settings {
+            id,
+            members,
+            remembered,
+            segment_bytes,
+            blocks_before,
+            short_log_bytes,
+            has_archives,
+        };
         let setup = forewarn_recovery::Setup { settings, manifests: vec![STORE.into()] };
         let own = (host.clone(), shared.clone());
         let start = Box::pin(async move { forewarn_recovery::start(&own.0, &own.1, setup).await });
@@ -111,13 +118,14 @@ impl World {
 
     /// Lets a start go on until it next waits.
     pub fn wake(&mut self, id: NodeId) -> Checked {
+        let order = self.order();
         let before = self.setup.trace.then(|| self.describe(id));
         let run = self.nodes[usize::from(id)].run.as_mut().expect("it runs");
         let (mut start, host, shared) =
             (run.start.take().expect("it waits"), run.host.clone(), run.shared.clone());
         host.0.now_ms.set(self.now_ms);
-        if let Some(force) = self.force.clone() {
-            run.voter.force(self.now_ms, Order { force, running: Vec::new() });
+        if let Some(order) = order {
+            run.voter.force(self.now_ms, order);
         }
         host.0.order.replace(run.voter.order(self.now_ms).cloned());
         let ended = loop {

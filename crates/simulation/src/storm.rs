@@ -30,7 +30,7 @@ use forewarn_types::NodeId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-pub use self::bases::run_with_crashes;
+pub use self::bases::{run_left_behind, run_with_crashes};
 pub use self::loss::run_with_loss;
 pub use self::snapshots::run_with_snapshots;
 pub use self::upgrades::run_with_upgrade;

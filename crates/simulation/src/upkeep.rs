@@ -67,7 +67,7 @@ impl World {
             let differs = |entry: &&Entry| {
                 !process.reader.entries(entry.id.index, 1).is_ok_and(|it| it.first() == Some(entry))
             };
-            let dropped = world.archived_index().min(process.reader.base().index);
+            let dropped = world.archived().index.min(process.reader.base().index);
             let mut owed =
                 world.history.entries().take(process.announced as usize).skip(dropped as usize);
             let wrong = owed.find(differs);

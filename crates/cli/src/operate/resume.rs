@@ -1,13 +1,16 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
-use forewarn_admin::{Declined, Error, Report, Request};
+use forewarn_admin::{Archived, Declined, Error, Report, Request};
+use forewarn_cluster::archives::Archives;
 use forewarn_config::Host;
+use forewarn_rejoin::archive_id;
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 
@@ -22,13 +25,18 @@ pub struct Args {
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     members: Vec<NodeId>,
     /// Force the start without these members, whose machines or disks are lost. Every other member
-    /// must be running. Receipted blocks that none of those can read are lost
+    /// must be running. Receipted blocks that none of those can read, and none of their archives holds, are lost
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<NodeId>,
     /// Your word that the lost members are powered off, and not just cut off from here. It is needed
     /// if any of their machines is silent
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
+    /// Do without these archives, numbered from 1 as upkeep.archive lists them. Receipted blocks
+    /// that only they hold are lost
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "lost")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=Archives::PER_NODE_MAX as i64))]
+    lost_archive: Vec<u8>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -42,6 +50,9 @@ pub fn run(args: &Args) -> Result<()> {
     let (mut has_warned, mut has_forced) = (false, false);
     // The term in which each node's log ended when it was first seen.
     let mut terms = BTreeMap::new();
+    let lost_archives = Vec::from_iter(args.lost_archive.iter().map(|it| archive_id((*it).into())));
+    // The furthest that each node has found.
+    let mut ends = BTreeMap::<NodeId, Archived>::new();
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
@@ -77,6 +88,13 @@ pub fn run(args: &Args) -> Result<()> {
                 ))
                 .into());
             }
+            let request = Request::Archived { lost: lost_archives.clone() };
+            for (host, _) in survey.reports().filter(|it| told.contains(&it.0.id)) {
+                if let Entry::Vacant(end) = ends.entry(host.id) {
+                    let all: Vec<Archived> = cluster.ask(host, &request)?;
+                    end.insert(all.into_iter().max().unwrap_or_default());
+                }
+            }
             has_forced = true;
             for (id, last) in
                 survey.reports().filter_map(|(host, it)| Some((host.id, it.last_entry?)))
@@ -84,14 +102,24 @@ pub fn run(args: &Args) -> Result<()> {
                 terms.entry(id).or_insert(last.term);
             }
         }
+        let archived =
+            ends.values().copied().max().filter(|_| survey.leader().is_none()).unwrap_or_default();
         let request = match args.lost.is_empty() {
             true => Request::Resume { members: members.clone() },
-            false => Request::Force { members: members.clone(), lost, running: kept },
+            false => Request::Force { members: members.clone(), lost, running: kept, archived },
         };
         let refusals = cluster.tell(&told, &request);
         let why = refusals.into_iter().chain(survey.waits()).next();
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
     });
+    if let Some(Archived { block, .. }) =
+        ends.into_values().max().filter(|it| it.index > 0 && leader.is_err() && has_forced)
+    {
+        say(format_args!(
+            "the archives reach block {block}. A member that lacks those blocks copies them first, and \
+             goes on with that if this command ends. Run it again once `forewarn status` shows that all have"
+        ));
+    }
     let leader = leader.map_err(|error| match has_forced {
         true => anyhow!(
             "{error:#}. The order was given, and may yet take effect. If `forewarn status` then shows \

@@ -9,8 +9,8 @@ use super::*;
 /// A chain that is too long to be copied before a node serves.
 pub struct Chain {
     pub devnet: Devnet,
-    wallet: Wallet,
-    receipts: Vec<serde_json::Value>,
+    pub wallet: Wallet,
+    pub receipts: Vec<serde_json::Value>,
 }
 
 impl Chain {

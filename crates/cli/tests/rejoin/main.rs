@@ -5,6 +5,7 @@ mod bad_sectors;
 mod bases;
 mod damage;
 mod donors;
+mod forced;
 mod grafts;
 #[path = "../harness/mod.rs"]
 mod harness;

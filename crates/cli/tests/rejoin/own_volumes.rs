@@ -3,7 +3,7 @@
 use super::bases::{Chain, with_two_archives};
 use super::*;
 
-fn with_own_volume(upkeep: &mut Upkeep, scratch: &Path) {
+pub fn with_own_volume(upkeep: &mut Upkeep, scratch: &Path) {
     fs::create_dir_all(scratch.join("own")).unwrap();
     upkeep.archive = vec![scratch.join("own").into()];
 }

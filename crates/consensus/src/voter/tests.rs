@@ -27,7 +27,7 @@ fn both(has_unread: bool) -> [Node; 2] {
 }
 
 fn naming(running: &[NodeId]) -> Order {
-    Order { force: Force { members: vec![], lost: vec![4] }, running: running.into() }
+    Order { running: running.into(), ..Force { members: vec![], lost: vec![4] }.into() }
 }
 
 impl Node {

@@ -61,7 +61,7 @@ impl Recovery {
         beyond.min_by_key(|it| it.base.index).map(|it| Action::AskBase { peer: it.id, block: 0 })
     }
 
-    fn joins(&self, donor: &Description) -> bool {
+    pub(super) fn joins(&self, donor: &Description) -> bool {
         donor.base.index <= self.last().index
     }
 
@@ -69,7 +69,7 @@ impl Recovery {
         self.last().index <= self.log.base.index.max(1)
     }
 
-    fn known_committed(&self) -> u64 {
+    pub(super) fn known_committed(&self) -> u64 {
         let mark = Some(self.log.claim.committed).filter(|it| self.log.shape.contains(*it));
         mark.unwrap_or_default().index.max(self.log.base.index)
     }

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use forewarn_types::{NodeId, Position, alarm};
 
 use super::{Phase, Recovery};
-use crate::{Action, Cause, Description, Failure, Finding, Reach, Result, StoreView};
+use crate::{
+    Action, Cause, Description, DonorName, Failure, Finding, Reach, Result, StoreView, is_archive,
+};
 
 /// A node this far behind copies the log from a follower, to spare the leader.
 const FAR_BEHIND_SEGMENTS: u64 = 2;
@@ -76,6 +78,7 @@ impl Recovery {
                 self.fetch.catch_ups += 1;
                 self.fetch_if_far_behind()
             }
+            (Action::Survey, _) if let Some(action) = self.turn_to_archives() => action,
             (Action::Survey, _) => {
                 self.fetch.attempts += u32::from(self.is_whole());
                 let is_tried = self.fetch.attempts.is_multiple_of(ATTEMPTS + 1);
@@ -93,16 +96,28 @@ impl Recovery {
     pub(super) fn fetching(&mut self, done: Action, outcome: Result<Finding>) -> Action {
         match (done, outcome) {
             (done @ Action::Rebase(_), Err(failure)) => self.insist(done, failure),
-            (Action::CopyBack { donor }, Err(failure)) if failure.cause == Cause::Other => {
+            (Action::CopyBack { donor }, Err(failure))
+                if failure.cause == Cause::Other && !is_archive(donor) =>
+            {
                 let advice = alarm!(
                     DataIncomplete,
                     "this node's log begins after block {}, and node {} has no state that leads there. \
-                     If no other is left, restore the cluster from its archive: a forced start would \
-                     give up the blocks since",
+                     It takes an archive's once every member answers, or is named in `forewarn resume \
+                     --lost`",
                     self.log.base.block,
                     donor
                 );
                 self.fetch_failed(failure.after(&advice.into()))
+            }
+            // The log may have begun anew, and the node must be able to start if the archive stays away.
+            (Action::CopyLog { donor, .. }, Err(_))
+                if is_archive(donor)
+                    && self
+                        .fetch
+                        .candidate
+                        .is_some_and(|at| at.index <= self.known_committed()) =>
+            {
+                self.enter(Phase::Installing, Action::Install)
             }
             (done, Err(failure)) => {
                 if let (Action::FetchState { .. }, Cause::PeerGone(id)) = (done, &failure.cause) {
@@ -162,7 +177,10 @@ impl Recovery {
                     None if self.last().index >= self.applied().max(1) => return self.succeed(),
                     None => {}
                 }
-                self.fetch_failed(Failure::other(format_args!("node {donor} is too far behind")))
+                self.fetch_failed(Failure::other(format_args!(
+                    "{} is too far behind",
+                    DonorName(donor)
+                )))
             }
             (Action::MakeRoom, _) => self.fail_attempt(None),
             (done, outcome) => self.unexpected(done, outcome),
@@ -231,8 +249,15 @@ impl Recovery {
         Ok(donor)
     }
 
-    fn fetch_from(&mut self, donor @ (id, description): (NodeId, Description)) -> Action {
-        tracing::info!(donor = id, block = description.position.block, "copying");
+    pub(super) fn fetch_from(
+        &mut self,
+        donor @ (id, description): (NodeId, Description),
+    ) -> Action {
+        let block = description.position.block;
+        match is_archive(id) {
+            true => tracing::warn!(block, "copying from {}", DonorName(id)),
+            false => tracing::info!(donor = id, block, "copying"),
+        }
         (self.fetch.donor, self.outlook.ballot) = (Some(donor), self.sound_ballot);
         self.fetch_state()
     }
@@ -277,6 +302,7 @@ impl Recovery {
             tracing::warn!("the leader will have to send the log: {failure}");
             return self.plan();
         }
+        self.recourse.failing_since_ms.get_or_insert(self.now_ms);
         // A peer has sent enough to fill the volume, so there is a sound copy.
         let needs_room = failure.cause == Cause::NoSpace && !self.fetch.unreadable.is_empty();
         self.setback = Some(failure);
@@ -301,7 +327,7 @@ impl Recovery {
     }
 
     /// Whether the store has all that it needs to open.
-    fn is_whole(&self) -> bool {
+    pub(super) fn is_whole(&self) -> bool {
         self.survey.genesis_is_whole
             && self.survey.store.is_some_and(|store| store.is_whole)
             && self.supports(self.log.base, self.survey.applied())

@@ -1,7 +1,7 @@
 //! Making a log that was damaged near its end whole again, before the node follows any leader.
 //!
 //! An entry is given up only by force, and only when every member has answered that it has no sound
-//! copy. So an attempt that meets any other failure proves nothing, and is made again.
+//! copy, and no archive has one. So an attempt that meets any other failure proves nothing, and is made again.
 
 use std::fmt;
 
@@ -10,7 +10,7 @@ use forewarn_types::alarm::Public;
 use forewarn_types::{NodeId, alarm, planted};
 
 use super::{Ballot, Recovery};
-use crate::{Action, Failure, Finding, Order, Result};
+use crate::{Action, Failure, Finding, Order, Result, is_archive};
 
 impl Recovery {
     pub(super) fn repairing_log(&mut self, done: Action, outcome: Result<Finding>) -> Action {
@@ -34,7 +34,7 @@ impl Recovery {
             }
             (done @ Action::Rebase(_), Err(failure)) => self.insist(done, failure),
             (_, Err(failure)) => self.repair_later(failure),
-            (Action::ServeLog | Action::Rebase(_), _)
+            (Action::ServeLog | Action::Rebase(_) | Action::CopyLog { .. }, _)
             | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
             (Action::Reread | Action::Mend { .. }, _) if is_met => Action::DropRemains,
             (Action::Reread, _) => {
@@ -50,8 +50,18 @@ impl Recovery {
                 let mark = self.log.claim.committed;
                 let has_mark = mark.index > base.after.index || base.shape.contains(mark);
                 let rebase = self.rebase(peer, base).ok().flatten().filter(|_| has_mark);
-                rebase.unwrap_or_else(|| self.without_a_copy())
+                rebase.unwrap_or_else(|| match is_archive(peer) {
+                    true => {
+                        self.repair_later(Failure::other("the archives are of another history"))
+                    }
+                    false => self.without_a_copy(),
+                })
             }
+            (_, Ok(Finding::Archives(all))) => match self.choose_archive(all) {
+                Ok((donor, it)) if self.joins(&it) => Action::CopyLog { donor, applied: 0 },
+                Ok((peer, _)) => Action::AskBase { peer, block: 0 },
+                Err(failure) => self.repair_later(failure),
+            },
             (Action::MendUnbroken, _) => self.give_up_if(self.order.clone()),
             (Action::DropRemains | Action::GiveUp(_), _) => {
                 self.withdraw_ballot();
@@ -72,6 +82,9 @@ impl Recovery {
     }
 
     fn without_a_copy(&mut self) -> Action {
+        if self.order.is_some() && self.lacked_entry().is_some() {
+            return Action::AskArchives;
+        }
         // Files that cannot be joined to the claim are not given up with it.
         if self.order.is_some() { Action::MendUnbroken } else { self.give_up_if(None) }
     }

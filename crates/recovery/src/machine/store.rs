@@ -118,7 +118,7 @@ impl Recovery {
     }
 
     pub(super) fn succeed(&mut self) -> Action {
-        self.outlook.waiting = None;
+        (self.outlook.waiting, self.recourse.failing_since_ms) = (None, None);
         self.plan()
     }
 
@@ -129,7 +129,7 @@ impl Recovery {
     }
 
     /// The archive may be away for long, and a cold start waits for every node.
-    fn vote_while_waiting(&mut self) {
+    pub(super) fn vote_while_waiting(&mut self) {
         if self.outlook.unnoted == 0 {
             self.outlook.ballot = self.sound_ballot;
         }

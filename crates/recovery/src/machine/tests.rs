@@ -40,6 +40,7 @@ impl Scene {
             segment_bytes: 1 << 20,
             blocks_before: 4,
             short_log_bytes: 1 << 20,
+            has_archives: true,
         };
         let (machine, survey) = (Recovery::new(0, settings), Survey::default());
         let (answering, standing) = (vec![1, 2, 3, 4], Standing::Recovering);
@@ -79,6 +80,7 @@ impl Scene {
                     Finding::Donors(self.answering.iter().map(donor).collect())
                 }
                 Action::AskLogs => Finding::Logs(self.answering.iter().map(log).collect()),
+                Action::AskArchives => Finding::Archives(Vec::new()),
                 Action::FetchState { .. } => Finding::Candidate(CHECKPOINT),
                 Action::CopyLog { .. } => Finding::Copied(CHECKPOINT.index),
                 Action::FindBadFile { .. } => Finding::BadFile("segment".into()),
@@ -193,5 +195,23 @@ fn the_operator_is_told_when_no_log_joins_a_state_to_the_base() {
     scene.fail(Cause::Other);
     scene.until(|it| matches!(it, Action::Sleep { .. })).unwrap();
     let alarm = scene.machine.outlook.waiting.unwrap();
-    assert!(alarm.detail().contains("restore the cluster from its archive"), "{alarm}");
+    assert!(alarm.detail().contains("It takes an archive's"), "{alarm}");
+}
+
+#[test]
+fn an_archive_is_asked_for_state_only_once_every_member_of_a_stopped_cluster_has_failed_to_give_it()
+{
+    let asked_at = |standing, answering: &[NodeId]| {
+        let mut scene = Scene { standing, answering: answering.into(), ..Scene::new(90, id(90)) };
+        (0..100).find_map(|_| {
+            match scene.until(|it| matches!(it, Action::FetchState { .. } | Action::AskArchives))? {
+                Action::AskArchives => return Some(scene.now_ms),
+                _ => scene.fail(Cause::Other),
+            }
+            None
+        })
+    };
+    assert_eq!(asked_at(Standing::Recovering, &[1, 2, 3, 4]), Some(PATIENCE_MS));
+    assert_eq!(asked_at(Standing::Recovering, &[1, 2, 3]), None);
+    assert_eq!(asked_at(Standing::Follower, &[1, 2, 3, 4]), None);
 }

@@ -9,7 +9,7 @@ use forewarn_audit::{Progress, check_store};
 use forewarn_block::Genesis;
 use forewarn_ledger::{decode_block, read_genesis};
 use forewarn_log::LogReader;
-use forewarn_recovery::{Failure, Result, ensure};
+use forewarn_recovery::{Failure, Peer, Result, ensure};
 use forewarn_store::{Checkpoint, Graft, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, Position, alarm, start_thread};
@@ -19,12 +19,31 @@ use crate::donor::{self, Donor};
 use crate::failures::{of_ledger, of_store};
 use crate::pool::Pool;
 use crate::protocol::{Listing, Offer, Part};
+use crate::saved::SavedDonor;
 use crate::{Report, Site, folder};
 
 /// More would take memory bandwidth from anything else on the machine, and wait for the disk.
 const CHECK_THREADS_MAX: usize = 16;
 
 impl Start<'_> {
+    /// Makes the candidate from an archive, which has no genesis state.
+    pub(super) fn import_checkpoint(&self, donor: &SavedDonor) -> Result<Position> {
+        let site @ Site { disk, folders, .. } = self.site;
+        *self.checkpoints_tried.borrow_mut().entry(donor.id()).or_default() += 1;
+        folder::remove_all(disk, &site.staging())?;
+        // It stands at the genesis until the last step, and must not pass for a candidate before then.
+        let draft = site.staging().join("import");
+        std::fs::create_dir(site.staging())?;
+        let genesis = site.own_genesis(donor.copy_state(&draft)?)?;
+        if !self.own.borrow().genesis_is_whole {
+            disk.volume().create_dir_all(&folders.genesis)?;
+            Checkpoint::hollow(&folders.genesis).map_err(of_store)?;
+            disk.replace(folders.genesis_record(), &genesis.to_bytes())?;
+        }
+        disk.volume().rename(&draft, &site.candidate())?;
+        Ok(Checkpoint::read(&site.candidate()).map_err(of_store)?.position)
+    }
+
     /// See [`forewarn_recovery::Action::FetchState`].
     pub(super) fn fetch_parts(
         &self,

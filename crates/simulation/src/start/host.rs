@@ -9,7 +9,8 @@ use forewarn_consensus::Piece;
 use forewarn_disk::Disk;
 use forewarn_log::{Base, LogReader};
 use forewarn_recovery::{
-    Cause, Description, Failure, Order, Reach, Result, Source, Standing, StoreView, Survey, ensure,
+    Cause, Description, Failure, Order, Reach, Result, Source, Standing, StoreView, Survey,
+    archive_id, ensure,
 };
 use forewarn_types::{Entry, LogId, Members, NodeId, Position};
 use rand::RngExt;
@@ -22,6 +23,7 @@ use crate::world::World;
 const CANDIDATE: &str = "/data/candidate";
 /// Some nodes lag by less than this, and so keep their stores, and some by more.
 const STORE_BYTES: u64 = 40_000;
+const ARCHIVE_CALLS_PER_FAILURE: u32 = 50;
 const CALL_TIMEOUT_MS_MAX: u64 = 500;
 
 #[derive(Clone)]
@@ -57,9 +59,12 @@ pub struct Call {
     to: NodeId,
     /// As it last described itself.
     donor: Donor,
+    /// Only an archive has one that is behind its last entry.
+    checkpoint: Option<Stored>,
 }
 
 /// The other end of a call, at one moment.
+#[derive(Clone)]
 struct Donor {
     run: u64,
     source: Source,
@@ -183,7 +188,12 @@ impl forewarn_recovery::Host for Host {
         self.round_trip(move |world| {
             let is_known = |&to: &NodeId| world.dials(host.0.id, to) || world.dials(to, host.0.id);
             let call = |to| {
-                Some(Call { host: host.clone(), to, donor: world.donor(host.0.id, to, applied)? })
+                Some(Call {
+                    host: host.clone(),
+                    to,
+                    donor: world.donor(host.0.id, to, applied)?,
+                    checkpoint: None,
+                })
             };
             let mut calls = Vec::from_iter(world.ids().filter(is_known).filter_map(call));
             calls.retain(|it| it.donor.description.standing <= worst);
@@ -191,6 +201,23 @@ impl forewarn_recovery::Host for Host {
             calls
         })
         .await
+    }
+
+    async fn archives(&self, _: &LogReader) -> Vec<Result<(Call, LogId)>> {
+        let host = self.clone();
+        let open = move |world: &mut World| {
+            let (source, checkpoint) =
+                world.open_archive().ok_or(Failure::other("it has no head"))?;
+            let last = Stored { id: world.archived(), block: world.bases.safe_block };
+            let base = source
+                .base_before(checkpoint.block.saturating_sub(BLOCKS_BEFORE), last.block)?
+                .after;
+            let (standing, position) = (Standing::Recovering, last.position());
+            let description = Description { standing, position, base, ..Description::default() };
+            let donor = Donor { run: 0, source, description, applied: Some(last) };
+            Ok((Call { host, to: archive_id(1), donor, checkpoint: Some(checkpoint) }, last.id))
+        };
+        vec![self.round_trip(open).await]
     }
 
     fn order(&self) -> Option<Order> {
@@ -214,6 +241,7 @@ impl forewarn_recovery::Host for Host {
     async fn fetch_state(&self, call: &mut Call, keeps_store: bool) -> Result<Option<Position>> {
         let applied =
             call.ask(|it| it.applied.ok_or(Failure::other("its store is not open"))).await?;
+        let applied = call.checkpoint.unwrap_or(applied);
         self.sleep(self.0.copied_at_ms.saturating_sub(self.now_ms())).await;
         call.ask(|_| Ok(())).await?;
         if keeps_store {
@@ -258,6 +286,14 @@ impl Call {
         applied: u64,
         answer: impl FnOnce(Donor) -> Result<T> + 'static,
     ) -> Result<T> {
+        if self.checkpoint.is_some() {
+            let fails = self
+                .host
+                .round_trip(|world| world.rng.random_ratio(1, ARCHIVE_CALLS_PER_FAILURE))
+                .await;
+            ensure!(!fails, "the archive fails");
+            return answer(self.donor.clone());
+        }
         let (from, to, run) = (self.host.0.id, self.to, self.donor.run);
         let (answered, ms) = self
             .host
@@ -317,10 +353,11 @@ impl forewarn_recovery::Peer for Call {
     }
 
     async fn base_before(&mut self, block: u64) -> Result<Base> {
+        let block = self.checkpoint.map_or(block, |_| self.donor.description.base.block + 1);
         self.ask(move |it| it.source.base_before(block, it.description.position.block)).await
     }
 
-    async fn segment_start(&mut self, index: u64) -> Result<Position> {
+    async fn segment_start(&mut self, Position { index, .. }: Position) -> Result<Position> {
         self.ask(move |it| it.source.segment_start(index)).await
     }
 

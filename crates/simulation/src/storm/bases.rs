@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::{Report, SETTLE_MS_MAX, Storm};
 use crate::checkers::Violation;
+use crate::disk::{Files, STORE};
 use crate::network::Weather;
 use crate::payments::Load;
 use crate::world::{Crash, Setup};
@@ -45,5 +46,41 @@ pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Re
         world.settle(SETTLE_MS_MAX)?;
         world.scrub(SETTLE_MS_MAX)?;
     }
+    Ok(storm.report())
+}
+
+/// A forced start keeps two members of five that have been away, and one whose disk may lack anything.
+pub fn run_left_behind(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
+    let mut storm = Storm::draw(seed, |setup| {
+        (setup.members, setup.spares, setup.load) = (5, 0, Load::LIGHT);
+        (setup.block_gap_ms_max, setup.segment_bytes) = (40, 2_000 << (seed % 4));
+        (setup.has_bases, setup.has_archive, setup.copy_ms_max) = (true, true, 0);
+        adjust(setup);
+    });
+    let world = &mut storm.world;
+    world.weather = Weather::CALM;
+    world.ids().for_each(|id| world.start(id));
+    for away in [0, 1] {
+        world.settle(SETTLE_MS_MAX)?;
+        world.crash(away, Crash::PowerLoss);
+        let for_ms = world.rng.random_range(0..3_000);
+        world.run_for(for_ms)?;
+    }
+    world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+    world.run_for(SETTLE_MS_MAX)?;
+    match world.rng.random_range(0..3) {
+        0 => world.swap_disk(2, &Snapshot::default()),
+        1 => world.swap_disk(2, &Files::without(world.files(2), STORE.as_ref())),
+        _ => world.damage(2, world.archived().index),
+    }
+    world.force_without(&[3, 4]);
+    for id in 0..3 {
+        world.start(id);
+        let for_ms = world.rng.random_range(0..100);
+        world.run_for(for_ms)?;
+        world.restart(id, Crash::PowerLoss);
+    }
+    // Peers are tried again between the archive's failures.
+    world.settle(world.setup.consensus.forced_patience_ms + 4 * SETTLE_MS_MAX)?;
     Ok(storm.report())
 }

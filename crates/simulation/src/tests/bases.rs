@@ -6,7 +6,9 @@ use super::storms::{assert_often, check_seeds};
 use crate::checkers::{Checked, Violation};
 use crate::disk::Image;
 use crate::payments::WiringBug;
-use crate::storm::{Report, run, run_forced, run_on_bad_volumes, run_with_crashes};
+use crate::storm::{
+    Report, run, run_forced, run_left_behind, run_on_bad_volumes, run_with_crashes,
+};
 use crate::world::{Crash, Setup, World};
 
 /// Two seeds in three have an archive.
@@ -61,6 +63,14 @@ fn mistakes_in_moving_a_base_are_found() {
     ] {
         assert_found(bug, |seed, bug| run_with_crashes(seed, |it| it.wiring_bug = bug));
     }
+}
+
+#[test]
+fn a_forced_start_keeps_what_the_archive_holds() {
+    check_seeds(|seed, trace| run_left_behind(seed, |it| it.trace = trace));
+    assert_found("forced-start-ignores-the-archive", |seed, bug| {
+        run_left_behind(seed, |it| it.wiring_bug = bug)
+    });
 }
 
 /// Five nodes that trim. Node 4 has been stopped while the others went far on, in a later term.

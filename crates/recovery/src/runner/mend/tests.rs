@@ -43,7 +43,7 @@ impl Peer for Healing {
         Err(Failure::other("it fails"))
     }
 
-    async fn segment_start(&mut self, _: u64) -> Result<Position> {
+    async fn segment_start(&mut self, _: Position) -> Result<Position> {
         Err(Failure::other("it fails"))
     }
 

@@ -1,0 +1,114 @@
+//! Cold and forced starts in which only an archive has some of the chain, or the only state.
+
+use super::bases::{Chain, with_two_archives};
+use super::own_volumes::with_own_volume;
+use super::*;
+
+/// Five stopped nodes. Three went on until they had trimmed all that the first two have. Returns a block
+/// that only those three and the archives hold.
+fn left_behind(archives: fn(&mut Upkeep, &Path)) -> (Chain, [u8; 5], u64) {
+    let mut chain = Chain::start(5, archives);
+    let ids @ [one, other, rest @ ..] = [1, 2, 3, 4, 5].map(|it| (chain.devnet.leader() + it) % 5);
+    [one, other].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.outgrow(&rest);
+    let archived = chain.head();
+    chain.outgrow(&rest);
+    rest.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    (chain, ids, archived)
+}
+
+impl Chain {
+    fn resume(&self, lost: [u8; 2]) -> std::process::Command {
+        self.devnet.command(&["resume", "--lost", &format!("{},{}", lost[0], lost[1])])
+    }
+
+    /// Returns the last block that is kept.
+    fn force(&mut self, lost: [u8; 2], flags: &[&str]) -> u64 {
+        let done = || {
+            let mut resume = self.resume(lost);
+            resume
+                .args(flags)
+                .stderr(std::io::stderr())
+                .output()
+                .ok()
+                .filter(|it| it.status.success())
+        };
+        let said = String::from_utf8(eventually("the start is forced", done).stdout).unwrap();
+        let kept = said.split_once("blocks up to ").and_then(|it| it.1.split_once(' ')).unwrap();
+        let kept = kept.0.parse().unwrap();
+        while self.head() > kept {
+            self.receipts.pop();
+        }
+        kept
+    }
+
+    /// With new disks for the `lost`, all have the old receipts, and they archive and trim new blocks.
+    fn goes_on(&mut self, lost: [u8; 2]) {
+        for id in lost {
+            fs::remove_dir_all(self.data(id)).unwrap();
+            self.devnet.start_node(id);
+        }
+        (0..5).for_each(|id| self.devnet.wait_until_serving(id));
+        self.wallet = Wallet::new(1);
+        self.outgrow(&[0, 1, 2, 3, 4]);
+        (0..5).for_each(|id| self.await_history(id));
+        self.await_calm();
+    }
+}
+
+#[test]
+fn a_forced_start_of_members_that_were_long_away_keeps_what_the_archives_hold() {
+    keeps_what_is_archived(with_two_archives);
+}
+
+#[test]
+fn a_forced_start_keeps_what_the_volume_of_an_emptied_member_holds() {
+    keeps_what_is_archived(with_own_volume);
+}
+
+fn keeps_what_is_archived(archives: fn(&mut Upkeep, &Path)) {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(archives);
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let kept = chain.force(lost, &[]);
+    assert!(kept >= archived, "it kept {kept} blocks, and the archives had over {archived}");
+    chain.goes_on(lost);
+}
+
+#[test]
+fn a_forced_start_waits_for_an_archive_that_is_away_unless_that_is_named_too() {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_two_archives);
+    let archive = chain.devnet.scratch().join("other");
+    fs::rename(&archive, archive.with_extension("away")).unwrap();
+    // As a mount point is, without its volume.
+    fs::create_dir(&archive).unwrap();
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let refusal = harness::fails(&mut chain.resume(lost));
+    assert!(refusal.contains("--lost-archive 2"), "{refusal}");
+    assert!(chain.force(lost, &["--lost-archive", "2"]) >= archived);
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.signal(id, Signal::STOP));
+    fs::rename(&archive, archive.with_extension("bare")).unwrap();
+    fs::rename(archive.with_extension("away"), &archive).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.signal(id, Signal::CONT));
+    chain.goes_on(lost);
+}
+
+#[test]
+fn the_only_current_log_gets_its_state_from_an_archive() {
+    gets_its_state_from(with_two_archives);
+}
+
+#[test]
+fn the_only_current_log_gets_its_state_from_its_own_volume() {
+    gets_its_state_from(with_own_volume);
+}
+
+fn gets_its_state_from(archives: fn(&mut Upkeep, &Path)) {
+    let (mut chain, [one, other, lost @ .., current], _) = left_behind(archives);
+    fs::remove_dir_all(chain.data(current).join("store")).unwrap();
+    [one, other, current].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let head = chain.head();
+    assert!(chain.force(lost, &[]) >= head);
+    chain.goes_on(lost);
+}

@@ -1,0 +1,96 @@
+//! This node's part in a forced start.
+//!
+//! The operator's command first asks every node where its archives end, and its order then names the furthest.
+//! Consensus lets no log lead that lacks that entry, and `forewarn-recovery` copies up to it.
+
+use std::time::Duration;
+
+use forewarn_admin::{Archived, Declined};
+use forewarn_config::Location;
+use forewarn_log::LogReader;
+use forewarn_rejoin::{History, Places};
+use forewarn_replication::{Force, Order};
+use forewarn_types::{Entry, LogId, NodeId, Payload, certificate_stamp};
+
+use crate::{Node, open_place};
+
+/// For one object. The operator's command waits longer.
+const DEADLINE: Duration = Duration::from_secs(20);
+
+impl Node {
+    pub(crate) fn places(&self) -> Places {
+        let upkeep = &self.config.upkeep;
+        let key_file = upkeep.archive_key_file.as_ref().map(|it| self.folder.dir().join(it));
+        let open = |it: &Location| open_place(it, key_file.as_deref(), DEADLINE);
+        let opened = match &self.site.volume {
+            Some(it) => vec![it.prepare().and_then(|()| open(&it.dir.clone().into()))],
+            None => upkeep.archive.iter().map(open).collect(),
+        };
+        let cluster = certificate_stamp(self.authority.as_bytes());
+        Places { cluster, opened, may_be_empty: self.site.volume.is_some() }
+    }
+
+    pub(crate) fn archived(&self, lost: &[NodeId]) -> Result<Vec<Archived>, Declined> {
+        let end = |it: History| Archived {
+            term: it.last.term,
+            index: it.last.index,
+            block: it.last_block(),
+        };
+        let all = self.places().histories(lost, self.replica.get().map(|it| &it.log));
+        let numbers = (1..).filter(|it| !lost.contains(&forewarn_recovery::archive_id(*it)));
+        let refusal = |number, failure| {
+            Declined::ForGood(format!(
+                "{failure}. It may hold later blocks than the members do, so no order was given. Mend that, \
+                 or give up what only it holds with --lost-archive {number}"
+            ))
+        };
+        all.into_iter()
+            .zip(numbers)
+            .map(|(it, number)| it.map(end).map_err(|it| refusal(number, it)))
+            .collect()
+    }
+
+    pub(crate) fn force(
+        &self,
+        members: &[NodeId],
+        lost: &[NodeId],
+        running: &[NodeId],
+        end @ Archived { term, index, block }: Archived,
+    ) -> Result<(), Declined> {
+        let (archived, replica) = (LogId { term, index }, self.replica.get());
+        let may_lack = index > 0 && replica.is_none_or(|it| !it.log.shape().covers(archived));
+        // A start sees for itself whether its archives will do.
+        let may_copy = may_lack && (replica.is_none() || self.archived(lost)?.contains(&end));
+        let force = Force { members: members.into(), lost: lost.into() };
+        let order = Order { force, running: running.into(), archived };
+        self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
+        replica.inspect(|it| it.replication.force(order, self.site.recovery.has_unread()));
+        if !may_copy || self.config.upkeep.archive.is_empty() {
+            return Ok(());
+        }
+        self.site
+            .recovery
+            .note_archived(archived)
+            .map_err(|it| Declined::ForNow(it.to_string()))?;
+        if replica.is_some() && !self.damaged.send_replace(true) {
+            tracing::warn!(
+                block,
+                "an archive reaches further than this node, which restarts to copy from it"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The term that the latest forced start began, and the last block that it kept.
+pub(crate) fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
+    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
+    for index in (log.base().index + 1..forced.index).rev() {
+        if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
+            log.chain_entries(index, 1)?[..]
+        {
+            return Ok(Some((forced.term, number)));
+        }
+    }
+    Ok((log.base().index < forced.index).then(|| (forced.term, log.base().block)))
+}
