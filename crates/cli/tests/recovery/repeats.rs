@@ -1,31 +1,40 @@
 //! What a repeated payment is told by a node that has restarted, or was paused.
 
-use super::*;
+use alloy_primitives::bytes::Bytes;
+use alloy_primitives::hex;
 
-/// Returns a follower, a payment whose block it has noted as settled, and the receipt.
-fn pay_until_noted(cluster: &mut Cluster) -> (u8, alloy_primitives::bytes::Bytes, Value) {
+use super::*;
+use crate::harness::Client;
+
+const SYNC: &str = "eth_sendRawTransactionSync";
+
+/// Returns five nodes, a follower, a payment whose block it has noted as settled, and the receipt.
+fn start_and_pay_until_noted() -> (Cluster, u8, Bytes, Value) {
+    let mut cluster = Cluster::start(5);
     let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::repeat_byte(0x77), 1));
     let (client, path) = (cluster.nodes.client(id), cluster.nodes.node_dir(id).join("settled"));
     let receipt = client.send(&raw);
     let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
     let noted = || fs::read_to_string(&path).ok()?.split_once(' ')?.0.parse::<u64>().ok();
     eventually("the block is noted", || noted().filter(|noted| *noted >= number));
-    (id, raw, receipt)
+    (cluster, id, raw, receipt)
+}
+
+fn repeat(client: &Client, method: &str, raw: &[u8]) -> Result<Value, Value> {
+    client.try_call(method, json!([hex::encode_prefixed(raw)]))
+}
+
+/// Any other error is from a node that has not looked at the payment.
+fn is_taken(answer: &Result<Value, Value>) -> bool {
+    answer.as_ref().err().is_none_or(|error| error["code"] == 4)
 }
 
 #[test]
 fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
-    let mut cluster = Cluster::start(5);
-    let (id, raw, receipt) = pay_until_noted(&mut cluster);
+    let (mut cluster, id, raw, receipt) = start_and_pay_until_noted();
     let client = cluster.nodes.client(id);
-    let first_answer = || {
-        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
-        let is_untaken = |error: &Value| error["code"] != 4;
-        eventually("the node answers", || {
-            Some(client.try_call("eth_sendRawTransactionSync", params.clone()))
-                .filter(|answer| !answer.as_ref().is_err_and(is_untaken))
-        })
-    };
+    let first_answer =
+        || eventually("the node answers", || Some(repeat(&client, SYNC, &raw)).filter(is_taken));
 
     succeeds(&mut cluster.nodes.command(&["restart", &id.to_string()]));
     assert_eq!(first_answer(), Ok(receipt.clone()));
@@ -54,8 +63,7 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
 
 #[test]
 fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
-    let mut cluster = Cluster::start(5);
-    let (id, raw, receipt) = pay_until_noted(&mut cluster);
+    let (mut cluster, id, raw, receipt) = start_and_pay_until_noted();
     let client = cluster.nodes.client(id);
     cluster.kill([id]);
     fs::remove_dir_all(cluster.data(id)).unwrap();
@@ -71,9 +79,8 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
         ));
     }
     cluster.run([id]);
-    let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
     let answer = eventually("the node finds the payment", || {
-        let answer = client.try_call("eth_sendRawTransactionSync", params.clone());
+        let answer = repeat(&client, SYNC, &raw);
         answer.inspect_err(|error| assert!(!error.to_string().contains("undated"), "{error}")).ok()
     });
     assert_eq!(answer, receipt);
@@ -89,23 +96,20 @@ fn equal_bytes_do_not_both_succeed_because_their_node_was_paused() {
         let (began, receipt) = (Instant::now(), client.send(&raw));
         cluster.nodes.signal(id, Signal::STOP);
         let client = if tried == 0 { client } else { cluster.nodes.client(id) };
-        let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
-        let repeat = || (began.elapsed(), client.try_call("eth_sendRawTransaction", params));
+        let timed = || (began.elapsed(), repeat(&client, "eth_sendRawTransaction", &raw));
         let (sent_after, answer) = std::thread::scope(|scope| {
-            let repeat = scope.spawn(repeat);
+            let repeat = scope.spawn(timed);
             std::thread::sleep(Duration::from_millis(2500));
             cluster.nodes.signal(id, Signal::CONT);
             repeat.join().unwrap()
         });
         // Only a repeat that left within the 2 s, and that the node took, shows anything.
-        let is_untaken = answer.as_ref().is_err_and(|error| error["code"] != 4);
-        if sent_after < Duration::from_secs(1) && !is_untaken {
+        if sent_after < Duration::from_secs(1) && is_taken(&answer) {
             assert_eq!(answer.unwrap_err()["data"], receipt["transactionHash"]);
             tried += 1;
         }
         eventually("a later one gets the original answer", || {
-            let params = json!([alloy_primitives::hex::encode_prefixed(&raw)]);
-            client.try_call("eth_sendRawTransactionSync", params).ok().filter(|it| *it == receipt)
+            repeat(&client, SYNC, &raw).ok().filter(|it| *it == receipt)
         });
     }
 }
@@ -119,7 +123,7 @@ fn a_late_repeat_gets_its_original_answer_from_a_node_that_was_held_up_since_the
     std::thread::sleep(Duration::from_secs(1));
     cluster.nodes.signal(id, Signal::STOP);
     std::thread::sleep(Duration::from_millis(1500));
-    let params = [alloy_primitives::hex::encode_prefixed(&raw)];
+    let params = [hex::encode_prefixed(&raw)];
     let call =
         json!({"jsonrpc": "2.0", "id": 1, "method": "eth_sendRawTransaction", "params": params})
             .to_string();
