@@ -20,6 +20,9 @@ Status: partly fixed
 - **Clients used only half of the followers.** The other links were idle and held, so the leader stayed, with no alarm. Now any jammed link raises the alarm, but the leader still stays. A lower threshold would let a minority's own faults move it. Expected to fail: `a_leader_is_unfit_if_every_link_that_carries_payments_is_jammed`.
 - **Large packets reached no node.** This is the fix's own doing. The successor's first block has its own clients' payments and cannot commit, so elections go on until the network is mended. Before, the leader stayed and took small payments that were sent to it, though no follower gave a receipt. The fix stays, since it ends an outage that one node's fault causes. Expected to fail: `a_leader_stays_if_large_packets_reach_no_node`.
 
+**A probe was weighed later, and not built.** Padding the keepalives of the links for payments is a few lines, and would make idle links jam too. But it would also jam, for as long as the fault lasts, links over which small payments still pass.
+A probe on a connection of its own does no such harm. It needs a new service, and a way for each node to say what it found, so that the leader leaves only for a member that is better off.
+
 A node that is unfit in this way also no longer counts as able, so it is not named heir. That has no test of its own.
 
 **Cost.** Payments stand still for about 17 s first. A node that meets the fault again within 10 minutes raises the alarm, but leads on until those are over. Nothing is added to a payment's path.
