@@ -21,7 +21,7 @@ A block's word for its own rules must be checked, or a wrong base fee would agre
 **A first idea was wrong: cancelling by removing the change.** The leader cuts blocks while the order commits, so a sound block could follow the cancellation in the log, and be withdrawn. Revisions are now only added, and a block may name any that is due and newer than its parent's.
 The price is that a checker catches rules that were never ordered or are early, but not a leader that is late. An order that is withdrawn with its blocks is never applied anywhere, so no leader has acted on it.
 
-**The gateway's quick refusal would have lied.** It runs before the nonce is looked at, so a paid transaction that is sent again after a rise would hear "fee too low", and be signed again. After a first change it refuses only what no rules allow, and the executor judges the rest.
+**The gateway's quick refusal would have lied.** It runs before the nonce is looked at, so a paid transaction that is sent again after a rise would hear "fee too low", and be signed again. It now refuses only what no rules allow, and the executor judges the rest. At first that held only after a change, which [a node may have missed](bugs/late-node-refuses-by-old-rules.md).
 
 ## Where the lists are
 

@@ -17,6 +17,15 @@ const PAYEE: Address = Address::repeat_byte(7);
 const PROBE: [u8; 28] =
     hex!("6013 80 6009 5f 39 5f f3  48 5f 52 45 6020 52 36 15 600e 57 5f 1e 5b 6040 5f f3");
 
+/// Five nodes, with that text of the usual genesis replaced.
+fn start_with_genesis(usual: &str, other: &str) -> Devnet {
+    let scratch = tempfile::tempdir().unwrap();
+    let genesis = scratch.path().join("genesis.json");
+    harness::write_genesis(&genesis);
+    fs::write(&genesis, fs::read_to_string(&genesis).unwrap().replace(usual, other)).unwrap();
+    Devnet::start(5, &["--genesis", genesis.to_str().unwrap()])
+}
+
 fn operate(devnet: &Devnet, line: &str) -> String {
     succeeds(&mut devnet.command(&Vec::from_iter(line.split(' '))))
 }
@@ -54,11 +63,7 @@ fn set_sender(enroller: &mut Wallet, account: Address, may_send: bool) -> Vec<u8
 
 #[test]
 fn rules_change_at_their_time_under_load_and_old_blocks_keep_their_own() {
-    let scratch = tempfile::tempdir().unwrap();
-    let genesis = scratch.path().join("genesis.json");
-    harness::write_genesis(&genesis);
-    fs::write(&genesis, fs::read_to_string(&genesis).unwrap().replace("osaka", "cancun")).unwrap();
-    let mut devnet = Devnet::start(5, &["--genesis", genesis.to_str().unwrap()]);
+    let mut devnet = start_with_genesis("osaka", "cancun");
     let (node, mut wallet) = (devnet.client(devnet.follower()), Wallet::new(0));
     let probe = wallet.address.create(0);
     node.send(&wallet.sign(TxKind::Create, U256::ZERO, &PROBE));
@@ -145,6 +150,28 @@ fn rules_change_at_their_time_under_load_and_old_blocks_keep_their_own() {
     ["replay", "verify"]
         .iter()
         .for_each(|check| drop(succeeds(&mut devnet.node_command(3, &[check]))));
+}
+
+#[test]
+fn a_node_that_has_missed_the_first_change_does_not_refuse_a_payment_that_it_allowed() {
+    let devnet = start_with_genesis(r#""baseFeePerGas":7"#, r#""baseFeePerGas":1000"#);
+    let (leader, late) = (devnet.client(devnet.leader()), devnet.follower());
+    let payment = Wallet::new(0).pay(PAYEE, 1);
+    refuses(&devnet.client(late), &payment, "max fee per gas less than block base fee");
+
+    devnet.signal(late, Signal::STOP);
+    operate(&devnet, "set-rules --base-fee 1");
+    let receipt = leader.send(&payment);
+    // With no majority to hear from, it cannot have caught up when it reads the call.
+    let others = Vec::from_iter((0..5).filter(|id| *id != late));
+    others.iter().for_each(|id| devnet.signal(*id, Signal::STOP));
+    devnet.signal(late, Signal::CONT);
+    let sent = json!([hex::encode_prefixed(&payment), 500]);
+    match devnet.client(late).try_call("eth_sendRawTransactionSync", sent) {
+        Ok(again) => assert_eq!(again, receipt),
+        Err(error) => assert!(!error.to_string().contains("base fee"), "{error}"),
+    }
+    others.iter().for_each(|id| devnet.signal(*id, Signal::CONT));
 }
 
 #[test]

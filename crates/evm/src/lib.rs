@@ -29,7 +29,7 @@ pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{
     Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Totals,
 };
-pub use refusal::{check_funds, precheck, precheck_near};
+pub use refusal::{check_funds, precheck, precheck_for_any_rules};
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{
     CallError, OpcodeOptions, PrestateOptions, Sandbox, Simulated, SimulationOptions, Tracer,

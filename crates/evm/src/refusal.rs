@@ -5,9 +5,7 @@ use std::sync::LazyLock;
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use forewarn_types::{
-    BlockEnv, ChainSpec, Fork, Refusal, SystemCall, TRANSACTION_GAS_MAX, Transaction,
-};
+use forewarn_types::{ChainSpec, Fork, Refusal, SystemCall, TRANSACTION_GAS_MAX, Transaction};
 use revm::context::result::InvalidTransaction as Invalid;
 use revm::context::{Transaction as _, TxEnv};
 use revm::context_interface::cfg::GasParams;
@@ -27,19 +25,13 @@ pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refus
         .map_err(|invalid| refusal(&invalid, &tx, spec.base_fee))
 }
 
-/// [`precheck`], on a chain whose next block is about `env`.
+/// The part of [`precheck`] that holds whatever the rules have become, on a chain that began with `spec`.
 ///
-/// Once the rules have changed, it refuses only what no rules would allow. The rest is for the executor,
-/// which knows the block, and looks at the nonce first: a transaction that was applied under other rules
-/// must be recognised when it is sent again, and not be told that its fee is too low.
-pub fn precheck_near(
-    spec: &ChainSpec,
-    env: &BlockEnv,
-    transaction: &Transaction,
-) -> Result<(), Refusal> {
-    if env.rules.is_none() {
-        return precheck(spec, transaction);
-    } else if transaction.is_system(env) {
+/// Only the executor knows the present rules, since any other may lag. It also looks at the nonce first: a
+/// transaction that was applied under other rules must be recognised when it is sent again, and not be told that
+/// its fee is too low.
+pub fn precheck_for_any_rules(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refusal> {
+    if SystemCall::has_signed(&transaction.raw) {
         return SystemCall::of(transaction).map(drop);
     }
     // Later forks only add to what is refused, but for the types that they bring.

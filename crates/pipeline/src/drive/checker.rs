@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use forewarn_evm::precheck_near;
+use forewarn_evm::precheck_for_any_rules;
 use forewarn_types::{Refusal, Transaction};
 
 use super::gateway::Shared;
@@ -55,14 +55,14 @@ pub(super) fn turn(shared: &Shared, batch: Vec<Work>) -> bool {
 type Outcome = Result<(Checked, Result<(), Refusal>), Refusal>;
 
 fn check(shared: &Shared, raws: &[Bytes]) -> Vec<Outcome> {
-    let (spec, env) = (shared.ledger.spec(), shared.ledger.head().env());
+    let spec = shared.ledger.spec();
     let decoded = Transaction::decode_all_submitted(raws, spec.chain_id);
     let decoded: Vec<_> = decoded.map(|decoded| decoded.map(Arc::new)).collect();
     let signed: Vec<_> = decoded.iter().flatten().map(|transaction| &**transaction).collect();
     let mut senders = Transaction::prove_senders(&signed).into_iter();
     let fault = shared.spoiler.fault(std::time::Instant::now());
     let mut with_sender = |transaction: Arc<Transaction>| {
-        let validity = precheck_near(spec, &env, &transaction);
+        let validity = precheck_for_any_rules(spec, &transaction);
         let proven = senders.next().expect("one for each decoded transaction");
         let (sender, proof) =
             proven.map_err(|unsigned| validity.clone().err().unwrap_or(unsigned))?;

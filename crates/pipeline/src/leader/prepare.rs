@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Address;
-use forewarn_evm::{Machine, Rehearser, TOGETHER, precheck_near};
+use forewarn_evm::{Machine, Rehearser, TOGETHER, precheck_for_any_rules};
 use forewarn_state::{Backing, State};
 use forewarn_types::{
-    BlockEnv, ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming, briefly,
-    prefetch,
+    ChainSpec, Key, NodeId, Proof, Refusal, Transaction, Value, Warming, briefly, prefetch,
 };
 
 use super::ahead::Forerunner;
@@ -90,7 +89,7 @@ impl<B: Backing> Preparer<B> {
             }
         }
         if !parcels.is_empty() {
-            self.check(parcels, &surroundings.env(), &mut out);
+            self.check(parcels, &mut out);
         }
         self.warmer.turn(surroundings, |warmed| {
             let Warmed { tag: mut job, warmth, pack, digests, tally, cost, codes, set_up, .. } =
@@ -115,13 +114,13 @@ impl<B: Backing> Preparer<B> {
         }
     }
 
-    fn check(&mut self, parcels: Vec<Box<Parcel>>, env: &BlockEnv, out: &mut Vec<Prepared>) {
+    fn check(&mut self, parcels: Vec<Box<Parcel>>, out: &mut Vec<Prepared>) {
         let raws: Vec<_> = parcels.iter().map(|it| briefly(|| it.raw.clone())).collect();
         let mut valid = Vec::with_capacity(parcels.len());
         let mut decoded = Transaction::decode_all_submitted(&raws, self.spec.chain_id);
         for parcel in parcels {
             let decoded = briefly(|| decoded.next().expect("one for each").map(Arc::new));
-            match decoded.and_then(|it| precheck_near(&self.spec, env, &it).map(|()| it)) {
+            match decoded.and_then(|it| precheck_for_any_rules(&self.spec, &it).map(|()| it)) {
                 Ok(transaction) => valid.push((parcel, transaction)),
                 Err(refusal) => out.push(Prepared::Invalid(Box::new(parcel.label), refusal)),
             }
