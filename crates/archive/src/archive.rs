@@ -120,22 +120,31 @@ impl Archive {
         state: &Archives,
         fresh: ArchiveId,
     ) -> Result<Self> {
-        let mut archive = Self::at(objects, cluster, cluster, state.ancestors(), fresh);
-        if state.iter().any(|it| it.1.is_inherited) {
-            for home in archive.objects.folders("")?.into_iter().filter(|it| is_home(it)) {
-                let heads = crate::head::list(&*archive.objects, &home)?.into_values();
-                let mut found = heads.filter_map(|it| Some(it.head?.id));
-                let inherited = found.find(|id| state.get(id).is_some_and(|it| it.is_inherited));
-                archive.id = inherited.unwrap_or(archive.id);
-            }
-        }
-        archive.marked()
+        let archive = Self::known(objects, cluster, state, fresh);
+        Self { id: archive.inherited_id(state)?.unwrap_or(fresh), ..archive }.marked()
     }
 
-    /// The archive that is in that place already. It writes nothing.
+    /// The archive that is in that place already, or that the cluster has inherited there. It writes nothing.
     pub fn find(objects: Arc<dyn Objects>, cluster: &str, state: &Archives) -> Result<Self> {
         let unknown = Self::known(objects, cluster, state, ArchiveId::default());
-        Ok(Self { id: unknown.read_id()?.ok_or_else(|| unknown.replaced())?, ..unknown })
+        let id = match unknown.read_id()? {
+            Some(id) => id,
+            None => unknown.inherited_id(state)?.ok_or_else(|| unknown.replaced())?,
+        };
+        Ok(Self { id, ..unknown })
+    }
+
+    fn inherited_id(&self, state: &Archives) -> Result<Option<ArchiveId>> {
+        let mut inherited = None;
+        if state.iter().any(|it| it.1.is_inherited) {
+            for home in self.objects.folders("")?.into_iter().filter(|it| is_home(it)) {
+                let heads = crate::head::list(&*self.objects, &home)?.into_values();
+                let mut found = heads.filter_map(|it| Some(it.head?.id));
+                let is_inherited = |id: &_| state.get(id).is_some_and(|it| it.is_inherited);
+                inherited = found.find(is_inherited).or(inherited);
+            }
+        }
+        Ok(inherited)
     }
 
     /// One that the cluster's state places there, for reading.

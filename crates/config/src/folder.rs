@@ -55,6 +55,10 @@ impl NodeFolder {
         self.0.join("remembered")
     }
 
+    pub fn archive_folders_file(&self) -> PathBuf {
+        self.0.join("archive-folders")
+    }
+
     pub fn settled_file(&self) -> PathBuf {
         self.0.join("settled")
     }

@@ -39,3 +39,37 @@ fn own_volumes_give_way_to_shared_archives_while_the_nodes_are_killed() {
     (0..5).for_each(|id| chain.await_history(id));
     chain.await_calm();
 }
+
+#[test]
+fn a_cluster_that_is_restored_from_one_volume_fills_its_own_and_then_does_without_that() {
+    let mut chain = Chain::start(4, with_own_volume);
+    let archived = chain.receipts.len();
+    chain.outgrow(&[0, 1, 2, 3]);
+    let mut old = std::mem::replace(&mut chain.devnet, Devnet::unstarted());
+    let volume = old.scratch().join("own/node-1");
+    eventually("it can be replayed", || {
+        let replay = harness::forewarn(["replay", "--dir"]).arg(&volume).output();
+        replay.unwrap().status.success().then_some(())
+    });
+    old.stop();
+
+    let hosts = Vec::from_iter((0..5).map(|id| chain.devnet.host(id))).join(",");
+    let mut restore = chain.devnet.command(&["restore", "--hosts", &hosts, "--cache", "64MiB"]);
+    succeeds(restore.args(["--worker-threads", "2", "--lose-later-blocks", "--from"]).arg(&volume));
+    // That volume stays with its host, and the others are new.
+    for id in 0..5 {
+        configure(&chain.devnet, id, |upkeep| {
+            assert_eq!(upkeep.own_archive(), Some(&old.scratch().join("own")));
+            if id != 1 {
+                with_own_volume(upkeep, chain.devnet.scratch());
+            }
+        });
+        chain.devnet.start_node(id);
+    }
+    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
+    chain.await_calm();
+    chain.devnet.end_node(1, Signal::KILL);
+    fs::remove_dir_all(volume).unwrap();
+    chain.receipts.truncate(archived);
+    [0, 2, 3, 4].into_iter().for_each(|id| chain.await_history(id));
+}

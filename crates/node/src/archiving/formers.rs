@@ -32,7 +32,7 @@ pub struct Formers {
 
 impl Formers {
     pub fn of(node: &Node, present: Option<Volume>, log: &LogReader) -> Self {
-        let note = PathList(node.folder.dir().join("archive-folders"));
+        let note = PathList(node.folder.archive_folders_file());
         // History that was only in one of them then has an alarm of its own.
         let noted = note.read().inspect_err(|error| tracing::error!("{error}")).unwrap_or_default();
         let links =

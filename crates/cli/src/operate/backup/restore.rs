@@ -1,6 +1,6 @@
 //! `forewarn restore`. It writes nothing to the backup or the archive, which may be full or read-only.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use forewarn_archive::Saved;
@@ -8,7 +8,8 @@ use forewarn_audit::{Archived, Record, Stopped};
 use forewarn_block::Genesis;
 use forewarn_cluster::archives::Archives;
 use forewarn_config::{FolderLock, Location, Logging, NodeConfig, NodeFolder, Upkeep};
-use forewarn_rejoin::Restore;
+use forewarn_disk::Disk;
+use forewarn_rejoin::{PathList, Restore};
 use forewarn_types::Members;
 
 use super::place::{Choice, absolute, holds_nothing, location};
@@ -108,18 +109,32 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         }
         Kept::Earlier(it) => (it, None),
     };
-    let mut settings = source.settings.take();
+    let (mut settings, mut former_volume) = (source.settings.take(), None);
+    let key_file = args.choice.key.key_file.as_deref();
     match settings.as_mut().map(|it| &mut it.upkeep) {
-        Some(upkeep) if stays.is_some() => {
-            read_from(upkeep, dir, args.choice.key.key_file.as_deref())?
+        // The hosts of such a cluster may share no storage.
+        Some(upkeep)
+            if stays.is_some_and(|it| !it.is_backup())
+                && upkeep.own_archive().is_some()
+                && let Location::Folder(volume) = absolute(dir)? =>
+        {
+            say(format_args!(
+                "the new nodes copy the old blocks to their own volumes, so one of them needs {}{} until none has \
+                 the alarm archive-moving",
+                volume.display(),
+                use_key(upkeep, key_file)?
+            ));
+            former_volume = Some(volume);
         }
+        Some(upkeep) if stays.is_some() => read_from(upkeep, dir, key_file)?,
         // A separate copy of the ledger must not write to them unasked.
         upkeep => upkeep.into_iter().flat_map(Upkeep::take_archives).for_each(|archive| {
             say(format_args!("upkeep.archive was {archive}: give the new nodes another"))
         }),
     }
     let (verifies, retirements) = (!args.no_verify, source.retirements.as_deref());
-    let restoration = Restoration { record, stays, head, verifies, retirements, settings };
+    let restoration =
+        Restoration { record, stays, former_volume, head, verifies, retirements, settings };
     args.cluster.create(Origin::Backup(&restoration))?;
     print(format_args!(
         "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
@@ -139,22 +154,27 @@ fn read_from(upkeep: &mut Upkeep, from: &Location, key_file: Option<&Path>) -> R
         (upkeep.archive_is_durable, upkeep.archive, upkeep.archive_key_file) =
             (all.len() == 1, all, None);
     }
+    let key = use_key(upkeep, key_file)?;
+    let places = Vec::from_iter(upkeep.archive.iter().map(Location::to_string)).join(", ");
+    say(format_args!("old blocks stay in upkeep.archive, so each new node needs {places}{key}"));
+    Ok(())
+}
+
+/// Returns words that name the key, if there is one.
+fn use_key(upkeep: &mut Upkeep, key_file: Option<&Path>) -> Result<String> {
     let given = key_file.map(std::path::absolute).transpose()?;
     upkeep.archive_key_file =
         upkeep.archive_key_file.take().filter(|it| it.is_absolute()).or(given);
-    let places = Vec::from_iter(upkeep.archive.iter().map(Location::to_string)).join(", ");
-    let key = upkeep.archive_key_file.iter().map(|it| format!(", and the key in {}", it.display()));
-    say(format_args!(
-        "old blocks stay in upkeep.archive, so each new node needs {places}{}",
-        String::from_iter(key)
-    ));
-    Ok(())
+    let words = |it: &PathBuf| format!(", and the key in {}", it.display());
+    Ok(upkeep.archive_key_file.as_ref().map(words).unwrap_or_default())
 }
 
 /// What a new cluster takes from a backup.
 pub struct Restoration<'a> {
     record: &'a dyn Record,
     stays: Option<&'a Saved>,
+    /// An old node's own archive, from which the new nodes fill theirs.
+    former_volume: Option<PathBuf>,
     head: u64,
     verifies: bool,
     retirements: Option<&'a [u8]>,
@@ -175,6 +195,10 @@ impl Restoration<'_> {
             Restore { record, stays, head, members, commands: noted.as_slice(), verifies, check };
         let access = restore.into_folders(&data)?;
         nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
+        for (node, volume) in nodes.iter().zip(self.former_volume.iter().cycle()) {
+            PathList(node.archive_folders_file())
+                .write(&Disk::plain(), &[volume.clone()].into())?;
+        }
         Ok(record.genesis().clone())
     }
 }
