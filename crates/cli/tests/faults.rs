@@ -66,6 +66,12 @@ fn replicas_under_changes_of_members_and_keys_break_no_promise() {
     breaks_no_promise(&format!("--faults 14 --replicas 3 --seed 1 --fault-kinds {kinds}"), 7);
 }
 
+#[test]
+fn the_loss_of_sites_and_the_return_of_the_lead_break_no_promise() {
+    let kinds = "lose-site,lose-site,prefer-site,replace,kill,bridge";
+    breaks_no_promise(&format!("--faults 12 --replicas 2 --seed 1 --fault-kinds {kinds}"), 7);
+}
+
 fn breaks_no_promise(flags: &str, kinds: usize) {
     let ports = Ports::take();
     let verdict = last_line(&succeeds(&mut faults(&ports, flags)));

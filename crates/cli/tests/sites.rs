@@ -55,6 +55,9 @@ fn sites_are_named_while_the_cluster_runs_and_status_says_whose_loss_would_stop_
     let said = run(&devnet, "set-site 0,1,2 east");
     assert!(said.contains("the members [3, 4] have no site"), "{said}");
     run(&devnet, "set-site 3,4 west");
+    assert!(run(&devnet, "set-site 1,4 --none").contains("the members [1, 4] have no site"));
+    run(&devnet, "set-site 1 east");
+    run(&devnet, "set-site 4 west");
     let said = await_status(&devnet, "losing site east would stop payments: 2 of the 5 members");
     assert!(said.contains(" west  127.") && !said.contains("losing site west"), "{said}");
     for (line, words) in [

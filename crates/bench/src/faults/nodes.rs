@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::clock::FakeClock;
-use super::injector::{Kind, SPARE_SEATS};
+use super::injector::{Kind, SPARE_SEATS, first_sites};
 use super::record::{Event, Recorder};
 use crate::args::Options;
 use crate::client::Endpoint;
@@ -34,6 +34,8 @@ pub(super) struct Node {
     pub id: usize,
     pub vacant: Arc<AtomicBool>,
     pub is_replica: bool,
+    /// Only in a run that has sites.
+    pub has_site: bool,
     /// Only in a run that shifts clocks.
     clock: Option<FakeClock>,
     /// When its clock is to be set right, or last was.
@@ -73,6 +75,8 @@ pub(super) async fn create(
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut devnet = Command::new(&binary);
     devnet.args(["devnet", "--create-only", "--base-port", &options.base_port.to_string()]);
+    let has_sites = draws([Kind::LoseSite, Kind::PreferSite]);
+    devnet.args(first_sites(founders).iter().filter(|_| has_sites));
     let made = devnet.arg("--dir").arg(dir).args(options.devnet_flags()).output();
     let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
@@ -88,6 +92,7 @@ pub(super) async fn create(
             id: 0,
             vacant: Arc::new(true.into()),
             is_replica: (founders..founders + replicas).contains(&seat),
+            has_site: has_sites,
             clock: clock.transpose().context("cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or mend this")?,
             true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,

@@ -14,11 +14,13 @@ use crate::process::print;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("choice").required(true))]
+// Or the group would be shown first.
+#[command(override_usage = "forewarn set-site --dir <CLUSTER_DIR> <IDS> <SITE|--none>")]
 pub struct SetArgs {
     #[command(flatten)]
     cluster: ClusterDir,
     /// Members or replicas, such as 0,1,2
-    #[arg(required = true, value_delimiter = ',', num_args = 1)]
+    #[arg(required = true, value_delimiter = ',', num_args = 1, action = clap::ArgAction::Set)]
     ids: Vec<NodeId>,
     /// The site that they are in
     #[arg(group = "choice", value_parser = parse_name)]

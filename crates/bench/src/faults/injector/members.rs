@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::sites::site_of;
 use super::{Health, Injector, Kind};
 use crate::faults::COMEBACK;
 
@@ -54,11 +55,14 @@ impl Injector {
             let any = *seated.choose(&mut self.random).expect("a cluster has nodes");
             replica.or(self.leader.filter(|_| self.random.random())).unwrap_or(any)
         });
-        let arguments = match leaving.map(|at| self.nodes[at].id.to_string()) {
+        let mut arguments = match leaving.map(|at| self.nodes[at].id.to_string()) {
             Some(id) if shrinks => vec!["remove-node".into(), id],
             Some(id) => vec!["replace-node".into(), id],
             None => vec!["add-node".into()],
         };
+        if shrinks && self.nodes[0].has_site {
+            arguments.push("--ignore-sites".into());
+        }
         let vacant = self.health.iter().position(|health| matches!(health, Health::Vacant));
         let joining = vacant.filter(|_| !shrinks);
         joining.inspect(|&at| self.nodes[at].is_replica = replica.is_some() && replica == leaving);
@@ -77,6 +81,7 @@ impl Injector {
         if let Some(at) = joining {
             let id = self.nodes.iter().map(|node| node.id).max().unwrap_or_default() + 1;
             arguments.extend(["--host".into(), self.nodes[at].endpoint.address.to_string()]);
+            arguments.extend(self.nodes[at].has_site.then(|| format!("--site={}", site_of(at))));
             self.nodes[at].enlist(id, &arguments)?;
             self.nodes[at].resume()?;
             self.health[at] = Health::Returning;

@@ -7,6 +7,7 @@ mod keys;
 mod members;
 mod replicas;
 mod rules;
+mod sites;
 mod upgrade;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use self::members::Change;
 pub(super) use self::members::SPARE_SEATS;
+pub(super) use self::sites::first_sites;
 use super::COMEBACK;
 use super::nodes::Node;
 use super::ports::{Ports, RETRY};
@@ -84,6 +86,10 @@ pub(crate) enum Kind {
     ReplaceAuthority,
     /// The base fee, the gas limit, the restrictions or the allowlist change. Then the same.
     Rules,
+    /// A whole site, of three, is killed, emptied, paused or cut off.
+    LoseSite,
+    /// A site is named again and preferred, and the lead goes there. Then some get disks from before that.
+    PreferSite,
 }
 
 enum Health {
@@ -191,6 +197,11 @@ impl Injector {
     }
 
     async fn strike(&mut self, kind: Kind) -> Result<()> {
+        match kind {
+            Kind::LoseSite => return self.lose_site().await,
+            Kind::PreferSite => return self.change_sites().await,
+            _ => {}
+        }
         if matches!(kind, Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority | Kind::Rules) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
