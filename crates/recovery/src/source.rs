@@ -57,6 +57,16 @@ impl Source {
     /// index that its store has `applied`. It must read that first: an entry that was read before it
     /// committed may since have been replaced.
     pub fn entries(&self, first: u64, applied: Option<u64>) -> Result<Vec<Entry>> {
+        self.entries_within(first, applied, CHUNK_BYTES)
+    }
+
+    /// The same, until they reach `bytes_max`.
+    pub fn entries_within(
+        &self,
+        first: u64,
+        applied: Option<u64>,
+        bytes_max: usize,
+    ) -> Result<Vec<Entry>> {
         // The first entry is never replaced, and after a power cut a store that never flushed has not
         // applied even that: an emptied node needs it to join the election that would commit anything.
         let last = match applied.map(|it| it.max(1)) {
@@ -65,7 +75,7 @@ impl Source {
             Some(applied) => applied,
             None => u64::MAX,
         };
-        let mut entries = self.log.entries(first, CHUNK_BYTES)?;
+        let mut entries = self.log.entries(first, bytes_max)?;
         entries.retain(|entry| entry.id.index <= last);
         Ok(entries)
     }

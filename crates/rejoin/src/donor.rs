@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use forewarn_consensus::Piece;
 use forewarn_log::Base;
 use forewarn_peers::{Connection, Peers};
@@ -203,7 +204,7 @@ impl Donor {
         &mut self,
         part: &Part,
         offset: u64,
-        mut write: impl FnMut(u64, &[u8]) -> Result<()>,
+        mut write: impl FnMut(u64, Bytes) -> Result<()>,
     ) -> Result<()> {
         self.end_stretch()?;
         let offsets = || (offset..part.bytes).step_by(CHUNK_BYTES);
@@ -215,7 +216,7 @@ impl Donor {
             ensure!(bytes.len() as u64 == expected, "node {} sent a short chunk", self.id);
             // A chunk that has arrived is kept, even if its donor has since gone.
             let asked = unasked.next().map_or(Ok(()), |request| self.send(&request));
-            write(offset, &bytes).and(asked)?;
+            write(offset, bytes).and(asked)?;
         }
         Ok(())
     }

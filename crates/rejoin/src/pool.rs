@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::thread::ScopedJoinHandle;
 use std::time::Duration;
 use std::{fs, thread};
 
+use bytes::Bytes;
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Folders;
-use forewarn_recovery::{Context, Result};
+use forewarn_recovery::{CHUNK_BYTES, Context, Failure, Result};
 use forewarn_types::{NodeId, start_thread};
 use parking_lot::Mutex;
 
@@ -156,17 +158,27 @@ impl<'a> Pool<'a> {
             Ok(found) => (disk.open_for_write(&partial, Priority::Background)?, found.len()),
             Err(_) => (disk.create(&partial, Priority::Background)?, 0),
         };
-        donor.read(part, start, |offset, chunk| {
+        let write = |(offset, chunk): (u64, Bytes)| {
             if offset % SYNC_BYTES < chunk.len() as u64 && offset > start {
                 file.sync()?;
             }
-            file.write_all_at(chunk, offset)?;
+            file.write_all_at(&chunk, offset)?;
             // This starts the write to the disk, which the next sync then hardly waits for.
             file.uncache_before(offset + chunk.len() as u64);
             let Work { copied, report, .. } = &mut *work.lock();
             *copied += chunk.len() as u64;
             report.show(*copied >> 20);
-            Ok(())
+            Result::<()>::Ok(())
+        };
+        // Chunks go on arriving while a sync is waited for.
+        let (sender, chunks) = mpsc::sync_channel(SYNC_BYTES as usize / CHUNK_BYTES);
+        thread::scope(|scope| {
+            let writer =
+                start_thread(scope, "copy-write", || chunks.into_iter().try_for_each(write));
+            let read = donor.read(part, start, move |offset, chunk| {
+                sender.send((offset, chunk)).map_err(Failure::other)
+            });
+            writer.join().expect("a write does not panic").and(read)
         })?;
         Ok(file.sync()?)
     }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, Scope};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use bytes::Bytes;
 use forewarn_disk::{Disk, Priority};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
@@ -14,12 +16,15 @@ use forewarn_peers::Connection;
 use forewarn_recovery::{CHUNK_BYTES, Description, Distance, Source, Standing};
 use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId};
+use forewarn_types::{Entry, Niceness, NodeId};
 
 use crate::Site;
 use crate::donor::CALL_TIMEOUT;
 use crate::folder::{self, listing};
 use crate::protocol::{Chunk, Flag, Offer, Reply, Request, Start};
+
+/// The log decodes one block of each read to judge it, which may cost more than sending a chunk.
+const STRETCH_READ_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
@@ -50,38 +55,74 @@ impl Drop for Offered {
     }
 }
 
+/// Replies that a thread makes while earlier ones are sent, so that the disk and the network overlap.
+/// It is two ahead at most, and ends once this is dropped.
+struct Ahead(Result<mpsc::Receiver<Bytes>, String>);
+
+impl Ahead {
+    fn start<'scope, T: Wire>(
+        scope: &'scope Scope<'scope, '_>,
+        answers: Result<impl Iterator<Item = Result<T>> + Send + 'scope>,
+    ) -> Self {
+        let (sender, replies) = mpsc::sync_channel(1);
+        let started = answers.and_then(|mut answers| {
+            let work = move || {
+                Niceness::Upkeep.set();
+                answers.try_for_each(|it| sender.send(reply(it)))
+            };
+            Ok(thread::Builder::new().name("donor".into()).spawn_scoped(scope, work)?)
+        });
+        Self(started.map(|_| replies).map_err(|error| format!("{error:#}")))
+    }
+
+    fn next(&self) -> Bytes {
+        let replies = self.0.as_ref().map_err(String::as_str);
+        let next = replies.and_then(|it| it.recv().map_err(|_| "that is past the end"));
+        next.unwrap_or_else(|why| reply(Err::<Chunk, _>(why)))
+    }
+}
+
 impl Server {
     pub fn serve(&self, from: NodeId, call: &mut Connection) -> io::Result<()> {
-        let (mut offered, mut next) = (None, 1);
-        let source = self.site.recovery.source(&self.log);
+        let (mut offered, source) = (None, &self.site.recovery.source(&self.log));
         let mut pin = None;
         let mut hold_log =
             || _ = pin.get_or_insert_with(|| self.site.pins.add_for_peer(self.ledger.position()));
-        converse(call, |request| match request {
-            Request::Describe { applied } => {
-                Reply(Ok(self.describe(from, source.describe(applied)))).to_bytes()
-            }
-            Request::Offer => {
-                hold_log();
-                reply(self.offer(from, &mut offered))
-            }
-            Request::Read { name, offset } => reply(self.read(offered.as_ref(), &name, offset)),
-            Request::Entries { first, committed: true } => {
-                reply(source.entries(first, Some(self.ledger.position().index)))
-            }
-            Request::Stretch { first, last, committed } => {
-                next = if first == 0 { next } else { first };
-                reply(
-                    self.stretch(&source, next, last, committed)
-                        .inspect(|it| next += it.len() as u64),
-                )
-            }
-            Request::BaseBefore { block } => {
-                hold_log();
-                let base = source.base_before(block, self.ledger.head_number());
-                reply(base.map(|it| Chunk(it.encode().into())))
-            }
-            request => answer_from(&source, request),
+        thread::scope(|scope| {
+            let (mut chunks, mut stretch) = (None, Ahead(Err("no stretch was begun".into())));
+            converse(call, |request| match request {
+                Request::Describe { applied } => {
+                    Reply(Ok(self.describe(from, source.describe(applied)))).to_bytes()
+                }
+                Request::Offer => {
+                    hold_log();
+                    reply(self.offer(from, &mut offered))
+                }
+                Request::Read { name, offset } => {
+                    let going_on = chunks.take().filter(|(of, at, _)| (of, *at) == (&name, offset));
+                    let ahead = going_on.map_or_else(
+                        || Ahead::start(scope, self.chunks(offered.as_ref(), &name, offset)),
+                        |it| it.2,
+                    );
+                    chunks.insert((name, offset.saturating_add(CHUNK_BYTES as u64), ahead)).2.next()
+                }
+                Request::Entries { first, committed: true } => {
+                    reply(source.entries(first, Some(self.ledger.position().index)))
+                }
+                Request::Stretch { first, last, committed } => {
+                    if first > 0 {
+                        stretch =
+                            Ahead::start(scope, Ok(self.stretch(source, first, last, committed)));
+                    }
+                    stretch.next()
+                }
+                Request::BaseBefore { block } => {
+                    hold_log();
+                    let base = source.base_before(block, self.ledger.head_number());
+                    reply(base.map(|it| Chunk(it.encode().into())))
+                }
+                request => answer_from(source, request),
+            })
         })
     }
 
@@ -97,19 +138,30 @@ impl Server {
         Description { standing, position, distance, safe_block: self.site.cover().safe, ..log }
     }
 
+    /// Never ends, but is empty past `last` or the log's end.
     fn stretch(
         &self,
         source: &Source,
-        first: u64,
+        mut next: u64,
         last: u64,
         committed: bool,
-    ) -> Result<Vec<Entry>> {
-        if first > last {
-            return Ok(Vec::new());
-        }
-        let mut entries = source.entries(first, committed.then(|| self.ledger.position().index))?;
-        entries.retain(|it| it.id.index <= last);
-        Ok(entries)
+    ) -> impl Iterator<Item = Result<Vec<Entry>>> {
+        let mut unsent = Vec::new();
+        std::iter::repeat_with(move || {
+            if unsent.is_empty() && next <= last {
+                let applied = committed.then(|| self.ledger.position().index);
+                unsent = source.entries_within(next, applied, STRETCH_READ_BYTES)?;
+                unsent.retain(|it| it.id.index <= last);
+                next += unsent.len() as u64;
+            }
+            let mut bytes = 0;
+            let fits = |it: &&Entry| {
+                let has_room = bytes < CHUNK_BYTES;
+                bytes += it.weight_bytes();
+                has_room
+            };
+            Ok(unsent.drain(..unsent.iter().take_while(fits).count()).collect())
+        })
     }
 
     fn offer(&self, to: NodeId, offered: &mut Option<Offered>) -> Result<Offer> {
@@ -132,14 +184,20 @@ impl Server {
         })
     }
 
-    fn read(&self, offered: Option<&Offered>, name: &str, offset: u64) -> Result<Chunk> {
+    /// From `offset` to the part's end.
+    fn chunks<'a>(
+        &'a self,
+        offered: Option<&Offered>,
+        name: &str,
+        offset: u64,
+    ) -> Result<impl Iterator<Item = Result<Chunk>> + use<'a>> {
         let part = offered.and_then(|offered| offered.parts.get(name));
-        let (path, bytes) = part.with_context(|| format!("{name} was not offered"))?;
-        ensure!(offset < *bytes, "{name} ends before offset {offset}");
-        let (disk, length) = (&self.site.disk, (bytes - offset).min(CHUNK_BYTES as u64) as usize);
-        Ok(Chunk(
-            disk.read_blocking(&disk.open(path)?, offset, length, Priority::Background)?.into(),
-        ))
+        let &(ref path, bytes) = part.with_context(|| format!("{name} was not offered"))?;
+        let (disk, file) = (&self.site.disk, self.site.disk.open(path)?);
+        Ok((offset..bytes).step_by(CHUNK_BYTES).map(move |offset| {
+            let length = (bytes - offset).min(CHUNK_BYTES as u64) as usize;
+            Ok(Chunk(disk.read_blocking(&file, offset, length, Priority::Background)?.into()))
+        }))
     }
 }
 
@@ -148,7 +206,7 @@ pub fn serve_log(source: &Source, call: &mut Connection) -> io::Result<()> {
     converse(call, |request| answer_from(source, request))
 }
 
-fn answer_from(source: &Source, request: Request) -> bytes::Bytes {
+fn answer_from(source: &Source, request: Request) -> Bytes {
     match request {
         Request::Describe { applied } => Reply(Ok(source.describe(applied))).to_bytes(),
         Request::Entries { first, committed: false } => reply(source.entries(first, None)),
@@ -165,10 +223,7 @@ fn answer_from(source: &Source, request: Request) -> bytes::Bytes {
     }
 }
 
-fn converse(
-    call: &mut Connection,
-    mut answer: impl FnMut(Request) -> bytes::Bytes,
-) -> io::Result<()> {
+fn converse(call: &mut Connection, mut answer: impl FnMut(Request) -> Bytes) -> io::Result<()> {
     call.set_timeout(CALL_TIMEOUT)?;
     loop {
         let request = match call.receive() {
@@ -179,6 +234,6 @@ fn converse(
     }
 }
 
-fn reply(answer: Result<impl Wire, impl std::fmt::Display>) -> bytes::Bytes {
+fn reply(answer: Result<impl Wire, impl std::fmt::Display>) -> Bytes {
     Reply(answer.map_err(|error| format!("{error:#}"))).to_bytes()
 }
