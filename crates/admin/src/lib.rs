@@ -97,6 +97,8 @@ pub enum Request {
         /// For how long it first fails `/health`.
         drain: Duration,
     },
+    /// Fail `/health` for this long from now, in place of any earlier such time, and go on serving.
+    Drain(Duration),
     /// To the leader. Answered by the number and hash of a block that is no earlier than any that had
     /// a receipt before this request.
     Head,

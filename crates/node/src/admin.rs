@@ -122,6 +122,10 @@ impl Node {
                 *restart = Some(Restart::prepare(self, *program, able)?);
                 return Ok(Value::Null);
             }
+            Request::Drain(time) => {
+                self.restarting.drain_for(*time);
+                return Ok(Value::Null);
+            }
             Request::Spare(id) => {
                 return spare(replica()?, self.config.id, *id, Absence::Restart).map(Value::from);
             }

@@ -84,6 +84,7 @@ impl Backend for Node {
             term: consensus.term,
             leader: consensus.leader,
             is_restarting: self.restarting.is_draining(),
+            is_being_removed: self.restarting.is_being_removed(),
             lag: replica.replication.lag(position.block, consensus.heard_committed),
             is_away,
             is_starved: replica.vitals.is_relieved(),

@@ -7,8 +7,8 @@
 //!    Meanwhile it saves its store, so that the next run has few blocks to apply again.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ pub(crate) struct Restarting {
     /// The number of the leave that this run has, or may be about to get.
     pub leave: Arc<Mutex<Option<u64>>>,
     is_draining: AtomicBool,
+    /// For a removal: until when, by the steady clock. It lapses, since the command may be interrupted.
+    drains_until_ms: AtomicU64,
 }
 
 /// A restart, which is called off if this is dropped.
@@ -33,6 +35,15 @@ pub(crate) struct Restart<'a>(&'a Node);
 impl Restarting {
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Relaxed)
+    }
+
+    pub fn drain_for(&self, time: Duration) {
+        let ms = time.as_millis().try_into().unwrap_or(u64::MAX);
+        self.drains_until_ms.store(Moment::now().steady_ms.saturating_add(ms), Relaxed);
+    }
+
+    pub fn is_being_removed(&self) -> bool {
+        Moment::now().steady_ms < self.drains_until_ms.load(Relaxed)
     }
 }
 

@@ -142,6 +142,9 @@ pub struct Status {
     /// It is about to, and serves until then.
     #[serde(skip)]
     pub is_restarting: bool,
+    /// The same before its removal.
+    #[serde(skip)]
+    pub is_being_removed: bool,
     /// The link that takes its transactions to the leader is down, whatever the others do.
     #[serde(skip)]
     pub is_unlinked: bool,

@@ -14,6 +14,7 @@ use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
+use super::restart::Drain;
 use super::sites::{Absence, parse_name};
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
@@ -61,6 +62,8 @@ pub struct RemoveArgs {
     /// Go on even if one more site's loss would then stop payments
     #[arg(long)]
     ignore_sites: bool,
+    #[command(flatten)]
+    drain: Drain,
 }
 
 #[derive(clap::Args)]
@@ -69,6 +72,8 @@ pub struct ReplaceArgs {
     id: NodeId,
     #[command(flatten)]
     new: NewNode,
+    #[command(flatten)]
+    drain: Drain,
 }
 
 pub fn add(AddArgs { new, replica }: &AddArgs) -> Result<()> {
@@ -87,7 +92,7 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
         if !args.ignore_sites {
             cluster.check_sites(id, Absence::Removal)?;
         }
-        dismiss(&mut cluster, id)?;
+        dismiss(&mut cluster, id, &args.drain)?;
     }
     if args.destroyed && !cluster.roster.silenced.contains(&id) {
         cluster.change_roster(|roster| roster.silence(id))?;
@@ -97,7 +102,7 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 }
 
 /// Adds first, so that the cluster is never weaker than it was.
-pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
+pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
     let is_kin = |host: &&Host| host.id == *id || host.replaces == Some(*id);
     let is_replica = cluster.roster.nodes.iter().find(is_kin).is_some_and(|it| it.is_replica);
@@ -106,7 +111,7 @@ pub fn replace(ReplaceArgs { id, new }: &ReplaceArgs) -> Result<()> {
         return Ok(());
     }
     await_history(&cluster, &host, *id)?;
-    dismiss(&mut cluster, *id)
+    dismiss(&mut cluster, *id, drain)
 }
 
 /// For as long as the `old` node has a copy of history, and the `new` one has not.
@@ -266,7 +271,7 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     })
 }
 
-fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
+fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain) -> Result<()> {
     let (leader, report) = cluster.follow_leader(Some(id))?;
     if report.members.contains(id) {
         let fewest = Members::VOTERS_MIN;
@@ -278,9 +283,17 @@ fn dismiss(cluster: &mut Cluster, id: NodeId) -> Result<()> {
         cluster.host(id)?;
     }
     if leader.id == id {
+        cluster.await_heir(&leader);
         cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
     }
-    cluster.ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))?;
+    // A removed node refuses payments at once. One that does not answer has none to refuse.
+    let drain_for = |time| cluster.ask::<()>(cluster.host(id).ok()?, &Request::Drain(time)).ok();
+    let is_heard = !report.unheard.contains(&id);
+    let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
+    drained.inspect(|()| std::thread::sleep(drain.time));
+    cluster
+        .ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))
+        .inspect_err(|_| _ = drained.and_then(|()| drain_for(Duration::ZERO)))?;
     if report.replicas.contains(id) {
         cluster.order(&Command::RemoveReplica(id))?;
     }

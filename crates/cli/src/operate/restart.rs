@@ -28,15 +28,21 @@ pub struct Args {
     /// Give up, and leave the rest alone, if a node is not serving again after this long
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
     timeout: Duration,
-    /// Each node first fails /health for this long, and goes on serving. Give what your load balancer takes to notice, up to 10m
-    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = parse_drain)]
-    drain: Duration,
+    #[command(flatten)]
+    drain: Drain,
     /// Let a node run a new program that is not a copy of this one, such as its host's own build
     #[arg(long)]
     any_program: bool,
     /// Go on even if, with the members that are down, one more site's loss would stop payments
     #[arg(long)]
     ignore_sites: bool,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Drain {
+    /// A node first fails /health for this long, and goes on serving. Give what your load balancer takes to notice, up to 10m
+    #[arg(long = "drain", value_name = "TIME", default_value = "2s", value_parser = parse_drain)]
+    pub time: Duration,
 }
 
 fn parse_drain(text: &str) -> Result<Duration> {
@@ -97,7 +103,7 @@ impl Cluster {
 
     /// The followers may all have just restarted, and one with a cold cache would refuse payments if it
     /// led. That takes load, so an idle cluster does not wait.
-    fn await_heir(&self, leader: &Host) {
+    pub(super) fn await_heir(&self, leader: &Host) {
         let head = Cell::new(None);
         let _ = self.wait_for(leader, HEIR_PATIENCE, |report| {
             let is_idle = head.replace(Some(report.head)) == Some(report.head);
@@ -111,12 +117,12 @@ impl Cluster {
             self.check_sites(host.id, Absence::Restart)?;
         }
         let able = if host.is_replica { Vec::new() } else { self.spare(host)? };
-        let request = Request::Restart { program, able, drain: args.drain };
+        let request = Request::Restart { program, able, drain: args.drain.time };
         let failed = format!("cannot restart node {}", host.id);
         let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
         // Its leave may meet an election.
         retry(&failed, LEADER_PATIENCE, || self.ask::<()>(host, &request))?;
-        self.wait_for(host, args.timeout.saturating_add(args.drain), |report| match report {
+        self.wait_for(host, args.timeout.saturating_add(args.drain.time), |report| match report {
             _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
             Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
             Report { lag, alarm: None, .. } if *lag > LAG_BLOCKS_MAX => {

@@ -119,6 +119,23 @@ fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
 }
 
 #[test]
+fn a_node_sheds_its_clients_before_it_is_removed_and_takes_them_back_if_it_is_not() {
+    let mut devnet = Devnet::start(5, &[]);
+    succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
+    let mut removal = devnet.command(&["remove-node", "2", "--drain", "10m"]).spawn().unwrap();
+    let client = devnet.client(2);
+    eventually("it sheds them", || {
+        client.health_problem().filter(|it| it == "about to be removed")
+    });
+    client.send_unrefused(&Wallet::new(0).pay(Address::ZERO, 1));
+    removal.kill().and_then(|()| removal.wait()).unwrap();
+
+    [3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    fails(&mut devnet.command(&["remove-node", "2"]));
+    eventually("it takes them back", || client.health_problem().is_none().then_some(()));
+}
+
+#[test]
 fn status_fails_for_a_member_that_was_started_while_cut_off() {
     let mut devnet = Devnet::start(5, &[]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));

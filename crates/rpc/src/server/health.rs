@@ -45,6 +45,7 @@ impl Server {
             }
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             Status { is_restarting: true, .. } => "about to restart".into(),
+            Status { is_being_removed: true, .. } => "about to be removed".into(),
             Status { role: Role::Recovering, is_away: false, .. } => "recovering".into(),
             Status { leader: None, .. } => "no leader is known".into(),
             Status { is_unlinked: true, .. } => "no link to the leader".into(),
@@ -80,7 +81,7 @@ impl Server {
         match self.progress.unwell.lock().map_or(Duration::ZERO, |since| since.elapsed()) {
             age if is_out || age > FEED_SILENCE_MAX => StatusCode::SERVICE_UNAVAILABLE,
             age if age > DRAIN_DELAY || self.stopping.load(Relaxed) => StatusCode::NOT_FOUND,
-            _ if status.is_restarting => StatusCode::NOT_FOUND,
+            _ if status.is_restarting || status.is_being_removed => StatusCode::NOT_FOUND,
             _ => StatusCode::OK,
         }
     }
