@@ -1,13 +1,14 @@
 #!/usr/bin/env node
 // What the API costs, on a new five-node cluster with the io2 disk. `forewarn bench` checks every payment.
 //
-//   node scripts/bench-api.mjs FOREWARN RUN...
+//   node scripts/bench-api.mjs FOREWARN RUN[:RATE]...
 //
 // open, keys, deadlines: a payment's CPU on all nodes together. `keys` closes the cluster and gives the
 //   client quotas, and `deadlines` also gives each payment one. Alternate them, at least three times.
+// export, export-logs: how soon `export --follow` reaches the head from ten seconds behind, under load.
 // small, large: each reading method's time through each interface, on a closed cluster that has restarted.
 
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -15,20 +16,23 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import { startDevnet } from "../tests/clients/support/devnet.mjs";
-import { roles, until } from "../tests/clients/support/rpc.mjs";
+import { roles, rpc, until } from "../tests/clients/support/rpc.mjs";
 import { run } from "../tests/clients/support/run.mjs";
 
-const BUSY = { size: "400MB", wallets: 100_000, cache: "64MiB", rate: 20_000, seconds: 25 };
+const BUSY = { size: "400MB", wallets: 100_000, cache: "64MiB", rate: 20_000, seconds: 25, beside: cpuEach };
 const RUNS = {
   open: { ...BUSY, isOpen: true },
   keys: BUSY,
   deadlines: { ...BUSY, flags: ["--deadlines"] },
-  small: { size: "200MB", wallets: 50_000, cache: "16MiB", rate: 200, seconds: 5, timesReads: true },
-  large: { size: "4GB", wallets: 500_000, cache: "200MiB", rate: 25_000, seconds: 38, timesReads: true },
+  export: { ...BUSY, seconds: 40, beside: catchUp([], /"number":"(0x\w+)"/) },
+  "export-logs": { ...BUSY, seconds: 40, beside: catchUp(["--logs"], /"blockNumber":"(0x\w+)"/) },
+  small: { size: "200MB", wallets: 50_000, cache: "16MiB", rate: 200, seconds: 5 },
+  large: { size: "2GB", wallets: 500_000, cache: "100MiB", rate: 20_000, seconds: 48 },
 };
 
 const [forewarn, ...names] = process.argv.slice(2);
-if (!names.length || names.some((name) => !RUNS[name])) throw new Error(`name runs from: ${Object.keys(RUNS)}`);
+const chosen = names.map((name) => name.split(":"));
+if (!names.length || chosen.some(([name]) => !RUNS[name])) throw new Error(`name runs from: ${Object.keys(RUNS)}`);
 const TICK_US = 1e6 / Number(execFileSync("getconf", ["CLK_TCK"]));
 
 function cpuMicros({ pid }) {
@@ -36,28 +40,55 @@ function cpuMicros({ pid }) {
   return TICK_US * (Number(fields[11]) + Number(fields[12]));
 }
 
-/** CPU for each payment while the chain grows from `first` payments to `last`, which leaves out the start and the check. */
-async function cpuEach(nodes, url, first, last) {
-  const reach = async (count) => {
-    const payments = await until(`${count} payments`, async () => {
-      await sleep(200);
-      const metrics = await (await fetch(`${url}/metrics`)).text();
-      const applied = Number(metrics.match(/^forewarn_transactions_applied_total (\d+)/m)[1]);
-      return applied >= count && applied;
-    });
-    return { payments, micros: nodes.reduce((sum, node) => sum + cpuMicros(node), 0) };
-  };
-  const [start, end] = [await reach(first), await reach(last)];
-  return (end.micros - start.micros) / (end.payments - start.payments);
+/** Waits for the chain to have `count` payments, and gives how many it has. */
+function reach(url, count) {
+  return until(`${count} payments`, async () => {
+    await sleep(200);
+    const metrics = await (await fetch(`${url}/metrics`)).text();
+    const applied = Number(metrics.match(/^forewarn_transactions_applied_total (\d+)/m)[1]);
+    return applied >= count && applied;
+  });
 }
 
-async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [], isOpen, timesReads }) {
+/** Over the middle of the load, which leaves out its start and its check. */
+async function cpuEach({ nodes, url, rate, seconds }) {
+  const at = async (share) => [
+    await reach(url, share * rate * seconds),
+    nodes.reduce((sum, node) => sum + cpuMicros(node), 0),
+  ];
+  const [[first, start], [last, end]] = [await at(0.25), await at(0.9)];
+  return `${((end - start) / (last - first)).toFixed(1)} µs of CPU a payment`;
+}
+
+/** `number` finds a block's number in the export's text. */
+function catchUp(flags, number) {
+  return async ({ url, rate }) => {
+    const [first, began] = [await reach(url, 10 * rate), performance.now()];
+    const command = ["export", "--rpc", url, "--follow", ...flags];
+    const child = spawn(forewarn, command, { stdio: ["ignore", "pipe", "ignore"] });
+    let exported = 0;
+    child.stdout.on("data", (chunk) => {
+      exported = Number(chunk.latin1Slice().match(number)?.[1] ?? exported);
+    });
+    try {
+      await until("the export", async () => Number(await rpc(url, "eth_blockNumber")) <= exported + 25);
+      const [seconds, last] = [(performance.now() - began) / 1000, await reach(url, 0)];
+      const [own, chains] = [last, last - first].map((payments) => Math.round(payments / seconds));
+      return `within 25 blocks after ${seconds.toFixed(1)} s, at ${own} payments a second to the chain's ${chains}`;
+    } finally {
+      child.kill();
+    }
+  };
+}
+
+async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [], isOpen, beside }) {
   const [dir, state] = [join(scratch, "cluster"), ["--workload", "checkout", "--size", size, "--wallets", wallets]];
   await run(forewarn, ["bench", ...state, "--write-genesis", scratch]);
   const genesis = ["--genesis", join(scratch, "genesis.json"), "--state", join(scratch, "state.jsonl")];
   const settings = ["--cache", cache, "--disk", "io2"];
   let cluster = await startDevnet(forewarn, dir, [...settings, ...genesis]);
   try {
+    rmSync(join(scratch, "state.jsonl"));
     let path = "";
     if (!isOpen) {
       const quotas = ["--payments-per-second", 2 * rate, "--reads-per-second", 10_000_000];
@@ -65,33 +96,22 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
       await run(forewarn, ["set-access", "--dir", dir, "--closed"]);
     }
     const followers = async () => (await roles(cluster.nodes, path)).followers.map((node) => node.rpc + path);
-    const [urls, total] = [await followers(), rate * seconds];
-    const load = run(forewarn, [
-      "bench",
-      ...state,
-      "--rate",
-      rate,
-      "--seconds",
-      seconds,
-      "--endpoints",
-      urls,
-      ...flags,
-    ]);
-    if (!timesReads) {
-      const [micros] = await Promise.all([cpuEach(cluster.nodes, urls[0], total / 4, total), load]);
-      return `${micros.toFixed(1)} µs of CPU a payment`;
-    }
-    await load;
+    const [urls, pace] = [await followers(), ["--rate", rate, "--seconds", seconds]];
+    const load = run(forewarn, ["bench", ...state, ...pace, "--endpoints", urls, ...flags]);
+    const [found] = await Promise.all([beside?.({ nodes: cluster.nodes, url: urls[0], rate, seconds }), load]);
+    if (found) return found;
+    const payments = await reach(urls[0], 0);
     await cluster.stop();
     cluster = await startDevnet(forewarn, dir, settings);
     const timer = fileURLToPath(new URL("time-api.mjs", import.meta.url));
-    return await run(process.execPath, [timer, (await followers())[0], 96]);
+    return `${payments} payments in ${await run(process.execPath, [timer, (await followers())[0], 320])}`;
   } finally {
     await cluster.stop();
   }
 }
 
-for (const name of names) {
+for (const [name, rate = RUNS[name].rate] of chosen) {
   const scratch = mkdtempSync(join(tmpdir(), "forewarn-bench-api-"));
-  console.log(`${name}: ${await measure(scratch, RUNS[name]).finally(() => rmSync(scratch, { recursive: true }))}`);
+  const found = measure(scratch, { ...RUNS[name], rate: Number(rate) });
+  console.log(`${name}: ${await found.finally(() => rmSync(scratch, { recursive: true }))}`);
 }

@@ -4,6 +4,7 @@
 //   node scripts/time-api.mjs URL [SAMPLES]
 //
 // The arguments of the calls come from transactions drawn evenly from the whole chain, anew for each interface.
+// The node's CPU and disk reads for a call come from its metrics, so nobody else should use it.
 // It needs `npm ci --prefix tests/clients`.
 
 import { randomBytes, randomInt } from "node:crypto";
@@ -41,6 +42,15 @@ async function timed(send, method, lists) {
   const failure = replies.find(({ error }) => error && error.code !== REVERTED);
   if (failure) throw new Error(`${method}: ${failure.error.message}`);
   return { ms, result: replies[0].result };
+}
+
+/** The µs that the node's threads for clients have used, and their disk operations. */
+async function used() {
+  const metrics = await (await fetch(`${url}/metrics`)).text();
+  return [
+    /^forewarn_cpu_microseconds_total\{thread="(?:api|rpc-.*|client-reads|ended)"\} (\d+)/gm,
+    /^forewarn_disk_operations_total\{priority="query"\} (\d+)/gm,
+  ].map((lines) => Array.from(metrics.matchAll(lines)).reduce((sum, [, value]) => sum + Number(value), 0));
 }
 
 const ask = async (method, ...params) => (await timed(post, method, [params])).result;
@@ -109,15 +119,18 @@ const cases = [
 ];
 
 console.log(`${head} blocks; ${Math.round(transactions / samples.length)} transactions in a sampled block\n`);
-console.log(`Median/p95 in ms\n\n| Method | Case | ${Object.keys(INTERFACES).join(" | ")} |\n|---|---|---|---|---|`);
+const columns = ["Method", "Case", ...Object.keys(INTERFACES), "CPU, µs", "Disk reads"];
+console.log(`Median/p95 in ms\n\n| ${columns.join(" | ")} |\n|${"---|".repeat(columns.length)}`);
 for (const [method, name, params] of cases) {
-  const [unused, cells] = [[...samples], []];
+  const [unused, cells, start] = [[...samples], [], await used()];
   for (const [send, calls] of Object.values(INTERFACES)) {
     const [own, times] = [unused.splice(0, count), []];
     while (own.length) times.push((await timed(send, method, own.splice(0, calls).map(params))).ms);
     times.sort((a, b) => a - b);
     cells.push([0.5, 0.95].map((share) => times[Math.floor(share * times.length)].toFixed(1)).join("/"));
   }
+  const [micros, reads] = (await used()).map((total, at) => (total - start[at]) / samples.length);
+  cells.push(String(10 * Math.round(micros / 10)), reads.toFixed(1));
   console.log(`| \`${method}\` | ${name} | ${cells.join(" | ")} |`);
 }
 socket.close();

@@ -40,8 +40,8 @@ pub struct Options {
     pub hash_span: Duration,
 }
 
-/// Three buffers and the sorting of one take half of the memory, filters three eighths, and inner
-/// pages and merges a sixteenth each.
+/// Three buffers and the sorting of one take half of the memory, filters three eighths, and merges a
+/// sixteenth. The last is for inner pages, and searches that found nothing.
 impl Options {
     pub(crate) fn buffer_postings(&self) -> usize {
         (self.memory_bytes / 8 / POSTING_BYTES).clamp(if cfg!(test) { 1 } else { 1 << 15 }, 1 << 20)

@@ -10,6 +10,7 @@
 //! however large the table is. Other tags may have any number of postings, and are in a B-tree.
 //! A checksum also covers the table's id and the page's number. Every read checks it.
 
+mod absent;
 mod header;
 mod leaf;
 mod write;
@@ -28,6 +29,7 @@ use metrics::Counter;
 use parking_lot::{Mutex, RwLock};
 pub use write::{Sink, Writer};
 
+use self::absent::{Absent, Serial};
 use crate::filter::Filter;
 use crate::posting::Span;
 use crate::{Edge, Kind, Order, Pages, Posting};
@@ -82,14 +84,16 @@ pub struct Medium {
     pub chunk_pages: u64,
     /// Each page has one place here, so nothing is kept in order and nobody waits for long.
     inner: Box<[Mutex<Cached>]>,
+    absent: Absent,
     reads: Counter,
 }
 
 impl Medium {
     pub fn new(disk: Disk, seed: u32, chunk_pages: usize, cached_pages: usize) -> Arc<Self> {
-        let inner = (0..cached_pages.max(1)).map(|_| Mutex::default()).collect();
+        let inner = (0..(cached_pages * 3 / 4).max(1)).map(|_| Mutex::default()).collect();
+        let absent = Absent::new(cached_pages / 4 * PAGE_BYTES);
         let reads = metrics::counter!("forewarn_index_reads_total");
-        Arc::new(Self { disk, seed, chunk_pages: chunk_pages as u64, inner, reads })
+        Arc::new(Self { disk, seed, chunk_pages: chunk_pages as u64, inner, absent, reads })
     }
 
     /// `id` seeds those pages' checksums.
@@ -149,6 +153,7 @@ pub struct Table {
     source: Source,
     pub header: Header,
     id: u32,
+    serial: Serial,
     pub filter: RwLock<Option<Filter>>,
     /// Some of a summary's pages are lost. It serves with the others until it has been mended.
     pub is_damaged: AtomicBool,
@@ -199,7 +204,8 @@ impl Table {
 
     fn new(medium: &Arc<Medium>, source: Source, header: Header) -> Arc<Self> {
         let (id, (filter, is_damaged)) = (header.plan.id(medium.seed), Default::default());
-        Arc::new(Self { medium: medium.clone(), source, header, id, filter, is_damaged })
+        let (medium, serial) = (medium.clone(), Serial::next());
+        Arc::new(Self { medium, source, header, id, serial, filter, is_damaged })
     }
 
     pub fn path(&self) -> &Path {
@@ -289,8 +295,12 @@ impl Table {
         limit: usize,
         priority: Priority,
     ) -> io::Result<Vec<Posting>> {
-        let (mut found, (mut low, mut high)) = (Vec::new(), range.into_inner());
-        while !self.header.root.is_empty() && found.len() < limit && low <= high {
+        let absent = &self.medium.absent;
+        if self.header.root.is_empty() || limit == 0 || absent.covers(self.serial, &range) {
+            return Ok(Vec::new());
+        }
+        let (mut found, (mut low, mut high)) = (Vec::new(), range.clone().into_inner());
+        while found.len() < limit && low <= high {
             let leaf =
                 self.descend(if order == Order::Ascending { low } else { high }, priority)?;
             let mut more = Vec::new();
@@ -308,6 +318,9 @@ impl Table {
                 }
                 _ => break,
             }
+        }
+        if found.is_empty() {
+            absent.note(self.serial, range);
         }
         Ok(found)
     }

@@ -90,3 +90,20 @@ fn a_hash_takes_one_read_of_a_table_and_none_behind_a_filter() {
         assert!(header.hash_pages * 4096 <= 8 * header.plan.hashes);
     }
 }
+
+#[test]
+fn a_search_that_found_nothing_is_not_read_again_and_hides_nothing_beside_it() {
+    let (mut model, reads) = (Model::new(3, 200_000), Reads::default());
+    let mut node = Node::new(&model, 16 << 20);
+    model.grow(1000, 20);
+    let tag = Kind::Key.tag(u64::MAX / 3);
+    model.blocks[99].tags.push(tag);
+    node.follow(&model, 50).unwrap();
+    node = reads.reopen(node, &model, 16 << 20);
+    let from = |first| node.index.find(tag, first..=1000, Order::Ascending, 1).unwrap();
+    reads.take();
+    assert!(from(101).is_empty() && reads.take() > 1);
+    assert!(from(101).is_empty() && from(150).is_empty());
+    assert_eq!(reads.take(), 0);
+    assert_eq!(from(100), [100]);
+}
