@@ -61,6 +61,8 @@ pub enum Request {
         running: Vec<NodeId>,
         /// The furthest that any node has found.
         archived: Archived,
+        /// They take the places of the lost.
+        promoted: Vec<Member>,
     },
     /// Reads the heads of the node's archives, but for those whose ids are among the `lost`.
     /// Answered by an [`Archived`] for each.

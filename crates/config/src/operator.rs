@@ -210,6 +210,11 @@ impl Host {
         Ok(Self { id, rpc, peers, admin, replaces: None, key: None, is_replica: false })
     }
 
+    /// With the key that a command's entry in the log must name.
+    pub fn keyed_member(&self) -> Member {
+        Member { key: self.key, ..self.member() }
+    }
+
     /// Whether this is a newcomer whose id the log has given to another machine.
     pub fn has_rival(&self, members: &Members) -> bool {
         self.key.is_some() && members.get(self.id).is_some_and(|member| member.key != self.key)

@@ -356,11 +356,13 @@ impl Core {
         self.outputs.push_back(Output::Write { ticket, write });
     }
 
-    /// The voters, and a node that is being added.
+    /// The voters, and the nodes that are being added or promoted.
     pub(crate) fn peers(&self) -> Vec<Member> {
         let mut peers = self.log.voters().0.clone();
         if let Seat::Leading(leadership) = &self.seat {
             peers.extend(leadership.joiner().cloned());
+        } else {
+            peers.extend(self.newcomers().cloned());
         }
         peers
     }

@@ -50,13 +50,14 @@ pub(crate) struct Canvass {
     /// The nonce of every other node that must vote. `None` in an ordinary election.
     muster: Option<BTreeMap<NodeId, u64>>,
     forced: bool,
+    successors: Option<Members>,
     began_ms: u64,
     expires_ms: u64,
 }
 
 impl Core {
     pub(crate) fn may_stand(&self) -> bool {
-        self.log.voters().contains(self.id) && self.is_healthy() && self.is_term_durable()
+        self.is_eligible() && self.is_healthy() && self.is_term_durable()
     }
 
     pub(crate) fn end_campaign(&mut self) {
@@ -172,7 +173,8 @@ impl Core {
             answers.filter(supports).count() >= voters.majority()
         };
         // A leader that could not commit would only keep the muster from being held.
-        if self.is_trusted() && self.quorums().all(is_won) {
+        let is_member = self.log.voters().contains(self.id);
+        if is_member && self.is_trusted() && self.quorums().all(is_won) {
             return self.canvass(term, None);
         }
         let Ok(Some(muster)) = self.possible_muster(poll) else { return };
@@ -191,9 +193,11 @@ impl Core {
 
     fn canvass(&mut self, term: u64, muster: Option<Muster>) {
         self.join_election(term);
-        let (muster, forced) = muster.map_or((None, false), |it| (Some(it.nonces), it.forced));
+        let (muster, forced, successors) =
+            muster.map_or((None, false, None), |it| (Some(it.nonces), it.forced, it.successors));
         let (votes, began_ms, expires_ms) = (BTreeMap::new(), self.now_ms, self.deadline_ms);
-        self.seat = Seat::Canvassing(Canvass { votes, muster, forced, began_ms, expires_ms });
+        self.seat =
+            Seat::Canvassing(Canvass { votes, muster, forced, successors, began_ms, expires_ms });
         self.ask_for_votes();
     }
 
@@ -291,19 +295,22 @@ impl Core {
     }
 
     fn count_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, .. }) = &self.seat else { return };
+        let Seat::Canvassing(Canvass { votes, muster, successors, .. }) = &self.seat else {
+            return;
+        };
         let has_stored = |id: &NodeId| *id == self.id || votes.get(id) == Some(&true);
         let is_stored = |on: &Members| on.ids().filter(has_stored).count() >= on.majority();
         let won = match muster {
             // With the term on a majority, the next muster hears of it.
             Some(nonces) => {
                 nonces.keys().all(|id| votes.contains_key(id))
-                    && (nonces.keys().all(has_stored) || self.quorums().all(is_stored))
+                    && (nonces.keys().all(has_stored)
+                        || successors.is_none() && self.quorums().all(is_stored))
             }
             None => is_stored(self.log.voters()),
         };
         if won && self.is_term_durable() {
-            self.lead(&muster.clone().unwrap_or_default());
+            self.lead(&muster.clone().unwrap_or_default(), successors.clone());
         }
     }
 
@@ -335,7 +342,7 @@ impl Core {
         Answer {
             led: hears_leader || matches!(self.seat, Seat::Leading(_)),
             unable: !self.is_healthy(),
-            member: self.log.voters().contains(self.id),
+            member: self.is_eligible(),
             ..self.voter.answer(disk, self.is_trusted())
         }
     }

@@ -200,8 +200,8 @@ pub enum Wait {
     Members(Vec<NodeId>),
     #[error(
         "the members {0:?} are lost, and the rest are too few to commit. Make sure that their \
-         machines are not running, or the chain would fork. Then start some of the lost ones on \
-         other machines, with their settings and keys and no data"
+         machines are not running, or the chain would fork. Then put replicas or new nodes in \
+         their places, with `forewarn resume --promote`, so that there are at least four"
     )]
     NoMajority(Vec<NodeId>),
     #[error(

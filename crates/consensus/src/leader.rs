@@ -29,8 +29,9 @@ pub(crate) struct Leadership {
     pub change: Option<Change>,
     pub transfer: Option<Transfer>,
     pub roll: Roll,
-    /// An operator forced its muster, so there may be no more than a bare majority.
-    pub forced: bool,
+    /// If an operator forced its muster, the last entry that it began with. The members from before a change up to
+    /// there may be too few to commit it.
+    pub forced_through: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -149,9 +150,11 @@ impl Core {
         }
     }
 
-    /// Takes office. `mustered` has the nonces of the nodes that voted in a muster.
-    pub(crate) fn lead(&mut self, mustered: &BTreeMap<NodeId, u64>) {
+    /// Takes office. `mustered` has the nonces of the nodes that voted in a muster, and `successors` the members
+    /// that a forced one has chosen.
+    pub(crate) fn lead(&mut self, mustered: &BTreeMap<NodeId, u64>, successors: Option<Members>) {
         let first_index = self.append_own(Payload::Blank);
+        let promoted_at = successors.map(|it| self.append_own(Payload::Members(it)));
         let start = |id| {
             let mut progress = Progress::new(first_index, self.now_ms);
             if let Some(&nonce) = mustered.get(&id) {
@@ -169,7 +172,7 @@ impl Core {
             change: None,
             transfer: None,
             roll: Roll::default(),
-            forced,
+            forced_through: promoted_at.or(forced.then_some(first_index)),
         });
         self.end_campaign();
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;

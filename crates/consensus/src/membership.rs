@@ -146,10 +146,10 @@ impl Core {
     }
 
     /// A commit needs a majority of each: the members, and the former members while an addition is
-    /// not known to have committed. A forced leader does without them only for one that it inherited.
+    /// not known to have committed. A forced leader does without them only for one that it began with.
     pub(crate) fn quorums(&self) -> impl Iterator<Item = &Members> {
         let voters = self.log.voters();
-        let waived = matches!(&self.seat, Seat::Leading(it) if it.forced && self.log.changed_at() < it.first_index)
+        let waived = matches!(&self.seat, Seat::Leading(it) if Some(self.log.changed_at()) <= it.forced_through)
             || planted!(self.config, JoinerCommitsItsAddition);
         let former = self.log.members_before_unsettled(self.known_commit());
         [voters].into_iter().chain(former.filter(|it| it.0.len() < voters.0.len() && !waived))

@@ -12,11 +12,15 @@
 //! A *forced* muster does without the members that the operator has named as lost, and no others.
 //! Every other log is then weighed, so only what none of them holds is given up. The lost may have
 //! committed the end of a log that is not the best, so between rival ends the operator chooses.
+//!
+//! A forced muster may also *promote* nodes that are no members, such as replicas. Their logs are weighed like
+//! the rest, and any of them may stand. Its leader replaces the lost by them in one entry, so no majority of
+//! the old members is needed. That is safe only by the operator's word that the lost have stopped.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use forewarn_types::{Entry, LogId, Members, NodeId};
+use forewarn_types::{Entry, LogId, Member, Members, NodeId};
 
 use crate::core::{Core, Seat};
 use crate::election::Poll;
@@ -62,6 +66,8 @@ pub(crate) struct Muster {
     pub nonces: BTreeMap<NodeId, u64>,
     pub patience_ms: u64,
     pub forced: bool,
+    /// See [`Core::successors`].
+    pub successors: Option<Members>,
 }
 
 impl Core {
@@ -77,7 +83,12 @@ impl Core {
 
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
     pub fn force(&mut self, now_ms: u64, order: impl Into<Order>) {
+        self.now_ms = now_ms;
+        let peers = self.peers();
         self.voter.force(now_ms, order.into());
+        if self.peers() != peers {
+            self.announce_peers();
+        }
     }
 
     /// See [`Voter::has_unread`](crate::Voter::has_unread).
@@ -106,11 +117,32 @@ impl Core {
     }
 
     fn forced_by(&self) -> Option<&Force> {
+        self.order().map(|it| &it.force)
+    }
+
+    fn order(&self) -> Option<&Order> {
         self.voter
             .order(self.now_ms)
             .filter(|_| !self.voter.abstains(self.now_ms))
             .filter(|it| self.log.covers(it.archived))
-            .map(|it| &it.force)
+    }
+
+    /// Those that the operator promotes, and that this log has never named: no id is used twice.
+    pub(crate) fn newcomers(&self) -> impl Iterator<Item = &Member> {
+        let promoted = self.voter.order(self.now_ms).into_iter().flat_map(|it| &it.promoted);
+        promoted.filter(|it| self.log.used_ids().all(|id| id != it.id))
+    }
+
+    /// The members after a forced start that promotes.
+    fn successors(&self) -> Option<Members> {
+        let order = self.order().filter(|it| !it.promoted.is_empty())?;
+        let kept = self.log.voters().0.iter().filter(|it| !order.force.lost.contains(&it.id));
+        Some(Members(kept.chain(self.newcomers()).cloned().collect()))
+    }
+
+    /// Whether this node is a member, or is to be made one by a forced start.
+    pub(crate) fn is_eligible(&self) -> bool {
+        self.successors().as_ref().unwrap_or(self.log.voters()).contains(self.id)
     }
 
     /// Whose answers are weighed. A member that was named as lost still counts if it does answer.
@@ -119,6 +151,7 @@ impl Core {
         self.summoned()
             .into_iter()
             .chain(named.into_iter().flat_map(|it| it.members.clone()))
+            .chain(self.successors().iter().flat_map(Members::ids))
             .collect()
     }
 
@@ -140,7 +173,8 @@ impl Core {
         if !those(&|answer| answer.led).is_empty() {
             return Ok(None);
         }
-        let (voters, force) = (self.log.voters(), self.forced_by());
+        let (successors, force) = (self.successors(), self.forced_by());
+        let voters = successors.as_ref().unwrap_or(self.log.voters());
         let is_lost = |id: &NodeId| force.is_some_and(|it| it.lost.contains(id));
         let (lost, absent): (Vec<_>, Vec<_>) =
             summoned.iter().copied().filter(|id| !answers.contains_key(id)).partition(is_lost);
@@ -225,14 +259,16 @@ impl Core {
             Some((&id, _)) if id == self.id => {}
             _ => return Ok(None),
         }
-        if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority() {
+        if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority()
+            || successors.as_ref().is_some_and(|it| !Members::VOTERS.contains(&it.0.len()))
+        {
             return Err(Wait::NoMajority(lost));
         }
         let unable = those(&|answer| answer.unable);
         let can_commit = |of: &Members| {
             present().filter(|(id, it)| of.contains(**id) && !it.unable).count() >= of.majority()
         };
-        if !unable.is_empty() && !self.quorums().all(can_commit) {
+        if !unable.is_empty() && (successors.is_some() || !self.quorums().all(can_commit)) {
             return Err(Wait::Unable(unable));
         }
         let other = present().find(|(_, answer)| !self.log.contains(answer.committed));
@@ -264,6 +300,6 @@ impl Core {
         };
         let others = present().filter(|(id, _)| **id != self.id);
         let nonces = others.map(|(id, answer)| (*id, answer.nonce)).collect();
-        Ok(Some(Muster { nonces, patience_ms, forced }))
+        Ok(Some(Muster { nonces, patience_ms, forced, successors }))
     }
 }

@@ -118,7 +118,7 @@ impl LogShape {
     }
 
     pub(crate) fn ends_in_removal(&self) -> bool {
-        matches!(self.rosters(), [.., (_, former), (_, last)] if last.0.len() < former.0.len())
+        matches!(self.rosters(), [.., (_, former), (_, last)] if former.ids().any(|id| !last.contains(id)))
     }
 
     /// The members before the last change, if that comes after `committed`.

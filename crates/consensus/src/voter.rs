@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use forewarn_types::{LogId, NodeId};
+use forewarn_types::{LogId, Member, NodeId};
 
 use crate::message::{Answer, Body};
 use crate::{Force, Message, Origin, Witnessed};
@@ -63,6 +63,8 @@ pub struct Order {
     pub running: Vec<NodeId>,
     /// The last entry in the archives. No log leads unless it [covers](crate::LogShape::covers) that.
     pub archived: LogId,
+    /// If any, they take the places of the lost: the new leader's first change does both at once.
+    pub promoted: Vec<Member>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -81,7 +83,7 @@ impl Order {
 
 impl From<Force> for Order {
     fn from(force: Force) -> Self {
-        Self { force, running: Vec::new(), archived: LogId::default() }
+        Self { force, running: Vec::new(), archived: LogId::default(), promoted: Vec::new() }
     }
 }
 

@@ -142,8 +142,8 @@ impl Node {
                     ))),
                 };
             }
-            Request::Force { members, lost, running, archived } => {
-                return self.force(members, lost, running, *archived).map(Value::from);
+            Request::Force { members, lost, running, archived, promoted } => {
+                return self.force(members, lost, running, promoted, *archived).map(Value::from);
             }
             Request::Archived { lost } => return self.archived(lost).map(|it| json!(it)),
             Request::LastForced => {

@@ -10,7 +10,7 @@ use forewarn_config::Location;
 use forewarn_log::LogReader;
 use forewarn_rejoin::{History, Places};
 use forewarn_replication::{Force, Order};
-use forewarn_types::{Entry, LogId, NodeId, Payload, certificate_stamp};
+use forewarn_types::{Entry, LogId, Member, NodeId, Payload, certificate_stamp};
 
 use crate::{Node, open_place};
 
@@ -55,6 +55,7 @@ impl Node {
         members: &[NodeId],
         lost: &[NodeId],
         running: &[NodeId],
+        promoted: &[Member],
         end @ Archived { term, index, block }: Archived,
     ) -> Result<(), Declined> {
         let (archived, replica) = (LogId { term, index }, self.replica.get());
@@ -62,7 +63,7 @@ impl Node {
         // A start sees for itself whether its archives will do.
         let may_copy = may_lack && (replica.is_none() || self.archived(lost)?.contains(&end));
         let force = Force { members: members.into(), lost: lost.into() };
-        let order = Order { force, running: running.into(), archived };
+        let order = Order { force, running: running.into(), archived, promoted: promoted.into() };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
         replica.inspect(|it| it.replication.force(order, self.site.recovery.has_unread()));
         if !may_copy || self.config.upkeep.archive.is_empty() {

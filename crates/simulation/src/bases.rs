@@ -126,7 +126,8 @@ impl World {
 
     /// The operator's command has asked the nodes where the archives end.
     pub fn order(&self) -> Option<Order> {
-        self.force.clone().map(|it| Order { archived: self.archived(), ..it.into() })
+        let promoted = self.promoted.iter().copied().map(Self::member).collect();
+        self.force.clone().map(|it| Order { archived: self.archived(), promoted, ..it.into() })
     }
 
     /// The archive's entries, and its checkpoint. `None` if it has none yet.

@@ -160,6 +160,7 @@ impl World {
             }
             _ => {}
         }
+        let order = self.order().filter(|_| matches!(input, Input::Timer));
         let Node { disk, run, process: Some(process), .. } = &mut self.nodes[usize::from(id)]
         else {
             return Ok(());
@@ -173,13 +174,9 @@ impl World {
                 if core.status().waiting == Some(Wait::Word) {
                     core.vouch(self.history.members.ids().collect());
                 }
-                if let (Some(force), Some(run)) = (&self.force, run) {
+                if let (Some(order), Some(run)) = (order, run) {
                     core.set_unread(run.shared.has_unread());
-                    let archived = self.history.entry_of_block(self.bases.safe_block);
-                    core.force(
-                        now_ms,
-                        forewarn_consensus::Order { archived, ..force.clone().into() },
-                    );
+                    core.force(now_ms, order);
                 }
             }
             Input::Wake | Input::Poll | Input::Upkeep | Input::Record | Input::Volume(_) => {

@@ -114,6 +114,8 @@ pub struct World {
     pub overridden: bool,
     /// The operator repeats it to every node until one leads.
     pub force: Option<Force>,
+    /// Spares that take the places of the lost in that order.
+    pub promoted: Vec<NodeId>,
     pub messages: u64,
     /// Keyed by time, then by the order of scheduling.
     agenda: BTreeMap<(u64, u64), (NodeId, Input)>,
@@ -160,6 +162,7 @@ impl World {
             damaged: BTreeSet::new(),
             overridden: false,
             force: None,
+            promoted: Vec::new(),
             messages: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
@@ -216,7 +219,7 @@ impl World {
     /// The operator forces a start without `lost`. From now on, losing an entry is excused only if
     /// no other member has a sound copy of it, or of some entry before it.
     pub fn force_without(&mut self, lost: &[NodeId]) {
-        let members: Vec<_> = self.history.members.ids().collect();
+        let members: Vec<_> = self.history.members.ids().chain(self.promoted.clone()).collect();
         let kept = self.reached_by(members.iter().copied().filter(|id| !lost.contains(id))).max(1);
         for id in self.ids().filter(|_| self.setup.trace) {
             eprintln!(

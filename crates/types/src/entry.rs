@@ -138,6 +138,7 @@ impl Members {
     /// The fewest voters whose majority is three: the leader and the two promised followers.
     pub const VOTERS_MIN: usize = 4;
     pub const VOTERS_MAX: usize = 32;
+    pub const VOTERS: std::ops::RangeInclusive<usize> = Self::VOTERS_MIN..=Self::VOTERS_MAX;
 
     pub fn ids(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.0.iter().map(|member| member.id)

@@ -259,7 +259,7 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     retry(&format!("waiting for node {} at {}", host.id, host.admin), Duration::MAX, || {
         if check_at <= Instant::now() {
             if cluster.register().ok().flatten().is_some_and(is_against) {
-                return Ok(Member { key: host.key, ..host.member() });
+                return Ok(host.keyed_member());
             }
             check_at = Instant::now() + RIVAL_CHECK_INTERVAL;
         }

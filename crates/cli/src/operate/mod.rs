@@ -9,6 +9,7 @@ pub mod init;
 pub mod keys;
 pub mod members;
 pub mod orders;
+mod promotion;
 pub mod replicas;
 pub mod restart;
 pub mod resume;

@@ -10,7 +10,7 @@ use forewarn_admin::{Declined, Report, Request, Role};
 use forewarn_cluster::Command;
 use forewarn_config::Host;
 use forewarn_peers::Subject;
-use forewarn_types::{Member, Members, NodeId};
+use forewarn_types::{Members, NodeId};
 
 use super::keys::Lifetime;
 use super::members::make_member;
@@ -33,7 +33,7 @@ pub struct PromoteArgs {
 
 /// Lets the replica follow, and waits until it serves.
 pub(super) fn list(cluster: &Cluster, host: &Host) -> Result<()> {
-    cluster.order(&Command::AddReplica(Member { key: host.key, ..host.member() }))?;
+    cluster.order(&Command::AddReplica(host.keyed_member()))?;
     cluster.wait_for(host, Duration::MAX, |report| match report.role {
         Role::Replica => Ok(()),
         _ => Err(report.alarms.text(|_| true).unwrap_or("it is copying the chain".into())),
@@ -63,7 +63,7 @@ pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()
 
 impl Cluster {
     /// Needs no leader. The node itself ends its old certificate, once it is a member.
-    fn restart_as_newcomer(&self, host: &Host, lifetime: &Lifetime) -> Result<()> {
+    pub(super) fn restart_as_newcomer(&self, host: &Host, lifetime: &Lifetime) -> Result<()> {
         let (issuer, doing) =
             (self.issuer()?, format!("giving node {} a member's certificate", host.id));
         retry(&doing, LEADER_PATIENCE, || {

@@ -14,6 +14,7 @@ use forewarn_rejoin::archive_id;
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 
+use super::keys::Lifetime;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
 use crate::process::{print, say};
 
@@ -24,7 +25,7 @@ pub struct Args {
     /// All the cluster's members, such as 0,1,2,3 [default: the nodes in operator/cluster.toml]
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     members: Vec<NodeId>,
-    /// Force the start without these members, whose machines or disks are lost. Every other member
+    /// Force the start without these nodes, whose machines or disks are lost. Every other member and replica
     /// must be running. Receipted blocks that none of those can read, and none of their archives holds, are lost
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<NodeId>,
@@ -37,15 +38,34 @@ pub struct Args {
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "lost")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=Archives::PER_NODE_MAX as i64))]
     lost_archive: Vec<u8>,
+    /// Make these replicas, or new nodes, members in place of the lost ones, which are removed. At least
+    /// four members must result
+    #[arg(long, value_name = "IDS", value_delimiter = ',', requires = "lost")]
+    promote: Vec<NodeId>,
+    #[command(flatten)]
+    lifetime: Lifetime,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let cluster = Cluster::open(&args.cluster)?;
+    let mut cluster = Cluster::open(&args.cluster)?;
     let listed = cluster.roster.members().ids().collect();
-    let members = if args.members.is_empty() { listed } else { args.members.clone() };
+    let mut members = if args.members.is_empty() { listed } else { args.members.clone() };
     for id in &args.lost {
         let is_known = members.contains(id) || cluster.roster.retired.contains(id);
         ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
+    }
+    let promoted = cluster.choose_promoted(&args.promote, &args.lost, &mut members)?;
+    let is_replica = |id: &NodeId| cluster.host(*id).is_ok_and(|it| it.is_replica);
+    let lost_members = Vec::from_iter(args.lost.iter().copied().filter(|id| !is_replica(id)));
+    if !promoted.is_empty()
+        && let survey = cluster.survey()
+        && survey.leader().is_none()
+    {
+        // What would stop the start anyway must not end the replicas' service first.
+        if !args.lost_are_stopped {
+            survey.check_stopped(&lost_members, &cluster.roster.retired)?;
+        }
+        cluster.restart_as_newcomers(&promoted, &args.lifetime)?;
     }
     let (mut has_warned, mut has_forced) = (false, false);
     // The term in which each node's log ended when it was first seen.
@@ -67,7 +87,8 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
         // One that runs is waited for like any other, even if its peers do not hear it yet.
-        let (kept, lost): (Vec<NodeId>, _) = args.lost.iter().partition(|id| running.contains(id));
+        let (kept, lost): (Vec<NodeId>, _) =
+            lost_members.iter().partition(|id| running.contains(id));
         if !kept.is_empty() && !std::mem::replace(&mut has_warned, true) {
             say(format_args!(
                 "the nodes {kept:?} run, so they are waited for, and what they can read is kept; \
@@ -88,6 +109,7 @@ pub fn run(args: &Args) -> Result<()> {
                 ))
                 .into());
             }
+            survey.check_replicas(&members, &args.lost)?;
             let request = Request::Archived { lost: lost_archives.clone() };
             for (host, _) in survey.reports().filter(|it| told.contains(&it.0.id)) {
                 if let Entry::Vacant(end) = ends.entry(host.id) {
@@ -106,7 +128,13 @@ pub fn run(args: &Args) -> Result<()> {
             ends.values().copied().max().filter(|_| survey.leader().is_none()).unwrap_or_default();
         let request = match args.lost.is_empty() {
             true => Request::Resume { members: members.clone() },
-            false => Request::Force { members: members.clone(), lost, running: kept, archived },
+            false => Request::Force {
+                members: members.clone(),
+                lost,
+                running: kept,
+                archived,
+                promoted: promoted.iter().map(Host::keyed_member).collect(),
+            },
         };
         let refusals = cluster.tell(&told, &request);
         let why = refusals.into_iter().chain(survey.waits()).next();
@@ -144,7 +172,7 @@ pub fn run(args: &Args) -> Result<()> {
         )),
         None => {}
     }
-    Ok(())
+    cluster.await_promoted(&promoted, &lost_members)
 }
 
 fn asks_for_force(report: &Report) -> bool {
@@ -173,7 +201,9 @@ impl Survey {
             })
         };
         let may_count = |id: &NodeId| logged.contains(*id) || !retired.contains(id);
-        let silent = lost.iter().copied().filter(|id| may_count(id) && !refuses(*id));
+        let answers = |id| self.reports().any(|(host, _)| host.id == id);
+        let silent =
+            lost.iter().copied().filter(|id| may_count(id) && !refuses(*id) && !answers(*id));
         let silent = Vec::from_iter(BTreeSet::from_iter(silent));
         if silent.is_empty() {
             return Ok(());

@@ -1,6 +1,7 @@
 //! Replicas on running clusters, as docs/replicas.md says.
 
 mod clients;
+mod disaster;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod operations;

@@ -174,6 +174,7 @@ impl Uplink {
 
     /// Tries followers first, and then replicas from the lowest id up, which keeps the tree shallow. But
     /// all in its own site come before the rest, and only those may take the place of a source that could be `kept`.
+    /// Last come later replicas, which decline unless a forced start has since made them members.
     fn search(self: &Arc<Self>, taken: &[NodeId], kept: Option<NodeId>) -> bool {
         let state = self.ledger.cluster();
         let (replicas, is_near) =
@@ -182,14 +183,17 @@ impl Uplink {
         let leader = self.last_heard(|it| it.leader).and_then(|it| it.1);
         let last = self.current.borrow().as_ref().map(|it| it.source);
         let mut nodes = Vec::from_iter(self.peers.known());
-        nodes
-            .retain(|id| !taken.contains(id) && (*id < self.peers.id() || !replicas.contains(*id)));
+        let is_later = |id| id > self.peers.id() && replicas.contains(id);
+        nodes.retain(|id| !taken.contains(id));
         nodes.retain(|&id| {
-            kept.is_none_or(|kept| is_near(id) && !is_near(kept) && Some(id) != leader)
+            kept.is_none_or(|kept| {
+                is_near(id) && !is_near(kept) && Some(id) != leader && !is_later(id)
+            })
         });
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|&id| {
-            ([leader, last].contains(&Some(id)), !is_near(id), replicas.contains(id).then_some(id))
+            let is_doubtful = [leader, last].contains(&Some(id));
+            (is_later(id), is_doubtful, !is_near(id), replicas.contains(id).then_some(id))
         });
         let mut reasons = Vec::new();
         for id in nodes {

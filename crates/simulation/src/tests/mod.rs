@@ -1,5 +1,6 @@
 mod bases;
 mod joiners;
+mod promotions;
 mod recovery;
 mod stories;
 mod storms;

@@ -1,0 +1,84 @@
+//! Forced starts with replicas.
+
+use std::fs;
+
+use alloy_primitives::{Address, U256};
+use serde_json::json;
+
+use crate::harness::{Devnet, Signal, Wallet, eventually, fails};
+use crate::{cluster, run};
+
+const PAYEE: Address = Address::repeat_byte(0x77);
+
+/// With its keys, of which the operator keeps no copy.
+fn destroy(devnet: &mut Devnet, id: u8) {
+    devnet.end_node(id, Signal::KILL);
+    fs::remove_dir_all(devnet.node_dir(id)).unwrap();
+}
+
+fn refusal(devnet: &Devnet, line: &str) -> String {
+    fails(&mut devnet.command(&Vec::from_iter(line.split(' '))))
+}
+
+fn assert_paid(devnet: &Devnet, ids: &[u8], wei: u64) {
+    for &id in ids {
+        devnet.wait_until_serving(id);
+        let read = || devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "pending"])).ok();
+        assert_eq!(eventually("it hears a leader", read), json!(U256::from(wei)), "node {id}");
+    }
+}
+
+#[test]
+fn what_only_a_replica_holds_is_kept_and_a_lost_member_that_returns_is_dismissed() {
+    let (mut devnet, mut wallet) = (cluster(5, 2, &[]), Wallet::new(0));
+    [3, 4, 5].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let receipt = devnet.client(6).send(&wallet.pay(PAYEE, 1));
+    [0, 1].into_iter().for_each(|id| destroy(&mut devnet, id));
+    devnet.end_node(2, Signal::KILL);
+    (3..5).for_each(|id| devnet.start_node(id));
+    assert!(refusal(&devnet, "resume --lost 0,1,2").contains("with --promote 6"));
+    assert!(refusal(&devnet, "resume --lost 0,1,2 --promote 6").contains("leave 3 members"));
+    devnet.start_node(5);
+
+    let line = "resume --lost 0,1,2 --promote 5,6";
+    let mut interrupted = devnet.command(&Vec::from_iter(line.split(' '))).spawn().unwrap();
+    let key = devnet.node_dir(6).join("keys/renewed.key");
+    eventually("it has its new key", || key.exists().then_some(()));
+    interrupted.kill().unwrap();
+    interrupted.wait().unwrap();
+    for _ in 0..2 {
+        assert!(run(&devnet, line).contains("the members are [3, 4, 5, 6]"));
+    }
+    let hash = json!([receipt["transactionHash"]]);
+    devnet.client(3).send(&wallet.pay(PAYEE, 1));
+    assert_eq!(devnet.client(3).call("eth_getTransactionReceipt", hash), receipt);
+    assert_paid(&devnet, &[3, 4, 5, 6], 2);
+    devnet.start_node(2);
+    let mark = devnet.node_dir(2).join("keys/removed");
+    eventually("it knows", || mark.exists().then_some(()));
+    eventually("all is well", || devnet.problems().is_empty().then_some(()));
+}
+
+#[test]
+fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
+    let (mut devnet, mut wallet) = (cluster(4, 5, &[]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    assert_paid(&devnet, &[4, 5, 6, 7, 8], 1);
+    assert!(refusal(&devnet, "resume --lost 0 --promote 5").contains("has a leader"));
+    assert_eq!(devnet.client(5).role().unwrap(), "replica");
+    [0, 1, 2, 3, 8].into_iter().for_each(|id| destroy(&mut devnet, id));
+    run(&devnet, &format!("add-node --replica --create-only --host {}", devnet.host(9)));
+    devnet.start_node(9);
+    let silent = refusal(&devnet, "resume --lost 0,1,2,3 --promote 5,6,7,9");
+    assert!(silent.contains("the replicas [8] show no log"), "{silent}");
+    run(&devnet, "resume --lost 0,1,2,3,8 --promote 5,6,7,9");
+    devnet.client(9).send(&wallet.pay(PAYEE, 1));
+    // Its list has every node that is left as a later replica.
+    assert_paid(&devnet, &[4, 5, 6, 7, 9], 2);
+    assert_eq!(devnet.client(4).role().unwrap(), "replica");
+    run(&devnet, "remove-node 8");
+    run(&devnet, "promote-node 4");
+    (4..8).chain([9]).for_each(|id| devnet.end_node(id, Signal::KILL));
+    (4..8).chain([9]).for_each(|id| devnet.start_node(id));
+    assert_paid(&devnet, &[4, 5, 6, 7, 9], 2);
+}
