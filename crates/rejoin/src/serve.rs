@@ -25,6 +25,8 @@ use crate::protocol::{Chunk, Flag, Offer, Reply, Request, Start};
 
 /// The log decodes one block of each read to judge it, which may cost more than sending a chunk.
 const STRETCH_READ_BYTES: usize = 4 * CHUNK_BYTES;
+/// The longest has a file's name. The asker may be a replica, which is not to make a member hold much.
+const REQUEST_BYTES_MAX: usize = 4096;
 
 /// Gives copies of this node's data, to peers and to backups.
 pub struct Server {
@@ -226,7 +228,7 @@ fn answer_from(source: &Source, request: Request) -> Bytes {
 fn converse(call: &mut Connection, mut answer: impl FnMut(Request) -> Bytes) -> io::Result<()> {
     call.set_timeout(CALL_TIMEOUT)?;
     loop {
-        let request = match call.receive() {
+        let request = match call.receive_within(REQUEST_BYTES_MAX) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
             bytes => Request::from_bytes(&bytes?).map_err(io::Error::other)?,
         };

@@ -5,6 +5,7 @@ mod disaster;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod operations;
+mod tree;
 
 use std::time::{Duration, Instant};
 

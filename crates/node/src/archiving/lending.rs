@@ -16,6 +16,8 @@ use super::places::{JOB_DEADLINE, READ_DEADLINE, Reached};
 
 /// A call is used again within this long. The owner waits twice that.
 const IDLE_MAX: Duration = Duration::from_secs(5);
+/// The longest has an object's name. The asker may be a replica, which is not to make a member hold much.
+const REQUEST_BYTES_MAX: usize = 4096;
 
 pub struct Lenders {
     peers: Peers,
@@ -31,7 +33,7 @@ impl Lenders {
     ) -> Arc<Self> {
         peers.serve_for(Service::Volume, move |_, call| {
             call.set_timeout(2 * IDLE_MAX)?;
-            while let Ok(request) = call.receive() {
+            while let Ok(request) = call.receive_within(REQUEST_BYTES_MAX) {
                 let volume = volume().filter(|_| !forewarn_archive::has_hung_folder());
                 call.send(&[remote::reply(volume.as_ref(), &request)])?;
             }
