@@ -89,10 +89,11 @@ impl Backend for Node {
             is_away,
             is_starved: replica.vitals.is_relieved(),
             is_copying_history: self.site.is_copying_history(),
-            is_unlinked: is_member
-                && consensus
-                    .leader
-                    .is_some_and(|it| it != id && !self.peers.is_connected(it, Channel::Gateway)),
+            is_unlinked: self.tree.uplink.get().is_some_and(|it| it.is_late())
+                || is_member
+                    && consensus.leader.is_some_and(|it| {
+                        it != id && !self.peers.is_connected(it, Channel::Gateway)
+                    }),
             alarm,
             alarms,
             nodes,

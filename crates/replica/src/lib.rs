@@ -17,6 +17,7 @@
 
 #![forbid(unsafe_code)]
 
+mod credits;
 mod message;
 mod outbox;
 mod post;

@@ -8,6 +8,8 @@ use forewarn_types::wire::{Reader, Wire};
 use forewarn_types::{Entry, LogId, NodeId, Refusal, tagged, tagged_wire};
 use minicbor::{Decode, Encode};
 
+use crate::credits::Credit;
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub enum Message {
     /// Opens each of a session's two calls. Has the session's number, and the replica's last committed index.
@@ -106,6 +108,9 @@ pub struct Mail {
     pub to: Option<NodeId>,
     #[cbor(n(2), with = "tagged::bytes")]
     pub body: Bytes,
+    /// Then it is not for the API.
+    #[n(3)]
+    pub credit: Option<Credit>,
 }
 
 tagged_wire!(Message, Mail);

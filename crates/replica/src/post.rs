@@ -14,6 +14,7 @@ use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 use parking_lot::Mutex;
 
+use crate::credits::{Credit, Credits};
 use crate::message::{Mail, Message};
 use crate::outbox::Outbox;
 
@@ -32,12 +33,13 @@ pub struct Post {
     handler: OnceLock<PeerHandler>,
     sessions: Mutex<BTreeMap<Hop, Arc<Outbox>>>,
     routes: Mutex<HashMap<NodeId, (Hop, Instant)>>,
+    pub(crate) credits: Credits,
 }
 
 impl Post {
     pub fn new(peers: Peers) -> Arc<Self> {
-        let (handler, sessions, routes) = Default::default();
-        Arc::new(Self { peers, handler, sessions, routes })
+        let (handler, sessions, routes, credits) = Default::default();
+        Arc::new(Self { peers, handler, sessions, routes, credits })
     }
 
     /// Names the receiver of this node's mail. Called once.
@@ -55,7 +57,12 @@ impl Post {
 
     /// To one node, or to all others. False if it was dropped here.
     pub fn send(&self, to: Option<NodeId>, body: Bytes) -> bool {
-        self.pass_on(None, &Mail { from: self.peers.id(), to, body })
+        self.pass_on(None, &Mail { from: self.peers.id(), to, body, credit: None })
+    }
+
+    pub(crate) fn send_credit(&self, to: NodeId, credit: Credit) {
+        let (from, to, credit) = (self.peers.id(), Some(to), Some(credit));
+        self.pass_on(None, &Mail { from, to, body: Bytes::new(), credit });
     }
 
     pub(crate) fn connect(&self, hop: Hop, outbox: Arc<Outbox>) {
@@ -73,7 +80,10 @@ impl Post {
         if !is_own {
             self.pass_on(Some(by), &mail);
         }
-        if let Some(handler) = self.handler.get().filter(|_| is_own || mail.to.is_none()) {
+        if let Some(credit) = mail.credit {
+            let reply = is_own.then(|| self.credits.hear(credit)).flatten();
+            reply.inspect(|it| self.send_credit(mail.from, *it));
+        } else if let Some(handler) = self.handler.get().filter(|_| is_own || mail.to.is_none()) {
             handler(mail.from, mail.body);
         }
     }

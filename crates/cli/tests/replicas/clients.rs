@@ -109,3 +109,19 @@ fn a_payment_whose_source_hangs_or_dies_goes_through_another() {
     devnet.client(hung).send(&wallet.pay(PAYEE, 1));
     assert_eq!(devnet.client(5).balance(PAYEE, &json!("latest")), U256::from(3));
 }
+
+/// What waited for it in its socket is no news.
+#[test]
+fn a_replica_that_wakes_is_unhealthy_until_it_has_heard_something_new() {
+    let devnet = cluster(4, 1, &[]);
+    let is_healthy = || devnet.client(4).health_problem().is_none().then_some(());
+    eventually("it is healthy", is_healthy);
+    devnet.signal(4, Signal::STOP);
+    thread::sleep(Duration::from_millis(300));
+    (0..4).for_each(|id| devnet.signal(id, Signal::STOP));
+    thread::sleep(Duration::from_secs(3));
+    devnet.signal(4, Signal::CONT);
+    assert_eq!(is_healthy(), None);
+    (0..4).for_each(|id| devnet.signal(id, Signal::CONT));
+    eventually("it is healthy again", is_healthy);
+}

@@ -219,7 +219,7 @@ impl Source {
             sent_us: session.began.elapsed().as_micros() as u64,
             is_fit: self.check_fit_for(session.replica, &status).is_ok(),
             term: status.term,
-            leader: status.leader,
+            leader: status.leader.filter(|_| !status.is_unlinked),
             commit,
             time_ms: host.time_ms(),
             latest_time_ms: host.latest_time_ms(),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
 use super::{Session, Source};
+use crate::credits::Chosen;
 use crate::message::{Message, Outcome, Payment, out_of_place};
 use crate::outbox::OUTBOX_BYTES_MAX;
 use crate::post::Hop;
@@ -27,6 +28,7 @@ pub(super) struct Requests<'a> {
     source: &'a Source,
     session: &'a Session,
     calls: Arc<Mutex<Calls>>,
+    chosen: Arc<Chosen>,
     question: Option<(u64, AbortHandle)>,
 }
 
@@ -58,7 +60,8 @@ impl Calls {
 
 impl<'a> Requests<'a> {
     pub fn new(source: &'a Source, session: &'a Session) -> Self {
-        Self { source, session, calls: Arc::default(), question: None }
+        let chosen = source.post.credits.begin(session.number);
+        Self { source, session, calls: Arc::default(), chosen, question: None }
     }
 
     pub fn serve(mut self, call: &mut Connection) -> io::Result<()> {
@@ -117,9 +120,13 @@ impl<'a> Requests<'a> {
         }
         let timeout = Duration::from_millis(timeout_ms.into());
         let answer = host.submit(raw, batch.map(|id| calls.join_batch(id)), arrival, timeout);
+        let chosen = self.chosen.clone();
         let task = tokio::spawn(async move {
             let outcome = match answer.await {
-                Ok((block, _)) if block.number() > settled => Outcome::First(block.number()),
+                Ok((block, _)) if block.number() > settled => {
+                    chosen.note(call, block.number());
+                    Outcome::First(block.number())
+                }
                 Ok((block, _)) => Outcome::Repeat(block.number()),
                 Err(SubmitError::Duplicate | SubmitError::Undated) => Outcome::Repeat(
                     host.answered().max(host.ledger().map_or(0, |it| it.head_number())),

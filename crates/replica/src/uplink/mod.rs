@@ -41,6 +41,8 @@ const FAR_PAUSE: Duration = Duration::from_secs(5);
 const ALARM_DELAY: Duration = Duration::from_secs(2);
 /// For so long after a heartbeat its time is taken as agreed.
 const TIME_LIFE: Duration = Duration::from_secs(2);
+/// As long as a member may be late in applying a block, and pass its health check.
+const LATENESS_MAX: Duration = Duration::from_secs(2);
 
 pub struct Uplink {
     host: Arc<dyn Host>,
@@ -106,6 +108,11 @@ impl Uplink {
     pub fn latest_time_ms(&self) -> Option<u64> {
         self.last_heard(|it| it.latest_time_ms)
             .map(|(age, time_ms)| time_ms + age.as_millis() as u64)
+    }
+
+    /// Whether the last word from its source is old, however lately it was read.
+    pub fn is_late(&self) -> bool {
+        self.last_heard(|_| ()).is_some_and(|(age, ())| age > LATENESS_MAX)
     }
 
     pub fn tell_audit(&self, message: Bytes) {
@@ -214,7 +221,8 @@ impl Uplink {
     fn follow(self: &Arc<Self>, source: NodeId) -> io::Result<()> {
         let mut down = self.peers.call_for(Service::Downlink, source)?;
         let own = self.replication.last_committed();
-        let join = [Message::Join(rand::random(), own.index).to_bytes()];
+        let number = rand::random();
+        let join = [Message::Join(number, own.index).to_bytes()];
         down.send(&join)?;
         match Message::receive_first(&mut down)? {
             Message::Entries(previous, _) if previous == own => {}
@@ -228,7 +236,7 @@ impl Uplink {
         }
         let mut up = self.peers.call_for(Service::Uplink, source)?;
         up.send(&join)?;
-        let session = Arc::new(Session::new(source));
+        let session = Arc::new(Session::new(source, number));
         [&down, &up].into_iter().for_each(|call| session.outbox.tie(call));
         let (uplink, reader, writer) = (self.clone(), session.clone(), session.clone());
         spawn("uplink-out", move || writer.end(writer.write(up)))

@@ -1,20 +1,26 @@
 //! A client's payment, through whichever node is the source.
 //!
 //! A call that its session's end leaves unanswered goes to the next source, with its first date. The first
-//! copy may still be applied, so only a final refusal is then passed on.
+//! copy may still be applied, so only a final refusal is then passed on. If it was, the call still succeeds,
+//! as long as the first source [remembers](crate::credits) choosing it.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_rpc::{Arrival, Batch, SubmitError};
-use forewarn_types::Refusal;
+use forewarn_types::{NodeId, Refusal};
+use futures::future::select_all;
 use tokio::time::timeout;
 
 use super::Uplink;
+use crate::credits::{CallId, Credit};
 use crate::message::{Outcome, Payment};
 
 /// As long as a member's calls wait for a leader.
 const SOURCE_WAIT: Duration = Duration::from_millis(1_500);
+/// Mail may be lost, and takes its old way for a moment after a change of source.
+const RECALL_INTERVAL: Duration = Duration::from_millis(250);
+const RECALLS: usize = 4;
 
 /// The transaction is in a block up to this one, and whether this call is the first to be told.
 pub type Applied = (u64, bool);
@@ -28,8 +34,9 @@ impl Uplink {
         arrival: Arrival,
         deadline: Instant,
     ) -> Result<Applied, SubmitError> {
-        let (mut sessions, mut has_copy) = (self.current.subscribe(), false);
+        let (mut sessions, mut copies) = (self.current.subscribe(), Vec::new());
         loop {
+            let has_copy = !copies.is_empty();
             let open = async {
                 let open =
                     sessions.wait_for(|it| it.as_ref().is_some_and(|it| !it.outbox.is_closed()));
@@ -37,7 +44,7 @@ impl Uplink {
             };
             let outcome = match timeout(SOURCE_WAIT, open).await.ok().flatten() {
                 None if has_copy => continue,
-                None => Some(Outcome::Unavailable),
+                None => Outcome::Unavailable,
                 Some(session) => {
                     let payment = |call| Payment {
                         call,
@@ -47,17 +54,41 @@ impl Uplink {
                         timeout_ms: (deadline - Instant::now()).as_millis() as u32,
                     };
                     match session.call(payment) {
-                        Some(answer) => answer.await,
+                        Some(answer) => match answer.await {
+                            Ok(outcome) => outcome,
+                            Err(call) => {
+                                copies.push((session.source, (session.number, call)));
+                                continue;
+                            }
+                        },
                         None if session.outbox.is_closed() => continue,
-                        None => Some(Outcome::Refused(Refusal::Overloaded)),
+                        None => Outcome::Refused(Refusal::Overloaded),
                     }
                 }
             };
-            match outcome {
-                Some(outcome) => return judge(outcome, has_copy),
-                None => has_copy = true,
+            if has_copy
+                && matches!(outcome, Outcome::Repeat(_))
+                && let Some(block) = self.recall(&copies).await
+            {
+                return Ok((block, true));
+            }
+            return judge(outcome, has_copy);
+        }
+    }
+
+    /// The block, if one of those sources chose its copy.
+    async fn recall(&self, copies: &[(NodeId, CallId)]) -> Option<u64> {
+        let mut given =
+            select_all(copies.iter().map(|it| Box::pin(self.post.credits.expect(it.1))));
+        for _ in 0..RECALLS {
+            copies
+                .iter()
+                .for_each(|&(source, call)| self.post.send_credit(source, Credit::Ask(call)));
+            if let Ok((block, ..)) = timeout(RECALL_INTERVAL, &mut given).await {
+                return block;
             }
         }
+        None
     }
 }
 

@@ -20,6 +20,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
 pub(super) struct Session {
     pub source: NodeId,
+    pub number: u64,
     pub outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
     heard: Mutex<Heard>,
@@ -44,10 +45,10 @@ struct Heard {
 struct Ticket<'a>(&'a Session, u64);
 
 impl Session {
-    pub fn new(source: NodeId) -> Self {
+    pub fn new(source: NodeId, number: u64) -> Self {
         let now = Instant::now();
         let heard = Heard { origin: now, at: now, fit_at: now, last: None }.into();
-        Self { source, outbox: Arc::default(), calls: Mutex::default(), heard }
+        Self { source, number, outbox: Arc::default(), calls: Mutex::default(), heard }
     }
 
     pub fn write(&self, mut call: Connection) -> io::Result<()> {
@@ -94,18 +95,18 @@ impl Session {
     }
 
     /// Sends the payment that `number` makes of its call's number. `None` if it has not left, and never will.
-    /// The answer is `None` if the session ends first.
+    /// The answer is that number if the session ends first.
     pub fn call(
         &self,
         number: impl FnOnce(u64) -> Payment,
-    ) -> Option<impl Future<Output = Option<Outcome>>> {
+    ) -> Option<impl Future<Output = Result<Outcome, u64>>> {
         let ((sender, answer), mut calls) = (oneshot::channel(), self.calls.lock());
         let call = calls.made;
         self.outbox.push(&Message::Pay(number(call))).then(|| {
             calls.made += 1;
             calls.open.insert(call, sender);
             let ticket = Ticket(self, call);
-            async { (answer.await.ok(), ticket).0 }
+            async move { (answer.await.map_err(|_| call), ticket).0 }
         })
     }
 
@@ -143,7 +144,7 @@ impl Drop for Ticket<'_> {
 
 #[test]
 fn a_heartbeat_that_was_held_up_makes_no_call_seem_later() {
-    let (session, began) = (Session::new(1), Instant::now() - Duration::from_secs(10));
+    let (session, began) = (Session::new(1, 0), Instant::now() - Duration::from_secs(10));
     let hear = |sent_us| {
         let (is_fit, term, leader, commit, time_ms, latest_time_ms, audit) = Default::default();
         session.hear(Heartbeat {

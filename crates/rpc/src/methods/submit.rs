@@ -193,8 +193,8 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
         SubmitError::Duplicate => {
             let hash = hash();
             let message = format_args!(
-                "duplicate: applied as {hash}; do not sign again. The same bytes came twice within \
-                 seconds, and pay once"
+                "duplicate: applied as {hash}; do not sign again. The same bytes may have come twice \
+                 within seconds, and pay once"
             );
             Error::new(UNSETTLED, message).with_data(hash)
         }
