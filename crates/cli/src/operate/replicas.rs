@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forewarn_admin::{Declined, Report, Request, Role};
 use forewarn_cluster::Command;
 use forewarn_config::Host;
@@ -53,6 +53,11 @@ pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()
     ensure!(host.is_replica, "node {id} is no replica: finish its add-node, or remove-node it");
     let most = Members::VOTERS_MAX;
     ensure!(members.0.len() < most, "a cluster has at most {most} members");
+    if let Ok(Report { is_replica: true, alarm: Some(alarm), .. }) =
+        cluster.ask(&host, &Request::Status)
+    {
+        bail!("node {id} has an alarm: {alarm}");
+    }
     cluster.follow_trust()?;
     cluster.restart_as_newcomer(&host, lifetime)?;
     make_member(&mut cluster, &host, None).inspect_err(|_| {
@@ -67,11 +72,8 @@ impl Cluster {
         let (issuer, doing) =
             (self.issuer()?, format!("giving node {} a member's certificate", host.id));
         retry(&doing, LEADER_PATIENCE, || {
-            let (report, call) = self.call::<Report>(host, &Request::Status)?;
+            let (_, call) = self.call::<Report>(host, &Request::Status)?;
             if call.peer()?.is_replica {
-                if let Some(alarm) = report.alarm {
-                    return Err(Declined::ForGood(format!("it has an alarm: {alarm}")).into());
-                }
                 self.certify(host, &issuer, lifetime, |old| Subject { is_replica: false, ..old })?;
             }
             Ok(())

@@ -69,6 +69,8 @@ fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
     [0, 1, 2, 3, 8].into_iter().for_each(|id| destroy(&mut devnet, id));
     run(&devnet, &format!("add-node --replica --create-only --host {}", devnet.host(9)));
     devnet.start_node(9);
+    let is_stuck = |line: &str| line.starts_with("node 9") && line.contains("no peer answers");
+    eventually("it finds no donor", || devnet.problems().lines().any(is_stuck).then_some(()));
     let silent = refusal(&devnet, "resume --lost 0,1,2,3 --promote 5,6,7,9");
     assert!(silent.contains("the replicas [8] show no log"), "{silent}");
     run(&devnet, "resume --lost 0,1,2,3,8 --promote 5,6,7,9");
