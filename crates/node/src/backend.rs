@@ -88,6 +88,7 @@ impl Backend for Node {
             lag: replica.replication.lag(position.block, consensus.heard_committed),
             is_away,
             is_starved: replica.vitals.is_relieved(),
+            is_behind: replica.router.gateway().is_behind(),
             is_copying_history: self.site.is_copying_history(),
             is_unlinked: self.tree.uplink.get().is_some_and(|it| it.is_late())
                 || is_member

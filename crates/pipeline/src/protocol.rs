@@ -192,6 +192,8 @@ pub struct Wishes {
     pub asks_max: u32,
     /// How long its backlog will take, rounded down. A hint that is later by so much is still in time.
     pub line_ms: u16,
+    /// The newest block that it had applied at its last beacon.
+    pub head: u64,
 }
 
 /// From the leader to a gateway.
@@ -379,6 +381,7 @@ impl Wire for Wishes {
         out.extend_from_slice(&self.capacity.to_le_bytes());
         out.extend_from_slice(&self.asks_max.to_le_bytes());
         out.extend_from_slice(&self.line_ms.to_le_bytes());
+        out.extend_from_slice(&self.head.to_le_bytes());
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -394,6 +397,7 @@ impl Wire for Wishes {
             capacity: u32::from_le_bytes(reader.array()?),
             asks_max: u32::from_le_bytes(reader.array()?),
             line_ms: u16::from_le_bytes(reader.array()?),
+            head: u64::from_le_bytes(reader.array()?),
         })
     }
 }

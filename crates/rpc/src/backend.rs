@@ -136,6 +136,9 @@ pub struct Status {
     /// Its machine makes its clients late, and the cluster can spare it.
     #[serde(skip)]
     pub is_starved: bool,
+    /// It learns of commits so late that it turns payments away.
+    #[serde(skip)]
+    pub is_behind: bool,
     /// It lacks old blocks that a peer has, and so gives an error for every unknown hash.
     #[serde(skip)]
     pub is_copying_history: bool,

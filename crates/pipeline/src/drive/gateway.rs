@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::keccak256;
@@ -75,6 +75,8 @@ pub(super) struct Shared {
     pub unchecked_bytes: AtomicUsize,
     /// See [`crate::protocol::Wishes::line_ms`].
     pub line_ms: AtomicU16,
+    /// See [`Gateway::is_behind`].
+    is_behind: AtomicBool,
     /// That of the newest entry which this node has applied.
     applied_term: watch::Sender<u64>,
     link: Link,
@@ -117,6 +119,7 @@ impl Shared {
             self.ledger.state().set_leaders_horizon(gateway.wishes().horizon);
         }
         self.line_ms.store(gateway.wishes().line_ms, Relaxed);
+        self.is_behind.store(gateway.is_behind(), Relaxed);
         let mut wanted = [Vec::new(), Vec::new()];
         for (ticket, checked) in effects.to_hint {
             let cost = self.lessons.costs.guess(Function::of(&checked.transaction));
@@ -246,6 +249,7 @@ impl GatewayDriver {
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             line_ms: AtomicU16::new(0),
+            is_behind: AtomicBool::new(false),
             applied_term: watch::Sender::new(0),
             link,
             sending: Mutex::default(),
@@ -293,6 +297,11 @@ impl GatewayDriver {
         self.shared.gateway.lock().wishes().capacity
     }
 
+    /// See [`Gateway::is_behind`].
+    pub fn is_behind(&self) -> bool {
+        self.shared.is_behind.load(Relaxed)
+    }
+
     /// Queues a signed transaction at once. The future needs a Tokio runtime.
     pub fn submit(
         &self,
@@ -305,8 +314,10 @@ impl GatewayDriver {
         let (client, verdict) = standing.wait();
         let (shared, at) = (&self.shared, self.shared.now());
         let bytes = raw.len() + OVERHEAD_BYTES;
-        let is_taken = has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX);
-        if is_taken {
+        if self.is_behind() {
+            // The gateway would say the same, after a check that this node has no time for.
+            client.tell(Verdict::Answer(Err(SubmitError::Unavailable)), Instant::now());
+        } else if has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX) {
             shared.unchecked_bytes.fetch_add(bytes, Relaxed);
             let earliest = shared.earliest(arrival, at);
             shared.checkers.push([Work::Check(raw, Call { client, at, earliest, batch })]);

@@ -31,7 +31,7 @@ pub enum SubmitError {
     Undated,
     /// It may still be applied.
     Unknown,
-    /// The node is recovering, halted, stopping or cut off, and did not take the transaction.
+    /// The node is recovering, halted, stopping, behind or cut off, and did not take the transaction.
     Unavailable,
 }
 

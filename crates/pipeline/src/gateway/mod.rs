@@ -8,8 +8,8 @@
 //! - The leader drops it. That is a refusal, unless an earlier round (see [`crate::protocol`]) left
 //!   a copy that may yet be applied.
 //!
-//! A call that has no copy yet is turned away once the node has gone long without a leader. One that
-//! nobody waits for is forgotten, and its copy recalled.
+//! A call that has no copy yet is turned away once the node has gone long without a leader, or is far behind it.
+//! One that nobody waits for is forgotten, and its copy recalled.
 //!
 //! Times are from any monotonic clock.
 
@@ -18,6 +18,7 @@ mod batch;
 mod credit;
 mod groundwork;
 mod kept;
+mod lateness;
 mod outbox;
 mod recall;
 
@@ -39,6 +40,8 @@ use self::batch::Gap;
 pub use self::credit::ASK_INTERVAL;
 use self::credit::{Credits, Place};
 use self::kept::{HintState, Kept, size};
+pub use self::lateness::LATE_MAX;
+use self::lateness::Lateness;
 use self::outbox::Outbox;
 use crate::planted::{self, Bug};
 use crate::protocol::{Downward, Hint, Reply, Round, Upward, Wishes};
@@ -119,6 +122,7 @@ pub struct Gateway<C> {
     swept_at: Duration,
     learnt: Learnt,
     learnt_at: Duration,
+    lateness: Lateness,
     answered: u64,
     round: Round,
     /// The round's leader, until the link to it breaks.
@@ -156,6 +160,7 @@ impl<C: Client> Gateway<C> {
             swept_at: now,
             learnt: Learnt::new(head, now),
             learnt_at: now,
+            lateness: Lateness::default(),
             answered: 0,
             round: Round { term: 0, boot, number: 0 },
             leader: None,
@@ -204,6 +209,11 @@ impl<C: Client> Gateway<C> {
         self.learnt.caught_up(recalled);
     }
 
+    /// Whether it has yet to learn of a block that the leader had applied [`LATE_MAX`] ago.
+    pub fn is_behind(&self) -> bool {
+        self.learnt.head() < self.lateness.due
+    }
+
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty()
             && self.tickets.is_empty()
@@ -215,6 +225,7 @@ impl<C: Client> Gateway<C> {
     pub fn submit(&mut self, checked: Checked, call: Call<C>, out: &mut Effects<C>) {
         let is_led = self.is_led(call.at);
         if self.is_closed
+            || self.is_behind()
             || !is_led && call.at > *self.unled_since.get_or_insert(call.at) + UNLED_MAX
         {
             return out.fail(call.client, SubmitError::Unavailable);
@@ -335,6 +346,7 @@ impl<C: Client> Gateway<C> {
             return;
         }
         self.wishes = message.wishes;
+        self.lateness.hear((message.term, self.wishes.head), now);
         (self.heard_until, self.unled_since) = (now + BEACON_LIFETIME, None);
         let unsent = take(&mut self.unsent);
         let is_current = message.round == self.round;

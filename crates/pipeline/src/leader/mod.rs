@@ -431,6 +431,7 @@ impl Leader {
             self.wishes.capacity = self.meter.calm_capacity() as u32;
             self.wishes.witness_bits = host.witness_bits().filter(|_| self.wishes.hints);
             self.wishes.horizon = host.horizon();
+            self.wishes.head = self.pending.applied_through();
         }
         let mut receivers = self.origins.take_owed();
         if is_beacon || self.wishes != before {

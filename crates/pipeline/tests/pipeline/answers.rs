@@ -1,6 +1,6 @@
 //! Equal bytes pay once, and one call is told so.
 
-use forewarn_pipeline::SubmitError::{Duplicate, Undated};
+use forewarn_pipeline::SubmitError::{Duplicate, Unavailable, Undated};
 use forewarn_pipeline::gateway::{ASK_INTERVAL, Checked, Gateway};
 use forewarn_types::NodeId;
 
@@ -260,4 +260,36 @@ fn a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile() {
     cluster.settle();
     assert_ne!(cluster.fates[1].error(), Some(&Duplicate), "known bug P9: no call succeeds");
     assert!(cluster.fates[1].receipt().is_some());
+}
+
+#[test]
+fn a_gateway_that_is_far_behind_turns_calls_away_at_once_until_it_has_caught_up() {
+    let mut cluster = Cluster::new(&[0], 1000);
+    let mut wallets = 0..;
+    let mut pay_at = |cluster: &mut Cluster, node, count| {
+        let ids = wallets.by_ref().take(count).map(|wallet| {
+            let payment = pay(&mut cluster.wallets[wallet]);
+            let id = cluster.submit(node, payment);
+            cluster.run_for(ms(10));
+            id
+        });
+        Vec::from_iter(ids)
+    };
+    cluster.lagging = Some(0);
+    let mut taken = pay_at(&mut cluster, 0, 190);
+    taken.extend(pay_at(&mut cluster, 1, 50));
+    let refused = pay_at(&mut cluster, 0, 100);
+    for fate in refused.iter().map(|id| &cluster.fates[*id]) {
+        assert_eq!(fate.end, Some((ms(1), Err(Unavailable))));
+        assert!(!fate.was_hinted);
+    }
+    cluster.lagging = None;
+    cluster.tick();
+    // A cluster that stalls leaves no node behind.
+    cluster.reads_per_tick = 0;
+    taken.extend(pay_at(&mut cluster, 0, 300));
+    cluster.reads_per_tick = usize::MAX;
+    cluster.settle();
+    assert!(taken.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+    assert_eq!(cluster.counters.get("forewarn_jobs_total", &["applied"]), taken.len() as u64);
 }

@@ -37,6 +37,7 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 6] 
         capacity: number as u32,
         asks_max: (number >> 32) as u32,
         line_ms: (number >> 32) as u16,
+        head: number.rotate_left(7),
     };
     let hinting = [Hinting::No, Hinting::Begun, Hinting::IfAdmitted][number as usize % 3];
     let (ticket, nonce, function, raw) = (!number, number, Function(number / 7), raw.into());

@@ -148,6 +148,9 @@ async fn submit(
         Ok(_) => metrics.receipt_seconds.record(start.elapsed()),
         Err(error) => metrics.count(error),
     }
+    if matches!(answer, Err(SubmitError::Unavailable)) {
+        request.note_untaken();
+    }
     answer.map_err(|error| match error {
         SubmitError::Refused(ref refusal) if refusal.is_final() => explain(error, &raw, method),
         // It says nothing of the first try, which the client takes to be this call too.
@@ -180,7 +183,7 @@ async fn unless_stopped(request: &Request<'_>, answer: impl Future<Output = Answ
 }
 
 fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
-    const UNAVAILABLE: &str = "the node is recovering, halted, stopping or cut off, and did not take this copy of the transaction; try another";
+    const UNAVAILABLE: &str = "the node is recovering, halted, stopping, behind or cut off, and did not take this copy of the transaction; try another";
     let for_now = |cause: &dyn Display| {
         format!(
             "{cause}. An earlier copy may be applied, so send the same signed bytes, and do not sign again"

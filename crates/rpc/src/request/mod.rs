@@ -74,6 +74,8 @@ pub(crate) struct Request<'a> {
     deadline: tokio::time::Instant,
     /// Whether one of them has ended in vain.
     is_behind: AtomicBool,
+    /// Its payments that the node did not take.
+    untaken: AtomicU32,
     /// Its calls that each kind of quota has refused.
     over_quota: [AtomicU32; 2],
     /// In a batch with polls.
@@ -114,6 +116,7 @@ impl<'a> Request<'a> {
             strict: false,
             deadline: tokio::time::Instant::now() + PENDING_WAIT,
             is_behind: AtomicBool::new(false),
+            untaken: AtomicU32::new(0),
             over_quota: Default::default(),
             sharing: None,
             held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
@@ -170,10 +173,18 @@ impl<'a> Request<'a> {
         self.slow_a_storm(calls.len()).await;
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
-        let has_done_nothing = || awaiting.is_empty() && !calls.iter().any(Call::pays);
+        let mut handed_back = self.untaken.into_inner() as usize;
+        if handed_back > 0
+            && !(self.attempt.request.is_some() && self.api.backend.status().is_behind)
+        {
+            handed_back = 0;
+        }
+        let payments = || calls.iter().filter(|call| call.pays()).count();
+        let has_done_nothing = || awaiting.is_empty() && payments() == handed_back;
         // A balancer takes a while to notice, and its client may be asking after a payment.
         let may_retry = || self.attempt.request.is_some() || asks_id || is_only(methods::FILL);
-        let is_unfit = self.ledger.is_err() || self.is_behind.into_inner() && has_done_nothing();
+        let is_behind = self.is_behind.into_inner() || handed_back > 0;
+        let is_unfit = self.ledger.is_err() || is_behind && has_done_nothing();
         let is_for_another = is_unfit && may_retry();
         let mut reply = writer.finish(held);
         (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
@@ -193,6 +204,10 @@ impl<'a> Request<'a> {
     /// Has the reply say that another node may do better, as it does when this one is behind.
     pub fn hand_back(&self) {
         self.is_behind.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    pub fn note_untaken(&self) {
+        self.untaken.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// `fate` is told what becomes of the reply.

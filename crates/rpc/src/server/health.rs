@@ -50,7 +50,7 @@ impl Server {
             Status { leader: None, .. } => "no leader is known".into(),
             Status { is_unlinked: true, .. } => "no link to the leader".into(),
             Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} blocks behind"),
-            _ if self.progress.is_late.load(Relaxed) => {
+            _ if status.is_behind || self.progress.is_late.load(Relaxed) => {
                 "it applies blocks late, or not at all".into()
             }
             Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),

@@ -145,3 +145,17 @@ async fn a_node_that_is_behind_hands_back_a_request_only_if_it_has_done_nothing(
     let replies = join_all(bodies.iter().map(|body| balanced(node, "a", "first", body))).await;
     assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.0)), [503, 503, 200, 200]);
 }
+
+#[tokio::test]
+async fn a_node_that_is_too_late_for_receipts_fails_its_health_check_and_hands_payments_back() {
+    let cluster = Cluster::start(1).await;
+    let (node, raw) = (&cluster.nodes[0], hex(Wallet::new(0).register(1, 1)));
+    let send = json!([0, 1].map(|id| call(id, "eth_sendRawTransactionSync", json!([raw]))));
+    cluster.script().behind = true;
+    assert_eq!(node.get("/health").await.status(), 503);
+    assert_eq!(balanced(node, "a", "first", &send).await.0, 200, "it took them just before");
+    cluster.script().verdict = Some(Unavailable);
+    assert_eq!(node.post(&send).await.status(), 200);
+    let (status, reply) = balanced(node, "b", "first", &send).await;
+    assert_eq!((status, &reply[1]["error"]["code"]), (503, &json!(5)));
+}

@@ -63,6 +63,7 @@ pub struct Script {
     pub last_arrival: Option<std::time::Instant>,
     pub leaderless: bool,
     pub unlinked: bool,
+    pub behind: bool,
     pub recovering: bool,
     pub away: bool,
     pub only_recovering: Option<NodeId>,
@@ -222,6 +223,7 @@ impl Backend for Member {
             alarm: alarms.text(|_| true),
             alarms,
             is_unlinked: script.unlinked,
+            is_behind: script.behind,
             ..Status::default()
         }
     }
