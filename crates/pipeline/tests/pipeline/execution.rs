@@ -37,7 +37,7 @@ pub fn burn(gas: u32) -> Vec<u8> {
 }
 
 /// Sends 40 calls a tick, 1,000 in all, with a program and without. Returns the most ticks that the
-/// last of them needed beyond what a payment does, and the most reads by lanes.
+/// last of them needed to be executed beyond what a payment does, and the most reads by lanes.
 fn stream_calls(code: &[&[u8]]) -> (usize, usize) {
     let streams = [&[][..], NO_PROGRAM].map(|start| {
         let mut cluster = Cluster::new(&[start, &code.concat()].concat(), 1000);
@@ -46,7 +46,17 @@ fn stream_calls(code: &[&[u8]]) -> (usize, usize) {
                 (first..first + 40).for_each(|wallet| _ = cluster.send(wallet, sign));
                 cluster.tick();
             }
-            (cluster.settle_receipted(), std::mem::take(&mut cluster.reads))
+            // Not until its receipt, which adds up to a block's time, as the last cut happens to fall.
+            let mut ticks = 0usize;
+            while cluster.counters.get("forewarn_jobs_total", &["applied"])
+                < cluster.fates.len() as u64
+            {
+                cluster.tick();
+                ticks += 1;
+                assert!(ticks < 10_000, "some are never applied");
+            }
+            cluster.settle_receipted();
+            (ticks, std::mem::take(&mut cluster.reads))
         };
         // Each payment reads its payee, as each call does its caller's slot.
         let (payments, calls) = (stream(pay), stream(call));
