@@ -1,8 +1,8 @@
 //! The one overload rule, and the ways in which a job ends.
 //!
 //! A window is opened to a nonce if, with senders taking turns, that job's turn would come within the
-//! [`Meter`]'s limit. Otherwise its sender's highest nonce is refused: the job's own, unless it fills a
-//! gap. Nothing is remembered of a refusal.
+//! [`Meter`]'s limit. Beyond that an unbroken run is [paced](super::pace), while there is room. Otherwise its
+//! sender's highest nonce is refused: the job's own, unless it fills a gap.
 //!
 //! [`Meter`]: super::meter::Meter
 
@@ -17,6 +17,9 @@ use crate::protocol::Reply;
 /// In overload, windows are kept this much narrower than the limit. A refusal reaches its client only
 /// once the rest of its batch has run, so every job that waits for long keeps other gaps open.
 const ABSENT_WEIGHT_PRESSED: f32 = 3.0;
+
+/// Paced runs never crowd the leader's memory, which would cost held jobs their packs.
+const PACED_FULLNESS_MAX: f32 = 0.95;
 
 /// How a job ends. Each has a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,24 +80,31 @@ impl Leader {
         // a sender that is sending refused ones again may be far ahead.
         let fullness = self.meter.fullness(self.windows.backlog()).max(self.intake.fullness());
         let weight = (fullness * fullness).max(ABSENT_WEIGHT_PRESSED * self.meter.pressure());
-        let wait = ahead.own + ahead.others + (ahead.absent as f32 * weight) as u64;
+        let wait =
+            ahead.own + ahead.others.max(ahead.paced) + (ahead.absent as f32 * weight) as u64;
         let cost = self.windows.place(seat)?.cost;
         if !self.windows.is_open(seat) {
             let is_in_time = wait <= self.meter.limit();
             if ahead.own + ahead.absent == 0 && cost.tier() == Tier::Ordinary {
                 self.meter.note_newcomer(is_in_time);
             }
-            if is_in_time && !self.windows.is_overfull(seat) {
+            let has_room = !self.windows.is_overfull(seat);
+            if has_room && is_in_time {
                 self.windows.open(seat);
-            } else if self.refuse_highest(seat) == seat {
+            } else if !(has_room && self.may_pace(seat)) && self.refuse_highest(seat) == seat {
                 return None;
             }
         }
         Some(self.turn_of(&ahead, cost))
     }
 
+    fn may_pace(&mut self, seat: Seat) -> bool {
+        let has_memory = self.intake.fullness() < PACED_FULLNESS_MAX;
+        self.windows.is_unbroken_run(seat) && self.meter.may_pace(self.windows.total(), has_memory)
+    }
+
     /// Its sender's part counts twice, which leaves room for senders that have yet to come.
-    pub(super) fn turn_of(&self, Ahead { own, absent, others }: &Ahead, cost: Cost) -> u64 {
+    pub(super) fn turn_of(&self, Ahead { own, absent, others, .. }: &Ahead, cost: Cost) -> u64 {
         self.intake.queue.turn_after(others + 2 * (own + absent), cost)
     }
 

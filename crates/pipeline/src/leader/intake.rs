@@ -200,7 +200,7 @@ impl Leader {
         let parcel = briefly(|| {
             Box::new(Parcel { label, function, raw, proof, hint: Hint::default(), checked: None })
         });
-        if self.windows.must_park(seat, self.reach()) {
+        if self.must_park(seat, cost) {
             return self.park(Parked { parcel, expects_hint });
         } else if hinting == Hinting::IfAdmitted {
             self.origins.reply(source, Reply::Admitted);

@@ -4,6 +4,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::pace::Pace;
 use super::queue::PILE_WEIGHT;
 use crate::cost::Cost;
 
@@ -17,6 +18,10 @@ const CREDIT_PACE: f32 = 0.25;
 /// The credit is reckoned in a capacity that no queue may have tested, so what it admits can be seconds of
 /// work. That may shut out senders who have nothing waiting for only so many seconds.
 const SHUT_OUT_MAX: f32 = 0.5;
+/// Seconds of work, at the best recent rate, that may wait in all before a run is refused and not paced.
+const PACED_MAX: f32 = 2.0;
+/// That rate fades over so many seconds, so that it outlasts a stall.
+const BEST_RATE_FADES: f32 = 16.0;
 /// Cost a second that is assumed until a queue shows less.
 pub const CAPACITY_ASSUMED: u32 = 40_000 * Cost::PAYMENT.0;
 const CAPACITY_MIN: f32 = 64.0 * Cost::PAYMENT.0 as f32;
@@ -47,6 +52,7 @@ pub(super) struct Meter {
     lately_full: f32,
     /// Completed in a second, lately.
     rate: f32,
+    best_rate: f32,
     /// What could be completed in a second. Only a standing queue shows it to be less than assumed.
     capacity: f32,
     /// The capacity when the queue was last short, which a stall does not touch.
@@ -54,6 +60,9 @@ pub(super) struct Meter {
     /// In seconds of that.
     credit: f32,
     since_refusal: f32,
+    /// Senders have shown that waiting does not slow them, and refusals have not ended since.
+    is_flooded: bool,
+    since_paced: f32,
     capacity_assumed: f32,
 }
 
@@ -72,10 +81,13 @@ impl Meter {
             offered: 0.0,
             lately_full: 0.0,
             rate: 0.0,
+            best_rate: 0.0,
             capacity,
             calm_capacity: capacity,
             credit: CREDIT_NEW,
             since_refusal: WARY_FOR,
+            is_flooded: false,
+            since_paced: WARY_FOR,
             capacity_assumed: capacity_assumed as f32,
         }
     }
@@ -103,6 +115,17 @@ impl Meter {
     /// Of a payment whose sender has no earlier nonce undecided.
     pub fn note_newcomer(&mut self, is_admitted: bool) {
         *self.has_let_in.get_or_insert(false) |= is_admitted;
+        self.is_flooded |= !is_admitted;
+    }
+
+    /// Whether a run that is beyond the limit may wait all the same, if all jobs come to `total`.
+    pub fn may_pace(&mut self, total: u64, has_memory: bool) -> bool {
+        self.is_flooded |= !has_memory || total as f32 >= self.best_rate * PACED_MAX;
+        !self.is_flooded
+    }
+
+    pub fn note_paced(&mut self) {
+        self.since_paced = 0.0;
     }
 
     /// Whether newcomers have been shut out for too long, so that the line must become a [pile](super::queue).
@@ -137,6 +160,7 @@ impl Meter {
         let seconds = elapsed.as_secs_f32();
         let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
         smooth(&mut self.rate, take(&mut self.completed) as f32 / seconds);
+        self.best_rate = self.rate.max(self.best_rate * (1.0 - seconds / BEST_RATE_FADES));
         smooth(&mut self.offered, take(&mut self.arrived) as f32 / seconds);
         // Work that waits for a follower or a sender says nothing of the leader. Taken for a queue,
         // it would lower the limit, and so the rate, and so the limit again.
@@ -164,12 +188,18 @@ impl Meter {
             let shown = self.capacity.min(self.rate.max(self.capacity_assumed));
             self.calm_capacity += (shown - self.calm_capacity) * seconds.min(1.0) / 2.0;
         }
+        self.is_flooded &= self.since_refusal < WARY_FOR;
+        self.since_paced += seconds;
         (self.since_refusal, self.backlog_min) = (self.since_refusal + seconds, backlog);
     }
 
     /// Whether refusals are near enough that gateways should not hint what may be refused.
     pub fn is_wary(&self, backlog: u64) -> bool {
-        self.since_refusal < WARY_FOR || 4 * backlog > 3 * self.limit()
+        self.since_refusal.min(self.since_paced) < WARY_FOR || 4 * backlog > 3 * self.limit()
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace::new(self.capacity, self.best_rate)
     }
 
     pub fn capacity(&self) -> f32 {

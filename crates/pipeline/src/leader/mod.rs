@@ -22,6 +22,7 @@ mod lanes;
 mod meter;
 mod origins;
 mod overdue;
+mod pace;
 mod parking;
 mod pending;
 mod prepare;

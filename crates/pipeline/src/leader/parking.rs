@@ -1,6 +1,6 @@
 //! Transactions that are admitted far behind a missing nonce. Nobody knows when that will come, and
 //! their hints and packs would be stale by then. So they are *parked* in their windows as they came, and
-//! cost only memory until the gap is near.
+//! cost only memory until the gap is near. So are those that a run has beyond its [pace](super::pace).
 
 use std::time::Duration;
 
@@ -14,9 +14,6 @@ use crate::protocol::Reply;
 
 /// Followers reorder a run by less than this much of what a leader is assumed to carry: 256 nonces.
 const REORDERING: Duration = Duration::from_micros(6400);
-/// A sender's parked jobs return to the backlog so much at a time, in seconds of the leader's capacity.
-/// All at once they would be an overload, and the sender would have a new gap.
-const UNPARKED_SECONDS: f32 = 0.025;
 
 pub(super) struct Parked {
     pub parcel: Box<Parcel>,
@@ -41,6 +38,15 @@ impl Leader {
         }
     }
 
+    /// Of a job that has just been admitted.
+    pub(super) fn must_park(&mut self, seat: Seat, cost: Cost) -> bool {
+        let outruns = self.windows.outruns(seat, cost, self.meter.pace());
+        if outruns {
+            self.meter.note_paced();
+        }
+        outruns || self.windows.must_park(seat, self.reach())
+    }
+
     pub(super) fn park(&mut self, parked: Parked) {
         let seat = parked.parcel.label.seat;
         self.windows.park(seat, parked);
@@ -49,8 +55,8 @@ impl Leader {
 
     /// Queues those that their windows have reached, and asks for their hints.
     pub(super) fn unpark(&mut self) {
-        let share = (self.meter.capacity() * UNPARKED_SECONDS) as u64;
-        while let Some(parked) = self.windows.unpark(self.reach(), share) {
+        let pace = self.meter.pace();
+        while let Some(parked) = self.windows.unpark(self.reach(), pace) {
             let Parked { mut parcel, expects_hint } = *parked;
             if expects_hint {
                 self.origins.reply(parcel.label.source, Reply::Admitted);

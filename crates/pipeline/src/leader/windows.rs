@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use super::admission::Cause;
 use super::backlog::Backlog;
 use super::job::Job;
+use super::pace::{Pace, Run};
 use super::parking::Parked;
 use crate::cost::Cost;
 use crate::planted::{self, Bug};
@@ -165,12 +166,14 @@ impl Window {
 
 /// What stands between a job and its turn, in units of [`Cost`].
 pub(super) struct Ahead {
-    /// Its sender's earlier nonces that are in the backlog.
+    /// Its sender's earlier nonces that are in the backlog, or wait only for its pace.
     pub own: u64,
-    /// Its sender's earlier nonces that are not: those that are parked or wait for a gap, and the gaps.
+    /// Its sender's earlier nonces that are not: those that wait for a gap, and the gaps.
     pub absent: u64,
     /// Other senders' part of the backlog that goes first, if all take turns.
     pub others: u64,
+    /// If its sender is paced: all other senders' work, since the backlog hides those that are too.
+    pub paced: u64,
 }
 
 #[derive(Default)]
@@ -179,6 +182,8 @@ pub(super) struct Windows {
     /// Only their indexes, so that it takes few lines.
     by_sender: HashTable<u32>,
     backlog: Backlog,
+    /// The cost of all places.
+    total: u64,
     /// Those with parked jobs that have changed since they were last looked at.
     stirred: Vec<usize>,
     serial: u64,
@@ -195,8 +200,12 @@ impl Windows {
         self.backlog.total()
     }
 
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.windows.is_empty() && self.by_sender.is_empty() && self.backlog() == 0
+        self.windows.is_empty() && self.by_sender.is_empty() && self.backlog() + self.total == 0
     }
 
     pub fn of(&self, sender: &Address) -> Option<usize> {
@@ -265,6 +274,7 @@ impl Windows {
             },
         );
         window.cost += u64::from(cost.0);
+        self.total += u64::from(cost.0);
         let queued = window.queued + u64::from(cost.0);
         self.backlog.set(&mut window.queued, queued);
         self.stirred.extend(window.parked_from.map(|_| index));
@@ -302,6 +312,20 @@ impl Windows {
             || seat.nonce > window.missing().saturating_add(reach)
     }
 
+    /// Whether its sender's other jobs in the backlog are all that the pace allows.
+    pub fn outruns(&self, seat: Seat, cost: Cost, pace: Pace) -> bool {
+        let Window { queued, was_shed, open, .. } = &self.windows[seat.window];
+        let run = Run { queued: queued - u64::from(cost.0), was_shed: *was_shed };
+        !pace.lets_in(run, open.contains(&seat.nonce), *queued < self.backlog(), &self.backlog)
+    }
+
+    /// Whether it has earlier nonces, most of them have come, and none was refused for load.
+    pub fn is_unbroken_run(&self, seat: Seat) -> bool {
+        let window = &self.windows[seat.window];
+        let present = window.first_from(seat.nonce) as u64;
+        !window.was_shed && present > 0 && seat.nonce.saturating_sub(window.first()) <= 2 * present
+    }
+
     /// Counts a held job in the backlog if all that it waits for is there, and otherwise takes it out.
     pub fn recount(&mut self, seat: Seat) {
         let window = &mut self.windows[seat.window];
@@ -324,12 +348,13 @@ impl Windows {
         self.place(seat).expect("it has a place").parked = Some(Box::new(parked));
     }
 
-    /// Returns a parked job to the backlog, if it is within reach and its sender has less than `share` there.
-    pub fn unpark(&mut self, reach: u64, share: u64) -> Option<Box<Parked>> {
+    /// Returns a parked job to the backlog, if it is within reach and the pace allows it.
+    pub fn unpark(&mut self, reach: u64, pace: Pace) -> Option<Box<Parked>> {
         while let Some(index) = self.stirred.pop() {
             let Some(window) = self.windows.get_mut(index) else { continue };
             let last = window.missing().saturating_add(reach);
-            let has_room = window.queued < share || window.places[0].parked.is_some();
+            let run = Run { queued: window.queued, was_shed: window.was_shed };
+            let has_room = window.places[0].parked.is_some() || pace.lets_back(run, &self.backlog);
             if let Some(parked) = has_room.then(|| window.take_parked(last)).flatten() {
                 self.charge(parked.parcel.label.seat, None, true);
                 return Some(parked);
@@ -357,10 +382,15 @@ impl Windows {
         // The nonces that are missing are likely to cost what the others do.
         let count = seat.nonce.saturating_sub(window.first()).max(at as u64);
         let before = count.min(NONCES_MAX) * (window.cost / window.places.len() as u64);
-        let own = before.min(window.queued.saturating_sub(cost));
+        // Arrears from before a refusal must not count in full, or their sender would never catch up.
+        let is_paced =
+            !window.was_shed && window.parked_from.is_some_and(|it| it < window.whole.end);
+        let own =
+            before.min(if is_paced { window.cost } else { window.queued }.saturating_sub(cost));
+        let paced = if is_paced { self.total - window.cost } else { 0 };
         let all = self.backlog.up_to(before + cost);
         let others = all.saturating_sub(window.queued.min(before + cost));
-        Ahead { own, absent: before - own, others }
+        Ahead { own, absent: before - own, others, paced }
     }
 
     /// Whether its window has room for it already. That allows for one rival or repeat of each nonce.
@@ -443,6 +473,7 @@ impl Windows {
         let queued = window.queued - old * u64::from(place.is_queued) + new * u64::from(is_queued);
         (place.cost, place.is_queued) = (cost.unwrap_or(place.cost), is_queued);
         window.cost = window.cost - old + new;
+        self.total = self.total - old + new;
         self.stirred.extend(window.parked_from.map(|_| seat.window));
         self.backlog.set(&mut window.queued, queued);
     }
@@ -483,6 +514,7 @@ impl Windows {
         let cost = u64::from(place.cost.0);
         let queued = window.queued - cost * u64::from(place.is_queued);
         window.cost -= cost;
+        self.total -= cost;
         self.backlog.set(&mut window.queued, queued);
         let Some(first) = window.places.front() else {
             let hash = hash_of(&window.sender);

@@ -107,6 +107,11 @@ pub struct Cluster {
     /// How long a gateway's message takes to reach the leader.
     pub distance: Duration,
     travelling: VecDeque<(Duration, (NodeId, Upward))>,
+    /// How long a block takes to commit, after followers have checked so many transactions in each tick.
+    pub commit_delay: Duration,
+    pub checks_per_tick: Option<u32>,
+    checked_at: Duration,
+    committing: VecDeque<(Duration, Cut)>,
     /// This gateway learns of no commit meanwhile.
     pub lagging: Option<usize>,
     unlearnt: Vec<(usize, Arc<Block>)>,
@@ -222,6 +227,10 @@ impl Cluster {
             hint: Box::new(|_, _| Hint::default()),
             distance: Duration::ZERO,
             travelling: VecDeque::new(),
+            commit_delay: Duration::ZERO,
+            checks_per_tick: None,
+            checked_at: Duration::ZERO,
+            committing: VecDeque::new(),
             lagging: None,
             unlearnt: Vec::new(),
             has_block_time_stopped: false,
@@ -326,7 +335,15 @@ impl Cluster {
         self.rig.step();
         while self.rig.step() {}
         if !self.rig.is_executing() {
-            take(&mut self.rig.desk.cuts).into_iter().for_each(|cut| self.commit(cut));
+            for cut in take(&mut self.rig.desk.cuts) {
+                let checking = |rate| ms(cut.transactions.len() as u64) / rate;
+                self.checked_at =
+                    self.checked_at.max(now) + self.checks_per_tick.map_or(ms(0), checking);
+                self.committing.push_back((self.checked_at + self.commit_delay, cut));
+            }
+            while let Some((_, cut)) = self.committing.pop_front_if(|(due, _)| *due <= now) {
+                self.commit(cut);
+            }
             for (node, block) in self.unlearnt.extract_if(.., |it| self.lagging != Some(it.0)) {
                 self.gateways[node].committed(&block, now, &mut self.effects[node]);
             }

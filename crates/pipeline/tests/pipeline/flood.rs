@@ -41,7 +41,6 @@ impl Flooder {
 }
 
 #[test]
-#[should_panic(expected = "known bug T5")]
 fn a_flood_gets_only_what_the_other_senders_leave() {
     const TICKS: usize = 4000;
     for tenths in [7, 9] {
@@ -54,7 +53,7 @@ fn a_flood_gets_only_what_the_other_senders_leave() {
         assert!(cluster.included.len() >= TICKS * CAPACITY * 9 / 10, "the leader is kept busy");
         cluster.settle();
         let refused = crowd.refused(&cluster);
-        assert_eq!(refused, 0, "known bug T5: others are refused at {tenths} tenths");
+        assert_eq!(refused, 0, "others are refused at {tenths} tenths");
         let slowest = crowd.slowest(&cluster, 0..offered(TICKS));
         assert!(slowest <= ms(100), "{slowest:?} at {tenths} tenths");
         assert!(cluster.fates.iter().any(|fate| fate.is_shed()));
@@ -82,10 +81,9 @@ fn refused_after_an_overload(usual_tenths: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known bug T5")]
 fn a_banks_arrears_get_nobody_else_refused_after_an_overload() {
     assert_eq!(refused_after_an_overload(5), 0);
-    assert_eq!(refused_after_an_overload(9), 0, "known bug T5: others are refused");
+    assert_eq!(refused_after_an_overload(9), 0, "others are refused");
 }
 
 #[test]

@@ -17,5 +17,6 @@ mod interval;
 mod overdue;
 mod overload;
 mod protocol;
+mod relayers;
 mod room;
 mod slow;
