@@ -172,6 +172,11 @@ impl RpcError {
     pub fn is_duplicate(&self) -> bool {
         self.code == 4 && self.message.starts_with("duplicate:")
     }
+
+    /// The node did not take the call, and another may.
+    pub fn is_turned_away(&self) -> bool {
+        self.message.contains("did not take this copy")
+    }
 }
 
 impl fmt::Display for RpcError {

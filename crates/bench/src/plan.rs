@@ -88,6 +88,7 @@ pub(crate) fn settings(
         alone_one_in: options.alone.filter(|&count| count > 0).map(|count| count as usize),
         connections_max: options.connections as usize,
         websocket: options.websocket,
+        is_balanced: options.balanced,
         queued_max: options.queue.unwrap_or(usize::MAX),
         lookups: options.lookups,
         timeout: Duration::from_secs(options.timeout),

@@ -146,6 +146,9 @@ pub(crate) struct Options {
     /// Send over WebSockets: one from each thread to each node, within --connections.
     #[arg(long, help_heading = "Load")]
     pub websocket: bool,
+    /// Do as a load balancer does: pass over the leader and unhealthy nodes, and send what a node turns away to another.
+    #[arg(long, conflicts_with = "websocket", help_heading = "Load")]
+    pub balanced: bool,
     /// The most payments that wait for a connection, in each thread. More count as unsent.
     #[arg(long, value_name = "COUNT", help_heading = "Load")]
     pub queue: Option<usize>,

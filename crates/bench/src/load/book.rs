@@ -386,6 +386,7 @@ fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
         alone_one_in: None,
         connections_max: 1,
         websocket: false,
+        is_balanced: false,
         queued_max: usize::MAX,
         lookups: 0,
         timeout: Duration::from_secs(15),

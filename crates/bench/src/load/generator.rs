@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::balancer::Balancer;
 use super::book::{Book, Fate, Record};
 use super::calls::{each_result, put_calls, put_hex};
 use super::pool::{Answer, Connections, Pool};
@@ -44,6 +45,7 @@ pub(super) struct Generator {
     random: SmallRng,
     traffic: Traffic,
     pool: Box<dyn Connections<Request> + Send>,
+    balancer: Option<Balancer>,
     pub book: Book,
     work: Work,
     raw: Vec<u8>,
@@ -79,7 +81,7 @@ fn connections(
 }
 
 impl Generator {
-    pub fn new(shared: Arc<Shared>, thread: u32) -> Result<Self> {
+    pub fn new(shared: Arc<Shared>, thread: u32, balancer: Option<Balancer>) -> Result<Self> {
         let settings = &shared.settings;
         let lane = settings.shard.index + settings.shard.count * thread;
         let book = Book::new(shared.clone(), lane);
@@ -95,7 +97,17 @@ impl Generator {
         let pool = connections(settings, thread, &settings.endpoints)?;
         let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
         let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
-        Ok(Self { shared, random, traffic, pool, book, work, raw: Vec::new(), body: Vec::new() })
+        Ok(Self {
+            shared,
+            random,
+            traffic,
+            pool,
+            balancer,
+            book,
+            work,
+            raw: Vec::new(),
+            body: Vec::new(),
+        })
     }
 
     pub fn run(&mut self, start_us: u64, phases: &[Phase]) -> Result<()> {
@@ -122,7 +134,13 @@ impl Generator {
         Ok(())
     }
 
-    pub fn redirect(&mut self, thread: u32, endpoints: &[Endpoint]) -> Result<()> {
+    pub fn redirect(
+        &mut self,
+        thread: u32,
+        endpoints: &[Endpoint],
+        balancer: Option<Balancer>,
+    ) -> Result<()> {
+        self.balancer = balancer;
         self.pool = connections(&self.shared.settings, thread, endpoints)?;
         Ok(())
     }
@@ -170,6 +188,7 @@ impl Generator {
     /// still pending.
     fn tick(&mut self) -> Result<bool> {
         let start_us = self.shared.now_us();
+        self.balancer.iter().flat_map(Balancer::out).for_each(|at| self.pool.rest(at));
         // First, or under overload payments would take its connection and receipts go unseen.
         while self.poll_block().is_some() {}
         while self.ask_receipts(true).is_some() {}
@@ -268,7 +287,11 @@ impl Work {
     }
 
     /// A duplicate is committed, so it is not sent again. Its time ends with its receipt.
-    fn fail(&mut self, book: &mut Book, id: usize, error: &RpcError, now_us: u64) {
+    fn fail(&mut self, shared: &Shared, book: &mut Book, id: usize, error: &RpcError, now_us: u64) {
+        if shared.settings.is_balanced && error.is_turned_away() {
+            book.count_error("turned away, and sent to another node");
+            return self.queue_of(shared, &book.records[id]).push_front(id);
+        }
         self.awaited.remove(&book.records[id].hash);
         if error.is_duplicate() {
             book.count_error(&error.message);
@@ -314,13 +337,13 @@ impl Work {
                         self.receipted(shared, book, id, now_us)
                     }
                     Ok(_) => book.decide(id, Fate::Lost, now_us),
-                    Err(error) => self.fail(book, id, error, now_us),
+                    Err(error) => self.fail(shared, book, id, error, now_us),
                 }),
                 Confirm::Poll => {
                     each_result::<IgnoredAny>(&response, &ids, |id, result| match result {
                         Ok(_) => book.records[id].succeeded = true,
                         Err(_) if book.records[id].resent => {}
-                        Err(error) => self.fail(book, id, error, now_us),
+                        Err(error) => self.fail(shared, book, id, error, now_us),
                     })
                 }
             },

@@ -5,6 +5,7 @@
 //! ([`Senders`]). A payment that is refused or lost is infinitely late, whatever is sent afterwards
 //! to close the gap that it leaves ([`AfterRefusal`]).
 
+mod balancer;
 mod book;
 mod calls;
 mod generator;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
+use self::balancer::Balancer;
 pub use self::book::{Fate, Inclusion, Record};
 use self::generator::Generator;
 use crate::check::Wrong;
@@ -138,6 +140,8 @@ pub struct Settings {
     pub alone_one_in: Option<usize>,
     pub connections_max: usize,
     pub websocket: bool,
+    /// Nodes that fail their health checks are passed over, and what a node turns away goes to another.
+    pub is_balanced: bool,
     /// Payments that may wait for a connection, in each thread. More are unsent, and take no nonce.
     pub queued_max: usize,
     /// `eth_getTransactionReceipt` calls for each payment: one as it is sent, the rest afterwards.
@@ -155,6 +159,10 @@ impl Settings {
     pub fn is_alone(&self, record: &Record) -> bool {
         self.alone_one_in.is_some_and(|count| (record.ordinal as usize).is_multiple_of(count))
             && self.streams[usize::from(record.stream)].is_main()
+    }
+
+    fn balancer(&self, endpoints: &[Endpoint]) -> Option<Balancer> {
+        self.is_balanced.then(|| Balancer::start(endpoints))
     }
 
     fn is_streamed(&self, thread: u32) -> bool {
@@ -204,7 +212,9 @@ impl Load {
         signer.first_deadline_ms = settings.first_deadline_ms;
         let shared = Arc::new(Shared { world, signer, settings, epoch: Instant::now() });
         let threads = 0..shared.settings.threads;
-        let generators = threads.map(|thread| Generator::new(shared.clone(), thread));
+        let balancer = shared.settings.balancer(&shared.settings.endpoints);
+        let generators =
+            threads.map(|thread| Generator::new(shared.clone(), thread, balancer.clone()));
         Ok(Self { generators: generators.collect::<Result<_>>()?, shared })
     }
 
@@ -243,7 +253,9 @@ impl Load {
 
     /// Sends later runs to as many other endpoints. Not for [`Confirm::Poll`], whose polls outlast a run.
     pub fn redirect(&mut self, endpoints: &[Endpoint]) -> Result<()> {
-        (0..).zip(&mut self.generators).try_for_each(|(thread, it)| it.redirect(thread, endpoints))
+        let balancer = self.settings().balancer(endpoints);
+        let mut generators = (0..).zip(&mut self.generators);
+        generators.try_for_each(|(thread, it)| it.redirect(thread, endpoints, balancer.clone()))
     }
 
     /// The time at which the records' clock read zero.

@@ -30,6 +30,9 @@ pub(super) trait Connections<R> {
     /// The place among the endpoints of the one that a connection leads to.
     fn endpoint_of(&self, token: usize) -> usize;
 
+    /// Passes an endpoint over for [`REST`]. Open WebSockets stay where they are.
+    fn rest(&mut self, _endpoint: usize) {}
+
     /// The id for the first call of the next request: a multiple of [`super::calls::IDS_EACH`].
     fn first_id(&self) -> usize {
         0
@@ -147,6 +150,10 @@ impl<R> Connections<R> for Pool<R> {
 
     fn endpoint_of(&self, token: usize) -> usize {
         self.connections[token].as_ref().expect("an open connection").target
+    }
+
+    fn rest(&mut self, endpoint: usize) {
+        self.targets[endpoint].rests_until = Instant::now() + REST;
     }
 
     fn send(&mut self, token: usize, body: &[u8], request: R) {
