@@ -52,6 +52,18 @@ test("a subscription works through it", async () => {
   socket.close();
 });
 
+test("the leader gets no requests while two other nodes are in service", async () => {
+  const { leader } = await whole();
+  const roles = async (via) => {
+    const asked = Array.from({ length: 20 }, () => rpc(via, "forewarn_status"));
+    return new Set((await Promise.all(asked)).map(({ role }) => role));
+  };
+  await until("the leader's draining", async () => !(await roles(url)).has("leader"));
+  const pair = await cluster.balance([leader, cluster.nodes.find((node) => node.rpc !== leader.rpc)]);
+  await sleep(1_500);
+  assert.deepEqual(await roles(pair), new Set(["leader", "follower"]));
+});
+
 test("a payment that waits in it outlasts a reload", async () => {
   const [bank, { leader }] = [await newBank("viem"), await whole()];
   const [own, signed] = [await cluster.balance([leader]), await bank.sign(payments(bank, 2))];

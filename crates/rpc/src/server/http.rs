@@ -23,10 +23,14 @@ use crate::limits::STALL_TIMEOUT;
 pub(super) const HEALTH: &str = "/health";
 /// A query, since an older node ignores that, and would answer another path with 404.
 pub(super) const DRAIN: &str = "/health?drain";
+/// The same, but it drains the leader too, whose own clients' payments have no hints.
+pub(super) const FOLLOWERS: &str = "/health?followers";
 /// For a supervisor, which must not restart a node for a problem that only time mends.
 pub(super) const LIVE: &str = "/health?live";
 /// For a balancer's last resort, when no node has a leader.
 pub(super) const READS: &str = "/health?reads";
+/// A balancer with so many other nodes can spare the leader, even if one of them then fails.
+const OTHERS_MIN: usize = 2;
 const HEADERS_MAX: usize = 100;
 /// Any of these shows that a request comes through a proxy.
 const PROXY_HEADERS: [&str; 5] =
@@ -86,7 +90,7 @@ pub(super) enum Target {
 
 impl Target {
     pub fn is_health(&self) -> bool {
-        matches!(self, Self::Get(path) if [HEALTH, DRAIN, LIVE, READS].contains(&path.as_str()))
+        matches!(self, Self::Get(path) if [HEALTH, DRAIN, FOLLOWERS, LIVE, READS].contains(&path.as_str()))
     }
 
     pub fn stamped(&self) -> Stamped {
@@ -100,6 +104,14 @@ impl Target {
             _ => 0,
         }
     }
+}
+
+/// From HAProxy's `http-check send-state`, in units of this node's weight. The total has that only while it is up.
+fn others_in_service(state: &str) -> Option<usize> {
+    let weights = state.split("; ").find_map(|field| field.strip_prefix("weight="))?;
+    let (own, total) = weights.split_once('/')?;
+    let nodes = decimal(total.as_bytes())?.checked_div(decimal(own.as_bytes())?)?;
+    nodes.checked_sub(state.starts_with("UP").into())
 }
 
 /// Why a connection cannot go on.
@@ -258,7 +270,13 @@ impl Head {
                 _ if !is_websocket_key(&key) => Err("a WebSocket's key is 16 bytes in base64"),
                 _ => Ok(key),
             }),
-            "GET" if path == HEALTH && uri.query() == Some("drain") => Target::Get(DRAIN.into()),
+            "GET" if path == HEALTH && uri.query() == Some("drain") => {
+                let others = text("x-haproxy-server-state").and_then(|it| others_in_service(&it));
+                Target::Get(if others >= Some(OTHERS_MIN) { FOLLOWERS } else { DRAIN }.into())
+            }
+            "GET" if path == HEALTH && uri.query() == Some("followers") => {
+                Target::Get(FOLLOWERS.into())
+            }
             "GET" if path == HEALTH && uri.query() == Some("live") => Target::Get(LIVE.into()),
             "GET" if path == HEALTH && uri.query() == Some("reads") => Target::Get(READS.into()),
             "GET" | "HEAD" => Target::Get(path.into()),

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::Server;
 use super::gate::Pass;
-use super::http::{DRAIN, HEALTH, LIVE, READS, Target};
+use super::http::{DRAIN, FOLLOWERS, HEALTH, LIVE, READS, Target};
 use super::response::{JSON, Response};
 use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::reply::{Reply, with_kept};
 use crate::request::{Origin, Request};
 use crate::seat::Seat;
-use crate::{Status, prometheus};
+use crate::{Role, Status, prometheus};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const PAGE: &str = include_str!("../../page/index.html");
@@ -86,7 +86,7 @@ impl Server {
                 let text = counted(prometheus::render(), hold, Claim::Request);
                 text.map_or_else(busy, |text| ok("text/plain; version=0.0.4", text))
             }
-            HEALTH | DRAIN | LIVE | READS => {
+            HEALTH | DRAIN | FOLLOWERS | LIVE | READS => {
                 let status = self.api.backend.status();
                 let problem = if path == READS {
                     self.problem_for_reads(&status)
@@ -94,9 +94,12 @@ impl Server {
                     self.problem(&status)
                 };
                 let code = match problem {
+                    None if path == FOLLOWERS && status.role == Role::Leader => {
+                        StatusCode::NOT_FOUND
+                    }
                     None => StatusCode::OK,
                     Some(_) if path == LIVE => StatusCode::OK,
-                    Some(_) if path == DRAIN => self.status_to_drain(&status),
+                    Some(_) if path == DRAIN || path == FOLLOWERS => self.status_to_drain(&status),
                     Some(_) => StatusCode::SERVICE_UNAVAILABLE,
                 };
                 let Status { role, head, lag, .. } = status;

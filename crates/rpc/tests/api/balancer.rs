@@ -159,3 +159,31 @@ async fn a_node_that_is_too_late_for_receipts_fails_its_health_check_and_hands_p
     let (status, reply) = balanced(node, "b", "first", &send).await;
     assert_eq!((status, &reply[1]["error"]["code"]), (503, &json!(5)));
 }
+
+#[tokio::test]
+async fn a_leader_is_drained_only_from_a_balancer_that_has_two_other_nodes() {
+    let cluster = Cluster::start(2).await;
+    let leader = usize::from(cluster.script().term);
+    let check = async |node: usize, path, state: &str| {
+        let node = &cluster.nodes[node];
+        let get = node.http.get(node.url(path)).header("x-haproxy-server-state", state);
+        get.send().await.unwrap().status()
+    };
+    for (state, weights, status) in [
+        ("UP", "1/3", 404),
+        ("UP", "1/2", 200),
+        ("UP 1/3", "10/20", 200),
+        ("NOLB", "1/2", 404),
+        ("NOLB", "1/1", 200),
+        ("DOWN", "1/0", 200),
+        ("UP", "0/3", 200),
+        ("UP", "x", 200),
+    ] {
+        let state = format!("{state}; address=::1; name=nodes/node0; weight={weights}; scur=0/0");
+        assert_eq!(check(leader, "/health?drain", &state).await, status, "{state}");
+        assert_eq!(check(leader, "/health", &state).await, 200);
+        assert_eq!(check(1 - leader, "/health?drain", &state).await, 200);
+    }
+    assert_eq!(check(leader, "/health?followers", "").await, 404);
+    assert_eq!(check(1 - leader, "/health?followers", "").await, 200);
+}
