@@ -148,10 +148,14 @@ fn a_period_is_durable_in_the_archive_with_its_folders_before_the_log_drops_it()
     let (before, _) = calls.split_once("log/base").or(calls.split_once("\"base")).expect(&calls);
     let home = files(&volume.join("node-1"), Path::is_dir).remove(0);
     let period = home.join("periods/0000/000");
-    for object in files(&period, Path::is_file) {
+    let objects = files(&period, Path::is_file);
+    assert!(objects.len() >= 3, "{objects:?}");
+    for object in objects {
         let is_sync =
             |call: &str| call.contains("sync(") && call.contains(object.to_str().unwrap());
-        assert!(before.lines().any(is_sync), "{}", object.display());
+        let written = before.lines().find(|call| is_sync(call));
+        let (_, later) = before.split_once(written.expect("it is not synced")).unwrap();
+        assert!(syncs(later, &period), "the name of {} is not synced", object.display());
     }
     for dir in period.ancestors().take_while(|it| it.starts_with(&volume)) {
         assert!(syncs(before, dir), "{}", dir.display());

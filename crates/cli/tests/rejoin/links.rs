@@ -126,6 +126,25 @@ fn an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back() {
     }
 }
 
+/// Each node's oldest file has a bit flipped in another record.
+#[test]
+fn damaged_files_of_a_moved_volume_mend_each_other_once_the_old_path_leads_to_them() {
+    let mut cluster = linked();
+    let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));
+    let firsts = Vec::from_iter((0..5).map(|id| segments(&cluster.data(id)).remove(0)));
+    for (id, first) in (0..).zip(&firsts) {
+        flip(first, first.metadata().unwrap().len() * (u64::from(id) + 1) / 7);
+        let held = cluster.data(id).join("log/held");
+        fs::remove_file(held.join(first.file_name().unwrap())).unwrap();
+    }
+    fs::rename(&old, &new).unwrap();
+    (0..5).for_each(|id| start_with_archive(&mut cluster, id, Some(&new)));
+    await_problem(&cluster, 5, "so keep that");
+    std::os::unix::fs::symlink(new, old).unwrap();
+    eventually("each is mended", || firsts.iter().all(|it| !it.is_symlink()).then_some(()));
+    cluster.check(0);
+}
+
 /// Stops a follower, and leaves what it lacks only behind links. It comes back with segments so large that it
 /// does not copy the log for itself.
 fn leave_behind() -> (Cluster, ReadFaults, u8) {
