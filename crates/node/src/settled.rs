@@ -64,7 +64,14 @@ fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
 fn recall(path: &Path, chain: &str, ledger: &Ledger) -> Option<u64> {
     let text = note_file::read(path).ok()?;
     let number = text.split_once(' ')?.0.parse().ok()?;
-    (number <= ledger.head_number() && text.starts_with(&note(chain, number))).then_some(number)
+    let is_sound = || text.starts_with(&note(chain, number)) || is_of_0_4_0(&text, number, ledger);
+    (number <= ledger.head_number() && is_sound()).then_some(number)
+}
+
+/// That release noted the block's own hash.
+fn is_of_0_4_0(text: &str, number: u64, ledger: &Ledger) -> bool {
+    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash));
+    hash.is_some_and(|hash| text == format!("{number:020} {hash}\n"))
 }
 
 /// Always of one length.

@@ -47,9 +47,16 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
         assert_eq!(first_answer(), Ok(receipt.clone()));
     }
 
-    // A note from another chain settles nothing.
+    // As 0.4.0 wrote it.
     cluster.kill([id]);
     let path = cluster.nodes.node_dir(id).join("settled");
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    fs::write(&path, format!("{number:020} {}\n", receipt["blockHash"].as_str().unwrap())).unwrap();
+    cluster.run([id]);
+    assert_eq!(first_answer(), Ok(receipt.clone()));
+
+    // A note from another chain settles nothing.
+    cluster.kill([id]);
     let note = fs::read_to_string(&path).unwrap();
     fs::write(&path, format!("{} {:064}\n", note.split_once(' ').unwrap().0, 0)).unwrap();
     let started = Instant::now();
