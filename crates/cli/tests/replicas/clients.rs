@@ -125,3 +125,15 @@ fn a_replica_that_wakes_is_unhealthy_until_it_has_heard_something_new() {
     (0..4).for_each(|id| devnet.signal(id, Signal::CONT));
     eventually("it is healthy again", is_healthy);
 }
+
+#[test]
+fn a_replica_whose_source_has_fallen_silent_turns_payments_away() {
+    let (devnet, mut wallet) = (cluster(4, 1, &[]), Wallet::new(0));
+    let raw = wallet.pay(PAYEE, 1);
+    (0..4).for_each(|id| devnet.signal(id, Signal::STOP));
+    thread::sleep(Duration::from_millis(1_500));
+    let error = try_send(&devnet.client(4), &raw).unwrap_err();
+    assert!(error["message"].as_str().unwrap().contains("did not take"), "{error}");
+    (0..4).for_each(|id| devnet.signal(id, Signal::CONT));
+    devnet.client(4).send(&raw);
+}

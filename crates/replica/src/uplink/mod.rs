@@ -269,6 +269,8 @@ impl Uplink {
                 self.replication.hear_source(heartbeat.term, heartbeat.leader, heartbeat.commit);
                 heartbeat.audit.iter().for_each(|it| self.host.hear_source(session.source, &it.0));
                 session.hear(heartbeat);
+                // Calls may be waiting for its silence to end.
+                self.current.send_modify(|_| ());
                 // Its source may have had no way to ask.
                 self.ask_head();
             }

@@ -38,8 +38,7 @@ impl Uplink {
         loop {
             let has_copy = !copies.is_empty();
             let open = async {
-                let open =
-                    sessions.wait_for(|it| it.as_ref().is_some_and(|it| !it.outbox.is_closed()));
+                let open = sessions.wait_for(|it| it.as_ref().is_some_and(|it| it.takes_calls()));
                 open.await.ok()?.clone()
             };
             let outcome = match timeout(SOURCE_WAIT, open).await.ok().flatten() {

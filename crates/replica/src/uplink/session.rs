@@ -88,6 +88,11 @@ impl Session {
         (at - origin).as_micros() as i64 - (origin - at).as_micros() as i64
     }
 
+    /// A call that is given to a silent source could no longer be turned away, for its client to try elsewhere.
+    pub fn takes_calls(&self) -> bool {
+        !self.outbox.is_closed() && self.heard.lock().at.elapsed() <= PATIENCE
+    }
+
     pub fn is_to_be_left(&self) -> bool {
         let heard = self.heard.lock();
         heard.fit_at.elapsed() > PATIENCE
