@@ -196,6 +196,11 @@ impl<B: Backing> Rig<B> {
         worked
     }
 
+    /// Whether a preparer or a lane waits for the disk.
+    pub fn is_reading(&self) -> bool {
+        !self.desk.fetches.is_empty() || self.preparers.iter().any(|it| it.in_hand() > 0)
+    }
+
     /// Whether the executor's last turn has yet to end, so that its outputs are not out.
     pub fn is_executing(&self) -> bool {
         self.desk.now < self.executing_until

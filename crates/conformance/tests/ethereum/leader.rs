@@ -81,7 +81,10 @@ impl Attempt<'_> {
         rig.leader.take_checked(self.transaction.clone(), self.sender, hint);
         loop {
             rig.step();
-            rig.desk.now += STEP;
+            // The disk is real, and a fast loop would make one of its reads last for minutes.
+            if !rig.is_reading() {
+                rig.desk.now += STEP;
+            }
             if std::mem::take(&mut rig.desk.wants_confirmation) {
                 rig.leader.confirmed();
             }
