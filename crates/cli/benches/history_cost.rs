@@ -40,14 +40,14 @@ fn growth() {
         upkeep.hash_span = Duration::ZERO;
     });
     let mut wallets = Vec::from_iter((0..WALLETS).map(Wallet::new));
-    let [short, long] = [1, 9].map(|times| {
+    let [short, long] = [1, 11].map(|times| {
         pay(&devnet, &mut wallets, times * PAYMENTS, &[]);
         Vec::from_iter((0..SAMPLES).map(|_| {
             pay(&devnet, &mut wallets, PAYMENTS / 20, &[]);
             sample(&mut devnet)
         }))
     });
-    println!("| | 1x | 10x | Ratio |\n|---|---|---|---|");
+    println!("| | Short | Over ten times as long | Ratio |\n|---|---|---|---|");
     for (row, (name, _)) in short[0].iter().enumerate() {
         let mean =
             |all: &Vec<Vec<(_, f64)>>| all.iter().map(|it| it[row].1).sum::<f64>() / SAMPLES as f64;
