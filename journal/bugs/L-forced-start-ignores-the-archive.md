@@ -37,6 +37,9 @@ The machine stayed in its phase for choosing an archive while it copied. 138 see
 
 With own volumes, only one node's archive has the order's entry. The others waited for theirs to have it, so the leader had no majority. A node whose archives all answer without it now starts as usual.
 
+The order has a node restart. If that node had been named as lost, the command then found it silent, failed, and advised powering it off: in 7 of 12 forced starts by another tester.
+A node that has answered is now waited for until the command ends.
+
 The simulation had excused this loss: its forced start lowered the archive's end to what the members held. It now requires the archive's entries too.
 
 ## What is left

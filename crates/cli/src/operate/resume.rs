@@ -67,7 +67,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
         cluster.restart_as_newcomers(&promoted, &args.lifetime)?;
     }
-    let (mut has_warned, mut has_forced) = (false, false);
+    let (mut has_warned, mut has_forced, mut have_run) = (false, false, BTreeSet::<NodeId>::new());
     // The term in which each node's log ended when it was first seen.
     let mut terms = BTreeMap::new();
     let lost_archives = Vec::from_iter(args.lost_archive.iter().map(|it| archive_id((*it).into())));
@@ -86,13 +86,15 @@ pub fn run(args: &Args) -> Result<()> {
                 return Ok(leader.id);
             }
         }
-        // One that runs is waited for like any other, even if its peers do not hear it yet.
+        // One that runs is waited for like any other, even if its peers do not hear it yet, or the
+        // order has it restart.
+        have_run.extend(&running);
         let (kept, lost): (Vec<NodeId>, _) =
-            lost_members.iter().partition(|id| running.contains(id));
+            lost_members.iter().partition(|id| have_run.contains(*id));
         if !kept.is_empty() && !std::mem::replace(&mut has_warned, true) {
             say(format_args!(
                 "the nodes {kept:?} run, so they are waited for, and what they can read is kept; \
-                 stop any that must be left out"
+                 stop any that must be left out, and run this again"
             ));
         }
         if !args.lost_are_stopped && survey.leader().is_none() {

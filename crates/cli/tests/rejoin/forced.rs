@@ -25,13 +25,11 @@ impl Chain {
     /// Returns the last block that is kept.
     fn force(&mut self, lost: [u8; 2], flags: &[&str]) -> u64 {
         let done = || {
-            let mut resume = self.resume(lost);
-            resume
-                .args(flags)
-                .stderr(std::io::stderr())
-                .output()
-                .ok()
-                .filter(|it| it.status.success())
+            let output = self.resume(lost).args(flags).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            eprintln!("{said}");
+            assert!(!said.contains("are silent"), "a node that restarts to copy is taken for lost");
+            output.status.success().then_some(output)
         };
         let said = String::from_utf8(eventually("the start is forced", done).stdout).unwrap();
         let kept = said.split_once("blocks up to ").and_then(|it| it.1.split_once(' ')).unwrap();
@@ -70,7 +68,8 @@ fn keeps_what_is_archived(archives: fn(&mut Upkeep, &Path)) {
     let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(archives);
     fs::remove_dir_all(chain.data(emptied)).unwrap();
     [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
-    let kept = chain.force(lost, &[]);
+    // To name members that run changes nothing.
+    let kept = chain.force(lost, &["--lost", &format!("{one},{other},{emptied}")]);
     assert!(kept >= archived, "it kept {kept} blocks, and the archives had over {archived}");
     chain.goes_on(lost);
 }
