@@ -8,4 +8,6 @@ The tracing library's words proved to be geth's already, but for a full stack an
 
 **Tests.** `following_the_suggested_ranges_reads_every_log_once`, `the_sync_call_takes_a_timeout_in_any_form_that_clients_send` and `a_call_and_its_trace_name_a_halt_in_geths_words`.
 
-**Left.** geth adds the opcode or the stack's depth after its words, and has its own for each precompile's failure. web3j reads a filter's whole past in one call, and by its source ends at any error.
+Calls and the two tracers still had a list each, and none gave the opcode or the stack's depth, as geth does. They now share `sandbox/halt.rs`, which reads the last step. `each_inner_frame_has_the_words_of_its_own_halt` tests the frames.
+
+**Left.** geth has its own words for each precompile's failure. web3j reads a filter's whole past in one call, and by its source ends at any error.

@@ -26,7 +26,7 @@ mkdirSync(join(folder, "src/api"), { recursive: true });
 symlinkSync(modules, join(folder, "node_modules"));
 const save = (name, content) => writeFileSync(join(folder, name), content);
 
-const alloc = JSON.parse(blocks("tools.md", "json")[0]);
+const alloc = {};
 for (const secret of [key, EXECUTOR_KEY, UTILITY_KEY])
   alloc[privateKeyToAddress(secret)] = { balance: toHex(10n ** 24n) };
 save(
@@ -149,6 +149,7 @@ async function simpleAccount(entryPoint) {
 }
 
 test("Alto bundles operations, and each pays once", LONG, async (context) => {
+  await cluster.operate("install-contracts");
   const [entryPoint, to] = [await deploy("EntryPoint"), newAccount().address];
   const account = await simpleAccount(entryPoint);
   await client.sendTransaction({ to: account.address, value: parseEther("100") });

@@ -57,7 +57,11 @@ fn a_new_cluster_is_closed_from_its_first_answer_and_stays_so_on_an_empty_disk_a
         client(&cluster, id, &key).send(&wallet.pay(wallet.address, 1));
     }
     let mut export = forewarn(["export", "--rpc", &cluster.url(1)]);
-    assert!(fails(&mut export).contains("a client's key is needed"));
+    let error = fails(&mut export);
+    assert!(
+        error.contains("a client's key is needed") && !error.contains("another node"),
+        "{error}"
+    );
     succeeds(&mut cluster.command(&["change-client", "bank", "--reads-per-second", "8"]));
     assert_eq!(
         succeeds(export.args(["--to", "5"]).env("FOREWARN_CLIENT_KEY", &key)).lines().count(),

@@ -11,11 +11,12 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::{Args, RETRY_PAUSE, Source, output};
-use crate::client::{CONNECTIONS_KEPT, Client};
+use crate::client::{CONNECTIONS_KEPT, CallError, Client};
 use crate::progress::ProgressLine;
 
 const FETCHERS: usize = CONNECTIONS_KEPT;
 const BLOCKS_AHEAD_EACH: usize = 4;
+const UNAUTHORIZED: i64 = 4100;
 
 #[derive(Deserialize)]
 struct Line {
@@ -97,9 +98,11 @@ fn newest(client: &Client, wanted: Option<u64>) -> Result<u64> {
         }
     }
     let header = client.call::<Header>("eth_getBlockByNumber", json!(["pending", false]));
-    let context =
-        "cannot tell which block is the newest; ask another node, or give an earlier --to";
-    Ok(header.context(context)?.number.to())
+    let advice = "cannot tell which block is the newest; ask another node, or give an earlier --to";
+    header.map(|header| header.number.to()).map_err(|error| {
+        let code = error.downcast_ref::<CallError>().and_then(|it| it.code);
+        if code == Some(UNAUTHORIZED) { error } else { error.context(advice) }
+    })
 }
 
 fn fetch(source: &Source, number: u64, is_linked: bool) -> Result<(String, Option<Link>)> {
