@@ -63,6 +63,8 @@ pub struct Heartbeat {
     pub latest_time_ms: u64,
     #[n(7)]
     pub audit: Vec<tagged::Raw<Bytes>>,
+    #[n(8)]
+    pub head: u64,
 }
 
 /// A client's call.

@@ -221,6 +221,7 @@ impl Source {
             term: status.term,
             leader: status.leader.filter(|_| !status.is_unlinked),
             commit,
+            head: status.head,
             time_ms: host.time_ms(),
             latest_time_ms: host.latest_time_ms(),
             audit: host.audit_briefing().into_iter().map(Raw).collect(),

@@ -6,6 +6,7 @@
 mod payments;
 mod session;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,6 +56,8 @@ pub struct Uplink {
     head: Mutex<HeadQuestion>,
     /// The index that came with the last answer to that.
     commit_at_head: AtomicU64,
+    /// Its sources' heads of late, each with the time at which it was so.
+    heads: Mutex<VecDeque<(Instant, u64)>>,
     /// Since when there has been no source, and what the nodes that were asked said.
     trouble: Mutex<Option<(Instant, String)>>,
 }
@@ -68,7 +71,7 @@ impl Uplink {
         post: Arc<Post>,
         runtime: &Handle,
     ) -> io::Result<Arc<Self>> {
-        let (current, head, commit_at_head, trouble) = Default::default();
+        let (current, head, commit_at_head, heads, trouble) = Default::default();
         let uplink = Arc::new(Self {
             host,
             peers,
@@ -78,6 +81,7 @@ impl Uplink {
             current,
             head,
             commit_at_head,
+            heads,
             trouble,
         });
         runtime.spawn(uplink.clone().catch_up());
@@ -110,9 +114,17 @@ impl Uplink {
             .map(|(age, time_ms)| time_ms + age.as_millis() as u64)
     }
 
-    /// Whether the last word from its source is old, however lately it was read.
+    /// Whether it lacks what its source had long ago, for all that it can tell. A heartbeat that was held up is no news.
     pub fn is_late(&self) -> bool {
-        self.last_heard(|_| ()).is_some_and(|(age, ())| age > LATENESS_MAX)
+        let own = self.ledger.head_number();
+        !self.heads.lock().iter().any(|(at, head)| *head <= own && at.elapsed() <= LATENESS_MAX)
+    }
+
+    fn note_head(&self, session: &Session) -> Option<()> {
+        let ((age, head), mut heads) = (session.last_heard(|it| it.head)?, self.heads.lock());
+        heads.push_back((Instant::now().checked_sub(age)?, head));
+        heads.retain(|(at, _)| at.elapsed() <= LATENESS_MAX);
+        Some(())
     }
 
     pub fn tell_audit(&self, message: Bytes) {
@@ -269,6 +281,7 @@ impl Uplink {
                 self.replication.hear_source(heartbeat.term, heartbeat.leader, heartbeat.commit);
                 heartbeat.audit.iter().for_each(|it| self.host.hear_source(session.source, &it.0));
                 session.hear(heartbeat);
+                self.note_head(session);
                 // Calls may be waiting for its silence to end.
                 self.current.send_modify(|_| ());
                 // Its source may have had no way to ask.

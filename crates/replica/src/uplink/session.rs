@@ -161,6 +161,7 @@ fn a_heartbeat_that_was_held_up_makes_no_call_seem_later() {
             time_ms,
             latest_time_ms,
             audit,
+            head: 0,
         });
         session.time_us(began + Duration::from_secs(4))
     };
