@@ -2,8 +2,9 @@
 //!
 //! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
 //! notes the newest such block. That stays true however old the note is, and needs no clock. But an old
-//! one leaves more repeats undated, so each is synced. A hash ties the number to the cluster and its last
-//! break, since between breaks no committed block is replaced. It also shows a note that is torn.
+//! one leaves more repeats undated, so each is synced. Its hash shows a note that is torn, or from a chain that
+//! a restore has since replaced. A node that has rejoined may lack that block, so a second line ties the
+//! number to the cluster and its last break: between breaks, no committed block is replaced.
 
 use std::fs::File;
 use std::io;
@@ -42,10 +43,10 @@ pub(crate) fn resume(
             if is_restarting.load(Ordering::Relaxed) {
                 return;
             }
-            if number <= noted {
+            let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
                 continue;
-            }
-            match write(&path, &note(&chain, number), is_first) {
+            };
+            match write(&path, &(text + &tie(&chain, number)), is_first) {
                 Ok(()) => (noted, is_first) = (number, false),
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
@@ -64,17 +65,20 @@ fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
 fn recall(path: &Path, chain: &str, ledger: &Ledger) -> Option<u64> {
     let text = note_file::read(path).ok()?;
     let number = text.split_once(' ')?.0.parse().ok()?;
-    let is_sound = || text.starts_with(&note(chain, number)) || is_of_0_4_0(&text, number, ledger);
-    (number <= ledger.head_number() && is_sound()).then_some(number)
+    let is_sound = match note(ledger, number) {
+        Some(note) => text.starts_with(&note),
+        None => number <= ledger.head_number() && text.contains(&tie(chain, number)),
+    };
+    is_sound.then_some(number)
 }
 
-/// That release noted the block's own hash.
-fn is_of_0_4_0(text: &str, number: u64, ledger: &Ledger) -> bool {
-    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash));
-    hash.is_some_and(|hash| text == format!("{number:020} {hash}\n"))
+/// A note's second line.
+fn tie(chain: &str, number: u64) -> String {
+    format!("{}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
 }
 
 /// Always of one length.
-fn note(chain: &str, number: u64) -> String {
-    format!("{number:020} {}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
+fn note(ledger: &Ledger, number: u64) -> Option<String> {
+    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash))?;
+    Some(format!("{number:020} {hash}\n"))
 }

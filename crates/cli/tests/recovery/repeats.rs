@@ -47,6 +47,13 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
         assert_eq!(first_answer(), Ok(receipt.clone()));
     }
 
+    // A forced start without it keeps that block.
+    cluster.kill(0..5);
+    cluster.run((0..5).filter(|it| *it != id));
+    succeeds(&mut cluster.nodes.command(&["resume", "--lost", &id.to_string()]));
+    cluster.run([id]);
+    assert_eq!(first_answer(), Ok(receipt.clone()));
+
     // As 0.4.0 wrote it.
     cluster.kill([id]);
     let path = cluster.nodes.node_dir(id).join("settled");
