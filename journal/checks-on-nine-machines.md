@@ -129,3 +129,17 @@ One machine carries 25,000 a second in all, and has no room for ten minutes of h
 2. Does the tenth minute of `mix` at 60,000 a second, with history going to an archive, look like the first?
 
 That takes nine machines, a spare, one for the archive and one more for the load.
+
+## The sixth answer
+
+A sixth set, with the fifth's build. The state was 1 GB for the replacements, which went through HAProxy, and the archive was SeaweedFS.
+
+- **All nine were replaced in 261 s and no history was lost:** each new node gave all 262 sampled receipts. But each removal refused payments for about 2 s, 22,889 of 6 million, since the node was not drained first. Receipted payments' p99 was 97.
+- With every node erased, `restore` made a cluster from the bucket, at block 74,962 of about 79,000. It then took 20,000 a second. For its first seconds, old receipts got the error that the index is being made.
+- **The long run failed.** Other tenants stole 44% of one follower. It fell 11,000 blocks behind and went on taking payments, and in the fifth minute the generators stopped sending. The likely cause is that they retire each wallet whose call times out.
+
+Both faults were then fixed: a node is drained before it is removed, and one that is 2 s behind turns payments away.
+
+## The seventh question
+
+With those fixes and the release's build: the sixth question again, the table of rates against 0.4.0, the storms from three load machines, and the closing check with real power cuts.
