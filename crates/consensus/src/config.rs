@@ -2,7 +2,7 @@
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Config {
-    /// How often a leader shows that it lives, and an unanswered poll or probe is repeated.
+    /// How often a leader shows that it lives, and an unanswered pre-vote or probe is repeated.
     pub heartbeat_ms: u64,
     /// A follower stands after this much silence, and then its turn.
     pub election_ms: u64,
@@ -14,7 +14,7 @@ pub struct Config {
     pub stall_ms: u64,
     /// A leader that applies nothing for this long hands over, if a follower is doing better.
     pub apply_stall_ms: u64,
-    /// How long a muster listens for nodes that it does not know to wait for. One that runs polls
+    /// How long a muster listens for nodes that it does not know to wait for. One that runs asks
     /// at every heartbeat. A driver adds the time that a link may take to come up.
     pub patience_ms: u64,
     /// The same for a forced one.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload};
 
-use crate::election::{Campaign, Canvass, Poll};
+use crate::election::{Campaign, Candidacy, PreVote};
 use crate::follower::Following;
 use crate::leader::Leadership;
 use crate::message::Body;
@@ -67,8 +67,8 @@ pub(crate) enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Seat {
     Follower,
-    Polling(Poll),
-    Canvassing(Canvass),
+    PreCandidate(PreVote),
+    Candidate(Candidacy),
     Leading(Leadership),
     Halted,
 }
@@ -164,17 +164,17 @@ impl Core {
         // cannot unseat a leader by asking.
         let campaigning = matches!(
             body,
-            Body::Poll { .. } | Body::Answer(_) | Body::Canvass { .. } | Body::Dismissed
+            Body::PreVote { .. } | Body::Answer(_) | Body::RequestVote { .. } | Body::Dismissed
         );
         if term > self.term && !campaigning {
             self.mark_if_unused();
             self.raise_term(term);
         }
         match body {
-            Body::Poll { last } => self.on_poll(from, last),
+            Body::PreVote { last } => self.on_pre_vote(from, last),
             Body::Answer(answer) => self.on_answer(from, term, answer),
-            Body::Canvass { candidate, last, muster, .. } => {
-                self.on_canvass(from, term, candidate, last, muster);
+            Body::RequestVote { candidate, last, muster, .. } => {
+                self.on_request_vote(from, term, candidate, last, muster);
             }
             Body::Vote { candidate, granted, stored } => {
                 self.on_vote(from, term, candidate, granted, stored)

@@ -1,4 +1,4 @@
-//! Choosing a leader. A node first *polls*, which changes nothing, and then *canvasses* for votes
+//! Choosing a leader. A node first holds a *pre-vote*, which changes nothing, and then requests votes
 //! in a new term, if the answers allow one of two kinds of election.
 //!
 //! - An ordinary election needs a majority of trusted nodes, as in Raft.
@@ -18,7 +18,7 @@ use crate::{Force, Shown, Wait};
 const DOUBLINGS_MAX: u32 = 4;
 /// A refusal cuts only so many elections short. One that is always there would leave no time for slow votes.
 const HASTY_ELECTIONS_MAX: u32 = 4;
-/// For so long a stranger is heeded after its last poll. One that is busy, or is starting after a copy, may
+/// For so long a stranger is heeded after its last pre-vote. One that is busy, or is starting after a copy, may
 /// fall silent for a while.
 const STRANGER_MS: u64 = 3_000;
 
@@ -31,12 +31,12 @@ pub(crate) struct Campaign {
     pub waiting: Option<Wait>,
     /// All the members that there are, by the operator's word.
     pub word: Option<Vec<NodeId>>,
-    /// Nodes that are not asked, but have polled with a better log: its end, and when that lapses.
+    /// Nodes that are not asked, but have held a pre-vote with a better log: its end, and when that lapses.
     strangers: BTreeMap<NodeId, (LogId, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Poll {
+pub(crate) struct PreVote {
     pub answers: BTreeMap<NodeId, Answer>,
     highest_term: u64,
     /// Then the answers are too old to go by.
@@ -44,7 +44,7 @@ pub(crate) struct Poll {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Canvass {
+pub(crate) struct Candidacy {
     /// Each voter, and whether it has stored the term.
     votes: BTreeMap<NodeId, bool>,
     /// The nonce of every other node that must vote. `None` in an ordinary election.
@@ -78,10 +78,10 @@ impl Core {
     }
 
     /// A muster of disks from before this node joined does not ask it, and listens for less than an
-    /// election's timeout. So while it hears no leader, it polls to show what it knows to be committed.
+    /// election's timeout. So while it hears no leader, its pre-votes show what it knows to be committed.
     pub(crate) fn showing_due_ms(&self) -> Option<u64> {
-        (matches!(self.seat, Seat::Follower | Seat::Canvassing(_)) && self.has_joined())
-            .then(|| self.now_ms.max(self.shown_ms + crate::Voter::POLL_MS))
+        (matches!(self.seat, Seat::Follower | Seat::Candidate(_)) && self.has_joined())
+            .then(|| self.now_ms.max(self.shown_ms + crate::Voter::PRE_VOTE_MS))
     }
 
     /// Gives up a leader that is known to be gone, without waiting for a timeout.
@@ -99,8 +99,8 @@ impl Core {
 
     pub(crate) fn time_out(&mut self) {
         self.following.leader = None;
-        if let Seat::Canvassing(canvass) = &self.seat
-            && (self.now_ms < canvass.expires_ms || !self.is_term_durable())
+        if let Seat::Candidate(candidacy) = &self.seat
+            && (self.now_ms < candidacy.expires_ms || !self.is_term_durable())
         {
             return self.ask_for_votes();
         }
@@ -109,30 +109,30 @@ impl Core {
             self.seat = Seat::Follower;
             return self.await_leader();
         }
-        if let Seat::Polling(poll) = &self.seat
-            && self.now_ms >= poll.expires_ms
+        if let Seat::PreCandidate(pre_vote) = &self.seat
+            && self.now_ms >= pre_vote.expires_ms
         {
-            let muster = self.possible_muster(poll);
+            let muster = self.possible_muster(pre_vote);
             if !matches!(muster, Ok(Some(_))) {
                 self.campaign.patient_since_ms = None;
             }
             self.campaign.waiting = muster.err();
             self.seat = Seat::Follower;
         }
-        if !matches!(self.seat, Seat::Polling(_)) {
-            self.seat = Seat::Polling(Poll {
+        if !matches!(self.seat, Seat::PreCandidate(_)) {
+            self.seat = Seat::PreCandidate(PreVote {
                 answers: BTreeMap::from([(self.id, self.answer())]),
                 highest_term: self.term,
                 expires_ms: self.now_ms + self.config.quorum_ms,
             });
         }
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
-        let mut asked = self.polled();
+        let mut asked = self.electorate();
         asked.remove(&self.id);
-        asked.into_iter().for_each(|id| self.send(id, Body::Poll { last: self.log.last() }));
+        asked.into_iter().for_each(|id| self.send(id, Body::PreVote { last: self.log.last() }));
     }
 
-    pub(crate) fn on_poll(&mut self, from: NodeId, last: LogId) {
+    pub(crate) fn on_pre_vote(&mut self, from: NodeId, last: LogId) {
         if self.is_stranger(from, last) {
             self.campaign.strangers.insert(from, (last, self.now_ms + STRANGER_MS));
         }
@@ -140,7 +140,7 @@ impl Core {
     }
 
     fn is_stranger(&self, id: NodeId, last: LogId) -> bool {
-        last > self.log.last() && !self.polled().contains(&id)
+        last > self.log.last() && !self.electorate().contains(&id)
     }
 
     pub(crate) fn stranger(&self) -> Option<NodeId> {
@@ -152,58 +152,59 @@ impl Core {
         if self.log.contains(answer.committed) {
             self.marked = self.marked.max(answer.committed.index);
         }
-        let (own, asked) = (self.answer(), self.polled());
-        let Seat::Polling(poll) = &mut self.seat else { return };
+        let (own, asked) = (self.answer(), self.electorate());
+        let Seat::PreCandidate(pre_vote) = &mut self.seat else { return };
         if asked.contains(&from) {
-            poll.answers.extend([(from, answer), (self.id, own)]);
-            poll.highest_term = poll.highest_term.max(term);
+            pre_vote.answers.extend([(from, answer), (self.id, own)]);
+            pre_vote.highest_term = pre_vote.highest_term.max(term);
             self.weigh_answers();
         }
     }
 
     fn weigh_answers(&mut self) {
-        let Seat::Polling(poll) = &self.seat else { return };
-        let term = poll.highest_term + 1;
+        let Seat::PreCandidate(pre_vote) = &self.seat else { return };
+        let term = pre_vote.highest_term + 1;
         let supports = |answer: &&Answer| {
             let counts = answer.trusted || planted!(self.config, RecoveringNodeVotes);
             counts && !answer.unable && !answer.led && answer.last <= self.log.last()
         };
         let is_won = |voters: &Members| {
-            let answers = voters.ids().filter_map(|id| poll.answers.get(&id));
+            let answers = voters.ids().filter_map(|id| pre_vote.answers.get(&id));
             answers.filter(supports).count() >= voters.majority()
         };
         // A leader that could not commit would only keep the muster from being held.
         let is_member = self.log.voters().contains(self.id);
         if is_member && self.is_trusted() && self.quorums().all(is_won) {
-            return self.canvass(term, None);
+            return self.request_votes(term, None);
         }
-        let Ok(Some(muster)) = self.possible_muster(poll) else { return };
+        let Ok(Some(muster)) = self.possible_muster(pre_vote) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
         if self.now_ms >= since_ms + muster.patience_ms {
             let leap =
                 if muster.forced { Force::TERM_LEAP + self.draw(Force::TERM_LEAP) } else { 0 };
-            self.canvass(term + leap, Some(muster));
+            self.request_votes(term + leap, Some(muster));
         }
     }
 
-    /// For the successor that a leader has named, which needs no poll.
-    pub(crate) fn canvass_at_once(&mut self) {
-        self.canvass(self.term + 1, None);
+    /// For the successor that a leader has named, which needs no pre-vote.
+    pub(crate) fn request_votes_at_once(&mut self) {
+        self.request_votes(self.term + 1, None);
     }
 
-    fn canvass(&mut self, term: u64, muster: Option<Muster>) {
+    fn request_votes(&mut self, term: u64, muster: Option<Muster>) {
         self.join_election(term);
         let (muster, forced, successors) =
             muster.map_or((None, false, None), |it| (Some(it.nonces), it.forced, it.successors));
         let (votes, began_ms, expires_ms) = (BTreeMap::new(), self.now_ms, self.deadline_ms);
         self.seat =
-            Seat::Canvassing(Canvass { votes, muster, forced, successors, began_ms, expires_ms });
+            Seat::Candidate(Candidacy { votes, muster, forced, successors, began_ms, expires_ms });
         self.ask_for_votes();
     }
 
     /// Repeated, since one lost message would otherwise end a muster.
     fn ask_for_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, forced, expires_ms, .. }) = self.seat.clone()
+        let Seat::Candidate(Candidacy { votes, muster, forced, expires_ms, .. }) =
+            self.seat.clone()
         else {
             return;
         };
@@ -216,11 +217,11 @@ impl Core {
             muster.as_ref().map_or_else(|| self.others(), |it| it.keys().copied().collect());
         for id in asked.into_iter().filter(|id| votes.get(id) != Some(&true)) {
             let (last, muster) = (self.log.last(), muster.as_ref().map(|nonces| nonces[&id]));
-            self.send(id, Body::Canvass { candidate: self.voter.nonce, last, muster, forced });
+            self.send(id, Body::RequestVote { candidate: self.voter.nonce, last, muster, forced });
         }
     }
 
-    pub(crate) fn on_canvass(
+    pub(crate) fn on_request_vote(
         &mut self,
         from: NodeId,
         term: u64,
@@ -261,25 +262,25 @@ impl Core {
         stored: bool,
     ) {
         let retry_ms = self.now_ms + self.backed_off(self.config.heartbeat_ms + self.turn_ms(0));
-        let Seat::Canvassing(canvass) = &mut self.seat else { return };
+        let Seat::Candidate(candidacy) = &mut self.seat else { return };
         // An old disk can make a node stand twice in one term, with different logs.
         if candidate != self.voter.nonce {
             return;
         }
         if !granted && self.campaign.elections <= HASTY_ELECTIONS_MAX {
             // The vote may be split, and waiting out a whole timeout would double the pause.
-            canvass.expires_ms = canvass.expires_ms.min(retry_ms);
+            candidacy.expires_ms = candidacy.expires_ms.min(retry_ms);
             self.deadline_ms = self.deadline_ms.min(retry_ms);
         } else if granted && term == self.term {
-            *canvass.votes.entry(from).or_default() |= stored;
+            *candidacy.votes.entry(from).or_default() |= stored;
             self.count_votes();
         }
     }
 
     pub(crate) fn on_term_durable(&mut self) {
         // The voters' disks may be as slow as this one.
-        if let Seat::Canvassing(canvass) = &mut self.seat {
-            canvass.expires_ms += self.now_ms - canvass.began_ms;
+        if let Seat::Candidate(candidacy) = &mut self.seat {
+            candidacy.expires_ms += self.now_ms - candidacy.began_ms;
         }
         if self.following.voted_for.is_some() {
             self.send_vote();
@@ -295,7 +296,7 @@ impl Core {
     }
 
     fn count_votes(&mut self) {
-        let Seat::Canvassing(Canvass { votes, muster, successors, .. }) = &self.seat else {
+        let Seat::Candidate(Candidacy { votes, muster, successors, .. }) = &self.seat else {
             return;
         };
         let has_stored = |id: &NodeId| *id == self.id || votes.get(id) == Some(&true);

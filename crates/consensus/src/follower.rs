@@ -92,7 +92,7 @@ impl Core {
         self.following.resigned = true;
         self.following.leader = None;
         if successor == Some(self.id) && self.is_trusted() && self.may_stand() {
-            self.canvass_at_once();
+            self.request_votes_at_once();
         } else if matches!(self.seat, Seat::Follower) {
             self.lose_leader(leader, successor.map_or(0, |_| self.config.heartbeat_ms));
         }

@@ -183,7 +183,7 @@ pub struct Status {
     pub members: Members,
     /// Empty except on a leader.
     pub followers: Vec<FollowerStatus>,
-    /// What this node's last poll lacked, while it has no leader.
+    /// What this node's last pre-vote lacked, while it has no leader.
     pub waiting: Option<Wait>,
     /// As [`Boot::copied`], or the log is empty.
     pub emptied: bool,

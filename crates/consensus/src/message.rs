@@ -51,13 +51,13 @@ pub(crate) enum Body {
         successor: Option<NodeId>,
     },
     /// The pre-vote. It binds the receiver to nothing.
-    Poll {
+    PreVote {
         last: LogId,
     },
     Answer(Answer),
     /// Asks for a vote. `candidate` is the sender's nonce, and `muster` the one in the receiver's
-    /// answer to the poll.
-    Canvass {
+    /// answer to the pre-vote.
+    RequestVote {
         candidate: u64,
         last: LogId,
         muster: Option<u64>,
@@ -176,7 +176,7 @@ impl Wire for Message {
                 out.extend([5, successor.is_some().into()]);
                 successor.iter().for_each(|it| it.encode(out));
             }
-            Body::Poll { last } => {
+            Body::PreVote { last } => {
                 out.push(6);
                 last.encode(out);
             }
@@ -213,7 +213,7 @@ impl Wire for Message {
                 out.extend([*trusted, *emptied, *unused, *led, *member, *unable].map(u8::from));
                 out.push(*origin as u8);
             }
-            Body::Canvass { candidate, last, muster, forced } => {
+            Body::RequestVote { candidate, last, muster, forced } => {
                 out.push(8);
                 out.extend(candidate.to_le_bytes());
                 last.encode(out);
@@ -263,7 +263,7 @@ impl Wire for Message {
                 hint: log_id(reader)?,
             },
             5 => Body::Resign { successor: option(reader, |reader| reader.read())? },
-            6 => Body::Poll { last: log_id(reader)? },
+            6 => Body::PreVote { last: log_id(reader)? },
             7 => Body::Answer(Answer {
                 nonce: nonce(reader)?,
                 last: log_id(reader)?,
@@ -279,7 +279,7 @@ impl Wire for Message {
                 unable: reader.flag()?,
                 origin: origin(reader)?,
             }),
-            8 => Body::Canvass {
+            8 => Body::RequestVote {
                 candidate: nonce(reader)?,
                 last: log_id(reader)?,
                 muster: option(reader, nonce)?,

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId};
 
 use crate::core::{Core, Seat};
-use crate::election::Poll;
+use crate::election::PreVote;
 use crate::message::{Answer, check_sequence};
 use crate::{Order, Origin, Wait, Witnessed};
 
@@ -60,7 +60,7 @@ impl Force {
     }
 }
 
-/// The muster that a poll's answers allow.
+/// The muster that a pre-vote's answers allow.
 pub(crate) struct Muster {
     /// The nonce of every other node that must vote.
     pub nonces: BTreeMap<NodeId, u64>,
@@ -103,7 +103,7 @@ impl Core {
     pub fn extend_log(&mut self, now_ms: u64, last: LogId, entries: Vec<Entry>) {
         self.now_ms = now_ms;
         let is_wanted = matches!(self.campaign.waiting, Some(Wait::NewestUnable(_)))
-            && matches!(self.seat, Seat::Follower | Seat::Polling(_))
+            && matches!(self.seat, Seat::Follower | Seat::PreCandidate(_))
             && self.forced_by().is_none()
             && !self.log.is_unused(self.term)
             && self.is_healthy();
@@ -146,7 +146,7 @@ impl Core {
     }
 
     /// Whose answers are weighed. A member that was named as lost still counts if it does answer.
-    pub(crate) fn polled(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn electorate(&self) -> BTreeSet<NodeId> {
         let named = self.forced_by().filter(|_| !planted!(self.config, ForceOfOldMembers));
         self.summoned()
             .into_iter()
@@ -164,8 +164,8 @@ impl Core {
     }
 
     /// `None` if it is another node's turn to act.
-    pub(crate) fn possible_muster(&self, poll: &Poll) -> Result<Option<Muster>, Wait> {
-        let (Poll { answers, .. }, summoned) = (poll, self.polled());
+    pub(crate) fn possible_muster(&self, pre_vote: &PreVote) -> Result<Option<Muster>, Wait> {
+        let (PreVote { answers, .. }, summoned) = (pre_vote, self.electorate());
         let present = || answers.iter().filter(|(id, _)| summoned.contains(id));
         let those = |test: &dyn Fn(&Answer) -> bool| -> Vec<NodeId> {
             present().filter(|(_, answer)| test(answer)).map(|(id, _)| *id).collect()

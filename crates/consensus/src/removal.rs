@@ -81,7 +81,7 @@ impl Core {
         former.iter().flat_map(|it| it.ids()).for_each(|id| self.dismiss_if_removed(id));
     }
 
-    /// For a node that cannot stand, and so would not poll. An emptied one may have copied its own
+    /// For a node that cannot stand, and so holds no pre-vote. An emptied one may have copied its own
     /// removal, from a member that did not yet know it to be committed. A newcomer's log ends before
     /// its bar. A member whose disk fails may have joined after the others' disks were copied.
     pub(crate) fn ask_without_standing(&mut self) {
@@ -98,7 +98,7 @@ impl Core {
     /// Each that knows this node to be removed says so.
     pub(crate) fn ask_others(&mut self) {
         self.shown_ms = self.now_ms;
-        let poll = self.voter.poll(self.log.id_at(self.known_commit())).body;
-        self.others().into_iter().for_each(|id| self.send(id, poll.clone()));
+        let pre_vote = self.voter.pre_vote(self.log.id_at(self.known_commit())).body;
+        self.others().into_iter().for_each(|id| self.send(id, pre_vote.clone()));
     }
 }

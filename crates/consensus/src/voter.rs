@@ -88,9 +88,9 @@ impl From<Force> for Order {
 }
 
 impl Voter {
-    /// Between its [polls](Self::poll). Less than [`Config::patience_ms`](crate::Config::patience_ms), since a
+    /// Between its [pre-votes](Self::pre_vote). Less than [`Config::patience_ms`](crate::Config::patience_ms), since a
     /// core that has just started may have missed all the earlier ones.
-    pub const POLL_MS: u64 = 100;
+    pub const PRE_VOTE_MS: u64 = 100;
 
     /// `nonce` is as [`Boot::nonce`](crate::Boot::nonce).
     pub fn new(id: NodeId, nonce: u64, past: Past) -> Self {
@@ -109,8 +109,8 @@ impl Voter {
     /// The pre-vote of a node that cannot stand. A removed node is given no copy, so this is how an emptied
     /// one learns why. It is also how old disks that do not name this node hear of its log. Only what is
     /// committed is shown, since a node that cannot lead must hold up no cold start that has all of that.
-    pub fn poll(&self, committed: LogId) -> Message {
-        Message { term: 0, body: Body::Poll { last: committed.max(self.past.remembered) } }
+    pub fn pre_vote(&self, committed: LogId) -> Message {
+        Message { term: 0, body: Body::PreVote { last: committed.max(self.past.remembered) } }
     }
 
     /// Until there is a core. It gives no answer and no vote while the `disk` shows nothing.
@@ -129,8 +129,8 @@ impl Voter {
                 self.retire();
                 return Some(Reply::Dismissed);
             }
-            Body::Poll { .. } => (disk?.term, Body::Answer(self.answer(disk?, false))),
-            Body::Canvass { candidate, last, muster, .. } if muster == Some(self.nonce) => {
+            Body::PreVote { .. } => (disk?.term, Body::Answer(self.answer(disk?, false))),
+            Body::RequestVote { candidate, last, muster, .. } if muster == Some(self.nonce) => {
                 (message.term, Body::Vote { candidate, granted: last >= disk?.last, stored: false })
             }
             _ => return None,
@@ -163,7 +163,7 @@ impl Voter {
             // A node that is behind cannot know who has been removed, so one peer's word may come from a
             // removed node's keys. One that has really been removed asks every member, and all tell it.
             Body::Dismissed => *self.dismissed_by.get_or_insert(from) != from,
-            Body::Canvass { forced: true, .. } => !self.abstains(now_ms),
+            Body::RequestVote { forced: true, .. } => !self.abstains(now_ms),
             _ => true,
         }
     }

@@ -42,12 +42,12 @@ impl EarlyVoting {
             Incoming::Message(bytes) => {
                 Message::from_bytes(&bytes).iter().for_each(|it| handler.receive(from, it))
             }
-            // A cold start may not listen until the next poll.
-            Incoming::LinkReset => _ = handler.poll([from]),
+            // A cold start may not listen until the next pre-vote.
+            Incoming::LinkReset => _ = handler.pre_vote([from]),
         });
         thread::Builder::new().name("early-voting".into()).spawn(move || {
-            while asker.poll(asker.peers.known()).is_some() {
-                thread::sleep(Duration::from_millis(Voter::POLL_MS));
+            while asker.pre_vote(asker.peers.known()).is_some() {
+                thread::sleep(Duration::from_millis(Voter::PRE_VOTE_MS));
             }
         })?;
         Ok(this)
@@ -73,9 +73,11 @@ impl EarlyVoting {
         self.node.get()?.shown()
     }
 
-    fn poll(&self, ids: impl IntoIterator<Item = NodeId>) -> Option<()> {
+    fn pre_vote(&self, ids: impl IntoIterator<Item = NodeId>) -> Option<()> {
         let committed = self.shown().unwrap_or_default().committed;
-        self.with(|voter, _| ids.into_iter().for_each(|id| self.send(id, &voter.poll(committed))))
+        self.with(|voter, _| {
+            ids.into_iter().for_each(|id| self.send(id, &voter.pre_vote(committed)))
+        })
     }
 
     fn receive(&self, from: NodeId, message: &Message) {

@@ -15,12 +15,12 @@ use forewarn_types::{LogId, Members};
 #[test]
 fn a_starting_node_shows_what_it_knows_to_be_committed_to_a_node_that_does_not_name_it() {
     let shown = Shown { last: LogId { term: 4, index: 80 }, committed: KNOWN, ..Shown::default() };
-    polls_with_what_is_known(Some(shown), LogId { term: 3, index: 70 });
+    pre_votes_with_what_is_known(Some(shown), LogId { term: 3, index: 70 });
 }
 
 #[test]
 fn one_whose_log_does_not_open_shows_what_it_remembers() {
-    polls_with_what_is_known(None, KNOWN);
+    pre_votes_with_what_is_known(None, KNOWN);
 }
 
 const KNOWN: LogId = LogId { term: 3, index: 77 };
@@ -39,7 +39,7 @@ impl StartingNode for Showing {
     fn dismissed(&self) {}
 }
 
-fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
+fn pre_votes_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
     let (authority, both) = (Authority::generate().unwrap(), support::members(2));
     let start = |id: u16, members| {
         let (listen, credentials) =
@@ -57,7 +57,7 @@ fn polls_with_what_is_known(shown: Option<Shown>, remembered: LogId) {
         }
     });
     for _ in 0..3 {
-        let poll = heard.recv_timeout(Duration::from_secs(30)).unwrap();
-        assert_eq!(poll, Ok(Voter::new(1, 0, Past::default()).poll(KNOWN)));
+        let pre_vote = heard.recv_timeout(Duration::from_secs(30)).unwrap();
+        assert_eq!(pre_vote, Ok(Voter::new(1, 0, Past::default()).pre_vote(KNOWN)));
     }
 }

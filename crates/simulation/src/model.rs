@@ -38,7 +38,7 @@ const LIVE: &str = "a healed cluster commits again";
 const OLD_DISK_RECOVERS: &str = "a node recovers from an old disk";
 const REMOVAL_LEARNT: &str = "a node learns of its removal";
 
-/// From a poll to a commit notice is seven hops. The last choice runs until all is quiet.
+/// From a pre-vote to a commit notice is seven hops. The last choice runs until all is quiet.
 const HOPS: [u8; 8] = [1, 2, 3, 4, 5, 6, 7, u8::MAX];
 
 const ALL: u16 = u16::MAX;

@@ -92,7 +92,7 @@ pub enum Input {
     /// For a node that has no core yet.
     Wake,
     /// Likewise.
-    Poll,
+    PreVote,
     Upkeep,
     Record,
     Volume(VolumeEvent),
@@ -150,7 +150,7 @@ impl World {
             Input::Record => self.keep_record(id),
             Input::Volume(event) => self.befall(id, event),
             Input::Timer => self.borrow_end(id),
-            Input::Poll if !self.is_up(id) => self.poll(id),
+            Input::PreVote if !self.is_up(id) => self.pre_vote(id),
             Input::Message { from, bytes } if !self.is_up(id) => {
                 self.vote_early(
                     id,
@@ -179,7 +179,7 @@ impl World {
                     core.force(now_ms, order);
                 }
             }
-            Input::Wake | Input::Poll | Input::Upkeep | Input::Record | Input::Volume(_) => {
+            Input::Wake | Input::PreVote | Input::Upkeep | Input::Record | Input::Volume(_) => {
                 return Ok(());
             }
             Input::Message { from, bytes } => {

@@ -111,7 +111,7 @@ impl World {
         node.run =
             Some(Run { shared, record, host, nonce, voter, start: Some(start), has_mended: false });
         let record = self.setup.keeps_records.then_some(Input::Record);
-        for input in [Input::Wake, Input::Poll, Input::Upkeep].into_iter().chain(record) {
+        for input in [Input::Wake, Input::PreVote, Input::Upkeep].into_iter().chain(record) {
             self.schedule(self.now_ms, id, input);
         }
     }
@@ -206,12 +206,12 @@ impl World {
     }
 
     /// For a node with no core yet.
-    pub fn poll(&mut self, id: NodeId) {
+    pub fn pre_vote(&mut self, id: NodeId) {
         let run = self.nodes[usize::from(id)].run.as_ref().expect("it runs");
         let committed = run.shared.shown().unwrap_or_default().committed;
-        let poll = run.voter.poll(committed);
-        self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &poll));
-        self.schedule(self.now_ms + Voter::POLL_MS, id, Input::Poll);
+        let pre_vote = run.voter.pre_vote(committed);
+        self.ids().filter(|to| *to != id).for_each(|to| self.send(id, to, &pre_vote));
+        self.schedule(self.now_ms + Voter::PRE_VOTE_MS, id, Input::PreVote);
     }
 
     /// Likewise.

@@ -93,7 +93,7 @@ fn unused_disks_do_not_pass_for_sound_while_they_are_still_copying() {
     cluster.run(0..2);
     let log = |id| Log::read_only(&cluster.data(id).join("log"), Disk::cached().unwrap()).ok();
     (0..2).for_each(|id| drop(eventually("it copies", || log(id).filter(|it| it.end().index > 1))));
-    // Longer than a poll and the muster that it would allow.
+    // Longer than a pre-vote and the muster that it would allow.
     std::thread::sleep(Duration::from_secs(3));
     let status = cluster.nodes.client(2).call("forewarn_status", json!([]));
     assert_eq!(status["term"], 0, "a leader was elected");

@@ -40,7 +40,7 @@ fn any_message() -> impl Strategy<Value = Message> {
             3 => Body::Ack(Ack { nonce, matched: number, durable: id.index, trusted: a, fit: b }),
             4 => Body::Mismatch { nonce, previous: number, hint: id },
             5 => Body::Resign { successor },
-            6 => Body::Poll { last: id },
+            6 => Body::PreVote { last: id },
             7 => Body::Answer(Answer {
                 nonce,
                 last: id,
@@ -64,9 +64,12 @@ fn any_message() -> impl Strategy<Value = Message> {
                 origin: [Origin::Unknown, Origin::Original, Origin::Copy, Origin::Settling]
                     [usize::from(a) + 2 * usize::from(c)],
             }),
-            8 => {
-                Body::Canvass { candidate: nonce, last: id, muster: a.then_some(!nonce), forced: b }
-            }
+            8 => Body::RequestVote {
+                candidate: nonce,
+                last: id,
+                muster: a.then_some(!nonce),
+                forced: b,
+            },
             9 => Body::Vote { candidate: nonce, granted: a, stored: b },
             10 => Body::Outdated,
             11 => Body::Roll { call: number },

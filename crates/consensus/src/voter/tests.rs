@@ -51,8 +51,8 @@ impl Node {
     }
 
     fn votes(&mut self, now_ms: u64, forced: bool) -> bool {
-        let canvass = Body::Canvass { candidate: 1, last: LAST, muster: Some(NONCE), forced };
-        self.receive(now_ms, 1, canvass).iter().any(|it| {
+        let request = Body::RequestVote { candidate: 1, last: LAST, muster: Some(NONCE), forced };
+        self.receive(now_ms, 1, request).iter().any(|it| {
             matches!(it, Reply::Send(Message { body: Body::Vote { granted: true, .. }, .. }))
         })
     }
@@ -89,11 +89,11 @@ fn a_node_with_unread_sectors_votes_in_a_forced_start_only_while_an_order_names_
 #[test]
 fn a_stuck_disk_does_not_answer_a_forced_start_that_would_give_up_what_it_hides() {
     let mut voter = Voter::new(0, NONCE, Past::default());
-    let (poll, disk) = (voter.poll(LAST), Shown { is_stuck: true, ..Shown::default() });
+    let (pre_vote, disk) = (voter.pre_vote(LAST), Shown { is_stuck: true, ..Shown::default() });
     for (named, answers) in [(1, false), (0, true)] {
         voter.force(0, naming(&[named]));
-        assert_eq!(voter.receive(0, 1, &poll, Some(disk)).is_some(), answers);
+        assert_eq!(voter.receive(0, 1, &pre_vote, Some(disk)).is_some(), answers);
     }
     voter.retire();
-    assert_eq!(voter.receive(0, 1, &poll, Some(disk)), None);
+    assert_eq!(voter.receive(0, 1, &pre_vote, Some(disk)), None);
 }

@@ -115,7 +115,7 @@ fn old_founders_wait_for_a_later_member_that_they_hear() {
     });
 }
 
-/// The same, and neither of them can stand. The muster must not slip in between their polls, nor
+/// The same, and neither of them can stand. The muster must not slip in between their pre-votes, nor
 /// between the end of a copy and the first timeout.
 #[test]
 fn old_founders_wait_for_later_members_that_are_copying_their_stores() {
@@ -242,7 +242,7 @@ fn old_disks_cannot_tell_a_member_that_it_was_removed() -> Checked {
 
 #[test]
 fn old_founders_wait_for_a_later_member_whose_disk_hangs_while_it_stands() -> Checked {
-    // An idle spare would poll in its place.
+    // An idle spare would ask for pre-votes in its place.
     let world = &mut World::new(Setup { members: 5, spares: 1, ..Setup::nine(0) });
     world.ids().for_each(|id| world.start(id));
     world.settle(1_000)?;
