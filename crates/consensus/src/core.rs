@@ -1,5 +1,5 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
-//! `follower`, `election`, `muster`, `leader`, `roll`, `membership` and `removal`.
+//! `follower`, `election`, `muster`, `leader`, `read_index`, `membership` and `removal`.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -180,7 +180,7 @@ impl Core {
                 self.on_vote(from, term, candidate, granted, stored)
             }
             Body::Dismissed => self.retire(),
-            Body::Heartbeat { .. } | Body::Roll { .. } if term < self.term => {
+            Body::Heartbeat { .. } | Body::ReadIndex { .. } if term < self.term => {
                 self.send(from, Body::Outdated)
             }
             _ if term < self.term => {}
@@ -194,7 +194,7 @@ impl Core {
             Body::Mismatch { nonce, previous, hint } => {
                 self.on_mismatch(from, nonce, previous, hint);
             }
-            Body::Roll { call } => self.on_roll(from, call),
+            Body::ReadIndex { call } => self.on_read_index(from, call),
             Body::Present { call } => self.on_present(from, call),
             Body::Outdated => {}
         }

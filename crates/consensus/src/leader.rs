@@ -9,7 +9,7 @@ use crate::core::{Core, Seat, Standing};
 use crate::membership::Change;
 use crate::message::{Ack, Body};
 use crate::progress::{Progress, Trust};
-use crate::roll::Roll;
+use crate::read_index::ReadIndex;
 use crate::{ChangeError, FollowerStatus, Message, Output};
 
 /// A follower this close to the commit is as good a successor as any: its answers are on their way.
@@ -28,7 +28,7 @@ pub(crate) struct Leadership {
     pub followers: BTreeMap<NodeId, Progress>,
     pub change: Option<Change>,
     pub transfer: Option<Transfer>,
-    pub roll: Roll,
+    pub read_index: ReadIndex,
     /// If an operator forced its muster, the last entry that it began with. The members from before a change up to
     /// there may be too few to commit it.
     pub forced_through: Option<u64>,
@@ -171,7 +171,7 @@ impl Core {
             followers,
             change: None,
             transfer: None,
-            roll: Roll::default(),
+            read_index: ReadIndex::default(),
             forced_through: promoted_at.or(forced.then_some(first_index)),
         });
         self.end_campaign();
@@ -217,7 +217,7 @@ impl Core {
                 self.send_probe(id);
             }
         }
-        self.call_roll();
+        self.send_read_index();
     }
 
     pub(crate) fn hears_majority(&self, of: &Members, counts: impl Fn(&Progress) -> bool) -> bool {

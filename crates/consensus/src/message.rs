@@ -73,7 +73,7 @@ pub(crate) enum Body {
     /// Tells a deposed leader the term.
     Outdated,
     /// Asks who is still in the sender's term.
-    Roll {
+    ReadIndex {
         call: u64,
     },
     Present {
@@ -227,7 +227,7 @@ impl Wire for Message {
                 out.extend([*granted, *stored].map(u8::from));
             }
             Body::Outdated => out.push(10),
-            Body::Roll { call } => {
+            Body::ReadIndex { call } => {
                 out.push(11);
                 put_varint(out, *call);
             }
@@ -291,7 +291,7 @@ impl Wire for Message {
                 stored: reader.flag()?,
             },
             10 => Body::Outdated,
-            11 => Body::Roll { call: number(reader)? },
+            11 => Body::ReadIndex { call: number(reader)? },
             12 => Body::Present { call: number(reader)? },
             13 => Body::Dismissed,
             _ => return Err(DecodeError("unknown kind of consensus message")),

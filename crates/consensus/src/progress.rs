@@ -19,7 +19,7 @@ pub(crate) struct Progress {
     pub probing: bool,
     pub reading: bool,
     pub commit_sent: u64,
-    /// The last call of the roll that it answered.
+    /// The last call for a read index that it answered.
     pub present_at: u64,
     matched_at_last_beat: u64,
     durable_at_last_beat: u64,

@@ -48,7 +48,7 @@ impl World {
                 _ => process.mailbox.confirm(index, Waiter::Verdicts { term }),
             }
         }
-        // After the turn's entries, whose commit would otherwise spare the leader every roll call.
+        // After the turn's entries, whose commit would otherwise spare the leader every read index.
         if process.core.question(self.now_ms, term) {
             process.mailbox.question(Waiter::Head { needs: self.history.last_index() });
         }

@@ -72,7 +72,7 @@ fn any_message() -> impl Strategy<Value = Message> {
             },
             9 => Body::Vote { candidate: nonce, granted: a, stored: b },
             10 => Body::Outdated,
-            11 => Body::Roll { call: number },
+            11 => Body::ReadIndex { call: number },
             13 => Body::Dismissed,
             _ => Body::Present { call: number },
         };

@@ -2,7 +2,7 @@
 //!
 //! A question is confirmed once a majority of trusted members has been in this term since it was
 //! asked, because no later leader can have committed anything without one of them. The commit of an
-//! entry appended after the question shows that for free. Otherwise the leader calls the *roll*,
+//! entry appended after the question shows that for free. Otherwise the leader calls on its followers,
 //! once for all the questions that wait.
 
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use crate::message::Body;
 use crate::{Event, Output};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Roll {
+pub(crate) struct ReadIndex {
     /// The last call's number.
     called: u64,
     waiting: VecDeque<Question>,
@@ -34,19 +34,19 @@ impl Core {
         self.now_ms = now_ms;
         let open = term == self.term && self.in_office().is_ok();
         if open && let Seat::Leading(leadership) = &mut self.seat {
-            let roll = &mut leadership.roll;
-            let question = Question { call: roll.called + 1, index: self.log.last_index + 1 };
-            roll.waiting.push_back(question);
+            let read_index = &mut leadership.read_index;
+            let question = Question { call: read_index.called + 1, index: self.log.last_index + 1 };
+            read_index.waiting.push_back(question);
         }
         open
     }
 
     /// Announces the questions that are confirmed. While entries are in flight more are likely to
-    /// follow, so the roll is called only on a quiet log.
+    /// follow, so they are called only on a quiet log.
     pub(crate) fn advance_questions(&mut self) {
         let Seat::Leading(leadership) = &mut self.seat else { return };
-        let (voters, followers, roll) =
-            (self.log.voters(), &leadership.followers, &mut leadership.roll);
+        let (voters, followers, read_index) =
+            (self.log.voters(), &leadership.followers, &mut leadership.read_index);
         let confirmed = |question: &mut Question| {
             let answers = voters.ids().filter_map(|id| followers.get(&id));
             question.index <= self.commit
@@ -54,28 +54,29 @@ impl Core {
                     >= voters.majority()
                 || planted!(self.config, ConfirmWithoutRoll)
         };
-        while roll.waiting.pop_front_if(confirmed).is_some() {
+        while read_index.waiting.pop_front_if(confirmed).is_some() {
             self.outputs.push_back(Output::Event(Event::Confirmed));
         }
-        let uncalled = roll.waiting.front().is_some_and(|question| question.call > roll.called);
+        let uncalled =
+            read_index.waiting.front().is_some_and(|question| question.call > read_index.called);
         if uncalled && self.commit == self.log.last_index {
-            self.call_roll();
+            self.send_read_index();
         }
     }
 
     /// Also runs at each heartbeat, in case a call was lost or a commit is slow.
-    pub(crate) fn call_roll(&mut self) {
+    pub(crate) fn send_read_index(&mut self) {
         if let Seat::Leading(leadership) = &mut self.seat
-            && !leadership.roll.waiting.is_empty()
+            && !leadership.read_index.waiting.is_empty()
         {
-            leadership.roll.called += 1;
-            let call = leadership.roll.called;
-            self.others().into_iter().for_each(|id| self.send(id, Body::Roll { call }));
+            leadership.read_index.called += 1;
+            let call = leadership.read_index.called;
+            self.others().into_iter().for_each(|id| self.send(id, Body::ReadIndex { call }));
         }
     }
 
     /// A recovering node keeps quiet: it may have forgotten a later term.
-    pub(crate) fn on_roll(&mut self, leader: NodeId, call: u64) {
+    pub(crate) fn on_read_index(&mut self, leader: NodeId, call: u64) {
         if self.is_trusted() {
             self.send(leader, Body::Present { call });
         }
