@@ -20,7 +20,7 @@ pub struct Config {
     /// The same for a forced one.
     pub forced_patience_ms: u64,
     /// A node being added is given up after this much silence.
-    pub joiner_silence_ms: u64,
+    pub learner_silence_ms: u64,
     /// Bytes sent to one follower and not yet durable there. One message may overshoot it.
     pub window_bytes: u64,
     /// Bytes of entries in one message. One entry may overshoot it.
@@ -47,14 +47,14 @@ pub enum Bug {
     MusterWithoutLateNodes,
     MusterWithoutRemovedNode,
     MusterOfFounders,
-    MusterOfFoundersAndJoiner,
+    MusterOfFoundersAndLearner,
     MusterPastRememberedEntry,
     MusterPastStranger,
     ForceOfMajority,
     ForceOfOldMembers,
     ForceOfRival,
     DismissBeforeCommit,
-    JoinerCommitsItsAddition,
+    LearnerCommitsItsAddition,
     GrowWithMembersBehind,
     OutgrowEarlierMembers,
     OutgrowUnawareNode,
@@ -75,7 +75,7 @@ impl Default for Config {
             apply_stall_ms: 3_000,
             patience_ms: 120,
             forced_patience_ms: 3_000,
-            joiner_silence_ms: 10_000,
+            learner_silence_ms: 10_000,
             window_bytes: 16 << 20,
             message_bytes: 1 << 20,
             lag_entries_max: 128,

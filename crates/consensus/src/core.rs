@@ -360,7 +360,7 @@ impl Core {
     pub(crate) fn peers(&self) -> Vec<Member> {
         let mut peers = self.log.voters().0.clone();
         if let Seat::Leading(leadership) = &self.seat {
-            peers.extend(leadership.joiner().cloned());
+            peers.extend(leadership.learner().cloned());
         } else {
             peers.extend(self.newcomers().cloned());
         }

@@ -29,7 +29,7 @@ pub(crate) enum Change {
 }
 
 impl Leadership {
-    pub fn joiner(&self) -> Option<&Member> {
+    pub fn learner(&self) -> Option<&Member> {
         match &self.change {
             Some(Change::Joining(member)) => Some(member),
             _ => None,
@@ -124,9 +124,9 @@ impl Core {
                     let mut members = self.log.voters().clone();
                     members.0.push(member.clone());
                     self.change_to(members);
-                } else if !progress.is_heard(self.now_ms, self.config.joiner_silence_ms) {
+                } else if !progress.is_heard(self.now_ms, self.config.learner_silence_ms) {
                     self.end_change(Err(ChangeError::Silent(member.id)));
-                } else if !progress.is_storing(self.now_ms, self.config.joiner_silence_ms) {
+                } else if !progress.is_storing(self.now_ms, self.config.learner_silence_ms) {
                     self.end_change(Err(ChangeError::NotStoring(member.id)));
                 }
             }
@@ -150,7 +150,7 @@ impl Core {
     pub(crate) fn quorums(&self) -> impl Iterator<Item = &Members> {
         let voters = self.log.voters();
         let waived = matches!(&self.seat, Seat::Leading(it) if Some(self.log.changed_at()) <= it.forced_through)
-            || planted!(self.config, JoinerCommitsItsAddition);
+            || planted!(self.config, LearnerCommitsItsAddition);
         let former = self.log.members_before_unsettled(self.known_commit());
         [voters].into_iter().chain(former.filter(|it| it.0.len() < voters.0.len() && !waived))
     }

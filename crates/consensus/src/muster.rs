@@ -239,7 +239,7 @@ impl Core {
             }
             // An addition that is in doubt may have failed, and left a list that is one shorter.
             let former = self.log.members_before_unsettled(self.known_commit());
-            let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndJoiner));
+            let former = former.filter(|_| !planted!(self.config, MusterOfFoundersAndLearner));
             let fewest = former.map_or(usize::MAX, |it| it.0.len()).min(voters.0.len());
             // So many trusted nodes cannot all have missed a change of members. A first start is no
             // exception, since the same folders may be deployed again once the cluster has grown.

@@ -282,9 +282,9 @@ impl State {
                 core.propose(0, core.status().term, 0, Default::default());
             }),
             Cause::Addition(id) => {
-                let joiner = World::member(self.members.0.len() as NodeId);
+                let learner = World::member(self.members.0.len() as NodeId);
                 self.feed(id, &mut wave, |core| {
-                    if core.add_member(0, joiner).is_ok() {
+                    if core.add_member(0, learner).is_ok() {
                         core.tick(0);
                     }
                 });

@@ -1,5 +1,5 @@
 mod bases;
-mod joiners;
+mod learners;
 mod promotions;
 mod recovery;
 mod stories;

@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn a_forced_start_waives_nothing_for_later_additions() {
-    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, |world| {
+    needs_its_rule(Bug::LearnerCommitsItsAddition, 8, |world| {
         world.ids().for_each(|id| world.crash(id, Crash::Kill));
         world.force_without(&[7]);
         (0..7).for_each(|id| world.start(id));

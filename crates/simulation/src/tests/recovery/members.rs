@@ -68,7 +68,7 @@ fn five_founders_never_become_a_minority() {
 
 #[test]
 fn a_new_node_does_not_help_to_commit_its_own_addition() {
-    needs_its_rule(Bug::JoinerCommitsItsAddition, 8, add_to_a_bare_half);
+    needs_its_rule(Bug::LearnerCommitsItsAddition, 8, add_to_a_bare_half);
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_newcomer_that_stores_nothing_does_not_hold_up_other_changes() -> Checked {
     world.settle(1_000)?;
     world.stall_disk(5, 60_000, true);
     assert_eq!(add(&mut world, 5)?, Ok(()));
-    world.run_for(world.setup.consensus.joiner_silence_ms + 1_000)?;
+    world.run_for(world.setup.consensus.learner_silence_ms + 1_000)?;
     assert!(!world.history.members.contains(5));
     remove(&mut world, 4)
 }
@@ -191,7 +191,7 @@ fn five_founders_are_not_outgrown_while_a_removed_one_may_not_know() {
 
 #[test]
 fn a_node_whose_addition_failed_does_not_make_four_old_founders_five() {
-    needs_its_rule(Bug::MusterOfFoundersAndJoiner, 4, |world| {
+    needs_its_rule(Bug::MusterOfFoundersAndLearner, 4, |world| {
         let old: Vec<_> = (0..4).map(|id| world.backup(id)).collect();
         assert_eq!(add(world, 4)?, Ok(()));
         let lists_five = |it: &World| it.status(0).is_some_and(|it| it.members.0.len() == 5);
