@@ -95,7 +95,7 @@ fn a_node_with_no_blocks_or_a_store_at_a_blank_entry_passes() {
 
     let mut chain = node.start(TestChain::OPTIONS);
     chain.commit([Wallet::new(0).register(1, 1)]);
-    chain.commit_entries(&[Entry { id: LogId { term: 1, index: 3 }, payload: Payload::Blank }]);
+    chain.commit_entries(&[Entry { id: LogId { term: 1, index: 3 }, payload: Payload::NoOp }]);
     chain.ledger.store().flush().unwrap();
     assert_eq!(chain.ledger.position(), Position { index: 3, block: 1 });
     assert_eq!(
@@ -118,9 +118,9 @@ fn a_store_without_postings_of_corrections_passes_and_serves_true_history() {
     let bytes = seal_correction(chain.ledger.spec(), &wrong, lattice);
     let entry = |term, index, payload| Entry { id: LogId { term, index }, payload };
     chain.commit_entries(&[
-        entry(2, 4, Payload::Blank),
+        entry(2, 4, Payload::NoOp),
         entry(2, 5, Payload::Block { number: 3, bytes }),
-        entry(3, 6, Payload::Blank),
+        entry(3, 6, Payload::NoOp),
     ]);
     chain.ledger.store().flush().unwrap();
     let (head, node) = (chain.ledger.head(), chain.stop());

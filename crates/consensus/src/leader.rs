@@ -22,7 +22,7 @@ const RESENT_ENTRIES_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leadership {
-    /// The blank entry that opens the term.
+    /// The no-op entry that opens the term.
     pub first_index: u64,
     /// The other members, and any node being added.
     pub followers: BTreeMap<NodeId, Progress>,
@@ -87,10 +87,10 @@ impl Core {
         (term == self.term && self.in_office().is_ok()).then(|| self.append_own(payload))
     }
 
-    /// Appends a blank entry if this node still leads in `term`, and returns its index. If that
+    /// Appends a no-op entry if this node still leads in `term`, and returns its index. If that
     /// commits before the term ends here, no other leader had committed anything by this call.
     pub fn confirm(&mut self, now_ms: u64, term: u64) -> Option<u64> {
-        self.append_in(now_ms, term, Payload::Blank)
+        self.append_in(now_ms, term, Payload::NoOp)
     }
 
     /// Hands over to `to`, or to the best follower. Once accepted, it always ends the term.
@@ -153,7 +153,7 @@ impl Core {
     /// Takes office. `mustered` has the nonces of the nodes that voted in a muster, and `successors` the members
     /// that a forced one has chosen.
     pub(crate) fn lead(&mut self, mustered: &BTreeMap<NodeId, u64>, successors: Option<Members>) {
-        let first_index = self.append_own(Payload::Blank);
+        let first_index = self.append_own(Payload::NoOp);
         let promoted_at = successors.map(|it| self.append_own(Payload::Members(it)));
         let start = |id| {
             let mut progress = Progress::new(first_index, self.now_ms);
@@ -264,7 +264,7 @@ impl Core {
                 // Its start may have copied most of what it lacked.
                 (progress.next, progress.probing) = (last_index + 1, true);
             }
-            self.append_own(Payload::Blank);
+            self.append_own(Payload::NoOp);
         }
         self.advance_commit();
     }

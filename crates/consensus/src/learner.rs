@@ -76,7 +76,7 @@ mod tests {
     use crate::{Boot, Config, Event, LogShape, Output, Past, Voter};
 
     fn blank(term: u64, index: u64) -> Entry {
-        Entry { id: LogId { term, index }, payload: Payload::Blank }
+        Entry { id: LogId { term, index }, payload: Payload::NoOp }
     }
 
     /// Its log has the founding, and an entry of term 2 that may never have committed.

@@ -260,7 +260,7 @@ mod tests {
     fn mended(own: &str, committed: LogId, peers: &[&str]) -> String {
         let sound = own.split('.').next().unwrap();
         let mut log = LogShape::default();
-        ids(sound).for_each(|id| log.push(&Entry { id, payload: Payload::Blank }));
+        ids(sound).for_each(|id| log.push(&Entry { id, payload: Payload::NoOp }));
         let pieces: Vec<Piece> = [own].iter().chain(peers).map(|it| ids(it).collect()).collect();
         let Route { kept, runs } =
             Claim { last: pieces[0].last(), committed }.route(&log, 0, &pieces);
@@ -304,7 +304,7 @@ mod tests {
         const TERMS: u64 = 50_000;
         let id = |term| LogId { term, index: term };
         let mut log = LogShape::default();
-        (1..TERMS - 5).for_each(|term| log.push(&Entry { id: id(term), payload: Payload::Blank }));
+        (1..TERMS - 5).for_each(|term| log.push(&Entry { id: id(term), payload: Payload::NoOp }));
         let pieces = vec![Piece::from_iter((1..=TERMS).map(id)); 9];
         let (claim, (sender, routes)) =
             (Claim { last: id(TERMS), committed: id(TERMS) }, std::sync::mpsc::channel());

@@ -39,8 +39,7 @@ impl LogShape {
             Payload::Members(members) => self.members.push((entry.id.index, members.clone())),
             Payload::Bar(id) => self.bars.push((entry.id.index, *id)),
             Payload::Withdraw { kept } => self.withdrawals.push((entry.id.index, *kept)),
-            Payload::Blank | Payload::Block { .. } | Payload::Pass { .. } | Payload::Command(_) => {
-            }
+            Payload::NoOp | Payload::Block { .. } | Payload::Pass { .. } | Payload::Command(_) => {}
         }
         self.last_index = entry.id.index;
     }
@@ -77,7 +76,7 @@ impl LogShape {
 
     /// The lists of members since the cluster was made, each with the index of its entry.
     pub(crate) fn rosters(&self) -> &[(u64, Members)] {
-        // A leader opens its term with a blank, so only `init` and `restore` open one with members.
+        // A leader opens its term with a no-op, so only `init` and `restore` open one with members.
         let founds = |(at, _): &(u64, Members)| {
             self.term_starts.binary_search_by_key(at, |start| start.index).is_ok()
         };

@@ -42,7 +42,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 Payload::Block { number, bytes } => Some(ledger.decode(*number, bytes)?),
                 _ => None,
             };
-            if entry.payload == Payload::Blank {
+            if entry.payload == Payload::NoOp {
                 entry.payload = set_period(period_mib << 20);
             }
             count += block.as_ref().map_or(0, |block| block.transactions.len() as u32);

@@ -22,7 +22,7 @@ fn order(by: Orderer, command: Command) -> Payload {
 fn announced() -> TestChain {
     let mut chain = TestChain::default();
     let voters = Payload::Members(Members(vec![Member::new(7, "h:1".into())]));
-    for payload in [Payload::Blank, voters, order(Orderer::Node(7), Command::Announce(LATER))] {
+    for payload in [Payload::NoOp, voters, order(Orderer::Node(7), Command::Announce(LATER))] {
         chain.commit_entries(&next(&chain, payload));
     }
     chain

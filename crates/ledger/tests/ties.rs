@@ -15,7 +15,7 @@ fn history(amounts: &[u64]) -> StoppedChain {
     for &wei in amounts {
         if wei == 0 {
             let id = LogId { term: 1, index: chain.ledger.position().index + 1 };
-            chain.commit_entries(&[Entry { id, payload: Payload::Blank }]);
+            chain.commit_entries(&[Entry { id, payload: Payload::NoOp }]);
         } else {
             chain.commit([wallet.pay(Address::repeat_byte(1), wei)]);
         }

@@ -142,7 +142,7 @@ impl Shared {
     pub fn without_withdrawn(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
         let shape = &self.catalog.read().shape;
         let withdrawn = entries.iter_mut().filter(|entry| shape.has_withdrawn(entry));
-        withdrawn.for_each(|entry| entry.payload = forewarn_types::Payload::Blank);
+        withdrawn.for_each(|entry| entry.payload = forewarn_types::Payload::NoOp);
         entries
     }
 

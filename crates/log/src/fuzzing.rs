@@ -48,9 +48,9 @@ fn any_segment_is_refused_or_served_whole() {
     use proptest::prelude::*;
 
     let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::cached().unwrap());
-    // Two blank entries, the second of an earlier term.
+    // Two no-op entries, the second of an earlier term.
     decode(&[3, 0, 2, 1, 0, 3, 0, 1, 2, 0], dir.path(), &disk);
-    // Small numbers, so that the three bytes of a blank entry often come in sequence.
+    // Small numbers, so that the three bytes of a no-op entry often come in sequence.
     let record = (0..2u8, 0..3u8, 1..4u8, 0..3u8, prop::collection::vec(0..3u8, 0..3));
     proptest!(|(records in prop::collection::vec(record, 0..6), tail: Vec<u8>)| {
         let encode = |(place, term, index, kind, rest): &(u8, u8, u8, u8, Vec<u8>)| {

@@ -18,7 +18,7 @@ fn lag_is_the_passed_blocks_that_are_not_applied_and_the_entries_that_have_not_c
     assert_eq!([0, 3, 8].map(|head| mailbox.lag(head, 11)), [8, 5, 0]);
 
     mailbox.note_write(&LogWrite::TruncateAfter(11));
-    mailbox.note_write(&LogWrite::Append(vec![entry(12, Payload::Blank)]));
+    mailbox.note_write(&LogWrite::Append(vec![entry(12, Payload::NoOp)]));
     mailbox.hear(&Event::Decided(12));
     assert_eq!([12, 15].map(|commit| mailbox.lag(8, commit)), [0, 3]);
 }

@@ -42,7 +42,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Payload {
     /// Opens a term, or proves to a recovering node that the leader is current.
-    Blank,
+    NoOp,
     /// The voters from here on.
     Members(Members),
     /// Removes a node that never became a member, so that its id and its keys are used up.
@@ -262,7 +262,7 @@ impl Wire for Entry {
     fn encode(&self, out: &mut Vec<u8>) {
         self.id.encode(out);
         match &self.payload {
-            Payload::Blank => out.push(0),
+            Payload::NoOp => out.push(0),
             Payload::Members(members) => {
                 out.push(1);
                 members.encode(out);
@@ -295,7 +295,7 @@ impl Wire for Entry {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let id = reader.read()?;
         let payload = match reader.byte()? {
-            0 => Payload::Blank,
+            0 => Payload::NoOp,
             1 => Payload::Members(reader.read()?),
             2 => Payload::Block { number: reader.varint()?, bytes: reader.shared_bytes()? },
             3 => Payload::Bar(reader.byte()?.into()),

@@ -65,7 +65,7 @@ fn entry() -> impl Strategy<Value = Entry> {
     let member = (node(), ".{0,12}", any::<Option<[u8; 32]>>())
         .prop_map(|(id, address, key)| Member { id, address, key: key.map(Into::into) });
     let payload = prop_oneof![
-        Just(Payload::Blank),
+        Just(Payload::NoOp),
         node().prop_map(Payload::Bar),
         vec(member.clone(), 0..9).prop_map(|members| Payload::Members(Members(members))),
         any::<u64>().prop_map(|through| Payload::Pass { through }),

@@ -38,7 +38,7 @@ impl Chain {
             let blocks = period * blocks_per_period + 1..=(period + 1) * blocks_per_period;
             for number in blocks.clone() {
                 if number % 5 == 1 {
-                    chain.push(Payload::Blank);
+                    chain.push(Payload::NoOp);
                 }
                 if number % 7 == 3 {
                     let index = chain.push(Payload::Block { number, bytes: "withdrawn".into() });

@@ -86,7 +86,7 @@ impl<'a> Walk<'a> {
         let (mut unchecked, mut transactions) = (Vec::new(), 0);
         for entries in record.entries_after(lead) {
             unchecked.extend(entries?.into_iter().map(|Recorded { entry, is_withdrawn }| {
-                if is_withdrawn { Entry { payload: Payload::Blank, ..entry } } else { entry }
+                if is_withdrawn { Entry { payload: Payload::NoOp, ..entry } } else { entry }
             }));
             while !unchecked.is_empty() {
                 let blocks = chain.extend(&mut unchecked)?.blocks;

@@ -60,7 +60,7 @@ fn the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on() {
     let (LogId { term, index: last }, mut writer) =
         (cluster.log(id).shape().last(), cluster.writer(id));
     for index in last + 1..=last + 3 {
-        let entry = Entry { id: LogId { term: term + 100, index }, payload: Payload::Blank };
+        let entry = Entry { id: LogId { term: term + 100, index }, payload: Payload::NoOp };
         writer.append(&[entry]).unwrap();
     }
     drop(writer);
@@ -87,7 +87,7 @@ fn lose_the_end_of_a_term(
     (0..5).for_each(|id| cluster.cut_back(id, last.index));
     if ends_in_a_blank {
         last.index += 1;
-        let blank = [Entry { id: last, payload: Payload::Blank }];
+        let blank = [Entry { id: last, payload: Payload::NoOp }];
         (0..5).for_each(|id| cluster.writer(id).append(&blank).unwrap());
     }
     (3..5).for_each(|id| cluster.save_data(id));
@@ -155,7 +155,7 @@ fn the_operator_chooses_between_rival_ends_and_the_other_is_kept() {
         fs::remove_file(cluster.note(id)).unwrap();
         cluster.writer(id).truncate_after(index - u64::from(id != 1)).unwrap();
     }
-    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank };
+    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::NoOp };
     cluster.writer(2).append(&[rival]).unwrap();
     (3..5).for_each(|id| fs::remove_dir_all(cluster.data(id)).unwrap());
     cluster.run(1..5);
@@ -183,7 +183,7 @@ fn committed_blocks_before_the_damage_do_not_give_way_to_a_rival() {
     cluster.kill(0..5);
     let (term, index) = (cluster.writer(1).term(), cluster.index_of(2, 1));
     (2..5).for_each(|id| cluster.cut_back(id, index - 1));
-    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank };
+    let rival = Entry { id: LogId { term: term + 1, index }, payload: Payload::NoOp };
     cluster.writer(2).append(&[rival]).unwrap();
     let sound = cluster.index_of(1, 4) - 1;
     cluster.damage([1], |_| 4);
@@ -210,7 +210,7 @@ fn a_file_that_nothing_joins_to_the_next_is_not_given_up_with_it() {
     let mut writer = cluster.writer(2);
     writer.set_segment_bytes(1);
     let id = LogId { term: term + 1, index: index + 1 };
-    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    writer.append(&[Entry { id, payload: Payload::NoOp }]).unwrap();
     cluster.harm(2, &Vec::from_iter(lost..=index), |record| record.fill(0));
     let path = cluster.data(2).join(disks::SEGMENT);
     fs::write(&path, fs::read(&path).unwrap().split_last().unwrap().1).unwrap();

@@ -138,7 +138,7 @@ fn grown_by_an_earlier_release() -> Cluster {
     let mut cluster = Cluster::create(12);
     let all = OperatorFolder::new(cluster.nodes.dir()).load_roster().unwrap().members();
     let first = |size| Members(all.0[..size].to_vec());
-    let changes = [Payload::Blank].into_iter().chain((6..=12).map(first).map(Payload::Members));
+    let changes = [Payload::NoOp].into_iter().chain((6..=12).map(first).map(Payload::Members));
     let entry = |(index, payload)| Entry { id: LogId { term: 1, index }, payload };
     let entries: Vec<_> = (2..).zip(changes).map(entry).collect();
     for id in 0..12 {

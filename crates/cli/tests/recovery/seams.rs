@@ -48,7 +48,7 @@ impl Fork {
         };
         let entry = |index| Entry {
             id: LogId { term, index },
-            payload: if index == live.index { dead.payload.clone() } else { Payload::Blank },
+            payload: if index == live.index { dead.payload.clone() } else { Payload::NoOp },
         };
         let stale = write(&Vec::from_iter((shared.index + 1..=live.index + 1).map(entry)));
         write(&rest);
@@ -73,7 +73,7 @@ impl Fork {
 fn an_old_copy_is_found_though_no_block_follows_it() {
     let mut fork = Fork::new();
     let blank =
-        Entry { id: LogId { index: fork.live.index + 1, ..fork.live }, payload: Payload::Blank };
+        Entry { id: LogId { index: fork.live.index + 1, ..fork.live }, payload: Payload::NoOp };
     for id in 0..5 {
         fork.cluster.cut_back(id, fork.live.index);
         fork.cluster.writer(id).append(std::slice::from_ref(&blank)).unwrap();

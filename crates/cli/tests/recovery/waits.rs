@@ -104,7 +104,7 @@ fn put_back_a_log_with_dead_entries(count: u64) {
     let id = (0..5).max_by_key(|&id| cluster.log(id).shape().last()).unwrap();
     let (last, log) = (cluster.log(id).shape().last(), cluster.data(id).join("log"));
     copy(&log, &cluster.saved(id));
-    let dead = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
+    let dead = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::NoOp };
     let dead = Vec::from_iter((1..=count).map(dead));
     Log::open(&cluster.saved(id), Disk::cached().unwrap()).unwrap().0.append(&dead).unwrap();
     cluster.run(0..5);
@@ -236,7 +236,7 @@ fn damage_at_the_stores_position_is_mended_though_a_dead_term_follows_it() {
     }
     log.set_commit_mark(index).unwrap();
     cluster.flush_store(id);
-    let dead = Entry { id: LogId { term: term + 1, index: index + 1 }, payload: Payload::Blank };
+    let dead = Entry { id: LogId { term: term + 1, index: index + 1 }, payload: Payload::NoOp };
     cluster.writer(id).append(&[dead]).unwrap();
     cluster.harm(id, &[index], |record| *record.last_mut().unwrap() ^= 1);
     cluster.run(others);
@@ -256,7 +256,7 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     let (log, last) = (cluster.log(id), cluster.log(id).shape().last());
     (0..4).for_each(|id| cluster.save_data(id));
     let mut dead = log.entries(cluster.log(0).end().index + 1, usize::MAX).unwrap();
-    let blank = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::Blank };
+    let blank = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::NoOp };
     dead.extend((1..500).map(blank));
     cluster.run(0..7);
     cluster.check();

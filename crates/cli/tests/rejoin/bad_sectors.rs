@@ -217,7 +217,7 @@ fn give_node_1_the_best_log(cluster: &Cluster) -> forewarn_log::LogReader {
     }
     let LogId { term, index } = log.shape().last();
     let id = LogId { term: term + 10, index: index + 1 };
-    writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+    writer.append(&[Entry { id, payload: Payload::NoOp }]).unwrap();
     log
 }
 
@@ -399,7 +399,7 @@ fn return_with_a_dead_end(
     }
     // As if it had gone on alone, in a file that then filled.
     let LogId { term, index } = log.shape().last();
-    let blank = |index| [Entry { id: LogId { term, index }, payload: Payload::Blank }];
+    let blank = |index| [Entry { id: LogId { term, index }, payload: Payload::NoOp }];
     writer.append(&blank(index + 1)).unwrap();
     writer.set_segment_bytes(1);
     (0..later).for_each(|file| writer.append(&blank(index + 2 + file)).unwrap());

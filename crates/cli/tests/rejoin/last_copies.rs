@@ -60,7 +60,7 @@ fn start_with_one_unreadable_copy(sign: Sign, emptied: bool) -> (Cluster, ReadFa
         // A file that begins a term shows least of what it follows.
         let id = LogId { term: term + 1, index: index + 1 };
         writer.set_segment_bytes(1);
-        writer.append(&[Entry { id, payload: Payload::Blank }]).unwrap();
+        writer.append(&[Entry { id, payload: Payload::NoOp }]).unwrap();
         faults.spoil(&log.segment_path(id.index), 0..u64::MAX);
     }
     let inode = ends[0].metadata().unwrap().ino();

@@ -378,7 +378,7 @@ fn a_copy_replaces_an_uncommitted_end_of_the_log() {
         writer.append(&leaders.entries(next, 1).unwrap()).unwrap();
     }
     let LogId { term, index } = reader.shape().last();
-    let blank = |index| Entry { id: LogId { term, index }, payload: Payload::Blank };
+    let blank = |index| Entry { id: LogId { term, index }, payload: Payload::NoOp };
     writer.append(&(index + 1..index + 4).map(blank).collect::<Vec<_>>()).unwrap();
     cluster.pay(10);
 

@@ -17,7 +17,7 @@ fn any_id() -> impl Strategy<Value = LogId> {
 fn any_payload() -> impl Strategy<Value = Payload> {
     let member = (any::<NodeId>(), ".{0,12}").prop_map(|(id, address)| Member::new(id, address));
     prop_oneof![
-        Just(Payload::Blank),
+        Just(Payload::NoOp),
         vec(member, 0..4).prop_map(|members| Payload::Members(Members(members))),
         (any::<u64>(), vec(any::<u8>(), 0..40))
             .prop_map(|(number, bytes)| Payload::Block { number, bytes: bytes.into() }),
@@ -114,7 +114,7 @@ proptest! {
 fn entries_that_would_corrupt_a_log_are_refused() {
     let previous = LogId { term: 2, index: 5 };
     for (term, index) in [(2, 7), (2, 5), (1, 6), (4, 6)] {
-        let entries = vec![Entry { id: LogId { term, index }, payload: Payload::Blank }];
+        let entries = vec![Entry { id: LogId { term, index }, payload: Payload::NoOp }];
         let message = Message { term: 3, body: Body::Append { previous, commit: 0, entries } };
         let refusal = DecodeError("entries are out of sequence");
         assert_eq!(Message::from_bytes(&message.to_bytes()), Err(refusal));

@@ -18,7 +18,7 @@ fn both(has_unread: bool) -> [Node; 2] {
         (Voter { has_unread, ..Voter::new(0, NONCE, Past::default()) }, LogShape::default());
     let members = Members((0..5).map(|id| Member::new(id, String::new())).collect());
     log.push(&Entry { id: LogId { term: 0, index: 1 }, payload: Payload::Members(members) });
-    log.push(&Entry { id: LAST, payload: Payload::Blank });
+    log.push(&Entry { id: LAST, payload: Payload::NoOp });
     let boot = Boot { nonce: NONCE, term: 1, log, applied: 0, commit_mark: None, copied: false };
     [
         Node::Running(Core::new(Default::default(), voter.clone(), boot, 0).into()),

@@ -116,7 +116,7 @@ mod tests {
         ) {
             let (mut table, mut shape) = (Table::default(), LogShape::default());
             records.iter().for_each(|&(bytes, is_block)| table.push_length(bytes.into(), is_block));
-            shape.push(&Entry { id: LogId { term, index: 1 }, payload: Payload::Blank });
+            shape.push(&Entry { id: LogId { term, index: 1 }, payload: Payload::NoOp });
             if let Some(id) = barred {
                 shape.push(&Entry { id: LogId { term, index: 2 }, payload: Payload::Bar(id) });
             }

@@ -75,13 +75,13 @@ impl Subject {
         subject
     }
 
-    /// Size 0 is a blank entry and 1 a change of members.
+    /// Size 0 is a no-op entry and 1 a change of members.
     fn append(&mut self, term: u64, sizes: &[usize]) {
         let first = self.expected.len();
         for &size in sizes {
             let id = LogId { term, index: self.expected.len() as u64 + 1 };
             let payload = match size {
-                0 => Payload::Blank,
+                0 => Payload::NoOp,
                 1 => Payload::Members(members(5)),
                 _ => Payload::Block {
                     number: blocks(&self.expected).count() as u64 + 1,
@@ -384,7 +384,7 @@ fn a_failed_append_can_be_made_again() {
     subject.append(1, &[3000]);
     let obstacle = subject.dir.path().join("0000000000000003-0000000000000002.log.tmp");
     fs::create_dir(&obstacle).unwrap();
-    let entry = Entry { id: LogId { term: 1, index: 3 }, payload: Payload::Blank };
+    let entry = Entry { id: LogId { term: 1, index: 3 }, payload: Payload::NoOp };
     assert!(matches!(subject.writer.append(&[entry]), Err(Error::Io(_))));
     subject.check();
     fs::remove_dir(&obstacle).unwrap();

@@ -121,7 +121,7 @@ fn a_crash_in_a_seal_loses_no_write() {
         // The seal stops at its last step, where the next segment gets its name.
         let next = subject.dir.path().join("0000000000000003-0000000000000002.log");
         fs::create_dir(&next).unwrap();
-        let entry = Entry { id: LogId { term: 1, index: 3 }, payload: Payload::Blank };
+        let entry = Entry { id: LogId { term: 1, index: 3 }, payload: Payload::NoOp };
         subject.writer.append(&[entry]).unwrap_err();
         fs::remove_dir(&next).unwrap();
         cut(&subject, torn_bytes);
@@ -148,7 +148,7 @@ fn sound_records_between_a_lost_header_and_a_short_write_are_all_kept() {
     subject.check();
 }
 
-/// The last block has bytes that are shaped like the blank entry `forged`, and has lost its start.
+/// The last block has bytes that are shaped like the no-op entry `forged`, and has lost its start.
 fn shaped(forged: [u8; 2], lost_bytes: usize) -> (Subject, Entry) {
     let mut subject = subject();
     let host = fs::read(last(&subject)).unwrap().len();

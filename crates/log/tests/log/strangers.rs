@@ -137,7 +137,7 @@ fn a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival() {
     fs::write(&path, bytes).unwrap();
     let (_, log) = Log::salvage(subject.dir.path(), subject.disk.clone()).unwrap();
     for term in 1..=4 {
-        let entry = Entry { id: LogId { term, index: 3 }, payload: Payload::Blank };
+        let entry = Entry { id: LogId { term, index: 3 }, payload: Payload::NoOp };
         let traces = Remains::open(&log).unwrap().traces(&entry, subject.expected[3].id);
         assert_eq!(traces.unwrap().unwrap().matches, Some(term == 2));
     }
@@ -149,7 +149,7 @@ fn contents(dir: &Path) -> std::collections::BTreeMap<PathBuf, Vec<u8>> {
 }
 
 fn blank(index: u64) -> [Entry; 1] {
-    [Entry { id: LogId { term: 9, index }, payload: Payload::Blank }]
+    [Entry { id: LogId { term: 9, index }, payload: Payload::NoOp }]
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn id(index: u64) -> LogId {
 impl Scene {
     fn new(entries: u64, remembered: LogId) -> Self {
         let mut log = LogView { term: 1, ..LogView::default() };
-        (1..=entries).for_each(|it| log.shape.push(&Entry { id: id(it), payload: Payload::Blank }));
+        (1..=entries).for_each(|it| log.shape.push(&Entry { id: id(it), payload: Payload::NoOp }));
         let settings = Settings {
             id: 0,
             members: members(),

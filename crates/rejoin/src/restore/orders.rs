@@ -16,7 +16,7 @@ pub fn carried_over(
     added: &[Command],
 ) -> Result<(Vec<Payload>, u64)> {
     // A list that opened the term would pass for a founding.
-    let (mut kept, mut last_term) = (vec![Payload::Blank], 0);
+    let (mut kept, mut last_term) = (vec![Payload::NoOp], 0);
     // Each block that has yet to pass, with how many entries were kept before it.
     let mut held = Vec::<(u64, usize)>::new();
     let warn = |error: &_| {

@@ -102,7 +102,7 @@ fn left_behind(seed: u64, bug: Option<WiringBug>) -> Result<(World, Image), Viol
 fn returns_with_a_long_dead_end(seed: u64, bug: Option<WiringBug>) -> Checked {
     let (mut world, mut old) = left_behind(seed, bug)?;
     let LogId { term, index } = old.shape().last();
-    let dead = |index| Entry { id: LogId { term, index }, payload: Payload::Blank };
+    let dead = |index| Entry { id: LogId { term, index }, payload: Payload::NoOp };
     old.log.extend((index + 1..=world.committed()).map(dead));
     world.restore(4, old);
     world.start(4);

@@ -71,7 +71,7 @@ fn a_forced_start_does_not_choose_between_rival_ends() {
         disk.cut_after(world.committed());
         world.restore(1, disk.clone());
         let LogId { term, index } = disk.log.pop().expect("it has run").id;
-        disk.log.push(Entry { id: LogId { term: term + 1, index }, payload: Payload::Blank });
+        disk.log.push(Entry { id: LogId { term: term + 1, index }, payload: Payload::NoOp });
         world.restore(2, disk);
         world.restore(3, Image::default());
         world.force_without(&[0, 3, 4]);
