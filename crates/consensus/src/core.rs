@@ -23,7 +23,7 @@ pub struct Core {
     pub(crate) voter: Voter,
     pub(crate) copied: bool,
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
-    pub(crate) clock_agreed: bool,
+    pub(crate) is_fit_to_lead: bool,
     pub(crate) heir: Option<NodeId>,
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
@@ -70,7 +70,7 @@ pub(crate) enum Seat {
     PreCandidate(PreVote),
     Candidate(Candidacy),
     Leading(Leadership),
-    Halted,
+    Stopped,
 }
 
 impl Core {
@@ -89,7 +89,7 @@ impl Core {
             id: voter.id,
             copied: copied || log.last() < voter.past.remembered,
             voter,
-            clock_agreed: true,
+            is_fit_to_lead: true,
             heir: None,
             now_ms,
             term,
@@ -119,7 +119,7 @@ impl Core {
         if now_ms >= self.deadline_ms {
             match self.seat {
                 Seat::Leading(_) => self.beat(),
-                Seat::Halted => {}
+                Seat::Stopped => {}
                 _ if self.config.is_learner => self.await_leader(),
                 _ => self.time_out(),
             }
@@ -136,7 +136,7 @@ impl Core {
 
     pub fn output(&mut self) -> Option<Output> {
         // Left until now, so that a batch of inputs costs one message to each peer.
-        if self.outputs.is_empty() && !matches!(self.seat, Seat::Halted) {
+        if self.outputs.is_empty() && !matches!(self.seat, Seat::Stopped) {
             self.replicate();
             self.acknowledge();
             self.announce();
@@ -147,7 +147,7 @@ impl Core {
 
     pub fn receive(&mut self, now_ms: u64, from: NodeId, message: Message) {
         self.now_ms = now_ms;
-        if from == self.id || matches!(self.seat, Seat::Halted) {
+        if from == self.id || matches!(self.seat, Seat::Stopped) {
             return;
         }
         if self.has_removed(from) {
@@ -220,7 +220,7 @@ impl Core {
         }
         match self.seat {
             Seat::Leading(_) => self.advance_commit(),
-            Seat::Halted => {}
+            Seat::Stopped => {}
             _ => self.on_follower_flush(),
         }
     }
@@ -240,8 +240,8 @@ impl Core {
     }
 
     /// It only steers the choice of leader.
-    pub fn set_clock_agreed(&mut self, agreed: bool) {
-        self.clock_agreed = agreed;
+    pub fn set_fit_to_lead(&mut self, is_fit: bool) {
+        self.is_fit_to_lead = is_fit;
     }
 
     /// Who stands first, and is the first choice in a handover. It only steers the choice of leader.

@@ -354,7 +354,7 @@ impl Core {
 
     /// A node that has much to apply, or a wrong clock, would keep clients waiting if it won.
     fn handicap_ms(&self) -> u64 {
-        if self.lags_in_applying() || !self.clock_agreed { self.config.election_ms } else { 0 }
+        if self.lags_in_applying() || !self.is_fit_to_lead { self.config.election_ms } else { 0 }
     }
 
     /// One split vote is bad luck, so doubling starts with the third election.

@@ -57,7 +57,7 @@ impl Core {
         match entries.first().map(|entry| entry.id.index) {
             None => self.following.ack_due_to = Some(leader),
             Some(index) if index <= self.known_commit().max(self.decided) => {
-                return self.halt(Alarm { index, leader, term: self.term });
+                return self.diverge(Alarm { index, leader, term: self.term });
             }
             Some(index) => {
                 if index <= self.log.last_index {
@@ -110,7 +110,7 @@ impl Core {
                 matched: self.following.matched,
                 durable: self.durably_matched(),
                 trusted: self.is_trusted(),
-                fit: self.is_healthy() && !self.lags_in_applying() && self.clock_agreed,
+                fit: self.is_healthy() && !self.lags_in_applying() && self.is_fit_to_lead,
             };
             self.send(leader, Body::Ack(ack));
         }
@@ -157,9 +157,9 @@ impl Core {
         }
     }
 
-    pub(crate) fn halt(&mut self, alarm: Alarm) {
-        self.seat = Seat::Halted;
+    pub(crate) fn diverge(&mut self, alarm: Alarm) {
+        self.seat = Seat::Stopped;
         self.deadline_ms = u64::MAX;
-        self.outputs.push_back(Output::Event(Event::Halted(alarm)));
+        self.outputs.push_back(Output::Event(Event::Diverged(alarm)));
     }
 }

@@ -98,7 +98,7 @@ pub enum Event {
     /// The end of a change that `add_member` or `remove_member` accepted.
     MembersChanged(Result<(), ChangeError>),
     /// The node must stop. The core does nothing more.
-    Halted(Alarm),
+    Diverged(Alarm),
     /// This node is no member, and never will be. The core does nothing more. The driver records
     /// that where it outlasts the log, and never starts a core again.
     Removed,

@@ -189,7 +189,7 @@ impl Core {
     pub(crate) fn beat(&mut self) {
         self.deadline_ms = self.now_ms + self.config.heartbeat_ms;
         self.resign_if_unhealthy();
-        if self.is_applier_stalled() || !self.clock_agreed {
+        if self.is_applier_stalled() || !self.is_fit_to_lead {
             // With no fit successor it stays, and tries again at the next beat.
             let _ = self.transfer_leadership(self.now_ms, None);
         }

@@ -29,7 +29,7 @@ impl Core {
     }
 
     /// Takes entries that `source` has committed after `previous`, which this log must reach. The node
-    /// halts if it has committed others.
+    /// stops if it has committed others.
     pub fn learn(&mut self, now_ms: u64, source: NodeId, previous: LogId, entries: Vec<Entry>) {
         let last = entries.last().map_or(previous, |it| it.id);
         if check_sequence(previous, &entries, last.term).is_err() || !self.learns(now_ms, last.term)
@@ -40,7 +40,7 @@ impl Core {
             self.following.leader_commit = self.following.leader_commit.max(last.index);
             self.take_entries(source, previous, entries);
         } else if previous.index <= self.last_committed().index {
-            self.halt(Alarm { index: previous.index, leader: source, term: previous.term });
+            self.diverge(Alarm { index: previous.index, leader: source, term: previous.term });
         }
     }
 
@@ -55,7 +55,7 @@ impl Core {
     fn learns(&mut self, now_ms: u64, term: u64) -> bool {
         assert!(self.config.is_learner, "a member takes entries only from its leader");
         self.now_ms = now_ms;
-        if matches!(self.seat, Seat::Halted) {
+        if matches!(self.seat, Seat::Stopped) {
             return false;
         }
         if term > self.term {
@@ -119,12 +119,12 @@ mod tests {
     }
 
     #[test]
-    fn a_learner_halts_at_a_source_of_another_history() {
+    fn a_learner_stops_at_a_source_of_another_history() {
         let mut core = learner();
         core.learn(0, 3, core.last_committed(), vec![blank(2, 2), blank(2, 3)]);
         events(&mut core);
         core.learn(0, 4, LogId { term: 9, index: 2 }, Vec::new());
-        assert!(matches!(events(&mut core)[..], [Event::Halted(Alarm { index: 2, .. })]));
+        assert!(matches!(events(&mut core)[..], [Event::Diverged(Alarm { index: 2, .. })]));
         assert_eq!(core.status().last, blank(2, 3).id);
     }
 }

@@ -16,14 +16,14 @@ use crate::{Event, Output};
 impl Core {
     /// Ends this node's part. [`Event::Removed`] follows.
     pub fn retire(&mut self) {
-        if matches!(self.seat, Seat::Halted) {
+        if matches!(self.seat, Seat::Stopped) {
             return;
         }
         self.step_down();
         self.following.leader = None;
         self.end_campaign();
         self.announce();
-        (self.seat, self.deadline_ms) = (Seat::Halted, u64::MAX);
+        (self.seat, self.deadline_ms) = (Seat::Stopped, u64::MAX);
         self.outputs.push_back(Output::Event(Event::Removed));
     }
 

@@ -56,7 +56,7 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
         host.learnt = Instant::now();
         node.tree.source.wait().wake();
         match event {
-            Event::Halted(alarm) => bail!("{alarm}"),
+            Event::Diverged(alarm) => bail!("{alarm}"),
             Event::Removed => node.take_dismissal(),
             event => applier.take(event, &herald, &mut host)?,
         }

@@ -208,7 +208,7 @@ impl Replication {
             (self.driver.state.lock(), &*self.driver);
         defect.store(has_it, Relaxed);
         let defects = [has_wrong_clock, is_unfit];
-        state.core.set_clock_agreed(!defects.iter().any(|it| it.load(Relaxed)));
+        state.core.set_fit_to_lead(!defects.iter().any(|it| it.load(Relaxed)));
     }
 
     /// Names the member that stands first when the leader goes. All should name the same.

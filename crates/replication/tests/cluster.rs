@@ -83,7 +83,7 @@ impl Applied {
             Event::Leading { term } => self.leading = Some(term),
             Event::Following { .. } => self.leading = None,
             Event::CaughtUp => self.caught_up = Some(self.index),
-            Event::Halted(alarm) => panic!("{alarm}"),
+            Event::Diverged(alarm) => panic!("{alarm}"),
             Event::Removed | Event::Held(_) | Event::Elected { .. } => {}
         }
     }

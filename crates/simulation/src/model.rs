@@ -380,7 +380,7 @@ impl State {
                     require(node.announced >= node.committed_at_boot, Promise::CaughtUpFirst);
                     self.old_disk_recovered |= std::mem::take(&mut node.old);
                 }
-                Output::Event(Event::Halted(_)) => require(false, Promise::NeverLost),
+                Output::Event(Event::Diverged(_)) => require(false, Promise::NeverLost),
                 Output::Event(Event::Removed) => {
                     require(!self.members.contains(id), Promise::TrueRemoval);
                     (node.gone, self.removal_learnt) = (true, true);

@@ -422,7 +422,7 @@ impl World {
                 }
             }
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),
-            Event::Halted(alarm) => {
+            Event::Diverged(alarm) => {
                 node.alarm = Some(alarm);
                 node.disk.unsynced.clear();
                 self.crash(id, Crash::Kill);

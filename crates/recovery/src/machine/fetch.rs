@@ -296,7 +296,7 @@ impl Recovery {
 
     fn fetch_failed(&mut self, failure: Failure) -> Action {
         if failure.cause == Cause::Diverged {
-            // No leader could send the entry that would halt this node.
+            // No leader could send the entry that would stop this node.
             return Action::Fail(failure);
         } else if self.fetch.is_optional {
             tracing::warn!("the leader will have to send the log: {failure}");

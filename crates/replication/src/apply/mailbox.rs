@@ -37,7 +37,7 @@ pub enum Event {
     /// all since. Comes once.
     CaughtUp,
     /// This node holds a committed entry that the cluster lacks, and must stop.
-    Halted(Alarm),
+    Diverged(Alarm),
     /// This node has been removed, and takes no more part. It must never be started again.
     Removed,
 }
@@ -155,7 +155,7 @@ impl<D> Mailbox<D> {
                 Due::Confirmed(self.questions.pop_front().expect("the core was asked"))
             }
             consensus::Event::CaughtUp => Due::Event(Event::CaughtUp),
-            consensus::Event::Halted(alarm) => Due::Event(Event::Halted(alarm)),
+            consensus::Event::Diverged(alarm) => Due::Event(Event::Diverged(alarm)),
             consensus::Event::Removed => Due::Event(Event::Removed),
         };
         self.notices.push_back((self.committed, Notice::Prompt(notice)));

@@ -71,7 +71,7 @@ enum Role {
 }
 
 impl Applier {
-    /// [`Event::Halted`] and [`Event::Removed`] are for the caller to act on.
+    /// [`Event::Diverged`] and [`Event::Removed`] are for the caller to act on.
     pub fn take<H: Host>(
         &mut self,
         event: Event,
@@ -105,7 +105,7 @@ impl Applier {
                 self.is_caught_up = true;
                 host.serve()?;
             }
-            Event::Halted(_) | Event::Removed => {}
+            Event::Diverged(_) | Event::Removed => {}
         }
         if let Role::Opening { term, after } = self.role
             && after <= host.head()

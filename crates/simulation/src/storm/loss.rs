@@ -69,9 +69,9 @@ impl Storm {
             self.report.rejoined += u64::from(!knows_of_loss && has_block);
             stopped.extend(knows_of_loss.then_some(id));
             // A node that has stopped passes for settled.
-            let halted = Vec::from_iter(world.ids().filter(|&id| world.alarm(id).is_some()));
-            require(halted.iter().all(|id| stopped.contains(id)), Promise::Live, || {
-                format!("nodes {halted:?} have stopped, but only {stopped:?} knew of a loss")
+            let diverged = Vec::from_iter(world.ids().filter(|&id| world.alarm(id).is_some()));
+            require(diverged.iter().all(|id| stopped.contains(id)), Promise::Live, || {
+                format!("nodes {diverged:?} have stopped, but only {stopped:?} knew of a loss")
             })?;
         }
         Ok(())
