@@ -27,7 +27,7 @@ pub struct Boot {
 
 /// What a node has told the others of its disk. One that later shows less of either has gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Witnessed {
+pub struct DiskReport {
     /// It is durable as the node's next [`Past::remembered`](crate::Past::remembered), which no copy from a peer can move.
     pub noted: LogId,
     /// It is committed, and durable in the node's log. That takes no further sync, so it is more recent.
@@ -229,7 +229,7 @@ pub enum Wait {
          put back from snapshots. If they have not, nothing is lost by naming {empty:?} in \
          `forewarn resume --lost`"
     )]
-    Unwitnessed { empty: Vec<NodeId>, absent: Vec<NodeId> },
+    Unattested { empty: Vec<NodeId>, absent: Vec<NodeId> },
     #[error(
         "node {node} once saw entry {index} commit, and every log that answers is older. Start any \
          other members. If none has it, give it up with `forewarn resume --lost {node}`"
@@ -261,7 +261,7 @@ impl Wait {
             Self::NoMajority(_) => Code::NoMajority,
             Self::Unable(_) | Self::NewestUnable(_) => Code::MembersUnable,
             Self::Rival { .. } => Code::RivalLogs,
-            Self::EmptyDisks(_) | Self::Unwitnessed { .. } => Code::DisksLost,
+            Self::EmptyDisks(_) | Self::Unattested { .. } => Code::DisksLost,
             Self::Forgotten { .. } => Code::EntryLost,
             Self::Word => Code::ResumeNeeded,
             Self::OtherHistory { .. } => Code::OtherHistory,

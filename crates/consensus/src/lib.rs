@@ -71,8 +71,8 @@ pub use self::core::Core;
 pub use config::Bug;
 pub use config::Config;
 pub use io::{
-    Alarm, Boot, ChangeError, Event, FollowerStatus, LogWrite, Origin, Output, Role, Status, Wait,
-    Witnessed,
+    Alarm, Boot, ChangeError, DiskReport, Event, FollowerStatus, LogWrite, Origin, Output, Role,
+    Status, Wait,
 };
 pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;

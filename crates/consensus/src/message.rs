@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use forewarn_types::{Entry, LogId, NodeId};
 
-use crate::{Origin, Witnessed};
+use crate::{DiskReport, Origin};
 
 /// Far above any real term or index, and low enough that arithmetic on them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -110,8 +110,8 @@ pub(crate) struct Answer {
     pub committed: LogId,
     /// As [`Boot::remembered`](crate::Boot::remembered).
     pub remembered: LogId,
-    /// As [`Boot::witnessed`](crate::Boot::witnessed).
-    pub witnessed: BTreeMap<NodeId, Witnessed>,
+    /// As [`Past::disk_reports`](crate::Past::disk_reports).
+    pub disk_reports: BTreeMap<NodeId, DiskReport>,
     /// As [`Boot::missed`](crate::Boot::missed).
     pub missed: BTreeMap<NodeId, LogId>,
     pub trusted: bool,
@@ -185,7 +185,7 @@ impl Wire for Message {
                 last,
                 committed,
                 remembered,
-                witnessed,
+                disk_reports,
                 missed,
                 trusted,
                 emptied,
@@ -200,8 +200,8 @@ impl Wire for Message {
                 last.encode(out);
                 committed.encode(out);
                 remembered.encode(out);
-                put_varint(out, witnessed.len() as u64);
-                for (node, told) in witnessed {
+                put_varint(out, disk_reports.len() as u64);
+                for (node, told) in disk_reports {
                     node.encode(out);
                     told.encode(out);
                 }
@@ -269,7 +269,7 @@ impl Wire for Message {
                 last: log_id(reader)?,
                 committed: log_id(reader)?,
                 remembered: log_id(reader)?,
-                witnessed: by_node(reader, |it| it.read())?,
+                disk_reports: by_node(reader, |it| it.read())?,
                 missed: by_node(reader, log_id)?,
                 trusted: reader.flag()?,
                 emptied: reader.flag()?,
@@ -334,7 +334,7 @@ fn by_node<T>(
     Ok(all)
 }
 
-impl Wire for Witnessed {
+impl Wire for DiskReport {
     fn encode(&self, out: &mut Vec<u8>) {
         self.noted.encode(out);
         self.applied.encode(out);

@@ -25,7 +25,7 @@ use forewarn_types::{Entry, LogId, Member, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::election::PreVote;
 use crate::message::{Answer, check_sequence};
-use crate::{Order, Origin, Wait, Witnessed};
+use crate::{DiskReport, Order, Origin, Wait};
 
 /// A cluster of nine tolerates four old disks, which could be all the members that it once had.
 pub(crate) const UNVOUCHED_MEMBERS_MIN: usize = 5;
@@ -77,8 +77,8 @@ impl Core {
         self.campaign.word = Some(members);
     }
 
-    pub fn witness(&mut self, node: NodeId, told: Witnessed) {
-        self.voter.past.witnessed.insert(node, told);
+    pub fn hear_disk(&mut self, node: NodeId, told: DiskReport) {
+        self.voter.past.disk_reports.insert(node, told);
     }
 
     /// It lapses once there is a leader, or after [`Force::LAPSE_MS`].
@@ -208,7 +208,7 @@ impl Core {
             let is_put_back = |it: &Answer| it.origin == Origin::Copy && !is_moved;
             // A node that is trusted, or whose note is damaged, remembers nothing.
             let has_gone_back = |id, it: &Answer| {
-                let mut seen = present().filter_map(|(_, witness)| witness.witnessed.get(id));
+                let mut seen = present().filter_map(|(_, other)| other.disk_reports.get(id));
                 it.remembered.index > 0
                     && seen.any(|seen| it.remembered < seen.noted || it.last < seen.applied)
             };
@@ -231,11 +231,11 @@ impl Core {
                 let reached = if it.trusted { it.committed } else { it.remembered };
                 let misses =
                     |by: &Answer| by.missed.get(*id).is_some_and(|recent| reached <= *recent);
-                !empty.contains(*id) && present().any(|(_, witness)| misses(witness))
+                !empty.contains(*id) && present().any(|(_, other)| misses(other))
             };
             let absent = Vec::from_iter(present().filter(was_away).map(|(id, _)| *id));
             if !empty.is_empty() && empty.len() + absent.len() > minority {
-                return Err(Wait::Unwitnessed { empty, absent });
+                return Err(Wait::Unattested { empty, absent });
             }
             // An addition that is in doubt may have failed, and left a list that is one shorter.
             let former = self.log.members_before_unsettled(self.known_commit());

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use forewarn_types::{LogId, Member, NodeId};
 
 use crate::message::{Answer, Body};
-use crate::{Force, Message, Origin, Witnessed};
+use crate::{DiskReport, Force, Message, Origin};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Voter {
@@ -33,8 +33,8 @@ pub struct Past {
     /// An entry that it saw commit. A log that is worse counts as emptied, and only a forced start goes on
     /// if every log is.
     pub remembered: LogId,
-    /// What [`Core::witness`](crate::Core::witness) was last told of each other node.
-    pub witnessed: BTreeMap<NodeId, Witnessed>,
+    /// What [`Core::hear_disk`](crate::Core::hear_disk) was last told of each other node.
+    pub disk_reports: BTreeMap<NodeId, DiskReport>,
     /// The members that had long been silent when `remembered` was noted. Each has an entry from shortly
     /// before then, and was not away if it got further.
     pub missed: BTreeMap<NodeId, LogId>,
@@ -170,14 +170,14 @@ impl Voter {
 
     /// Of a node that cannot stand, and hears no leader.
     pub(crate) fn answer(&self, disk: Shown, trusted: bool) -> Answer {
-        let Past { remembered, witnessed, missed } = self.past.clone();
+        let Past { remembered, disk_reports, missed } = self.past.clone();
         Answer {
             nonce: self.nonce,
             last: disk.last,
             committed: disk.committed,
             // A forced start may have given it up before this node recovered.
             remembered: if trusted { LogId::default() } else { remembered },
-            witnessed,
+            disk_reports,
             missed: if trusted { BTreeMap::new() } else { missed },
             origin: if trusted { Origin::Original } else { self.origin },
             trusted,

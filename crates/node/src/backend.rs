@@ -211,8 +211,8 @@ impl Backend for Node {
         filters::take(self.folder.dir())
     }
 
-    fn witness_filters(&self, handover: u64, run: u64) -> io::Result<bool> {
-        filters::witness(self.folder.dir(), handover, run)
+    fn arbitrate_filters(&self, handover: u64, run: u64) -> io::Result<bool> {
+        filters::arbitrate(self.folder.dir(), handover, run)
     }
 
     fn on_peer_message(&self, handler: PeerHandler) {

@@ -26,8 +26,8 @@ pub(crate) fn take(dir: &Path) -> Option<Vec<u8>> {
     fs::remove_file(&path).and_then(|()| File::open(dir)?.sync_all()).and(filters).ok()
 }
 
-/// See [`forewarn_rpc::Backend::witness_filters`].
-pub(crate) fn witness(dir: &Path, handover: u64, run: u64) -> io::Result<bool> {
+/// See [`forewarn_rpc::Backend::arbitrate_filters`].
+pub(crate) fn arbitrate(dir: &Path, handover: u64, run: u64) -> io::Result<bool> {
     let (path, name) = (dir.join(TAKEN_FILE), format!("{handover:016x} "));
     let (text, own) = (note_file::read(&path)?, format!("{name}{run:016x}\n"));
     let mut lines = Vec::from_iter(text.split_inclusive('\n').filter(|it| it.len() == own.len()));
@@ -42,13 +42,13 @@ pub(crate) fn witness(dir: &Path, handover: u64, run: u64) -> io::Result<bool> {
 }
 
 #[test]
-fn a_witness_knows_the_first_run_of_each_recent_handover() {
+fn an_arbiter_knows_the_first_run_of_each_recent_handover() {
     let dir = tempfile::tempdir().unwrap();
-    let witness = |handover, run| witness(dir.path(), handover, run).unwrap();
+    let arbitrate = |handover, run| arbitrate(dir.path(), handover, run).unwrap();
     fs::write(dir.path().join(TAKEN_FILE), b"\xffdamage").unwrap();
     let count = TAKEN_MAX as u64 + 3;
-    assert!((0..count).all(|handover| witness(handover, 1)));
+    assert!((0..count).all(|handover| arbitrate(handover, 1)));
     for handover in [3, count - 1] {
-        assert_eq!([2, 1, 2].map(|run| witness(handover, run)), [false, true, false]);
+        assert_eq!([2, 1, 2].map(|run| arbitrate(handover, run)), [false, true, false]);
     }
 }

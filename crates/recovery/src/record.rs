@@ -21,7 +21,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
-use forewarn_consensus::{Origin, Past, Witnessed};
+use forewarn_consensus::{DiskReport, Origin, Past};
 use forewarn_disk::{Disk, Priority};
 use forewarn_types::{LogId, Members, NodeId};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ const SYNC_MS: u64 = 5_000;
 /// may not have caught up yet, and would pass for old copies beside it.
 const SETTLING_MS: u64 = 60_000;
 /// Nodes that have long been removed give way, so that a copy fits its place in the file.
-const WITNESSED_MAX: usize = 256;
+const DISK_REPORTS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub struct Place {
@@ -66,9 +66,9 @@ pub struct NodeRecord {
 #[derive(Default)]
 struct State {
     origin: Option<Origin>,
-    told: Witnessed,
+    told: DiskReport,
     /// What each other node has told, in any run.
-    witnessed: BTreeMap<NodeId, Witnessed>,
+    disk_reports: BTreeMap<NodeId, DiskReport>,
     /// When that was, if in this run.
     heard_ms: BTreeMap<NodeId, u64>,
     /// When this run first wrote.
@@ -112,7 +112,8 @@ impl NodeRecord {
         let past = later.map_or(own.past, |it| it.past);
         let durably_missed = past.missed.keys().copied().collect();
         let state =
-            State { witnessed: past.witnessed.clone(), durably_missed, ..State::default() }.into();
+            State { disk_reports: past.disk_reports.clone(), durably_missed, ..State::default() }
+                .into();
         Ok(Self { place, disk, past, is_unread, birth: own.birth, state })
     }
 
@@ -132,22 +133,22 @@ impl NodeRecord {
     }
 
     /// What to tell the others. The default until this run has written.
-    pub fn told(&self) -> Witnessed {
+    pub fn told(&self) -> DiskReport {
         self.state.lock().told
     }
 
     /// Takes note of what `node` has [told](Self::told), and returns whether that is news.
-    pub fn witness(&self, now_ms: u64, node: NodeId, told: Witnessed) -> bool {
+    pub fn hear_disk(&self, now_ms: u64, node: NodeId, told: DiskReport) -> bool {
         if told.noted.index == 0 {
             return false;
         }
         let mut state = self.state.lock();
         state.heard_ms.insert(node, now_ms);
-        if state.witnessed.len() >= WITNESSED_MAX && !state.witnessed.contains_key(&node) {
-            let stalest = state.witnessed.iter().min_by_key(|it| it.1.applied).map(|it| *it.0);
-            state.witnessed.retain(|id, _| Some(*id) != stalest);
+        if state.disk_reports.len() >= DISK_REPORTS_MAX && !state.disk_reports.contains_key(&node) {
+            let stalest = state.disk_reports.iter().min_by_key(|it| it.1.applied).map(|it| *it.0);
+            state.disk_reports.retain(|id, _| Some(*id) != stalest);
         }
-        state.witnessed.insert(node, told) != Some(told)
+        state.disk_reports.insert(node, told) != Some(told)
     }
 
     /// Whether a power cut now could leave `node` named as long silent.
@@ -249,7 +250,7 @@ impl State {
         let missed = missed.into_iter().map(|id| (id, self.recent[0].1)).collect();
         let is_settling = self.origin == Some(Origin::Copy) && now_ms < began_ms + SETTLING_MS;
         (
-            Past { remembered: applied, witnessed: self.witnessed.clone(), missed },
+            Past { remembered: applied, disk_reports: self.disk_reports.clone(), missed },
             is_settling,
             syncs,
         )

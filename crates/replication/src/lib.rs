@@ -36,8 +36,8 @@ pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
-    Alarm, ChangeError, Config, FollowerStatus, Force, Order, Past, Role, Shown, Status, Voter,
-    Wait, Witnessed,
+    Alarm, ChangeError, Config, DiskReport, FollowerStatus, Force, Order, Past, Role, Shown,
+    Status, Voter, Wait,
 };
 use forewarn_consensus::{Boot, Core};
 use forewarn_disk::Priority;
@@ -263,9 +263,9 @@ impl Replication {
         });
     }
 
-    /// See [`Core::witness`].
-    pub fn witness(&self, node: NodeId, told: Witnessed) {
-        self.driver.state.lock().core.witness(node, told);
+    /// See [`Core::hear_disk`].
+    pub fn hear_disk(&self, node: NodeId, told: DiskReport) {
+        self.driver.state.lock().core.hear_disk(node, told);
     }
 
     /// Passes on the operator's word that the cluster has no members but these.

@@ -16,7 +16,7 @@ use crate::clients::{Client, Clients};
 use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
-use crate::methods::handover::Witness;
+use crate::methods::handover::Arbiter;
 use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::relay::Relay;
@@ -33,7 +33,7 @@ pub(crate) struct Api {
     archive_lanes: Arc<Lanes>,
     pub relay: Relay,
     pub filters: Filters,
-    pub witness: Witness,
+    pub arbiter: Arbiter,
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
     pub budget: Budget,
@@ -65,7 +65,7 @@ impl Api {
             archive_lanes: Arc::default(),
             relay: Relay::start(backend.clone(), api.clone()),
             filters,
-            witness: Witness::default(),
+            arbiter: Arbiter::default(),
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),

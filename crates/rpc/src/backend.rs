@@ -104,7 +104,7 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Durably notes that another node's `run` has taken the filters of a `handover`. False if a different
     /// run has. One call is made at a time. May block.
-    fn witness_filters(&self, _handover: u64, _run: u64) -> std::io::Result<bool> {
+    fn arbitrate_filters(&self, _handover: u64, _run: u64) -> std::io::Result<bool> {
         Err(std::io::ErrorKind::Unsupported.into())
     }
 }

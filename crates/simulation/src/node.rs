@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_consensus::{
-    Alarm, Core, Event, LogWrite, Message, Origin, Output, Status, Wait, Witnessed,
+    Alarm, Core, DiskReport, Event, LogWrite, Message, Origin, Output, Status, Wait,
 };
 use forewarn_disk::simulated::Snapshot;
 use forewarn_log::{LogReader, LogWriter};
@@ -54,7 +54,7 @@ pub struct Note {
     /// An entry that the node has applied.
     pub remembered: LogId,
     /// The same of each other node, as last heard.
-    pub witnessed: BTreeMap<NodeId, Witnessed>,
+    pub disk_reports: BTreeMap<NodeId, DiskReport>,
 }
 
 /// What a run has once its data is open.
@@ -356,15 +356,15 @@ impl World {
         if syncs {
             *noted = applied;
         }
-        let told = Witnessed { noted: *noted, applied };
+        let told = DiskReport { noted: *noted, applied };
         for (peer, node) in (0..).zip(&mut self.nodes).filter(|_| self.setup.witnesses) {
             if let Some(process) = &mut node.process
                 && peer != id
                 && process.paused_until_ms <= self.now_ms
                 && !self.network.cuts.contains(&(id, peer))
             {
-                node.note.witnessed.insert(id, told);
-                process.core.witness(id, told);
+                node.note.disk_reports.insert(id, told);
+                process.core.hear_disk(id, told);
             }
         }
     }

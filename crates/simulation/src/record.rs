@@ -51,9 +51,9 @@ impl World {
                     process: Some(process),
                     ..
                 } = &mut self.nodes[usize::from(peer)]
-                && record.witness(now_ms, id, told)
+                && record.hear_disk(now_ms, id, told)
             {
-                process.core.witness(id, told);
+                process.core.hear_disk(id, told);
             }
         }
     }

@@ -83,8 +83,8 @@ impl World {
         let shared = Rc::new(Shared::new(disk.clone(), LOG.as_ref()));
         let members = self.history.settings_of(id).clone();
         let host = Host::new(id, members.clone(), disk, lacks_parts, self.now_ms + copy_ms);
-        let Note { remembered, witnessed } = node.note.clone();
-        let noted = Past { remembered, witnessed, ..Past::default() };
+        let Note { remembered, disk_reports } = node.note.clone();
+        let noted = Past { remembered, disk_reports, ..Past::default() };
         let past = record.as_ref().map_or(noted, |it| it.past.clone());
         if record.as_ref().is_some_and(|it| it.is_unread) {
             shared.count_as_emptied();

@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     /// What node 4 has noted of node `id`: the indexes that it had synced in its note, and applied.
-    fn witnessed(&self, id: u8) -> Option<(u64, u64)> {
+    fn disk_reports(&self, id: u8) -> Option<(u64, u64)> {
         let seen = numbers(fs::read_to_string(self.note(4)).ok()?.lines().nth(2)?);
         let seen = seen.as_chunks::<5>().0.iter().find(|it| it[0] == u64::from(id))?;
         Some((seen[2], seen[4]))
@@ -62,7 +62,7 @@ impl Cluster {
         for (id, note) in notes {
             let then = numbers(&String::from_utf8_lossy(note))[1];
             eventually("node 4 has heard of a later note", || {
-                self.witnessed(*id).filter(|(synced, _)| *synced > then)
+                self.disk_reports(*id).filter(|(synced, _)| *synced > then)
             });
         }
     }
@@ -125,7 +125,7 @@ fn snapshots_wait_if_another_node_has_seen_only_their_logs_move_on() {
     cluster.pay(1);
     let later = numbers(&fs::read_to_string(cluster.note(4)).unwrap())[1];
     for id in 0..2 {
-        eventually("node 4 has heard", || cluster.witnessed(id).filter(|it| it.1 >= later));
+        eventually("node 4 has heard", || cluster.disk_reports(id).filter(|it| it.1 >= later));
     }
     cluster.kill(3..5);
     cluster.pay(1);

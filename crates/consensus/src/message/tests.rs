@@ -50,9 +50,9 @@ fn any_message() -> impl Strategy<Value = Message> {
                 missed: (0..number as NodeId % 4)
                     .map(|it| (it, LogId { term: 1, index: it.into() }))
                     .collect(),
-                witnessed: successor
+                disk_reports: successor
                     .map(|node| {
-                        (node, Witnessed { noted: id, applied: LogId { index: number, ..id } })
+                        (node, DiskReport { noted: id, applied: LogId { index: number, ..id } })
                     })
                     .into_iter()
                     .collect(),

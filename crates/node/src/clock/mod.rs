@@ -24,7 +24,7 @@ use std::time::Duration;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_recovery::NodeRecord;
-use forewarn_replication::{Replication, Witnessed};
+use forewarn_replication::{DiskReport, Replication};
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
@@ -115,7 +115,7 @@ impl Timekeeper {
     fn run(&self) {
         loop {
             let members = self.replication.status().members;
-            let Witnessed { noted, applied } = self.remembered.told();
+            let DiskReport { noted, applied } = self.remembered.told();
             if self.presence.lock().review(Moment::now().steady_ms, &members, applied, noted) {
                 self.remembered.hurry();
             }
@@ -149,7 +149,7 @@ impl Timekeeper {
         let now = Moment::now();
         match Message::from_bytes(&bytes) {
             Ok(Message::Question { asked_ms, told, standing, report }) => {
-                let is_news = self.remembered.witness(now.steady_ms, from, told);
+                let is_news = self.remembered.hear_disk(now.steady_ms, from, told);
                 let (applied, misses) =
                     (self.remembered.told().applied, self.remembered.misses(from));
                 self.send(
@@ -158,7 +158,7 @@ impl Timekeeper {
                 );
                 self.vitals.hear(from, standing, report);
                 if is_news {
-                    self.replication.witness(from, told);
+                    self.replication.hear_disk(from, told);
                 }
             }
             Ok(Message::Answer { asked_ms, wall_ms, applied, misses }) => {
@@ -227,7 +227,7 @@ impl Timekeeper {
 }
 
 enum Message {
-    Question { asked_ms: u64, told: Witnessed, standing: Standing, report: Option<Report> },
+    Question { asked_ms: u64, told: DiskReport, standing: Standing, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64, applied: LogId, misses: bool },
 }
 

@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use alloy_primitives::keccak256;
-use forewarn_consensus::{Past, Witnessed};
+use forewarn_consensus::{DiskReport, Past};
 use forewarn_disk::{Access, Disk, Fault};
 use forewarn_types::{LogId, NodeId};
 
@@ -69,8 +69,8 @@ impl Note {
         let [first, second] = copies.map(|it| sound_lines(it, cluster));
         let line = |nth: usize| first.get(nth).or(second.get(nth)).map_or(&[][..], |it| it);
         let id = |term, index| LogId { term, index };
-        let witnessed = |it: &[u64; 5]| {
-            (it[0] as NodeId, Witnessed { noted: id(it[1], it[2]), applied: id(it[3], it[4]) })
+        let disk_reports = |it: &[u64; 5]| {
+            (it[0] as NodeId, DiskReport { noted: id(it[1], it[2]), applied: id(it[3], it[4]) })
         };
         let missed = |&[node, term, index]: &[u64; 3]| (node as NodeId, id(term, index));
         let past = Past {
@@ -78,7 +78,7 @@ impl Note {
                 .first_chunk()
                 .map(|&[term, index]| id(term, index))
                 .unwrap_or_default(),
-            witnessed: line(2).as_chunks().0.iter().map(witnessed).collect(),
+            disk_reports: line(2).as_chunks().0.iter().map(disk_reports).collect(),
             missed: line(3).as_chunks().0.iter().map(missed).collect(),
         };
         let birth =
@@ -87,8 +87,8 @@ impl Note {
     }
 
     pub fn encode(&self, cluster: &str) -> String {
-        let Past { remembered: LogId { term, index }, witnessed, missed } = &self.past;
-        let witnessed = witnessed.iter().map(|(node, Witnessed { noted, applied })| {
+        let Past { remembered: LogId { term, index }, disk_reports, missed } = &self.past;
+        let disk_reports = disk_reports.iter().map(|(node, DiskReport { noted, applied })| {
             format!("{node} {} {} {} {}", noted.term, noted.index, applied.term, applied.index)
         });
         let missed = missed.iter().map(|(node, it)| format!("{node} {} {}", it.term, it.index));
@@ -96,7 +96,7 @@ impl Note {
         let lines = [
             format!("{term:020} {index:020}"),
             self.birth.map(birth).unwrap_or_default(),
-            Vec::from_iter(witnessed).join(" "),
+            Vec::from_iter(disk_reports).join(" "),
             Vec::from_iter(missed).join(" "),
             VERSION.to_string(),
         ];

@@ -60,16 +60,16 @@ fn what_the_others_have_synced_outlasts_a_restart_unless_it_is_damaged() {
     let memory = with_file(0, b"");
     for noted in [LogId { term: 1 << 40, index: 5 }, ID] {
         let (own, heard) =
-            (read(&memory), Witnessed { noted, applied: LogId { index: 90, ..noted } });
-        assert!(own.witness(0, 7, heard) && !own.witness(0, 7, heard));
-        assert!(!own.witness(0, 7, Witnessed::default()));
+            (read(&memory), DiskReport { noted, applied: LogId { index: 90, ..noted } });
+        assert!(own.hear_disk(0, 7, heard) && !own.hear_disk(0, 7, heard));
+        assert!(!own.hear_disk(0, 7, DiskReport::default()));
         own.write(0, ID, &members()).unwrap();
-        assert_eq!(read(&memory).past.witnessed, [(7, heard)].into());
-        assert_eq!(own.told(), Witnessed { noted: LogId::default(), applied: ID });
+        assert_eq!(read(&memory).past.disk_reports, [(7, heard)].into());
+        assert_eq!(own.told(), DiskReport { noted: LogId::default(), applied: ID });
     }
     let text = String::from_utf8(memory.disk().volume().read(PATH.as_ref()).unwrap()).unwrap();
     let past = read(&with_file(0, text.replace("7 3 77 ", "7 3 78 ").as_bytes())).past;
-    assert_eq!((past.witnessed.len(), past.remembered), (0, ID));
+    assert_eq!((past.disk_reports.len(), past.remembered), (0, ID));
 }
 
 #[test]
@@ -98,15 +98,15 @@ fn an_earlier_releases_file_loses_nothing_to_a_power_cut_at_any_point_of_its_fir
         let file = memory.disk().overwrite(PATH, Priority::Log).unwrap();
         file.write_all_at(&lines(&old), 0).and_then(|()| file.sync()).unwrap();
         let before = read(&memory);
-        assert_eq!((before.past.remembered.index, before.past.witnessed.len()), (70, 1));
+        assert_eq!((before.past.remembered.index, before.past.disk_reports.len()), (70, 1));
         memory.kill_after(changes);
         (0..2).for_each(|now_ms| drop(before.write(now_ms, ID, &members())));
         memory.cut_power(Tearing::Unordered);
         let after = read(&memory);
         assert!(after.past.remembered >= before.past.remembered.max(before.told().noted));
         assert_eq!(
-            (after.origin(true), after.past.witnessed),
-            (Origin::Original, before.past.witnessed)
+            (after.origin(true), after.past.disk_reports),
+            (Origin::Original, before.past.disk_reports)
         );
     }
 }
@@ -149,7 +149,7 @@ fn a_silent_member_is_noted_with_an_entry_from_within_its_silence() {
     let record = read(&memory);
     for now_ms in (100..=8_000).step_by(100) {
         let applied = LogId { term: 1, index: now_ms };
-        (1..4).for_each(|id| _ = record.witness(now_ms, id, Witnessed { noted: ID, applied }));
+        (1..4).for_each(|id| _ = record.hear_disk(now_ms, id, DiskReport { noted: ID, applied }));
         record.write(now_ms, applied, &members()).unwrap();
     }
     assert_eq!(read(&memory).past.missed, [(4, LogId { term: 1, index: 5_500 })].into());

@@ -26,8 +26,8 @@ use crate::protocol::Params;
 use crate::request::Request;
 
 /// Only a node may call it.
-pub(super) const WITNESS: &str = "forewarn_witnessFilters";
-/// From the stop to the start, and again until the witnesses have answered. They forget old handovers.
+pub(super) const ARBITRATE: &str = "forewarn_witnessFilters";
+/// From the stop to the start, and again until the arbiters have answered. They forget old handovers.
 const AGE_MAX: Duration = FILTER_LIFETIME;
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(50);
@@ -44,14 +44,15 @@ struct Left {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Handover {
     id: u64,
-    witnesses: Vec<NodeId>,
+    #[serde(rename = "witnesses")]
+    arbiters: Vec<NodeId>,
 }
 
 /// Gives up all filters, so that no cursor moves after it has been written down.
 pub(crate) fn leave(api: &Api) -> Option<Vec<u8>> {
     let cursors = Some(api.filters.hand_over()).filter(|cursors| !cursors.is_empty())?;
-    let witnesses = api.backend.members().into_iter().filter(|it| *it != api.id).collect();
-    let handover = Handover { id: rand::random(), witnesses };
+    let arbiters = api.backend.members().into_iter().filter(|it| *it != api.id).collect();
+    let handover = Handover { id: rand::random(), arbiters };
     serde_json::to_vec(&Left { handover, left_ms: Moment::now().wall_ms, cursors }).ok()
 }
 
@@ -73,21 +74,21 @@ pub(crate) async fn confirm(api: Arc<Api>, handover: Handover) {
     api.filters.confirm(is_first);
 }
 
-async fn is_first(api: &Api, Handover { id, witnesses }: Handover) -> bool {
+async fn is_first(api: &Api, Handover { id, arbiters }: Handover) -> bool {
     let run = rand::random::<u64>();
     let ask = async |node: NodeId| {
-        let answer = api.relay.call(node, WITNESS, (id, run), ANSWER_WAIT).await?.ok()?;
+        let answer = api.relay.call(node, ARBITRATE, (id, run), ANSWER_WAIT).await?.ok()?;
         serde_json::from_slice::<bool>(&answer.0).ok()
     };
     loop {
-        let answers = join_all(witnesses.iter().copied().map(ask)).await;
-        let remaining = witnesses.iter().zip(&answers).filter(|it| !api.backend.has_removed(*it.0));
+        let answers = join_all(arbiters.iter().copied().map(ask)).await;
+        let remaining = arbiters.iter().zip(&answers).filter(|it| !api.backend.has_removed(*it.0));
         let remaining = Vec::from_iter(remaining.map(|it| *it.1));
-        if answers.contains(&Some(false)) || 2 * remaining.len() < witnesses.len() {
+        if answers.contains(&Some(false)) || 2 * remaining.len() < arbiters.len() {
             return false;
         }
         // Half will do if the rest are removed: it meets every majority, and no other half remains.
-        if !remaining.contains(&None) || 2 * answers.iter().flatten().count() > witnesses.len() {
+        if !remaining.contains(&None) || 2 * answers.iter().flatten().count() > arbiters.len() {
             return true;
         }
         sleep(PAUSE).await;
@@ -96,16 +97,16 @@ async fn is_first(api: &Api, Handover { id, witnesses }: Handover) -> bool {
 
 /// This node's part in the others' handovers.
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(crate) struct Arbiter {
     /// One note is written at a time, so that a disk which hangs keeps one thread.
     turn: tokio::sync::Mutex<()>,
     /// By handover and run. An answer that a slow disk made late is given when it is asked for again.
     answers: Mutex<VecDeque<((u64, u64), bool)>>,
 }
 
-pub(super) async fn witness(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
+pub(super) async fn arbitrate(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (Plain(id), Plain(run)) = (params.required(0)?, params.required(1)?);
-    let (backend, Witness { turn, answers }) = (request.api.backend.clone(), &request.api.witness);
+    let (backend, Arbiter { turn, answers }) = (request.api.backend.clone(), &request.api.arbiter);
     let known = || answers.lock().iter().find(|it| it.0 == (id, run)).map(|it| Json::of(it.1));
     if let Some(answer) = known() {
         return Ok(answer);
@@ -114,7 +115,7 @@ pub(super) async fn witness(request: &Request<'_>, params: &Params<'_>) -> Resul
     if let Some(answer) = known() {
         return Ok(answer);
     }
-    let noted = spawn_blocking(move || backend.witness_filters(id, run)).await;
+    let noted = spawn_blocking(move || backend.arbitrate_filters(id, run)).await;
     let is_first = noted.map_err(Error::internal)?.map_err(Error::internal)?;
     let mut answers = answers.lock();
     answers.truncate(ANSWERS_MAX - 1);

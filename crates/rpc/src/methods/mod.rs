@@ -70,7 +70,7 @@ pub(crate) async fn dispatch(
         }
         filters::ORDER => filters::obey(request, params),
         claims::NOTE => claims::note(request.api, params),
-        handover::WITNESS => Box::pin(handover::witness(request, params)).await,
+        handover::ARBITRATE => Box::pin(handover::arbitrate(request, params)).await,
         usage::NOTE => usage::note(request.api, params),
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,

@@ -105,7 +105,7 @@ pub(crate) static METHODS: &[Method] = &[
     method("forewarn_report", MONITOR, Class::Read),
     method(filters::ORDER, &[], Class::Peer),
     method(claims::NOTE, &[], Class::Peer),
-    method(handover::WITNESS, &[], Class::Peer),
+    method(handover::ARBITRATE, &[], Class::Peer),
     method(usage::NOTE, &[], Class::Peer),
 ];
 

@@ -84,7 +84,7 @@ pub struct Script {
     /// By the last node that stopped, for the next that starts.
     pub left_filters: Option<Vec<u8>>,
     /// The run that each node has noted for each handover.
-    pub witnessed: HashMap<(NodeId, u64), u64>,
+    pub arbitrated: HashMap<(NodeId, u64), u64>,
     /// How long that takes.
     pub sync_time: Duration,
 }
@@ -310,10 +310,10 @@ impl Backend for Member {
         self.shared.script.lock().left_filters.take()
     }
 
-    fn witness_filters(&self, handover: u64, run: u64) -> std::io::Result<bool> {
+    fn arbitrate_filters(&self, handover: u64, run: u64) -> std::io::Result<bool> {
         let sync_time = self.shared.script.lock().sync_time;
         std::thread::sleep(sync_time);
-        Ok(*self.shared.script.lock().witnessed.entry((self.id, handover)).or_insert(run) == run)
+        Ok(*self.shared.script.lock().arbitrated.entry((self.id, handover)).or_insert(run) == run)
     }
 }
 
