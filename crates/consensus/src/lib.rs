@@ -56,12 +56,12 @@ mod io;
 mod leader;
 mod learner;
 mod membership;
-mod mend;
 mod message;
 mod muster;
 mod progress;
 mod read_index;
 mod removal;
+mod repair;
 mod shape;
 mod voter;
 mod writes;
@@ -74,8 +74,8 @@ pub use io::{
     Alarm, Boot, ChangeError, DiskReport, Event, FollowerStatus, LogWrite, Origin, Output, Role,
     Status, Wait,
 };
-pub use mend::{Claim, Joint, Piece, Route, Run};
 pub use message::Message;
 pub use muster::Force;
+pub use repair::{Claim, Joint, Piece, Route, Run};
 pub use shape::LogShape;
 pub use voter::{Order, Past, Reply, Shown, Voter};

@@ -256,8 +256,8 @@ mod tests {
         (1..).zip(terms.chars()).filter_map(id)
     }
 
-    /// The terms of `own` after mending it from `peers`.
-    fn mended(own: &str, committed: LogId, peers: &[&str]) -> String {
+    /// The terms of `own` after repairing it from `peers`.
+    fn repaired(own: &str, committed: LogId, peers: &[&str]) -> String {
         let sound = own.split('.').next().unwrap();
         let mut log = LogShape::default();
         ids(sound).for_each(|id| log.push(&Entry { id, payload: Payload::NoOp }));
@@ -270,13 +270,13 @@ mod tests {
 
     #[test]
     fn logs_damaged_in_different_places_make_a_whole_one() {
-        assert_eq!(mended("1..122.3", LogId::default(), &["11.1.223", "1.1..2"]), "11112223");
+        assert_eq!(repaired("1..122.3", LogId::default(), &["11.1.223", "1.1..2"]), "11112223");
     }
 
     #[test]
     fn an_entry_of_another_branch_does_not_fill_a_gap() {
-        assert_eq!(mended("11.33", LogId::default(), &["111", "112"]), "11");
-        assert_eq!(mended("11.33", LogId::default(), &["111", "1123"]), "11233");
+        assert_eq!(repaired("11.33", LogId::default(), &["111", "112"]), "11");
+        assert_eq!(repaired("11.33", LogId::default(), &["111", "1123"]), "11233");
     }
 
     #[test]
@@ -294,8 +294,8 @@ mod tests {
 
     #[test]
     fn a_gap_with_no_copy_gives_way_only_to_a_better_log() {
-        assert_eq!(mended("122.2", LogId::default(), &["122"]), "122");
-        assert_eq!(mended("122.2", LogId::default(), &["1233"]), "123");
+        assert_eq!(repaired("122.2", LogId::default(), &["122"]), "122");
+        assert_eq!(repaired("122.2", LogId::default(), &["1233"]), "123");
     }
 
     /// This takes a fraction of a second. Work for each pair of terms would take many minutes.
@@ -315,7 +315,7 @@ mod tests {
 
     #[test]
     fn a_committed_entry_never_gives_way() {
-        assert_eq!(mended("122.2", LogId { term: 2, index: 4 }, &["1233"]), "122");
-        assert_eq!(mended("12", LogId { term: 2, index: 4 }, &["12222"]), "1222");
+        assert_eq!(repaired("122.2", LogId { term: 2, index: 4 }, &["1233"]), "122");
+        assert_eq!(repaired("12", LogId { term: 2, index: 4 }, &["12222"]), "1222");
     }
 }
