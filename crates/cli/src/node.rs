@@ -21,7 +21,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Uid, geteuid};
 
 use crate::logging::start_queued_logging;
-use crate::process::{installed_program, print, replace};
+use crate::process::{installed_executable, print, replace};
 use crate::threads;
 
 const SHORTAGE_PAUSE: Duration = Duration::from_secs(1);
@@ -63,20 +63,20 @@ pub fn run(args: &Args) -> Result<()> {
         return Ok(());
     }
     let listener = args.listener.map(inherit).transpose()?;
-    let installed = args.program.clone().map_or_else(installed_program, Ok)?;
-    let start = Start { program: installed.clone(), listener };
-    let again = |program: &Path, flag: &str| {
-        let mut again = Command::new(program);
+    let installed = args.program.clone().map_or_else(installed_executable, Ok)?;
+    let start = Start { executable: installed.clone(), listener };
+    let again = |executable: &Path, flag: &str| {
+        let mut again = Command::new(executable);
         again.arg0(&installed).args(["node", "--dir"]).arg(&args.dir);
         again.arg("--program").arg(&installed).arg(flag);
         again
     };
-    let retry = || again(successor::RUNNING_PROGRAM.as_ref(), "--after-shortage");
+    let retry = || again(successor::RUNNING_EXECUTABLE.as_ref(), "--after-shortage");
     let mut next = match run_once(&args.dir, start, signals, retry()) {
         Ok(Exit::Signalled) => return Ok(()),
-        Ok(Exit::Restart { listener, program }) => {
+        Ok(Exit::Restart { listener, executable }) => {
             fcntl_setfd(&listener, FdFlags::empty())?;
-            again(&program, &format!("--listener={}", listener.into_raw_fd()))
+            again(&executable, &format!("--listener={}", listener.into_raw_fd()))
         }
         Err(error) if threads::is_shortage(&error) => {
             threads::announce_retry(&error);

@@ -84,7 +84,7 @@ impl StopSignals {
 
 /// The path by which this program was started, with no link in it followed: an upgrade replaces what
 /// is there, and that may be the link.
-pub fn installed_program() -> Result<PathBuf> {
+pub fn installed_executable() -> Result<PathBuf> {
     let started = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
     // Started by a descriptor, it has no other name than its file's.
     let is_descriptor = started.starts_with("/dev/fd") || started.starts_with("/proc");

@@ -100,9 +100,9 @@ struct Node {
     pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
-    program: PathBuf,
+    executable: PathBuf,
     /// The digest of the program that an operator last asked to restart into.
-    vouched_program: Mutex<Option<[u8; 32]>>,
+    vouched_executable: Mutex<Option<[u8; 32]>>,
     /// Unix time.
     started_ms: u64,
     replica: OnceLock<Arc<Replica>>,
@@ -114,7 +114,7 @@ struct Node {
 #[derive(Debug)]
 pub struct Start {
     /// Where the program is installed, and an upgrade would replace it.
-    pub program: PathBuf,
+    pub executable: PathBuf,
     /// From [`Exit::Restart`].
     pub listener: Option<TcpListener>,
 }
@@ -128,7 +128,7 @@ pub enum Exit {
     Restart {
         listener: TcpListener,
         /// The installed one if it has just passed its trial, and otherwise the running one.
-        program: PathBuf,
+        executable: PathBuf,
     },
 }
 
@@ -155,7 +155,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let address = &config.listen.rpc;
     let listener = listen(address, start.listener)
         .with_context(|| format!("cannot listen for clients on {address}"))?;
-    let node = Arc::new(Node::new(folder, config, start.program, runtime.handle().clone())?);
+    let node = Arc::new(Node::new(folder, config, start.executable, runtime.handle().clone())?);
     let result = runtime.block_on(serve(node, listener, grace, signals, &lock));
     // A slow read for a client that has gone must not hold up the exit.
     runtime.shutdown_background();
@@ -166,7 +166,7 @@ impl Node {
     fn new(
         folder: NodeFolder,
         config: NodeConfig,
-        program: PathBuf,
+        executable: PathBuf,
         runtime: Handle,
     ) -> anyhow::Result<Self> {
         let disk = Disk::new(config.disk)?;
@@ -216,8 +216,8 @@ impl Node {
             voting,
             pinned,
             authority,
-            program,
-            vouched_program: Mutex::default(),
+            executable,
+            vouched_executable: Mutex::default(),
             started_ms,
             replica: OnceLock::new(),
             alarms: Default::default(),
@@ -226,17 +226,17 @@ impl Node {
     }
 
     fn try_successor(&self) -> anyhow::Result<()> {
-        let Self { program, folder, config, authority, .. } = self;
+        let Self { executable, folder, config, authority, .. } = self;
         let names = self.peers.keyring().subject().names();
         successor::try_out(
-            program,
+            executable,
             folder.dir(),
             config,
             authority,
             names,
             self.cluster_version(),
         )?;
-        successor::check_bytes(&self.program, *self.vouched_program.lock())
+        successor::check_bytes(&self.executable, *self.vouched_executable.lock())
     }
 }
 
@@ -312,14 +312,14 @@ async fn serve(
     }
     let Some(listener) = kept else { return Ok(Exit::Signalled) };
     // Damage restarts a node unasked, perhaps in the middle of an upgrade.
-    let program = match node.try_successor() {
-        Ok(()) => node.program.clone(),
+    let executable = match node.try_successor() {
+        Ok(()) => node.executable.clone(),
         Err(error) => {
             tracing::warn!("restarting with the running program: {error:#}");
-            successor::RUNNING_PROGRAM.into()
+            successor::RUNNING_EXECUTABLE.into()
         }
     };
-    Ok(Exit::Restart { listener, program })
+    Ok(Exit::Restart { listener, executable })
 }
 
 /// The inherited socket, unless the configuration has moved the port since.

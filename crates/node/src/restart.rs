@@ -51,7 +51,7 @@ impl<'a> Restart<'a> {
     /// See [`forewarn_admin::Request::Restart`].
     pub fn prepare(
         node: &'a Node,
-        program: Option<[u8; 32]>,
+        executable: Option<[u8; 32]>,
         able: &[NodeId],
     ) -> Result<Self, Declined> {
         let number = Moment::now().wall_ms;
@@ -68,7 +68,8 @@ impl<'a> Restart<'a> {
             replica.archiver.check_folders().context(risk).map_err(for_good)?;
             replica.vitals.is_leaving.store(true, Relaxed);
         }
-        *node.vouched_program.lock() = program.or_else(|| successor::digest(&node.program).ok());
+        *node.vouched_executable.lock() =
+            executable.or_else(|| successor::digest(&node.executable).ok());
         node.try_successor().map_err(for_good)?;
         if node.peers.is_replica() {
             return Ok(restart);

@@ -20,7 +20,7 @@ use forewarn_types::{NodeId, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The running program, even if its file has since been replaced or deleted.
-pub const RUNNING_PROGRAM: &str = "/proc/self/exe";
+pub const RUNNING_EXECUTABLE: &str = "/proc/self/exe";
 /// Another program, or an empty file that a shell would run, also ends without an error.
 pub const FIT: &str = "fit to run this node";
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -57,7 +57,7 @@ fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
 /// Fails unless `program` says that it could take over from this process, which runs with `config`
 /// in the cluster of that `authority`, at that `version`.
 pub(crate) fn try_out(
-    program: &Path,
+    executable: &Path,
     dir: &Path,
     config: &NodeConfig,
     authority: &str,
@@ -70,9 +70,9 @@ pub(crate) fn try_out(
     let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
     let predecessor = Predecessor { protocol: version, ports: ports.collect(), place: Some(place) };
     let trial = || {
-        ensure!(is_whole(program)?, "the file is cut short");
+        ensure!(is_whole(executable)?, "the file is cut short");
         let (output, input) = std::io::pipe()?;
-        let mut child = Command::new(program)
+        let mut child = Command::new(executable)
             .args(["node", "--succeed", &serde_json::to_string(&predecessor)?, "--dir"])
             .arg(dir)
             .stdin(Stdio::null())
@@ -95,29 +95,29 @@ pub(crate) fn try_out(
             said => bail!("{}", said.trim_start_matches("error: ")),
         }
     };
-    trial().with_context(|| format!("{} could not take over", program.display()))
+    trial().with_context(|| format!("{} could not take over", executable.display()))
 }
 
 /// Fails unless `program` is the running one, or has the digest that an operator has `vouched` for.
-pub(crate) fn check_bytes(program: &Path, vouched: Option<[u8; 32]>) -> Result<()> {
+pub(crate) fn check_bytes(executable: &Path, vouched: Option<[u8; 32]>) -> Result<()> {
     let identity = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
-    let running = Path::new(RUNNING_PROGRAM);
-    if identity(program)? == identity(running)? {
+    let running = Path::new(RUNNING_EXECUTABLE);
+    if identity(executable)? == identity(running)? {
         return Ok(());
     }
-    let found = digest(program)?;
+    let found = digest(executable)?;
     ensure!(
         Some(found) == vouched || found == digest(running)?,
         "{} is neither the program that this node runs nor the one that gives this command, so \
          it may be a damaged copy. Run `restart` with the new program, or if hosts have builds of \
          their own, add --any-program",
-        program.display()
+        executable.display()
     );
     Ok(())
 }
 
-pub fn digest(program: &Path) -> std::io::Result<[u8; 32]> {
-    Ok(blake3::Hasher::new().update_reader(File::open(program)?)?.finalize().into())
+pub fn digest(executable: &Path) -> std::io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(File::open(executable)?)?.finalize().into())
 }
 
 /// The successor's side of the trial.
@@ -196,10 +196,10 @@ fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
 
 /// False for a 64-bit ELF file that ends before its table of sections does, which linkers put last.
 /// Such a file may pass a trial, and crash only when it needs a page that is missing.
-fn is_whole(program: &Path) -> std::io::Result<bool> {
+fn is_whole(executable: &Path) -> std::io::Result<bool> {
     let mut header = [0; 64];
-    let length = fs::metadata(program)?.len();
-    File::open(program)?.read_at(&mut header, 0)?;
+    let length = fs::metadata(executable)?.len();
+    File::open(executable)?.read_at(&mut header, 0)?;
     let field = |at: usize, bytes: usize| {
         header[at..at + bytes].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))
     };

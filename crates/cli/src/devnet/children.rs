@@ -31,7 +31,7 @@ impl Children {
     /// Call it on the main thread: the kernel signals the nodes when the thread that started them
     /// ends.
     pub fn start(cluster: &OperatorFolder, roster: &Roster) -> Result<Self> {
-        let program = crate::process::installed_program()?;
+        let executable = crate::process::installed_executable()?;
         let mut children = Self(Vec::new());
         for host in &roster.nodes {
             let folder = cluster.node(host.id);
@@ -41,7 +41,7 @@ impl Children {
                 .append(true)
                 .open(&path)
                 .with_context(|| format!("cannot open {}", path.display()))?;
-            let mut command = Command::new(&program);
+            let mut command = Command::new(&executable);
             command.args(["node", "--dir"]).arg(folder.dir());
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             // SAFETY: the closure makes one system call, and neither allocates nor locks.

@@ -75,7 +75,7 @@ pub fn run(args: &Args) -> Result<()> {
         false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
     };
     let program =
-        (!args.any_program).then(|| successor::digest(successor::RUNNING_PROGRAM.as_ref()));
+        (!args.any_program).then(|| successor::digest(successor::RUNNING_EXECUTABLE.as_ref()));
     let program = program.transpose()?;
     // The leader goes last, so that leadership moves once.
     hosts.sort_by_key(|host| host.id == leader.id);
