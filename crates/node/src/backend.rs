@@ -58,7 +58,7 @@ impl Backend for Node {
         let leads = consensus.role == forewarn_replication::Role::Leader;
         let is_serving = self.serving().is_some();
         let is_member = !self.peers.is_replica();
-        let is_away = is_serving && is_member && replica.timekeeper.is_away(leads);
+        let is_away = is_serving && is_member && replica.gossip.is_away(leads);
         let role = match consensus.role {
             forewarn_replication::Role::Leader if holds_wrong_block => Role::Leader,
             _ if !is_serving || is_away => Role::Recovering,

@@ -15,6 +15,7 @@ mod correction;
 mod filters;
 mod forced;
 mod gauges;
+mod gossip;
 mod keys;
 mod machine;
 mod memory;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::archiving::Archiver;
 use crate::clock::Timekeeper;
+use crate::gossip::Gossip;
 use crate::orders::Orders;
 use crate::router::Router;
 use crate::vitals::Vitals;
@@ -29,6 +30,7 @@ pub(crate) struct Replica {
     pub auditor: Arc<Auditor>,
     pub archiver: Arc<Archiver>,
     pub timekeeper: Arc<Timekeeper>,
+    pub gossip: Arc<Gossip>,
     pub vitals: Arc<Vitals>,
     /// Until this is set the ledger may be old, and no client sees it.
     pub caught_up: AtomicBool,
@@ -114,10 +116,16 @@ impl Replica {
             ledger.clone(),
             (node.disk.clone(), store),
         )?;
-        let timekeeper = Timekeeper::start(
-            peers.clone(),
+        let timekeeper = Arc::new(Timekeeper::new(
+            peers.id(),
             replication.clone(),
             ledger.clone(),
+            vitals.clone(),
+        ));
+        let gossip = Gossip::start(
+            peers.clone(),
+            replication.clone(),
+            timekeeper.clone(),
             vitals.clone(),
             node.remembered.clone(),
         )?;
@@ -148,6 +156,7 @@ impl Replica {
                 auditor,
                 archiver,
                 timekeeper,
+                gossip,
                 vitals,
                 caught_up: false.into(),
                 serves_from: 0.into(),

@@ -1,58 +1,38 @@
-//! Keeps the node's [`AgreedClock`], by asking every member for its time four times a second.
+//! Keeps the node's [`AgreedClock`], by the times that the members give in [gossip](crate::gossip).
 //!
 //! Followers do it too, so a new leader has the time at once. A node without it makes no blocks,
 //! hands over if it leads, and stands last in elections. It still votes, and serves clients.
-//!
-//! The same messages carry every member's vitals to every other, and what it has synced in its [`NodeRecord`].
-//!
-//! ```text
-//! 0 question   varint the asker's steady clock, that entry, its standing, and the report of its vitals once it has one
-//! 1 answer     varint that again, varint the Unix time, both in milliseconds, the entry last applied, and
-//!              1 if the record names the asker as long silent
-//! ```
 
-mod presence;
 mod survey;
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
-use std::time::Duration;
 
 use forewarn_ledger::Ledger;
-use forewarn_peers::{Channel, Incoming, Peers};
-use forewarn_recovery::NodeRecord;
-use forewarn_replication::{DiskReport, Replication};
+use forewarn_replication::Replication;
 use forewarn_types::alarm;
 use forewarn_types::alarm::Alarm;
-use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{AgreedClock, LogId, Members, Moment, NodeId};
+use forewarn_types::{AgreedClock, Members, Moment, NodeId};
 use metrics::gauge;
 use parking_lot::Mutex;
 
-use self::presence::Presence;
 use self::survey::{Survey, TOLERANCE_MS, Verdict};
-use crate::vitals::{Report, Standing, Vitals};
+use crate::vitals::Vitals;
 
-const INTERVAL: Duration = Duration::from_millis(250);
 /// Two clocks that each agree with a majority can be twice the tolerance apart.
 const CHAIN_AHEAD_MS_MAX: u64 = 2 * TOLERANCE_MS + 1000;
 
 pub(crate) struct Timekeeper {
     pub clock: AgreedClock,
-    peers: Peers,
     replication: Replication,
-    ledger: Ledger,
+    pub ledger: Ledger,
     vitals: Arc<Vitals>,
-    remembered: Arc<NodeRecord>,
     state: Mutex<State>,
     /// When this machine booted, by the median of the members' clocks.
     median_origin_ms: AtomicI64,
     /// Apart from the state, so that asking for it never waits for consensus.
     alarm: Mutex<Option<Alarm>>,
-    presence: Mutex<Presence>,
 }
 
 struct State {
@@ -63,45 +43,18 @@ struct State {
 }
 
 impl Timekeeper {
-    /// It runs for the life of the process.
-    pub fn start(
-        peers: Peers,
-        replication: Replication,
-        ledger: Ledger,
-        vitals: Arc<Vitals>,
-        remembered: Arc<NodeRecord>,
-    ) -> io::Result<Arc<Self>> {
-        let (survey, members) = (Survey::new(peers.id()), replication.status().members);
+    pub fn new(id: NodeId, replication: Replication, ledger: Ledger, vitals: Arc<Vitals>) -> Self {
+        let (survey, members) = (Survey::new(id), replication.status().members);
         let state = Mutex::new(State { survey, members, is_agreed: false });
         replication.set_clock_agreed(false);
         let (clock, alarm) = Default::default();
         let median_origin_ms = Moment::now().origin_ms().into();
-        let keeper = Arc::new(Self {
-            clock,
-            presence: Presence::new(peers.id()).into(),
-            peers,
-            replication,
-            ledger,
-            vitals,
-            remembered,
-            state,
-            median_origin_ms,
-            alarm,
-        });
-        let (receiver, asker) = (keeper.clone(), keeper.clone());
-        keeper.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
-        thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
-        Ok(keeper)
+        Self { clock, replication, ledger, vitals, state, median_origin_ms, alarm }
     }
 
     /// What is wrong with this node's time, or with the chain's.
     pub fn alarm(&self) -> Option<Alarm> {
         self.alarm.lock().clone()
-    }
-
-    /// See [`presence`].
-    pub fn is_away(&self, leads: bool) -> bool {
-        self.presence.lock().is_away(Moment::now().steady_ms, leads)
     }
 
     /// See [`forewarn_rpc::Backend::latest_time_ms`].
@@ -112,62 +65,20 @@ impl Timekeeper {
         if now.wall_ms > median_ms + TOLERANCE_MS { median_ms } else { median_ms.max(now.wall_ms) }
     }
 
-    fn run(&self) {
-        loop {
-            let members = self.replication.status().members;
-            let DiskReport { noted, applied } = self.remembered.told();
-            if self.presence.lock().review(Moment::now().steady_ms, &members, applied, noted) {
-                self.remembered.hurry();
-            }
-            members.ids().for_each(|id| self.ask(id));
-            let verdict = self.update(|state| state.members = members.clone());
-            self.report(verdict, &members);
-            thread::sleep(INTERVAL);
-        }
+    /// See [`Survey::hear`].
+    pub fn hear(&self, peer: NodeId, asked_ms: u64, wall_ms: u64, now: Moment) {
+        self.update(|state| state.survey.hear(peer, asked_ms, wall_ms, now));
     }
 
-    fn ask(&self, peer: NodeId) {
-        let (standing, report) = (self.vitals.standing(), self.vitals.report());
-        let (told, asked_ms) = (self.remembered.told(), Moment::now().steady_ms);
-        self.send(peer, Message::Question { asked_ms, told, standing, report });
+    /// See [`Survey::forget`].
+    pub fn forget(&self, peer: NodeId) {
+        self.update(|state| state.survey.forget(peer));
     }
 
-    fn send(&self, to: NodeId, message: Message) {
-        let message = message.to_bytes();
-        #[cfg(feature = "next-version")]
-        let message = crate::next_version::wrap(&self.ledger, message);
-        self.peers.send(to, Channel::Clock, message);
-    }
-
-    fn receive(&self, from: NodeId, incoming: Incoming) {
-        let Incoming::Message(bytes) = incoming else {
-            self.update(|state| state.survey.forget(from));
-            return self.ask(from);
-        };
-        #[cfg(feature = "next-version")]
-        let bytes = crate::next_version::unwrap(bytes);
-        let now = Moment::now();
-        match Message::from_bytes(&bytes) {
-            Ok(Message::Question { asked_ms, told, standing, report }) => {
-                let is_news = self.remembered.hear_disk(now.steady_ms, from, told);
-                let (applied, misses) =
-                    (self.remembered.told().applied, self.remembered.misses(from));
-                self.send(
-                    from,
-                    Message::Answer { asked_ms, wall_ms: now.wall_ms, applied, misses },
-                );
-                self.vitals.hear(from, standing, report);
-                if is_news {
-                    self.replication.hear_disk(from, told);
-                }
-            }
-            Ok(Message::Answer { asked_ms, wall_ms, applied, misses }) => {
-                self.presence.lock().hear(now.steady_ms, from, asked_ms, applied, misses);
-                self.vitals.answered(from, asked_ms);
-                self.update(|state| state.survey.hear(from, asked_ms, wall_ms, now));
-            }
-            Err(error) => tracing::warn!(from, %error, "dropped a clock message"),
-        }
+    /// After each round of questions, since answers lapse.
+    pub fn review(&self, members: &Members) {
+        let verdict = self.update(|state| state.members = members.clone());
+        self.report(verdict, members);
     }
 
     /// Acts on a change under the lock, so that an older verdict cannot overtake a newer one.
@@ -222,50 +133,6 @@ impl Timekeeper {
             (None, Some(alarm)) => tracing::error!("{alarm}"),
             (Some(_), None) => tracing::info!("the clock alarm is over"),
             _ => {}
-        }
-    }
-}
-
-enum Message {
-    Question { asked_ms: u64, told: DiskReport, standing: Standing, report: Option<Report> },
-    Answer { asked_ms: u64, wall_ms: u64, applied: LogId, misses: bool },
-}
-
-impl Wire for Message {
-    fn encode(&self, out: &mut Vec<u8>) {
-        match *self {
-            Self::Question { asked_ms, told, ref standing, report } => {
-                out.push(0);
-                put_varint(out, asked_ms);
-                told.encode(out);
-                standing.encode(out);
-                report.iter().for_each(|report| report.encode(out));
-            }
-            Self::Answer { asked_ms, wall_ms, applied, misses } => {
-                out.push(1);
-                put_varint(out, asked_ms);
-                put_varint(out, wall_ms);
-                applied.encode(out);
-                out.push(misses.into());
-            }
-        }
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        match reader.byte()? {
-            0 => {
-                let (asked_ms, told) = (reader.varint()?, reader.read()?);
-                let standing = Standing::decode(reader)?;
-                let report =
-                    (reader.remaining() > 0).then(|| Report::decode(reader)).transpose()?;
-                Ok(Self::Question { asked_ms, told, standing, report })
-            }
-            1 => {
-                let (asked_ms, wall_ms) = (reader.varint()?, reader.varint()?);
-                let (applied, misses) = (reader.read()?, reader.byte()? != 0);
-                Ok(Self::Answer { asked_ms, wall_ms, applied, misses })
-            }
-            _ => Err(DecodeError("unknown kind of clock message")),
         }
     }
 }
