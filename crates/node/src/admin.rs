@@ -1,5 +1,7 @@
 //! The node, as its operator sees it.
 
+mod members;
+
 use std::io;
 use std::sync::Arc;
 
@@ -7,17 +9,15 @@ use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
 use forewarn_cluster::Trust;
 use forewarn_peers::{Connection, Subject, serve_operators};
-use forewarn_replication::ChangeError;
 use forewarn_rpc::Backend;
 use forewarn_types::alarm::{Audience, Effect};
 use forewarn_types::wire::Wire;
-use forewarn_types::{AgreedClock, Moment, Versions};
+use forewarn_types::{Moment, Versions};
 use serde_json::{Value, json};
 
 use crate::operators::orderer;
 use crate::restart::Restart;
-use crate::strength::{Absence, check_newcomer, is_down, remove, spare};
-use crate::vitals::Means;
+use crate::strength::{Absence, spare};
 use crate::{Node, workers};
 
 /// Opens the admin port, for the life of the process.
@@ -61,43 +61,33 @@ impl Node {
                 .ok_or_else(|| Declined::ForNow("the node has no data open yet".into()))
         };
         let for_good = |error: anyhow::Error| Declined::ForGood(format!("{error:#}"));
-        let changed = match request {
-            Request::AddMember(member) | Request::AddIfFit { member, .. }
-                if replica()?
-                    .ledger
-                    .cluster()
-                    .replicas()
-                    .get(member.id)
-                    .is_some_and(|it| it.key != member.key) =>
-            {
-                Err(ChangeError::Taken(member.id))
-            }
-            Request::Status => return Ok(json!(self.report())),
+        match request {
+            Request::Status => Ok(json!(self.report())),
             Request::Register => {
                 let unsure = || Declined::ForNow("the node has not caught up".into());
-                return Ok(json!(replica()?.replication.register().ok_or_else(unsure)?));
+                Ok(json!(replica()?.replication.register().ok_or_else(unsure)?))
             }
             Request::Head => {
                 replica()?.orders.confirm_lead()?;
                 let head = replica()?.ledger.head();
-                return Ok(json!((head.number(), head.hash)));
+                Ok(json!((head.number(), head.hash)))
             }
             Request::Order(Encoded(command)) => {
                 let changed = replica()?.orders.take(orderer(who), &command.clone().into());
-                return changed.map(Value::from);
+                changed.map(Value::from)
             }
             Request::Rules => {
                 replica()?.orders.confirm_lead()?;
                 let head = replica()?.ledger.head_rules();
-                return Ok(json!((head.time_ms, head.rules)));
+                Ok(json!((head.time_ms, head.rules)))
             }
             Request::CodeHashes(addresses) => {
                 replica()?.orders.confirm_lead()?;
-                return crate::rules::code_hashes(&replica()?.ledger, addresses);
+                crate::rules::code_hashes(&replica()?.ledger, addresses)
             }
             Request::ClusterState => {
                 replica()?.orders.confirm_lead()?;
-                return Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())));
+                Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())))
             }
             Request::Trust(Encoded(trust)) => {
                 let trust = Trust::from_bytes(&trust.clone().into());
@@ -106,62 +96,60 @@ impl Node {
                 if who.holder.is_some() {
                     (trust.epoch, trust.authorities) = Default::default();
                 }
-                return self.learn_trust(&trust).map(Value::from);
+                self.learn_trust(&trust).map(Value::from)
             }
             Request::MakeKey => {
                 let key = self.peers.keyring().make_key().map_err(|it| for_good(it.into()))?;
-                return Ok(json!(Encoded(key)));
+                Ok(json!(Encoded(key)))
             }
             Request::Install(Encoded(pem)) => {
-                return self.install_certificate(&String::from_utf8_lossy(pem)).map(Value::from);
+                self.install_certificate(&String::from_utf8_lossy(pem)).map(Value::from)
             }
             Request::FinalizeUpgrade => {
-                return self.finalize_upgrade(replica()?, orderer(who)).map(|it| json!(it));
+                self.finalize_upgrade(replica()?, orderer(who)).map(|it| json!(it))
             }
             Request::Restart { program, able, .. } => {
                 *restart = Some(Restart::prepare(self, *program, able)?);
-                return Ok(Value::Null);
+                Ok(Value::Null)
             }
             Request::Drain(time) => {
                 self.restarting.drain_for(*time);
-                return Ok(Value::Null);
+                Ok(Value::Null)
             }
             Request::Spare(id) => {
-                return spare(replica()?, self.config.id, *id, Absence::Restart).map(Value::from);
+                spare(replica()?, self.config.id, *id, Absence::Restart).map(Value::from)
             }
-            Request::Backup => return replica().map(|_| Value::Null),
+            Request::Backup => replica().map(|_| Value::Null),
             Request::Resume { members } => {
                 let replication = &replica()?.replication;
                 let known = replication.status().members;
                 replication.vouch(members.clone());
-                return match members.iter().find(|id| !known.contains(**id)) {
+                match members.iter().find(|id| !known.contains(**id)) {
                     None => Ok(Value::Null),
                     Some(id) => Err(Declined::ForNow(format!(
                         "its log does not list node {id}, so it may be an old disk. Start node \
                          {id}, or leave it out of --members if it never became a member"
                     ))),
-                };
+                }
             }
             Request::Force { members, lost, running, archived, promoted } => {
-                return self.force(members, lost, running, promoted, *archived).map(Value::from);
+                self.force(members, lost, running, promoted, *archived).map(Value::from)
             }
-            Request::Archived { lost } => return self.archived(lost).map(|it| json!(it)),
+            Request::Archived { lost } => self.archived(lost).map(|it| json!(it)),
             Request::LastForced => {
-                return crate::forced::last_forced(&replica()?.log)
-                    .map(|it| json!(it))
-                    .map_err(for_good);
+                crate::forced::last_forced(&replica()?.log).map(|it| json!(it)).map_err(for_good)
             }
-            Request::Retire => return self.retire().map(|()| Value::Null).map_err(for_good),
+            Request::Retire => self.retire().map(|()| Value::Null).map_err(for_good),
             Request::Silenced(nodes) => {
                 let outgrown = replica()?.replication.note_silenced(nodes).err();
-                return Ok(json!(outgrown.map(|error| error.to_string())));
+                Ok(json!(outgrown.map(|error| error.to_string())))
             }
             Request::Scan => {
                 let scan = replica()?.scan(workers(&self.config));
-                return scan.map(|scan| json!(scan)).map_err(for_good);
+                scan.map(|scan| json!(scan)).map_err(for_good)
             }
             Request::CorrectRoot(scan) => {
-                return replica()?.expect_correction(scan).map(Value::from).map_err(for_good);
+                replica()?.expect_correction(scan).map(Value::from).map_err(for_good)
             }
             Request::HaltForRoot => {
                 let auditor = &replica()?.auditor;
@@ -169,64 +157,27 @@ impl Node {
                 if !is_halted {
                     auditor.halt_for_root();
                 }
-                return Ok(is_halted.into());
+                Ok(is_halted.into())
             }
             Request::ClearHalt => {
                 let halted = replica()?.auditor.clear_halt();
-                return halted
+                halted
                     .map(Value::from)
-                    .ok_or_else(|| Declined::ForGood("commits are not halted".into()));
+                    .ok_or_else(|| Declined::ForGood("commits are not halted".into()))
             }
             Request::AcknowledgePrograms => {
-                return Ok(json!(replica()?.acknowledge_programs(orderer(who))?));
+                Ok(json!(replica()?.acknowledge_programs(orderer(who))?))
             }
             Request::BackupNotes => {
-                return replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good);
+                replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good)
             }
-            Request::MoveLeader { to } => {
-                replica()?.replication.transfer_leadership(*to).map(Value::from)
-            }
-            Request::AddMember(member) => {
-                replica()?.replication.add_member(member.clone()).map(Value::from)
-            }
+            Request::MoveLeader { to } => members::move_leader(replica()?, *to),
+            Request::AddMember(member) => members::add(replica()?, member),
             &Request::AddIfFit { ref member, wall_ms, has_room, replaces } => {
-                let means = Means {
-                    is_able: Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS,
-                    has_room,
-                    has_history: false,
-                };
-                let (replica, own) = (replica()?, self.config.id);
-                check_newcomer(replica, own, member.id, means)?;
-                match replica.replication.add_member(member.clone()) {
-                    // From an even size, so the rest tolerate as many faults as before.
-                    Err(ChangeError::Behind(id))
-                        if Some(id) == replaces && is_down(replica, id) =>
-                    {
-                        // The command then asks again.
-                        remove(replica, own, id)?.and(Err(ChangeError::Busy))
-                    }
-                    added => added.map(Value::from),
-                }
+                members::add_if_fit(replica()?, self.config.id, member, wall_ms, has_room, replaces)
             }
-            Request::RemoveMember(id) => remove(replica()?, self.config.id, *id)?.map(Value::from),
-        };
-        changed.or_else(|error| match (request, &error) {
-            // An earlier attempt got there.
-            (_, ChangeError::AlreadyMember(_))
-            | (Request::RemoveMember(_), ChangeError::NotMember(_)) => Ok(Value::Null),
-            (
-                _,
-                ChangeError::NotMember(_)
-                | ChangeError::TooFew
-                | ChangeError::TooMany
-                | ChangeError::Removed(_)
-                | ChangeError::Taken(_)
-                | ChangeError::Outgrown { .. }
-                | ChangeError::Unaware { .. }
-                | ChangeError::RemovesLeader,
-            ) => Err(Declined::ForGood(error.to_string())),
-            _ => Err(Declined::ForNow(error.to_string())),
-        })
+            Request::RemoveMember(id) => members::remove(replica()?, self.config.id, *id),
+        }
     }
 
     fn report(&self) -> Report {
