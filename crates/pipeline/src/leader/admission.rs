@@ -100,7 +100,8 @@ impl Leader {
 
     fn may_pace(&mut self, seat: Seat) -> bool {
         let has_memory = self.intake.fullness() < PACED_FULLNESS_MAX;
-        self.windows.is_unbroken_run(seat) && self.meter.may_pace(self.windows.total(), has_memory)
+        self.windows.is_unbroken_run(seat, self.reach())
+            && self.meter.may_pace(self.windows.total(), has_memory)
     }
 
     /// Its sender's part counts twice, which leaves room for senders that have yet to come.

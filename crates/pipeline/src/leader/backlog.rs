@@ -1,5 +1,7 @@
 //! The work that is admitted and has not had its turn, summed by how much each sender has of it.
 
+use crate::cost::Cost;
+
 /// Senders are grouped by the highest bit of their share.
 const GROUPS: usize = u64::BITS as usize;
 
@@ -31,6 +33,11 @@ impl Backlog {
             (*senders, *sum) = (*senders + 1, *sum + to);
         }
         (self.total, *share) = (self.total - *share + to, to);
+    }
+
+    /// A payment's worth of each sender's share.
+    pub fn firsts(&self) -> u64 {
+        self.up_to(Cost::PAYMENT.0.into())
     }
 
     /// What is done by the time that each sender has had `amount`, if they take turns.

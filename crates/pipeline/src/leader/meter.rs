@@ -155,8 +155,8 @@ impl Meter {
         self.completed += u64::from(cost.0);
     }
 
-    /// Takes the time since the last sample, a few dozen milliseconds.
-    pub fn sample(&mut self, backlog: u64, elapsed: Duration) {
+    /// Takes the time since the last sample, a few dozen milliseconds. `firsts` is a payment's worth of each sender's backlog.
+    pub fn sample(&mut self, backlog: u64, firsts: u64, elapsed: Duration) {
         let seconds = elapsed.as_secs_f32();
         let smooth = |average: &mut f32, sample: f32| *average += SMOOTHING * (sample - *average);
         smooth(&mut self.rate, take(&mut self.completed) as f32 / seconds);
@@ -179,9 +179,11 @@ impl Meter {
         self.shut_out_for =
             if is_shut && !self.has_pile { self.shut_out_for + seconds } else { 0.0 };
         let step = CREDIT_PACE * seconds;
-        if self.fullness(backlog) == 1.0 || self.since_refusal == 0.0 {
+        // A backlog of runs is held down by their pace, and is no overload until one is refused.
+        let is_full = self.fullness(backlog) == 1.0;
+        if is_full && 2 * firsts > backlog || self.since_refusal == 0.0 {
             self.credit = (self.credit - step).max(0.0);
-        } else {
+        } else if !is_full {
             self.credit += (CREDIT_CALM - self.credit).clamp(-step / 8.0, step);
             self.calm_capacity = self.calm_capacity.max(self.capacity);
             // What other traffic showed long ago says little of the next overload.

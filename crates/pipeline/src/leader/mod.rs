@@ -412,7 +412,7 @@ impl Leader {
         let (elapsed, backlog) = (self.now - self.sampled_at, self.windows.backlog());
         if elapsed >= SAMPLE_INTERVAL {
             self.sampled_at = self.now;
-            self.meter.sample(backlog, elapsed);
+            self.meter.sample(backlog, self.windows.firsts(), elapsed);
             self.origins.refill(elapsed);
             self.tallies.queue_delay.set(self.meter.time_of(backlog));
         }

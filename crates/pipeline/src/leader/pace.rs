@@ -4,7 +4,6 @@
 //! which would leave a gap. Later nonces then fill a pool of connections, and the gap's own finds none.
 
 use super::backlog::Backlog;
-use crate::cost::Cost;
 
 /// In seconds of the leader's work: what a sender may always have in the backlog, and the wait up to which
 /// it may have more. That covers a hint's trip from another site, and is short of any refusal.
@@ -18,7 +17,7 @@ const CAPACITY_TRUSTED: f32 = 0.25;
 /// Each sender's first payment counts so many times more. So runs give way while others' wait is still short.
 const FIRSTS_WEIGHT: u64 = 3;
 
-/// The leader's speed, in [`Cost`] a second.
+/// The leader's speed, in [cost](crate::cost::Cost) a second.
 #[derive(Clone, Copy)]
 pub(super) struct Pace(f32);
 
@@ -51,7 +50,7 @@ impl Pace {
     }
 
     fn has_room(self, Run { queued, .. }: Run, backlog: &Backlog) -> bool {
-        let wait = || backlog.up_to(queued) + FIRSTS_WEIGHT * backlog.up_to(Cost::PAYMENT.0.into());
+        let wait = || backlog.up_to(queued) + FIRSTS_WEIGHT * backlog.firsts();
         queued as f32 <= self.0 * SHARE_MIN || (wait() as f32) < self.0 * WAIT_MAX
     }
 }

@@ -200,6 +200,10 @@ impl Windows {
         self.backlog.total()
     }
 
+    pub fn firsts(&self) -> u64 {
+        self.backlog.firsts()
+    }
+
     pub fn total(&self) -> u64 {
         self.total
     }
@@ -319,11 +323,13 @@ impl Windows {
         !pace.lets_in(run, open.contains(&seat.nonce), *queued < self.backlog(), &self.backlog)
     }
 
-    /// Whether it has earlier nonces, most of them have come, and none was refused for load.
-    pub fn is_unbroken_run(&self, seat: Seat) -> bool {
+    /// Whether it has earlier nonces, and none was refused for load. Those that have yet to come must be few
+    /// enough to be on their way: up to `reach`, or half of them.
+    pub fn is_unbroken_run(&self, seat: Seat, reach: u64) -> bool {
         let window = &self.windows[seat.window];
         let present = window.first_from(seat.nonce) as u64;
-        !window.was_shed && present > 0 && seat.nonce.saturating_sub(window.first()) <= 2 * present
+        let earlier = seat.nonce.saturating_sub(window.first());
+        !window.was_shed && (1..=present + present.max(reach)).contains(&earlier)
     }
 
     /// Counts a held job in the backlog if all that it waits for is there, and otherwise takes it out.

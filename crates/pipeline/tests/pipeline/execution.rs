@@ -55,7 +55,11 @@ fn stream_calls(code: &[&[u8]]) -> (usize, usize) {
                 ticks += 1;
                 assert!(ticks < 10_000, "some are never applied");
             }
-            cluster.settle_receipted();
+            let cutting = cluster.settle_receipted();
+            assert!(
+                cutting <= 4,
+                "the last receipt took {cutting} ticks more, which is over a block's time"
+            );
             (ticks, std::mem::take(&mut cluster.reads))
         };
         // Each payment reads its payee, as each call does its caller's slot.

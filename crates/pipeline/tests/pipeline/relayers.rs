@@ -76,7 +76,7 @@ impl Relayers {
 }
 
 fn start() -> Cluster {
-    let mut cluster = Cluster::new(&[0], 16).mature();
+    let mut cluster = Cluster::new(&[0], 18).mature();
     (cluster.commit_delay, cluster.distance) = (ms(15), ms(2));
     cluster.reads_per_tick = CAPACITY;
     cluster
@@ -84,8 +84,8 @@ fn start() -> Cluster {
 
 #[test]
 fn twice_the_capacity_through_a_fixed_pool_is_slowed_and_none_is_refused() {
-    // These hold a third of a second's work, as 1,600 do at 80,000 a second, and five times that.
-    for (senders, connections, checks_bind) in [(4, 80, false), (16, 400, false), (16, 80, true)] {
+    // These hold a third of a second's work, as 1,600 do at 80,000 a second, and six times that.
+    for (senders, connections, checks_bind) in [(4, 80, false), (4, 480, false), (16, 80, true)] {
         let (mut cluster, mut relayers) = (start(), Relayers::new(senders, connections));
         if checks_bind {
             (cluster.reads_per_tick, cluster.checks_per_tick) = (usize::MAX, Some(CAPACITY as u32));
@@ -103,10 +103,37 @@ fn a_full_pool_outlasts_a_stall() {
     relayers.run(&mut cluster, 2 * CAPACITY, 2000);
     cluster.reads_per_tick = 0;
     relayers.run(&mut cluster, 2 * CAPACITY, 2000);
+    // Its refusal would end the pacing of all.
+    cluster.send(16, pay);
+    cluster.run_for(ms(10));
     cluster.reads_per_tick = CAPACITY;
     let carried = relayers.run(&mut cluster, 2 * CAPACITY, 2000);
     assert!(carried >= 0.9, "{carried}");
     cluster.settle_receipted();
+}
+
+#[test]
+fn a_run_whose_last_nonce_overtakes_the_rest_is_not_refused_beside_a_full_pool() {
+    let (mut cluster, mut relayers) = (start(), Relayers::new(16, 160));
+    relayers.run(&mut cluster, 2 * CAPACITY, 2000);
+    // Another sender's refusals spend the credit.
+    cluster.send(17, pay_at(1));
+    for _ in 0..100 {
+        cluster.send(17, pay_at(1 << 20));
+        relayers.run(&mut cluster, 2 * CAPACITY, 20);
+    }
+    // And a stall lowers the limit.
+    cluster.reads_per_tick = 0;
+    let mut ids = vec![cluster.send(16, pay_at(0))];
+    for nonces in [80..81, 1..80] {
+        cluster.run_for(ms(500));
+        ids.extend(nonces.map(|nonce| cluster.send(16, pay_at(nonce))));
+    }
+    cluster.reads_per_tick = CAPACITY;
+    cluster.settle();
+    assert!(ids.iter().all(|id| cluster.fates[*id].receipt().is_some()));
+    let refused = cluster.fates.iter().filter(|fate| fate.receipt().is_none()).count();
+    assert!(refused <= 101, "{refused} were refused, and only that other sender's may be");
 }
 
 #[test]
