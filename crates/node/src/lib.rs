@@ -166,7 +166,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
 impl Node {
     fn new(
         folder: NodeFolder,
-        config: NodeConfig,
+        mut config: NodeConfig,
         executable: PathBuf,
         runtime: Handle,
     ) -> anyhow::Result<Self> {
@@ -197,6 +197,11 @@ impl Node {
             voting.end();
         }
         let (disk, pinned) = volumes::pin(&folder, disk)?;
+        // A replica cannot tell the log what a volume holds, and must outlast the members' volumes. So until
+        // it is promoted, its log keeps all history.
+        if peers.is_replica() && config.upkeep.own_archive().is_some() {
+            config.upkeep.archive.clear();
+        }
         let (genesis, upkeep) = (config.cluster.genesis, config.upkeep.clone());
         let site = Site::new(&folder.data(), disk.clone(), peers.clone(), genesis, upkeep).into();
         let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());

@@ -73,3 +73,21 @@ fn a_cluster_that_is_restored_from_one_volume_fills_its_own_and_then_does_withou
     chain.receipts.truncate(archived);
     [0, 2, 3, 4].into_iter().for_each(|id| chain.await_history(id));
 }
+
+#[test]
+fn a_replica_keeps_the_history_that_is_otherwise_only_in_the_members_volumes() {
+    let mut chain = Chain::start(4, with_own_volume);
+    chain.outgrow(&[0, 1, 2, 3]);
+    chain.devnet.add_replica(4);
+    let upkeep = NodeFolder::new(chain.devnet.node_dir(4)).load_config().unwrap().upkeep;
+    assert!(upkeep.own_archive().is_some());
+    chain.await_calm();
+
+    (0..4).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.await_history(4);
+    (0..4).for_each(|id| chain.devnet.start_node(id));
+    succeeds(&mut chain.devnet.command(&["resume"]));
+    succeeds(&mut chain.devnet.command(&["promote-node", "4"]));
+    chain.outgrow(&[4]);
+    chain.await_history(4);
+}

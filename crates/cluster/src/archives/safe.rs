@@ -58,7 +58,8 @@ impl Archives {
             let all = self.holdings.values().filter(|it| it.is_volume == is_volume);
             all.map(Holding::last_block).max().unwrap_or(0)
         };
-        let offered = self.cover_by_volumes().stored.max(former);
+        let owned = self.holdings.values().filter(|it| it.owner().is_some());
+        let offered = owned.map(Holding::last_block_if_sound).fold(former, u64::max);
         let (safe, stored, held) = match (keeping, self.volume_of(node)) {
             (None, _) => (0, 0, 0),
             // Its volume is away, and its own disk may have no room for history.
@@ -69,13 +70,6 @@ impl Archives {
             _ => (self.safe_block(nodes), offered, last_block(false)),
         };
         Cover { safe, stored: stored.max(safe), held: held.max(former) }
-    }
-
-    /// For a replica whose settings name a volume. It cannot report to the log, so it reads the members'.
-    pub fn cover_by_volumes(&self) -> Cover {
-        let owned = self.holdings.values().filter(|it| it.owner().is_some());
-        let last = owned.map(Holding::last_block_if_sound).max().unwrap_or(0);
-        Cover { safe: last, stored: last, held: last }
     }
 
     /// The most that two shared archives reach by that measure, or one that is durable.

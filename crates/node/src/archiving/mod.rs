@@ -57,7 +57,6 @@ const DAY_MS: u64 = 24 * 3_600_000;
 
 pub(crate) struct Archiver {
     id: NodeId,
-    is_replica: bool,
     own: Own,
     /// A copy, since threads of low priority must not take the lock of consensus.
     leader: Mutex<Option<NodeId>>,
@@ -114,7 +113,6 @@ impl Archiver {
         let lend = move || Some(lent.as_ref()?.lock()[0].clone()?.for_jobs);
         let archiver = Arc::new(Self {
             id,
-            is_replica: node.peers.is_replica(),
             formers: Formers::of(node, volume.clone(), &log),
             own: Own { ledger: ledger.clone(), log, disk: node.disk.clone() },
             leader: Mutex::default(),
@@ -308,9 +306,6 @@ impl Archiver {
 impl Archived for Archiver {
     fn cover(&self) -> Cover {
         let state = self.own.ledger.cluster();
-        if self.is_replica && self.volume.is_some() {
-            return state.archives().cover_by_volumes();
-        }
         let former = self.formers.last_block(state.archives());
         state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), former)
     }
