@@ -47,7 +47,10 @@ pub(super) async fn at_time(request: &Request<'_>, params: &Params<'_>) -> Resul
         async { while ledger.head().timestamp_ms <= time_ms && heads.changed().await.is_ok() {} };
     let _ = timeout(TIME_WAIT, passing).await;
     if ledger.head().timestamp_ms <= time_ms {
+        // It may have been behind.
         request.current().await?;
+    }
+    if ledger.head().timestamp_ms <= time_ms {
         return Err(Error::failed(format_args!(
             "no block is past the time {time_ms} yet, in Unix milliseconds; ask again after it"
         )));

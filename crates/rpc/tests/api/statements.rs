@@ -211,3 +211,16 @@ async fn a_block_is_found_by_its_time_and_a_transaction_by_its_nonce() {
     assert_eq!(by_nonce(1).await, by_hash.await);
     assert_eq!(by_nonce(5).await, Value::Null);
 }
+
+#[tokio::test]
+async fn a_node_that_catches_up_only_after_the_wait_finds_the_block_by_its_time() {
+    let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+    cluster.hold(1, true);
+    let blocks = [0, 1].map(|value| cluster.commit([wallet.register(0, value)]));
+    let asked = cluster.nodes[1].ask("forewarn_getBlockByTime", json!([blocks[0].timestamp_ms]));
+    let catch_up = async {
+        tokio::time::sleep(std::time::Duration::from_millis(3_500)).await;
+        cluster.hold(1, false);
+    };
+    assert_eq!(tokio::join!(asked, catch_up).0["hash"], json!(blocks[0].hash));
+}
