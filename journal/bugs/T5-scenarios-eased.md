@@ -35,7 +35,7 @@ After the bank's overload, 0, 9 and 1 calls timed out with it, and 4,448 and 16,
 
 Admission does refuse the flooder first. But a job's turn counts its sender's backlog only twice, so what was admitted gets a third of the leader, whatever the others need.
 If they need more than the rest, they queue until they are refused. The made-up clock shows it: others at 70% of the leader's capacity had 636 of 11,200 refused.
-`a_flood_gets_only_what_the_other_senders_leave` is expected to fail. The rule is 0.3.0's too; the audit leaves less of the machine, so the same load now crosses that line.
+`a_flood_gets_only_what_the_other_senders_leave` failed, until [runs were paced](../paced-runs.md). The rule is 0.3.0's too; the audit leaves less of the machine, so the same load now crosses that line.
 
 **A fix that was dropped.** Once one payment of each sender came to half of the standing limit, the jobs of any sender that held a quarter of it went behind the newcomers again. On the made-up clock none was then refused, at 70% or 90%, and that test passed.
 On nine real nodes it showed no clear gain, and signs of harm. These are three alternating runs on a busy host. The second column also has the fix above.
@@ -55,4 +55,4 @@ That has no test of its own: the made-up clock charges no CPU.
 The same share shows here. A bank falls behind during the overload, and once its resends have filled its gaps, its arrears take their third of the leader.
 On the made-up clock, with a bank of 4% that resends after 3 s, others at 50% or 70% of the leader's capacity were refused only in the first second after the overload.
 At 90%, about 350 were refused 4 to 6 s after it, and without the bank none. So a machine that carries less, as with the audit, crosses that line.
-`a_banks_arrears_get_nobody_else_refused_after_an_overload` is expected to fail. It has 4% refused, where real nodes have 13-81%, so the machine's CPU is likely most of it.
+`a_banks_arrears_get_nobody_else_refused_after_an_overload` failed too, until runs were paced. It had 4% refused, where real nodes have 13-81%, so the machine's CPU is likely most of it.
