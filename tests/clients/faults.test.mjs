@@ -63,12 +63,14 @@ async function frailFollower(context) {
   return { frail, sound: cluster.nodes.find((node) => node !== frail), hang: () => writeFileSync(flag, ""), mend };
 }
 
-/** The roles, once HAProxy uses every node. */
-async function balanced() {
+/** The roles, once HAProxy uses every follower. It spares the leader. */
+function balanced() {
   const seen = new Set();
-  await cluster.whole();
-  await until("every node's turn", async () => seen.add((await rpc(cluster.url, "forewarn_status")).id).size === 5);
-  return cluster.whole();
+  return until("every follower's turn", async () => {
+    const roles = await cluster.whole();
+    seen.add((await rpc(cluster.url, "forewarn_status")).id);
+    return roles.followers.every(({ id }) => seen.has(id)) && roles;
+  });
 }
 
 test("web3.js does not sign an earlier payment again, with the nonce of a node that is behind", async (context) => {
@@ -399,14 +401,18 @@ test("viem signs nothing while its fills reach only a recovering node, and asks 
   for (const { details } of errors) assert.match(details, /not filled in: the node is recovering/);
 });
 
-test("viem gets as many receipts as it makes of equal payments, while the leader dies", async () => {
-  const [payer, { leader }] = [await newPayer(), await balanced()];
-  const paying = payAlike(cluster.url, payer, 40);
-  await until("the first payment", async () => Number(await rpc(leader.rpc, "eth_getBalance", payer.to, "latest")));
-  await cluster.kill(leader);
-  cluster.revive(leader);
-  assert.equal((await paying).receipts, await payer.paid());
-});
+for (const isSpared of [true, false]) {
+  const ending = isSpared ? "dies" : "dies with some of them";
+  test(`viem gets as many receipts as it makes of equal payments, while the leader ${ending}`, async () => {
+    const [payer, { leader, followers }] = [await newPayer(), await balanced()];
+    // With only one other node, HAProxy uses the leader too.
+    const paying = payAlike(isSpared ? cluster.url : await cluster.balance([leader, followers[0]]), payer, 40);
+    await until("the first payment", async () => Number(await rpc(leader.rpc, "eth_getBalance", payer.to, "latest")));
+    await cluster.kill(leader);
+    cluster.revive(leader);
+    assert.equal((await paying).receipts, await payer.paid());
+  });
+}
 
 test("known bug: the WebSocket listeners of ethers and web3.js hear nothing after a restart", async (context) => {
   const [{ leader }, heard] = [await balanced(), { ethers: 0, web3: 0 }];

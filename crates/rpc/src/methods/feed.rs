@@ -211,10 +211,12 @@ impl Feed {
             Join::Made(query) => query,
             Join::Awaited(query) => {
                 // web3.js queries before it reads again, so even a busy one does before its second pong.
+                // But a pong counts as soon as it is read, and a query only once it runs.
                 let chance = async {
-                    self.await_reading().await;
-                    sleep(QUERY_WAIT).await;
-                    self.await_reading().await;
+                    for _ in 0..2 {
+                        self.await_reading().await;
+                        sleep(QUERY_WAIT).await;
+                    }
                 };
                 tokio::select! {
                     biased;

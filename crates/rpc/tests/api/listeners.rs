@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
-use futures::SinkExt;
+use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio_tungstenite::tungstenite::Message;
 
@@ -170,6 +170,24 @@ async fn a_subscription_from_a_past_block_gives_each_event_once_whether_or_not_i
             assert_eq!(client.hear_until(9).await, [9], "{messages:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_query_that_is_handled_just_after_its_clients_last_pong_is_still_joined() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let (mut client, filter) =
+        (Client::connect(&cluster.nodes[0]).await, json!({"fromBlock": "0x1"}));
+    log(&cluster, &mut wallet, 1..=2);
+    client.send_all([subscribe(2, &filter)]).await;
+    for _ in 0..2 {
+        while !client.0.next().await.unwrap().unwrap().is_ping() {}
+        client.0.flush().await.unwrap();
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    client.send_all([query(1, &filter)]).await;
+    assert_eq!(client.hear_until(2).await, [1, 2]);
+    log(&cluster, &mut wallet, 3..=3);
+    assert_eq!(client.hear_until(3).await, [3]);
 }
 
 #[tokio::test]
