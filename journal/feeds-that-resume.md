@@ -33,3 +33,13 @@ So 20,000 events a second take a quarter of that thread. On a cluster at 1,500 `
 
 Four fetchers took 32 blocks each, so near the head one did all the work. Now eight take blocks in turn, and each simply asks for its next: a node holds that call until the block comes.
 On that machine, with blocks of 14 payments, a payment cost the node 37 µs on two threads and the command 56 on eight. As logs it cost 13 and 9, in turn. It was not timed against a chain at full load.
+
+Later it was timed from ten seconds behind a chain that was offered 4,000 payments a second, which was all that a machine five times oversubscribed would carry. One run of each:
+
+| | Payments a second, to the chain's | Caught up after | CPU for a payment: the node's, the command's |
+|---|---|---|---|
+| Logs | 13,293 to 4,242 | 4 s | 3 µs, 13 µs, in turn |
+| Blocks | 4,509 to 3,439 | 37 s | 23 µs, 54 µs on eight threads |
+
+The CPU is of another chain, with blocks of 21. By CPU both pass 20,000 a second. Blocks are held back by round trips, which took milliseconds there: two for each block, and eight blocks at once.
+By that count an export falls behind 250 blocks a second once a round trip takes 16 ms. One batch for both calls, and more blocks in flight, would lift that. Neither was built.
