@@ -26,7 +26,7 @@ The first passed there at first: the nodes forgot the halt, and the check of a r
 | The script `five-damaged-alarm-files`, which damages `data/alarm` | `stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost`: three damaged records and then all five, no payment taken, `clear-halt`, and the old receipt kept. It needs no renaming by hand |
 | Tests that waited for "may have been halted" | The same steps, which must now give the halt itself |
 | `doubt_from_a_passing_fault_ends_as_the_nodes_restart_one_at_a_time` | `a_cleared_halt_stays_cleared_while_no_node_can_read_its_record` |
-| `a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong`, and the expected failure `a_wrong_store_makes_room_for_its_replacement` | `a_replica_stays_damaged_whatever_becomes_of_the_file_that_says_so`, and `an_older_releases_damaged_alarm_file_is_left_to_the_operator` |
+| `a_damaged_alarm_file_costs_the_store_only_if_that_is_wrong`, and the expected failure `a_wrong_store_makes_room_for_its_replacement` | `a_node_stays_damaged_whatever_becomes_of_the_file_that_says_so`, and `an_older_releases_damaged_alarm_file_is_left_to_the_operator` |
 | `a_bad_sector_in_the_alarm_file_does_not_keep_a_node_down` | `a_bad_sector_in_the_record_of_a_cleared_halt_does_not_keep_a_node_down` |
 | Five unit tests of the deleted messages | None |
 

@@ -26,7 +26,7 @@ pub enum Error {
     Genesis { found: B256, configured: B256 },
     #[error(
         "{}, which an earlier version wrote, is unreadable: {cause}. It may have said that commits are \
-         halted, or that this replica is damaged. If a majority of the nodes start, move this one's data \
+         halted, or that this node's state is damaged. If a majority of the nodes start, move this one's data \
          folder aside, and it rejoins. Otherwise run `forewarn replay`, and delete the file to accept the chain",
         path.display()
     )]

@@ -63,7 +63,7 @@ fn a_leader_with_a_wrong_store_leaves_and_every_copy_of_the_chain_is_right() {
             devnet.client(0).send(&payment);
         }
     });
-    devnet.await_alarm(FAULTY, "replica-damaged");
+    devnet.await_alarm(FAULTY, "state-damaged");
     assert_eq!(devnet.client(0).metric("forewarn_withdrawals_total"), 1.0);
     assert_eq!(devnet.client(0).metric("forewarn_programs_retired"), 0.0);
 
@@ -223,6 +223,6 @@ fn a_maker_that_was_down_when_its_block_was_withdrawn_examines_its_store_on_its_
     devnet.await_alarm(0, "block-withdrawn");
     assert!(devnet.problems().contains("node 2 computed a wrong result"));
     devnet.start_node(FAULTY);
-    devnet.await_alarm(FAULTY, "replica-damaged");
+    devnet.await_alarm(FAULTY, "state-damaged");
     assert_history(&devnet, &SOUND, [0]);
 }

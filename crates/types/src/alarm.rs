@@ -61,7 +61,7 @@ macro_rules! codes {
 codes! {
     OutOfService:
         Removed,
-        ReplicaDamaged,
+        StateDamaged,
         DiskUnreadable,
         VolumeNotMounted,
         NoSoundCopy,

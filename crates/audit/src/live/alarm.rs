@@ -17,7 +17,7 @@ pub enum Alarm {
     #[error("commits are halted until `forewarn clear-halt`, because two followers found that {0}")]
     Halted(Difference),
     #[error(
-        "this replica is damaged: two other nodes contradict it ({0}); stop it, empty \
+        "this node's state is damaged: two other nodes contradict it ({0}); stop it, empty \
          its data folder, and start it to rejoin"
     )]
     Damaged(Difference),
@@ -39,7 +39,7 @@ pub(super) fn conditions(
 ) -> impl Iterator<Item = alarm::Alarm> {
     let finding = finding.map(|it| match it {
         Alarm::Halted(_) => alarm!(Halted, "{}", it),
-        Alarm::Damaged(_) => alarm!(ReplicaDamaged, "{}", it),
+        Alarm::Damaged(_) => alarm!(StateDamaged, "{}", it),
     });
     finding.into_iter().chain(programs.map(|it| alarm!(ProgramRetired, "{}", OfPrograms(it))))
 }

@@ -123,7 +123,7 @@ fn the_sums_are_made_again() {
 }
 
 #[test]
-fn a_replica_stays_damaged_whatever_becomes_of_the_file_that_says_so() {
+fn a_node_stays_damaged_whatever_becomes_of_the_file_that_says_so() {
     let mut cluster = Cluster::start(|_, _| {});
     let (id, mut faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
     add_wrong_slot(&cluster.data(id));
@@ -137,7 +137,7 @@ fn a_replica_stays_damaged_whatever_becomes_of_the_file_that_says_so() {
         let client = cluster.devnet.client(id);
         eventually("it says that it is damaged", || {
             let status = client.try_call("forewarn_status", json!([])).ok()?;
-            status["alarm"].as_str()?.contains("this replica is damaged").then_some(())
+            status["alarm"].as_str()?.contains("this node's state is damaged").then_some(())
         });
         client.try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
         cluster.devnet.end_node(id, Signal::KILL);

@@ -135,7 +135,7 @@ async fn health_names_what_is_wrong() {
         (Script { recovering: true, ..Script::default() }, "recovering"),
         (Script { away: true, ..Script::default() }, "recovering"),
         (
-            Script { alarms: vec![alarm!(ReplicaDamaged, "damaged")], ..Script::default() },
+            Script { alarms: vec![alarm!(StateDamaged, "damaged")], ..Script::default() },
             "alarm: damaged",
         ),
     ] {
