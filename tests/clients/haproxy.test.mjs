@@ -130,7 +130,7 @@ test("with no leader it serves reads of named blocks, and no old `latest`", { ti
   await until("the node's leaving", async () => (await fetch(`${survivor.rpc}/health?drain`)).status === 503);
   await until("a refusal", async () => /name a block/.test((await read("latest")).message));
   assert.equal(await read(blockNumber), "0x1");
-  lost.forEach((node) => cluster.revive(node));
+  for (const node of lost) cluster.revive(node);
   await whole();
   await until("its return", async () => (await read("latest")) === "0x1");
 });
