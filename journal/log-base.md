@@ -42,6 +42,8 @@ Transfers add no state. Periods were 256 KiB, the window 2 MiB, and the span of 
 | Time, ms | 876 | 682 | 0.78 |
 
 The samples' own payments make that 8.9 times the history, and not ten. The must of 1.2 is met, and the aim of 1.05 only for the disk. Why a start read 18% more was not found out.
+A later run, with 10.55 times the history, gave 1.00 for the disk; 1.11, 1.11 and 1.16 for a start's CPU, memory and bytes; and 0.90, 1.00 and 0.99 for a rejoin's.
+Its times, which the machine's load decides, gave 1.46 for a start and 0.78 for a rejoin.
 The log's shape still grows, by about ten bytes for each election.
 
 ### Copying
@@ -57,8 +59,26 @@ each write is sent to the disk at once and synced a step later, and a part is ch
 **The must of 500 MB/s is missed.** The state's copy is near what one core of the receiver gives, so the next step is several calls to one donor. History gained nothing clear, and was not profiled.
 A guess: the donor decodes one block of each reply to judge it, and this benchmark's blocks are unusually large.
 
+Then each thread's CPU was counted, by `perf`, over two copies of 914 MB of state and 152 MB of `checkout` blocks. The figures for links and the start include their other work.
+
+| ms of CPU for a MB | Before | After |
+|---|---|---|
+| The donor's link, which read, judged, encrypted and sent in turn | 1.07, and its waits for the disk | 0.71, and no wait |
+| The donor's new thread, which reads ahead | | 0.35 |
+| The receiver of state | 1.21, and its syncs | 0.70, and no wait |
+| Its new thread, which writes and syncs | | 0.47 |
+| The receiver of history | 1.44, and its syncs | 1.64, and its syncs |
+
+So no thread was ever full: each end waited for its disk in the middle of its work. Both now have a second thread, and the donor judges one block for 4 MiB in place of 1.
+History's receiver is still one thread, since the simulation runs that code. It cannot pass about 600 MB/s, and syncs take from that.
+
+**Whether this reaches 500 was not shown.** With six to eight runnable threads for each core, seven alternate copies gave 301-428 MB/s of state before and 340-452 after, and 271-442 of history before and 298-385 after. The medians rose by a tenth.
+Several calls to one donor were rejected on paper: each has its own checkpoint, so they could share only the genesis.
+
 On nine machines at 20,000 payments a second, an emptied node took 10.3 GB from one donor at 152 MB/s, with the default limit of 200 MiB/s, and checked it in 19 s.
 p99 was 50-100 ms meanwhile, but for one stall of 4 s in which 1,241 payments were refused. Its cause is not known.
+A rejoin at 4,000 a second on one machine refused none, and the leader sent no more than its blocks. A checkpoint's flush holds up no apply, and that node had not begun to check.
+The stalled seconds' p99 began at 237 ms, which is about one TCP timeout more than usual, so a guess is that the copy's bursts lost packets in the tunnel.
 
 ## What went wrong
 
@@ -89,8 +109,6 @@ This is the list as it stood then. [The links have since gone](one-archive.md).
 **`init`, `restore` and a rejoin share the log's base, and no more.** The packing of a new folder stays. It guards against a second copy of the folder, and not against history.
 
 - A node whose log began anew copies all history again, though its old files have most of it.
-- A forced start does not look at archives, which may hold later blocks than the members that are left.
 - Damage in a segment that ends past the safe block, and whose start all peers have dropped, is passed over only while some peer has all that is not safe.
 - With no archive, a lost `base` file has all history copied into one segment.
 - In about one seed of 2,400, two emptied disks and a node that was left behind make a majority, and the cold start waits for a forced one.
-- Replacing all nine nodes was tested under one paying client, and not at 20,000 a second.

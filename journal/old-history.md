@@ -80,6 +80,15 @@ Bytes for a `checkout`, by `archive_bytes`, with periods of 8 MiB. A period of 1
 So 650, and 230 when thin, are met with the benchmark's wallets, and **missed as measured with Quillmark's**. That index was made from blocks of 13 payments, and a summary of five small periods.
 Larger blocks save 2.6 bits a posting, and real periods 7 bits in a summary, which on paper gives 640-655, and about 245. What is left to try is one tag for a transfer in place of two.
 
+It was later measured at the real size: 30 million wallets, and one period of 1 GiB with 2.1 million payments.
+
+| | Log | Piece | Summary | In all |
+|---|---|---|---|---|
+| Whole, as the log holds it | 522 | 63 | 30 | **615** |
+| Thin, in blocks of 44 | 171 | 35 | 15 | **221** |
+
+So both are met. The stand-ins had been too harsh. This summary was of one period, and a year's was not made.
+
 `upload_rate`, for one period of 500 MB, in MB/s. A period is stored and then read back, so the two add up. 120,000 a second need 80, and `upkeep.copy_rate` allows 105. One object at a time would give 29 in the last row, on paper.
 
 | | Stored | Read back | Both |

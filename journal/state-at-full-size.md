@@ -52,6 +52,19 @@ An empty store would have been simpler, and would have answered "absent" for eve
 It took any chain with a block for a used one, and read all nonces. It now compares the head's state root with the genesis's. On 30 million wallets it starts in 9 s on a busy 32-core machine,
 nearly all of it deriving their addresses.
 
+## `checkout` on 30 million wallets
+
+78 GB against 20 did not fit the disk, so both were cut to a ninth, with a cache of a twentieth. Four nodes ran 5,000 a second for 40 s with a full cache and `io2`, alternately, three times each. The machine was full of other work, so only CPU and reads can be compared.
+
+| | 1.5 million wallets, 2.3 GB | 30 million, 8.7 GB |
+|---|---|---|
+| The leader's µs for a payment | 184, 194, 195 | 178, 158, 207 |
+| A follower's | 180, 191, 190 | 168, 149, 193 |
+| Cold reads | 10.4, 10.2, 10.4 | 7.7, 7.7, 7.7 |
+
+The larger state costs no more. But that flatters it: the smaller cache holds fewer of the keys that both share (reasoned), and no run was long enough to rewrite the oldest run. **The rates were not compared.**
+`bench` was ready to pay on the larger state within about 15 s, with its nodes' start.
+
 ## Sums and a trimmed log
 
 Saved sums need the blocks since they were saved. Once nodes trimmed, a start waited for dropped blocks for ever, with no witnesses. Now the floor waits for the sums, which are saved again when it asks.
