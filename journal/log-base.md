@@ -72,7 +72,7 @@ Then each thread's CPU was counted, by `perf`, over two copies of 914 MB of stat
 So no thread was ever full: each end waited for its disk in the middle of its work. Both now have a second thread, and the donor judges one block for 4 MiB in place of 1.
 History's receiver is still one thread, since the simulation runs that code. It cannot pass about 600 MB/s, and syncs take from that.
 
-**Whether this reaches 500 was not shown.** With six to eight runnable threads for each core, seven alternate copies gave 301-428 MB/s of state before and 340-452 after, and 271-442 of history before and 298-385 after. The medians rose by a tenth.
+**Whether this reaches 500 was not shown.** With six to ten runnable threads for each core, nine alternate copies gave a median of 386 MB/s of state before (301-440) and 409 after (340-455). History gave 339 (271-442) and 371 (298-426). That is within the noise.
 Several calls to one donor were rejected on paper: each has its own checkpoint, so they could share only the genesis.
 
 On nine machines at 20,000 payments a second, an emptied node took 10.3 GB from one donor at 152 MB/s, with the default limit of 200 MiB/s, and checked it in 19 s.
