@@ -9,11 +9,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forewarn_block::Genesis;
 use forewarn_ledger::{self as ledger, Ledger, check_seam_past, read_genesis};
 use forewarn_log::LogReader;
+use forewarn_peers::{Channel, REDIAL_DELAY_MAX};
 use forewarn_recovery::{
     Failure, Host, Opened, Order, Reach, Result, Settings, Setup, Source, Standing, StoreView,
     Survey, ensure,
@@ -33,9 +34,12 @@ use crate::{History, Places, Report, Site, folder, log, pool};
 
 /// Copying and indexing this much takes a moment, and spares a young cluster's clients any error.
 const SHORT_LOG_BYTES: u64 = 16 << 20;
+/// Several times the longest pause between a peer's calls.
+const DIALLED_WITHIN: Duration = REDIAL_DELAY_MAX.saturating_mul(4);
 
 struct Start<'a> {
     site: &'a Site,
+    began: Instant,
     options: &'a ledger::Options,
     order: &'a dyn Fn() -> Option<Order>,
     places: &'a dyn Fn() -> Places,
@@ -72,6 +76,7 @@ impl Site {
     ) -> Result<Opened<Ledger>> {
         let host = Start {
             site: self,
+            began: Instant::now(),
             options,
             order,
             places,
@@ -112,6 +117,23 @@ impl Site {
     }
 }
 
+impl Start<'_> {
+    /// The members that a node knows may all have left, and it learns of the others only once they dial it. If
+    /// it searched sooner, it would find no donor, and each restart for a copy would do the same.
+    fn await_unknown_members(&self) {
+        let peers = &self.site.peers;
+        let reaches_majority = || {
+            let members = peers.members();
+            let is_reached =
+                |id: &_| *id == peers.id() || peers.is_connected(*id, Channel::Control);
+            members.ids().filter(is_reached).count() >= members.majority()
+        };
+        while !peers.is_replica() && self.began.elapsed() < DIALLED_WITHIN && !reaches_majority() {
+            std::thread::sleep(DIALLED_WITHIN / 100);
+        }
+    }
+}
+
 impl Host for Start<'_> {
     type Peer = AnyDonor;
     type Store = Ledger;
@@ -129,6 +151,7 @@ impl Host for Start<'_> {
     }
 
     async fn search(&self, applied: u64, worst: Standing, reach: Reach) -> Vec<AnyDonor> {
+        self.await_unknown_members();
         let found = donor::search(self.site, applied, worst, reach);
         found.into_iter().map(|it| AnyDonor::Node(it.into())).collect()
     }

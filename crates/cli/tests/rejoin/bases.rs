@@ -236,6 +236,21 @@ fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
 }
 
 #[test]
+fn a_member_rejoins_after_every_node_that_it_knew_has_left_and_the_rest_have_trimmed() {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.devnet.end_node(4, Signal::KILL);
+    for old in 0..4 {
+        chain.devnet.add_node(5 + old);
+        succeeds(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
+        chain.devnet.end_node(old, Signal::KILL);
+    }
+    chain.outgrow(&[5, 6, 7, 8]);
+    chain.devnet.start_node(4);
+    chain.devnet.wait_until_serving(4);
+    chain.await_history(4);
+}
+
+#[test]
 fn trimmed_nodes_start_cold_and_tell_lost_files_from_dropped_ones() {
     let mut chain = Chain::start(5, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4]);
