@@ -21,14 +21,14 @@ The scripts were written for the occasion, and are not kept. Kills keep the page
 
 | Area | Tried |
 |---|---|
-| Own volumes | 68 random faults in five runs, half with a second kill: emptied data or volumes, moves, partial copies, swaps, another node's folder, old copies, flipped bytes, an unset archive and blackouts. Each volume then passed `replay` |
+| Own volumes | 68 random faults in five runs, about half with a second kill: emptied data or volumes, moves, partial copies, swaps, another node's folder, old copies, flipped bytes, an unset archive and blackouts. Each volume then passed `replay` |
 | Real mounts | Every volume at once unmounted, full or read-only, with and without a restart. Nothing was written under a bare mount point. Then a new authority, and a new node |
 | The upgrade from 0.4.0 | Three of those runs began with that release's links, and six blackouts in the first starts. Others had each linked file sound on one node only, volumes renamed, a change to shared archives, and nodes emptied in turn |
 | The same at size | Four nodes with 1.1 GiB of links, so over one default period. One volume was late, one node emptied, and there were 22 kills. Every linked file was removed in the end |
 | Rules and lists | 120 orders in three runs, from Cancun to Osaka, most beside a kill, a blackout, a rejoin or a move of the lead. One run had a leader that makes wrong blocks. Prices, traces and repeats agreed with each receipt's own block, on replicas and after restores too |
 | Write sets dropped after a change of rules | Receipts were unchanged, on an emptied node too |
 | Replicas | Paused while the rest trimmed, their source removed, removed themselves, and killed during a promotion. One that held given-up blocks stopped, whether it was running, down, or trimmed past |
-| Forced starts | Twelve with survivors that had long been away: with shared archives or volumes, after a restore, a new member or new rules, with kills, and with archives that were given up and came back. Each kept all that had been trimmed, unless its archives were given up |
+| Forced starts | Twelve with survivors that had long been away: with shared archives or volumes, after a restore, a new member or new rules, with kills, and with archives that were given up and came back. Each kept hundreds of blocks that no survivor had, unless its archives were given up, and served them afterwards |
 | Promotion in a forced start | With all members lost or three, interrupted by kills, and followed by a lost member's return and a blackout |
 | Reads with no sums | 2,052 batches with `witness_share = 0`, while up to five of six nodes were paused or killed. None was wrong |
 | `min_block_interval = "500ms"` | A fault run of 30 faults kept every promise |
