@@ -84,8 +84,9 @@ fn start() -> Cluster {
 
 #[test]
 fn twice_the_capacity_through_a_fixed_pool_is_slowed_and_none_is_refused() {
-    // These hold a third of a second's work, as 1,600 do at 80,000 a second, and six times that.
-    for (senders, connections, checks_bind) in [(4, 80, false), (4, 480, false), (16, 80, true)] {
+    // These hold a third of a second's work, as 1,600 do at 80,000 a second, and five or six times that.
+    let pools = [(4, 80, false), (16, 400, false), (4, 480, false), (16, 80, true)];
+    for (senders, connections, checks_bind) in pools {
         let (mut cluster, mut relayers) = (start(), Relayers::new(senders, connections));
         if checks_bind {
             (cluster.reads_per_tick, cluster.checks_per_tick) = (usize::MAX, Some(CAPACITY as u32));
