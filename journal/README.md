@@ -131,6 +131,20 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [history-under-faults](history-under-faults.md) | An independent test of trimming, archives and feeds |
 | [leader-arena](leader-arena.md) | An arena for a transaction's objects |
 | [leader-cost](leader-cost.md) | The leader's CPU, again |
+| [one-archive](one-archive.md) | A node's own volume becomes an archive of objects |
+| [replicas](replicas.md) | The tree, a forced start from replicas, and what 30 and 100 cost |
+| [sites](sites.md) | Sites' names, a preferred site, and why a far payment takes two or three round trips |
+| [rules-that-change](rules-that-change.md) | Where a block's rules come from, and where the allowlist is |
+| [containers](containers.md) | How a pod gets its folder, liveness, and what a real API server showed |
+| [block-interval](block-interval.md) | The least time between blocks, and Ponder |
+| [simulations](simulations.md) | What one `eth_simulateV1` may cost |
+| [old-calls](old-calls.md) | Remembering the index's empty searches |
+| [cost-of-going-live](cost-of-going-live.md) | What keys, quotas, deadlines and the statement index cost a payment |
+| [paced-runs](paced-runs.md) | Why relayers' pools collapsed, and why runs of nonces now wait |
+| [leader-without-clients](leader-without-clients.md) | The balancer drains the leader while it has two other nodes |
+| [shorter-waits](shorter-waits.md) | Thirteen small changes to the check's wait and to CPU, none timed by itself |
+| [last-check-of-0.5.0](last-check-of-0.5.0.md) | The fault check, before replicas, sites and rules |
+| [break-test-of-0.5.0](break-test-of-0.5.0.md) | An independent break test: six finds, and what held |
 
 ## Bugs
 
@@ -381,3 +395,17 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | long | [A long copy came from one donor, although others ran](bugs/long-copy-from-one-donor.md) | Fixed |
 | muster | [Old founders mustered before a later member had noticed that its leader was gone](bugs/muster-outruns-a-silent-member.md) | Fixed |
 | renewal | [A renewal beside `replace-authority` locked nodes out](bugs/renewal-during-a-replacement.md) | Fixed |
+| H | [A follower that was far behind went on taking payments](bugs/H-late-follower-takes-payments.md) | Fixed |
+| H | [Each removal refused payments](bugs/H-removal-refuses-payments.md) | Fixed |
+| H23 | [HAProxy 3 left a large request unanswered, HAProxy ran as root, and a partial nice limit turned priorities over](bugs/H23-haproxy-3-and-nice-limits.md) | Fixed |
+| L | [A forced start gave up blocks that an archive held](bugs/L-forced-start-ignores-the-archive.md) | Fixed |
+| P | [Old repeats got `undated` after the upgrade from 0.4.0, and after a forced start](bugs/P-undated-after-the-upgrade.md) | Fixed |
+| T | [The state tests' clock outran the disk](bugs/T-state-tests-outrun-the-disk.md) | Fixed |
+| W | [A wrong store was believed by a node with no sums](bugs/W-wrong-store-without-sums.md) | Fixed |
+| H | [The manual's install from a git URL could not build](bugs/install-from-git-stops.md) | Fixed |
+| W | [A late node refused a paid transaction by the old rules](bugs/late-node-refuses-by-old-rules.md) | Fixed |
+| H | [An oversized payment was told to retry](bugs/oversized-payment-told-to-retry.md) | Fixed |
+| H | [A source's new key ended its replicas' sessions](bugs/renewal-ends-a-replicas-session.md) | Fixed |
+| L | [A replica dropped history that only the members had](bugs/replica-trims-on-a-members-word.md) | Fixed |
+| H | [A member whose peers had all changed restarted for ever](bugs/restarts-outrun-the-new-members.md) | Fixed |
+| H | [A restore from a node's volume needed shared storage](bugs/restored-volume-is-taken-for-shared.md) | Fixed |
