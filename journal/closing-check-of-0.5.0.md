@@ -1,0 +1,127 @@
+# The closing check of 0.5.0
+
+The checker is a model that wrote none of the features. It used release builds on a machine with a load of 120 to 420, so no time here measures the product.
+The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). It continues [the check before](last-check-of-0.5.0.md).
+
+## The promises, and what checks each
+
+The recorder is a Python program with its own signing, hashing and model, and is kept outside the project. Its clients note every call, answer and time. Its judge holds them against the final chain.
+
+| Source | Promise | The judge wants |
+|---|---|---|
+| Brief | A receipted block is never lost or changed | Each receipt, and each block shown, equals the final chain's on every node |
+| | A receipt waits for durable copies | None while no majority runs, and none lost when unsynced writes are dropped |
+| | Replay without hints gives the same state | `replay` passes on one node and the backup, and `verify` on the rest |
+| | At most once, and resending is safe | No repeat or gap in nonces. A refused payment is absent, and a resent one is never `nonce too low` |
+| | Reads at a block are exact, and never uncommitted | Balances, nonces, slots, calls, traces and logs equal the model's at that block |
+| | Hints change no result | Each status and log equals the model's, also under forged, lagging and flooding hints |
+| 0.4.0's manual | Of equal calls one succeeds, and a late one gets the original answer | The same, by the times of sending and answering |
+| | Caught up first, `pending` covers receipts, true time, exact filters and subscriptions, `/health`, cold starts that wait | A check for each |
+| New | A wrong block is withdrawn unseen | The above, with three faulty leaders |
+| | Deadlines and final answers | Nothing is applied late. Each final status and `expired` is the chain's. Nothing is `pending` once its deciding block has a receipt |
+| | Statements and feeds resume through any node | Pages in both orders, and resumed subscriptions, equal the model's list. A last page covers every receipt |
+| | No false "none" from trimmed nodes | Old statuses, repeats, nonces, times and blocks are right, or an error |
+| | Replicas keep every promise, and may all fail | The same checks of their clients |
+| | Upgrades, backups and restores lose nothing | One chain throughout, and a restored cluster with the same hash and balances |
+| | Rules change with no pause | The same checks, while the gas limit and the allowlist change |
+
+**Not recorded:** clients' keys and quotas, key rotation, sites, a change of fork or base fee, buckets, `drop-write-sets`, `accept-loss`, `eth_simulateV1`, and every bound on speed or memory.
+The project's own tests have those. Its fault run has key rotation, sites and the base fee.
+
+## The recorder's runs
+
+Each has 80 s of faults, and the rolling upgrade as long as it takes. A figure counts successful sends. **No run lost a receipt, applied a payment twice, or gave a wrong value.**
+
+| Nodes | Faults | First | Middle | Last |
+|---|---|---|---|---|
+| 9 | Kills, pauses, cuts, old and empty disks, late and detached volumes, old folders, blackouts. Changes of members and rules, backups, restarts | 43,403 | 68,346 |  |
+| 9, own volumes | Power cuts on ext4 of one node or all, during rejoins and with full disks. Flipped bits | 41,667 | 60,420 |  |
+| 5, two shared archives | Either or both away, hung or full. One loses objects, has bits flipped, and is emptied. Nodes fail meanwhile | 24,953 | 36,630; find 5 |  |
+| 5, own volumes | Members are replaced among blackouts and late volumes | 19,028 | 131,148 |  |
+| 5, and 3 replicas | Faults of both, no majority, splits, and handovers | 58,379; find 1 | 88,292 |  |
+| 5, and 4 replicas | All stop, two members are lost, and two replicas are promoted | | 48,335; find 4 |  |
+| 9, and a replica | Two leaders have `flipped-bit`, and one `often-wrong-program` | 67,858 | 83,500 |  |
+| 5, own volumes | 0.4.0 is killed under load, and this version starts. Old disks from before it return | 44,687; find 3 | 40,849 |  |
+| 9, and a replica | A rolling upgrade to the `next-version` build, back, up and finalized, among faults | | 128,684 |  |
+| 9 | Bad links, clocks, failing and hung disks, forced starts, bad hints and a flood | 39,407; find 4 | 34,646; find 4 |  |
+| 5 | Blocks 200 ms apart, with blackouts and restarts | | 90,681 |  |
+
+`forewarn bench --faults 34 --rate 2000 --replicas 2` held all 20 of its promises on the middle build, over 43 faults and 111,484 transactions.
+
+| | Find | Now |
+|---|---|---|
+| 1 | A payment that was sent once, through a replica that then lost its source, got `duplicate` | Fixed if the old source lives. If it has died the client still gets that error, whose words say that the bytes came twice. The manual has the exception |
+| 2 | In a short trial, a replica woke from a pause and passed `/health` 4.2 s late | Fixed |
+| 3 | Old repeats got `undated` for 2 s after the upgrade | [Fixed](bugs/P-undated-after-the-upgrade.md) |
+| 4 | The same after a forced start | The same fix, which came after the middle build |
+| 5 | A node that caught up during `forewarn_getBlockByTime` said that no block was past that time | Fixed by its author meanwhile (ef503f42) |
+
+### Where the checker was wrong
+
+- Its first run with faulty leaders halted. The recorder still set `audit_share = 0.1`, which the promise excepts. The first build's archive, volume and upgrade runs had that too. All others have the default.
+- One run with power cuts left a disk full, because the machine ran out of process ids and the injector could not fork. It was run again.
+- The judge was changed in five places, each after reading the record and the manual:
+
+| It had called a violation | Why that is none |
+|---|---|
+| A feed of pending transactions was short of the last head | The client was 4 s behind, and left within that block |
+| An early nonce was refused after 0.6 s | The 5 s are the sender's, and another of its calls had waited them out |
+| `undated` from a node whose whole folder was put back | Its `settled` file was older than the payment |
+| `duplicate` for one call through a replica | Now allowed only while another node has a fault, as find 1 says |
+| A time that no block had passed gave an error | Now allowed only if no such block had a receipt, which showed find 5 |
+
+## Separate machines
+
+The recorder also takes the URLs of a running cluster, beside the benchmark. On loopback it found no violation in 157,594 checks, and it caught the planted `receipt-before-fsync`, which the benchmark beside it missed.
+
+## The reproductions of earlier bugs
+
+Unchanged, 123 of 149 exit 0 on the first build. Five of those prove nothing, since the handshake turns their old hello away. Adapted, and with three more modes, 150 of 152 exit 0 on the middle build, and so do the 21 adapted controls.
+One of the two was the checker's mistake: it flipped a bit in a block that it then asked for. **The other is real: `ponder-falls-behind` fails at the default settings,** 34 s behind after 40 s. With `min_block_interval = "200ms"` it is 1 s behind.
+
+Four of the 26 were not adapted, and exit 0 on the middle build. At a load near 380, two had missed limits of time: `run_of_costly_calls_starves_other_senders` (2.05 s for 2, then 1.44) and `wide_calls_stop_all_payments` (p99 1,433 ms for 1,000, then 437).
+`sums-of-given-up-blocks-pay-twice` and `witnesses-end-in-silence` had not reached their triggers.
+
+No adaptation changes a verdict or its limit. This is the whole patch:
+
+| Script | Why it stops | The change |
+|---|---|---|
+| `backup-bad-record-blocks-every-restore`, `backup-with-flipped-bit-verifies-and-restores-short` | A backup has no `data/log` | The bit is in a `.tail` object: for the first, midway through the second run's blocks |
+| `clear-halt-ignores-node-at-another-block`, `halt-during-backup-is-restored-as-sound` | A wrong block is withdrawn, so nothing halts | The faulty node has `audit_share = 1e-12`. So has a new mode of `halted-node-serves-a-wrong-balance` |
+| `five-damaged-alarm-files` | The same, and `data/alarm` is gone | The same. It damages `halted-N`, and renames nothing |
+| `cold-start-insists-on-bad-donor` | The store has no postings | Damages `*.entries` |
+| `lost-log-waits-for-a-removed-node` | A backup makes no donor save its store | A rejoin does |
+| `more-damage-hides-a-lost-last-write`, in four modes | A block has two entries | Wants a lag of two. Where it flipped the last record, it flips both |
+| `shaped-payment-keeps-node-down` | The same | Damages the payment's header and the pass's. A new mode spares the pass |
+| `distant-copies-are-never-asked-for`, `lost-archive-and-bad-footer-end-start`, `shared-archive-mixes-chains`, `hung-archive-stops-all-cold-reads`, and `hung-archive`, which passed | They wait for links to a volume | They pay until the log's base has passed old blocks. The first has a cache of 1 MiB, so that its store is saved |
+| `hints-fill-leader-memory`, `oversized-hints-are-never-stopped`, `junk-precompile-hints-stall-other-followers` | Their relay reads 0.4.0's hello and forwards | It reads the tagged hello, and bytes without their zeros |
+| `removed-keys-still-work` in four modes, `removed-nodes-keys-halt-cluster` | They pass for the wrong reason | They send the tagged hello, and a refusal must name the removal |
+| `memory-check-passes-too-large-a-cache` | It reads a version from an error | Gives version 5, and a refusal must name memory |
+| `archive-stays-read-only-under-the-unit` | The public alarm has no cause | Reads `forewarn status`. The project's own test is narrower: its folder is read-only from the start, and never missing |
+| `ponder-falls-behind` | It needs Ponder and Node 22 | Finds them, and has a mode with the interval |
+
+## Tests that were changed or deleted
+
+The checker read each hunk that alters or removes a test's line from 16e653a4 on, but for the renaming of consensus terms, and listed every name that had gone. [Earlier changes](replaced-tests-of-redesigns.md) had their own check.
+
+| Change | Verdict |
+|---|---|
+| f1680e68: `damaged_copies_mend_each_other_once_the_old_path_leads_to_them` went | **Weaker, and put back** for 0.4.0's links. The manual still gives that remedy |
+| The same: an archived file is durable before the log drops it | **Weaker, and tightened.** A folder's sync could come before the object's, and no object was needed |
+| The same: `files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged` passes | Stricter for objects. Links that are not yet converted still need the old path |
+| The same: a lost file is found with the scrub off | **Narrower, on purpose.** A read finds it, where [a patrol did](one-archive.md#what-it-costs) |
+| The same: a node takes back what its start needs from 0.3.0's archive | **Gone with the behaviour.** Such a node needs its volume at each start until it is converted |
+| The same: a node is killed while its volume fills | **Narrower.** Real nodes are now killed during a conversion only. The archive's own storms restart a node that fills one |
+| The same: stand-ins, untagged files, and six unit tests of moving segments | Their code is gone. `links.rs` wants that no old file is written, and only this history's are removed |
+| The same: one thread at a time writes a segment anew | The guard went with the archiver, its second caller |
+| The same: the other tests of volumes and moves | As strict. They compare every byte of two periods, where they compared lengths |
+| af6b95f4: hot calls are timed until executed | **Weaker, and mended:** the rest of the way to the receipt is now bounded too |
+| 8fb69c8d: a pool of 4 senders replaced one of 16 | **A case was dropped, and is put back.** It passes |
+| 5db09a3a: a forced start also names running members | A harder case in the place of the plain one, which two other tests keep |
+| a0150e1b: the state tests' clock stands during reads | The same cases and checks. They judge results, and no time |
+| ae330ed7: the client tests wait for followers' turns | As strict. A new variant still kills a leader that the balancer uses |
+| The check's window, with 300 blocks for 100 | The same assertions, for a longer window |
+| Tokens are computed with the product's hash | That hash has RFC 9861's vector |
+| The log's list of replicas | It moved to the cluster's state, and so did its test |
+| The simulation's recovery stories, and the tests of repeats | Moved. No assertion differs |
+| Two expected failures of floods, and the words of halts | Stricter |
