@@ -22,8 +22,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// What the folder holds durably.
 pub struct Saved {
     pub manifest: Manifest,
-    /// A failed sync may have dropped its pages, and the next would succeed without them.
-    lost: Option<Error>,
+    /// Why no manifest may be written again. A failed sync may have dropped its pages, and the next would
+    /// succeed without them. Or the store is condemned, and its manifest is removed to say so.
+    pub lost: Option<Error>,
 }
 
 impl Saved {

@@ -203,10 +203,13 @@ impl Store {
         self.shared().noticed(error)
     }
 
-    /// The same for a store that is wrong in no file in particular. Its manifest stands for all of it.
+    /// The same for a store that is wrong in no file in particular. Its manifest stands for all of it,
+    /// and is not written again. This waits for a save that is under way.
     pub fn condemn(&self, cause: &'static str) -> Error {
         let path = self.shared().dir.join(crate::manifest::FILE_NAME).into();
-        self.notice(Error::Damaged { path, offset: 0, cause })
+        let error = Error::Damaged { path, offset: 0, cause };
+        self.shared().saved.lock().lost.get_or_insert(error.clone());
+        self.notice(error)
     }
 
     /// About how large the state is on disk.

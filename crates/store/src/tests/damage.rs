@@ -89,6 +89,21 @@ fn every_kind_of_read_raises_the_alarm_for_pages_that_changed_places() {
     }
 }
 
+/// Its owner removes the manifest, so that the next start copies another store.
+#[test]
+fn a_condemned_store_writes_no_manifest_again() {
+    let dir = tempfile::tempdir().unwrap();
+    small_store(dir.path());
+    let (store, manifest) = (open(dir.path(), SMALL), dir.path().join("manifest"));
+    store.condemn("planted");
+    fs::remove_file(&manifest).unwrap();
+    store.apply(at(3), &[]).unwrap();
+    let flushed = store.flush();
+    drop(store);
+    assert!(!manifest.exists());
+    assert!(matches!(flushed, Err(Error::Damaged { .. })), "{flushed:?}");
+}
+
 /// A node restarts by itself only if it has heard the alarm by the time that it sees the error.
 #[test]
 fn no_caller_hears_of_damage_before_the_alarm_has_run() {
