@@ -25,11 +25,14 @@ const PAGE_ROWS: usize = 50;
 const PAGE_SECONDS_MAX: f64 = 0.1;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
-/// The pages that fell due in some span. One that failed is infinitely late.
+/// The pages of some span. The rate and the rows are of those answered in it, and the rest of those that fell due in it.
+/// One that failed or was never sent is infinitely late.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Pages {
     pub per_second: f64,
     pub failed: usize,
+    /// No connection came free for these before the run ended.
+    pub unsent: usize,
     pub mean_rows: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -37,11 +40,11 @@ pub(crate) struct Pages {
 
 impl fmt::Display for Pages {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { per_second, failed, mean_rows, p50_ms, p99_ms } = self;
+        let Self { per_second, failed, unsent, mean_rows, p50_ms, p99_ms } = self;
         write!(
             out,
-            "{per_second:.0} pages/s of {mean_rows:.0} transfers, {failed} failed; ms: p50 {p50_ms:.1}, \
-             p99 {p99_ms:.1}"
+            "{per_second:.0} pages/s of {mean_rows:.0} transfers, {failed} failed, {unsent} unsent; \
+             ms: p50 {p50_ms:.1}, p99 {p99_ms:.1}"
         )
     }
 }
@@ -102,15 +105,21 @@ impl Statements {
 
     pub fn pages(&self, span: Range<Instant>) -> Pages {
         let seconds = (span.end - span.start).as_secs_f64();
-        let asked = self.done.iter().flat_map(|it| &it.pages).filter(|(due, _)| span.contains(due));
-        let answered = Vec::from_iter(asked.clone().filter_map(|(_, answer)| *answer));
-        // Those that no connection was free for count too.
-        let due = asked.count().max(((self.rate * seconds) as usize).saturating_sub(1));
-        let (failed, count) = (due - answered.len(), answered.len() as f64);
-        let times = answered.iter().map(|(time, _)| time.as_secs_f64() * 1e3);
-        let [p50_ms, p99_ms] = percentiles(times.chain(std::iter::repeat_n(f64::INFINITY, failed)));
-        let rows = answered.iter().map(|(_, rows)| *rows as f64).sum::<f64>();
-        Pages { per_second: count / seconds, failed, mean_rows: rows / count, p50_ms, p99_ms }
+        let sent = self.done.iter().flat_map(|it| &it.pages);
+        let rows = Vec::from_iter(sent.clone().filter_map(|&(due, answer)| {
+            answer.filter(|&(time, _)| span.contains(&(due + time))).map(|(_, rows)| rows)
+        }));
+        let per_second = rows.len() as f64 / seconds;
+        let mean_rows = rows.iter().sum::<usize>() as f64 / rows.len() as f64;
+
+        let answers = sent.filter(|(due, _)| span.contains(due)).map(|(_, answer)| answer);
+        let failed = answers.clone().filter(|it| it.is_none()).count();
+        // The span's ends may round one page out of it.
+        let unsent = ((self.rate * seconds) as usize).saturating_sub(1 + answers.clone().count());
+        let times = answers.flatten().map(|(time, _)| time.as_secs_f64() * 1e3);
+        let never = std::iter::repeat_n(f64::INFINITY, failed + unsent);
+        let [p50_ms, p99_ms] = percentiles(times.chain(never));
+        Pages { per_second, failed, unsent, mean_rows, p50_ms, p99_ms }
     }
 
     pub fn accounts(&self) -> impl Iterator<Item = Address> {
@@ -195,6 +204,26 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_serves_half_the_rate_is_reported_at_that_half_in_every_phase() {
+        let (start, tenth) = (Instant::now(), Duration::from_millis(100));
+        // Ten fall due each second for 20 s, and five are sent. The node refuses one.
+        let page = |at: u32| (start + at * tenth, (at != 7).then_some((at * tenth, PAGE_ROWS)));
+        let (account, known_head, rows, is_whole) = Default::default();
+        let pages = (0..100).map(page).collect();
+        let done = vec![Statement { account, known_head, rows, is_whole, pages }];
+        let statements = Statements { rate: 10.0, done, ..Statements::new(Vec::new(), 0) };
+        let phase =
+            |from: u32| statements.pages(start + from * tenth..start + (from + 100) * tenth);
+        assert_eq!(
+            [0, 100].map(|from| phase(from).to_string()),
+            [
+                "5 pages/s of 50 transfers, 1 failed, 0 unsent; ms: p50 5100.0, p99 inf",
+                "5 pages/s of 50 transfers, 0 failed, 99 unsent; ms: p50 inf, p99 inf"
+            ]
+        );
+    }
 
     #[test]
     fn a_statement_that_is_stale_has_a_gap_or_a_repeat_or_ends_early_is_caught() {
