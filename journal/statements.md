@@ -41,6 +41,33 @@ On a running cluster, with blocks mostly in memory, 200 pages a second of 16 row
 So 2,000 pages a second take one to three cores and up to 60,000 reads. **10,000 is out of reach for consumers** on eight cores and 256,000 operations, and within reach for busy accounts.
 The rate and its p99 beside 20,000 payments a second were not timed here: `bench --statements` does that.
 
+## Past a node's capacity
+
+On nine machines, with a `cache` of 50 MB, 2,000 pages a second of 31 transfers fell ever further behind. An earlier build had served that rate with pages of 9.
+The report's "0 pages/s" was [the generator's error](bugs/T-backlog-reads-as-no-pages.md). Two questions were left: had a page become dearer, and does an overloaded node serve less?
+
+These are a whole node's CPU and disk operations for each page, over HTTP, on an idle cluster of four with 10,000 wallets. The machine was up to ten times oversubscribed, and blocks had only 12 to 33 payments.
+The later build could not open the earlier's folder, so the chains differ, and so do their indexes. Where there are two times, they are of two runs.
+
+| Build, chain | Case | Rows | Blocks decoded | Operations | CPU, ms |
+|---|---|---|---|---|---|
+| 16e653a4, 0.11 million payments | `limit` 9, warm | 7 | 0 | 19 | 1.0, 1.0 |
+| | `limit` 50, warm | 34 | 0.15 | 39 | 1.7, 1.7 |
+| | Just restarted | 36 | 9.5 | 57 | 11.4, 11.6 |
+| cf07feb1, 0.11 million | `limit` 9, warm | 7 | 0 | 6 | 0.5, 0.5 |
+| | `limit` 50, warm | 32 | 0 | 19 | 0.9, 0.7 |
+| | Just restarted | 31 | 12.5 | 45 | 13.5, 11.3 |
+| cf07feb1, 0.49 million | `limit` 9, nearly warm | 8 | 0.2 | 18 | 1.2 |
+| | `limit` 50, nearly warm | 36 | 0.85 | 36 | 2.5 |
+| | The same with a `cache` of 16 MiB, too small for the chain | 36 | 4.7 | 50 | 6.5 |
+| | Just restarted | 38 | 9.0 | 51 | 12.0 |
+
+Nothing shows that a page became dearer: a decoded block costs about 1 ms in both, and the code of the index, the cache and the pool did not change. A full page costs up to twice a short one, and a cold one five times that or more.
+At 400 bytes a payment, a `cache` of 50 MB keeps 25 s of `checkout` at 20,000 a second, which was that run's warm-up. So misses are the likely cause there. They were not counted in that run.
+
+With the small cache, 64, 1,000, 4,000 and 12,000 connections asked without pause for 14 s, and waited 1 s after a refusal. The node served 278, 285, 553 and 460 pages a second, as the machine's other load allowed, for 5.3 to 5.8 ms each.
+From 1,000 on it refused the rest with `server busy`, in 1 to 17 ms at the median.
+
 ## Cursors
 
 A cursor is a block, an offset in it and the block's hash. The offset is the log's index above a number that sorts ether before its transaction's logs. So a client can make one from any log that it has, and logs need no new field.
