@@ -65,7 +65,7 @@ impl<C> Kept<C> {
             HintState::Unbegun => Hinting::IfAdmitted,
             HintState::Begun => Hinting::Begun,
             HintState::Made(hint, _) => {
-                outbox.hints.push_back((ticket, hint.clone()));
+                outbox.push_hint(ticket, hint.clone());
                 Hinting::Begun
             }
         };

@@ -304,7 +304,7 @@ impl<C: Client> Gateway<C> {
             kept.hint = HintState::Made(hint.clone(), self.learnt_at);
         }
         if self.leader.is_some() && kept.copies > 0 {
-            self.outbox.hints.push_back((ticket, hint));
+            self.outbox.push_hint(ticket, hint);
         }
     }
 
@@ -368,7 +368,7 @@ impl<C: Client> Gateway<C> {
             message.letters.into_iter().for_each(|letter| self.take_letter(letter, out));
             self.release_outdone(out);
         }
-        self.recall_abandoned(now);
+        self.sweep(now);
         if !self.kept.is_empty() {
             self.outbox.break_silence(now);
         }
@@ -440,7 +440,7 @@ impl<C: Client> Gateway<C> {
             Reply::Admitted => {
                 self.bytes -= kept.drop_old_hint(now);
                 if let HintState::Made(hint, _) = &kept.hint {
-                    self.outbox.hints.push_back((ticket, hint.clone()));
+                    self.outbox.push_hint(ticket, hint.clone());
                 }
                 return kept.begin_hint(ticket, out);
             }

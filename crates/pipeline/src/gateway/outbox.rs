@@ -1,4 +1,5 @@
-//! What a gateway has yet to send in its round. It holds at most one of each kind for a kept copy.
+//! What a gateway has yet to send in its round. Forwards go first, and in overload they may never
+//! run out. So what waits behind them is bounded here.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,11 +15,14 @@ const INTERVAL_MAX: Duration = Duration::from_micros(4000);
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 /// A gateway with undecided transactions writes this often, so that the leader notices a loss.
 const SILENCE_MAX: Duration = Duration::from_millis(100);
+/// A little more than a leader would keep of one follower's. A hint beyond it is sent with only its cost.
+const HINT_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub(super) struct Outbox {
     pub forwards: VecDeque<Forward>,
-    pub hints: VecDeque<(u64, Hint)>,
+    hints: VecDeque<(u64, Hint)>,
+    hint_bytes: usize,
     pub stranded: Vec<Stranded>,
     pub recalls: Vec<Recall>,
     pub letters: Vec<Letter>,
@@ -32,6 +36,21 @@ impl Outbox {
     /// The leader hears of a new round at once, and drops the last one's copies.
     pub fn for_new_round() -> Self {
         Self { must_write: true, ..Self::default() }
+    }
+
+    pub fn push_hint(&mut self, ticket: u64, mut hint: Hint) {
+        if self.hint_bytes + hint.bytes() > HINT_BYTES_MAX {
+            hint = Hint { unfunded: hint.unfunded, cost: hint.cost, ..Hint::default() };
+        }
+        self.hint_bytes += hint.bytes();
+        self.hints.push_back((ticket, hint));
+    }
+
+    /// Drops the hints and notices of copies that have ended, for which the leader has no use.
+    pub fn drop_ended(&mut self, is_kept: impl Fn(u64) -> bool) {
+        self.hints.retain(|(ticket, _)| is_kept(*ticket));
+        self.hint_bytes = bytes_of(&self.hints);
+        self.stranded.retain(|it| is_kept(it.ticket));
     }
 
     pub fn break_silence(&mut self, now: Duration) {
@@ -68,6 +87,7 @@ impl Outbox {
                 .take_while(|(_, hint)| fits(hint.bytes()))
                 .count();
             message.hints.extend(self.hints.drain(..count));
+            self.hint_bytes -= bytes_of(&message.hints);
             message.stranded.extend(self.stranded.drain(..self.stranded.len().min(ITEMS_MAX)));
             message.recalls.extend(self.recalls.drain(..self.recalls.len().min(ITEMS_MAX)));
         }
@@ -78,4 +98,8 @@ impl Outbox {
         }
         Some(message)
     }
+}
+
+fn bytes_of<'a>(hints: impl IntoIterator<Item = &'a (u64, Hint)>) -> usize {
+    hints.into_iter().map(|(_, hint)| hint.bytes()).sum()
 }

@@ -45,7 +45,8 @@ impl<C: Client> Gateway<C> {
         has_room
     }
 
-    pub(super) fn recall_abandoned(&mut self, now: Duration) {
+    /// Recalls the abandoned calls, and clears the outbox of those that have ended.
+    pub(super) fn sweep(&mut self, now: Duration) {
         if now < self.swept_at + SWEEP_INTERVAL {
             return;
         }
@@ -59,5 +60,6 @@ impl<C: Client> Gateway<C> {
             let recall = self.forget(ticket).recall(ticket);
             self.outbox.recalls.push(recall);
         }
+        self.outbox.drop_ended(|ticket| self.kept.contains_key(&ticket));
     }
 }

@@ -1,17 +1,19 @@
 //! A client is told "refused" only when no copy of its call can still be applied.
 
 use std::cell::Cell;
+use std::iter::from_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
+use alloy_primitives::U256;
 use forewarn_ledger::testing::Wallet;
 use forewarn_pipeline::SubmitError::{self, Refused, Unavailable, Unknown};
 use forewarn_pipeline::cost::Cost;
-use forewarn_pipeline::gateway::{Call, Client, Effects, Gateway, UNLED_MAX, Verdict};
+use forewarn_pipeline::gateway::{Batch, Call, Client, Effects, Gateway, UNLED_MAX, Verdict};
 use forewarn_pipeline::protocol::{Downward, Hint, Hinting, Reply, Round, Upward, Wishes};
 use forewarn_types::{NodeId, Refusal};
 
-use crate::cluster::{ms, pay};
+use crate::cluster::{CONTRACT, check, ms, pay, slot};
 
 const DROPPED: Reply = Reply::Dropped(Refusal::Overloaded);
 
@@ -82,6 +84,26 @@ impl Subject {
         }
         self.ticket = message.forwards.first().map_or(self.ticket, |forward| forward.ticket);
         message
+    }
+
+    /// Submits one batch of calls, of which 26 fill a message, and gives each this hint.
+    fn submit_large(&mut self, count: usize, hint: &Hint) {
+        let (mut wallet, batch) = (Wallet::new(1), Batch::default());
+        for _ in 0..count {
+            let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &[0; 10_000]);
+            let (client, batch) = (Caller(1, Rc::default()), Some(batch.clone()));
+            let call = Call { client, at: self.now, earliest: Some(self.now), batch };
+            self.gateway.submit(check(&wallet, raw), call, &mut self.effects);
+        }
+        for (ticket, _) in self.effects.to_hint.drain(..) {
+            self.gateway.hinted(ticket, hint.clone(), self.now);
+        }
+    }
+
+    /// All that it has to send.
+    fn drain(&mut self) -> Vec<Upward> {
+        self.now += ms(10);
+        Vec::from_iter(from_fn(|| Some(self.gateway.take_upward(self.now)?.1)))
     }
 
     fn forwarded(&mut self, to: NodeId) -> Hinting {
@@ -249,5 +271,41 @@ fn a_hint_serves_the_next_leader_unless_it_is_old() {
         subject.say(5, 2, None);
         let Upward { forwards, hints, .. } = subject.sent(5);
         assert_eq!((forwards[0].hinting, hints.len()), (hinting, usize::from(beacons == 1)));
+    }
+}
+
+#[test]
+fn nothing_about_ended_calls_piles_up_behind_a_standing_line_of_forwards() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    subject.submit_large(52, &Hint::default());
+    for _ in 0..40 {
+        subject.now += ms(10);
+        let forwards = subject.sent(3).forwards;
+        for forward in &forwards {
+            subject.ticket = forward.ticket;
+            subject.say(3, 1, Some(DROPPED));
+        }
+        subject.submit_large(forwards.len(), &Hint::default());
+    }
+    assert_eq!(subject.told().len(), 40 * 26);
+    (0..5).for_each(|_| subject.say(3, 1, None));
+    let rest = subject.drain();
+    let count = |of: fn(&Upward) -> usize| rest.iter().map(of).sum::<usize>();
+    // The first call's hint is still wanted too.
+    assert_eq!((count(|it| it.hints.len()), count(|it| it.stranded.len())), (53, 0));
+}
+
+#[test]
+fn hints_that_wait_to_be_sent_take_64_mib_at_most_and_each_call_still_gets_one() {
+    let (mut subject, _) = Subject::forwarded_once(false);
+    subject.effects.to_hint.clear();
+    let keys = Vec::from_iter((0..4000).map(slot));
+    let hint = Hint { keys, cost: Cost::PAYMENT, ..Hint::default() };
+    for _ in 0..2 {
+        subject.submit_large(400, &hint);
+        let hints = Vec::from_iter(subject.drain().into_iter().flat_map(|it| it.hints));
+        assert!(hints.len() == 400 && hints.iter().all(|(_, it)| it.cost == hint.cost));
+        let whole = hints.iter().filter(|(_, it)| *it == hint).count();
+        assert_eq!(whole, (64 << 20) / hint.bytes());
     }
 }
