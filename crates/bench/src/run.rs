@@ -49,7 +49,7 @@ pub(crate) fn measure(
 ) -> Result<Report> {
     let options = &variant.options;
     if !options.endpoints.is_empty() {
-        return Run::new(options, world, None)?.drive(&variant.name);
+        return Run::new(options, world, None, None)?.drive(&variant.name);
     }
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let state = cluster::import(&binary, &world, states)?;
@@ -97,7 +97,10 @@ fn measure_on(
     let (state_bytes, bytes_before) =
         (system::stored_bytes(&first.join("genesis")), system::stored_bytes(&first));
 
-    let mut report = Run::new(options, world, Some(&mut cluster))?.drive(&variant.name)?;
+    // Its proxies must last as long as the cluster.
+    let outage = options.outage.map(|fault| Outage::prepare(fault, &mut cluster)).transpose()?;
+    let run = Run::new(options, world, Some(&mut cluster), outage.as_ref())?;
+    let mut report = run.drive(&variant.name)?;
 
     let audited = follower_and_leader(&cluster)?;
     drop(cluster);
@@ -148,7 +151,7 @@ struct Run<'a> {
     series: Vec<Span>,
     failover: Option<Failover>,
     rejoin: Option<Rejoin>,
-    outage: Option<Outage>,
+    outage: Option<&'a Outage>,
     outage_ms: Option<f64>,
     customers: Customers,
     /// The leader too.
@@ -161,10 +164,9 @@ impl<'a> Run<'a> {
     fn new(
         options: &'a Options,
         world: Arc<World>,
-        mut cluster: Option<&'a mut Cluster>,
+        cluster: Option<&'a mut Cluster>,
+        outage: Option<&'a Outage>,
     ) -> Result<Self> {
-        let outage = options.outage.zip(cluster.as_deref_mut());
-        let outage = outage.map(|(fault, cluster)| Outage::prepare(fault, cluster)).transpose()?;
         let nodes: Vec<_> = match &cluster {
             Some(cluster) => cluster.nodes.iter().map(|it| (&it.endpoint, Some(it.pid))).collect(),
             None => options.endpoints.iter().map(|endpoint| (endpoint, None)).collect(),
@@ -413,7 +415,7 @@ impl<'a> Run<'a> {
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
         self.customers.statements.iter_mut().for_each(Statements::start);
         let start_us = self.load.run(&phases, |second| {
-            if let Some((outage, cluster)) = self.outage.as_ref().zip(self.cluster.as_mut()) {
+            if let Some((outage, cluster)) = self.outage.zip(self.cluster.as_mut()) {
                 if second == steady_end {
                     killed = outage.begin(cluster);
                 } else if second == steady_end + options.outage_seconds && killed.is_ok() {
