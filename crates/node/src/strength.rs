@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use forewarn_admin::Declined;
 use forewarn_replication::{ChangeError, Role};
 use forewarn_types::{Members, NodeId};
+use parking_lot::MutexGuard;
 
 use crate::replica::Replica;
 use crate::vitals::{MEANS_DELAY, Means};
@@ -110,22 +111,30 @@ pub(crate) fn remove(
 }
 
 /// Fails if the larger majority would need a newcomer that lacks the means that the leader has.
+/// For such a newcomer it returns the turn for orders, to hold until the change is made.
 pub(crate) fn check_newcomer(
     replica: &Replica,
     own: NodeId,
     id: NodeId,
     means: Means,
-) -> Result<(), Declined> {
+) -> Result<Option<MutexGuard<'_, ()>>, Declined> {
     let wanted = Means { is_able: true, ..replica.vitals.means(own).unwrap_or_default() };
-    if replica.replication.status().members.contains(id) || means.covers(wanted) {
-        return Ok(());
+    let counted = replica.replication.status().members;
+    if counted.contains(id) || means.covers(wanted) {
+        return Ok(None);
     }
     // Only for now, since one that has just opened its data has yet to measure its room.
-    spare(replica, own, id, Absence::WeakNewcomer).map(drop).map_err(|why| {
+    spare(replica, own, id, Absence::WeakNewcomer).map_err(|why| {
         Declined::ForNow(format!(
             "node {id} has a nearly full disk or a wrong clock, or has just started; {why}"
         ))
-    })
+    })?;
+    // No other weak newcomer, and no removal, may come between the count and the change.
+    let (turn, _) = replica.orders.take_turn()?;
+    if replica.replication.status().members != counted {
+        return Err(Declined::ForNow(ChangeError::Busy.to_string()));
+    }
+    Ok(Some(turn))
 }
 
 /// Whether the leader has not heard from a member for longer than any check here waits.

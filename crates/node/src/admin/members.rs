@@ -28,8 +28,11 @@ pub(super) fn add_if_fit(
 ) -> Result<Value, Declined> {
     check_id(replica, member)?;
     let is_able = Moment::now().wall_ms.abs_diff(wall_ms) <= AgreedClock::TOLERANCE_MS;
-    check_newcomer(replica, own, member.id, Means { is_able, has_room, has_history: false })?;
-    answer(match replica.replication.add_member(member.clone()) {
+    let means = Means { is_able, has_room, has_history: false };
+    let turn = check_newcomer(replica, own, member.id, means)?;
+    let added = replica.replication.add_member(member.clone());
+    drop(turn);
+    answer(match added {
         // From an even size, so the rest tolerate as many faults as before.
         Err(ChangeError::Behind(id)) if Some(id) == replaces && is_down(replica, id) => {
             // The command then asks again.
