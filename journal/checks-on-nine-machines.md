@@ -143,3 +143,34 @@ Both faults were then fixed: a node is drained before it is removed, and one tha
 ## The seventh question
 
 With those fixes and the release's build: the sixth question again, the table of rates against 0.4.0, the storms from three load machines, and the closing check with real power cuts.
+
+## The seventh answer
+
+A seventh set, with cf07feb1 and 0.4.0, both in fat LTO, and three machines for the load. The state was 10 GB, with `--holding mix,pay,bundles` and `--balanced`. Steps were 10-12 s, each run once. No answer was wrong.
+The raw output was lost with the machine that held it, so these figures are from notes taken during the run. Cells are p50 / p99, or the receipts a second where some were refused.
+
+| Offered | cf07feb1 | 0.4.0 |
+|---|---|---|
+| `checkout` 20,000; 40,000; 60,000 | 25 / 44; 36 / 75; 52 / 96 | 20 / 43; 29 / 64; 44 / 84 |
+| 80,000; 100,000; 140,000 | 85 / 202; 81,100; 77,300 | 68,600; 67,300; 62,100 |
+| `mix` 40,000; 60,000; 80,000 | 37 / 85; 53 / 233; 55,600 | 50 / 166; 44 / 106; 53,200 |
+| `bulk`; `auction` at 40,000 | 48 / 121; 42 / 73 | 55 / 138; 52 / 100 |
+| `bundles` 20,000; 35,000 | 41 / 184; 48 / 102 | 43 / 153; 50 / 192 |
+| `pay` 120,000, just after `mix`'s overload; 160,000 | 89,100; 115,500 | 94,600; 95,200 |
+| `transfer` 160,000; 200,000 | p99 147 with 0.4% refused; 51 / 91 | p99 145 with 0.9% refused; 149,700 |
+
+- **Overload now levels off:** 140,000 offered got 95% of the best rate.
+- At 80,000 the leader took 65 µs a payment: preparers 27, sealers 10.6, the executor 7.2, links 4.8 and the applier 3.7. 0.4.0's took 76, and its executor 12.1. A follower took 54-59.
+- The mean payment took 26.2 ms at 20,000 and 53.9 at 60,000. Of those, the client had 3.8 and 7.3, the hint 4.5 and 5.9, preparing and executing 1.4 and 4.2, the open block and sealing 3.0 and 7.4, and replicating with the checks 10.3 and 22.6.
+- Twenty look-ups a payment at 20,000: none refused and all answered. The four generators saw p99 67, 68, 122 and 544.
+- One call a request with five look-ups: at 20,000, two generators saw p99 50 and 86, and two had 1-2% refused. 40,000 was carried at p99 1.5-2.2 s, with 0.2% refused.
+- The leader's power cut at 60,000, on 1 GB with a 50 MB cache: 64% were refused. That run had no calm part to show that it carried 60,000 at all.
+- `--connections 64` got 17,000-21,000 a second, but the generator was the limit.
+- With deadlines on every payment the leader took 106.3, 107.3 and 107.7 µs, against 103.5, 106.6 and 109.7 without.
+- `export --follow` read 388 blocks a second while the chain made 255.
+- **Replacing all nine at 20,000 through HAProxy, on 1 GB, refused none.** With a bucket p50 / p99 was 35 / 100.9, and without 33 / 99.4. Each time the load ended before the ninth replacement.
+  With the bucket the check of old receipts timed out. Without, seven nodes gave all 288, and the two newest said that their index was being made.
+- A cluster restored from the bucket paid 20,000 a second again.
+- The long run was started, and its output was lost.
+- The recorder ran beside the benchmark through real power cuts: the leader with three others, and three times all nine, the last with two disks emptied. There were also a partition and a paused leader.
+  It found no violation in 2,281,331 checks. The chain had 3.45 million transactions, at a median of 22,952 a second. `verify` agreed on two nodes, and `replay` was not run.
