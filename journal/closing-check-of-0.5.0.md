@@ -108,7 +108,7 @@ The checker read each hunk that alters or removes a test's line from 16e653a4 on
 |---|---|
 | f1680e68: `damaged_copies_mend_each_other_once_the_old_path_leads_to_them` went | **Weaker, and put back** for 0.4.0's links. The manual still gives that remedy |
 | The same: an archived file is durable before the log drops it | **Weaker, and tightened.** A folder's sync could come before the object's, and no object was needed |
-| The same: `files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged` passes | Stricter for objects. Links that are not yet converted still need the old path |
+| The same: `files_that_are_mounted_elsewhere_repair_each_other_if_each_is_damaged` passes | Stricter for objects. Links that are not yet converted still need the old path |
 | The same: a lost file is found with the scrub off | **Narrower, on purpose.** A read finds it, where [a patrol did](one-archive.md#what-it-costs) |
 | The same: a node takes back what its start needs from 0.3.0's archive | **Gone with the behaviour.** Such a node needs its volume at each start until it is converted |
 | The same: a node is killed while its volume fills | **Narrower.** Real nodes are now killed during a conversion only. The archive's own storms restart a node that fills one |

@@ -39,8 +39,8 @@ In each of the 12 the script is out of date. All 13 adapted runs exit 0.
 
 | Script | Why it stops | Adapted | The project's own test |
 |---|---|---|---|
-| `backup-bad-record-blocks-every-restore` | It names the old backup's files | Damages a block in the tail | `a_run_that_fails_or_is_killed_as_it_mends_leaves_the_blocks_before_the_damage` |
-| `backup-with-flipped-bit-verifies-and-restores-short` | The same | The same | `damage_is_reported_and_the_next_run_mends_it`. **Narrower:** it asks `verify` and `replay` of the damaged tail, and not `restore` |
+| `backup-bad-record-blocks-every-restore` | It names the old backup's files | Damages a block in the tail | `a_run_that_fails_or_is_killed_as_it_repairs_leaves_the_blocks_before_the_damage` |
+| `backup-with-flipped-bit-verifies-and-restores-short` | The same | The same | `damage_is_reported_and_the_next_run_repairs_it`. **Narrower:** it asks `verify` and `replay` of the damaged tail, and not `restore` |
 | `clear-halt-ignores-node-at-another-block`, `five-damaged-alarm-files`, `halt-during-backup-is-restored-as-sound` | They need a halt | [As before](replaced-tests.md) | Named there, and `a_wrong_block_that_no_audit_noted_is_not_restored` |
 | `more-damage-hides-a-lost-last-write`, in four modes | It expects one entry for a block | Allows for the pass | `no_further_damage_hides_a_lost_last_write`. It has more kinds of damage, **but only one log, and no cluster** |
 | `shaped-payment-keeps-node-down` | The same | The same | `a_node_that_loses_the_header_around_it_comes_back` |

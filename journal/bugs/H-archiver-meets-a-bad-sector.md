@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** They note it like any other read, and are always background work. A file that an emptied node left in the archive, and whose footer cannot be read, stopped the archiver in the same way. It is now passed over.
 
-**Test.** `a_bad_sector_that_only_the_archiver_meets_is_mended`, in `rejoin/archive.rs`, failed before. The tester's script exits 0 in both modes, as do its controls.
+**Test.** `a_bad_sector_that_only_the_archiver_meets_is_repaired`, in `rejoin/archive.rs`, failed before. The tester's script exits 0 in both modes, as do its controls.
 
 **Cost.** None.

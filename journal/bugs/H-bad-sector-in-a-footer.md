@@ -9,4 +9,4 @@ Likewise, a renamed archive's file is not used if its footer is damaged on every
 **Fix.** The walk follows a failed read too, as far as the first bad sector. Its table is short, and a forced start takes "damaged" as proof that a node lacks an entry: [a like change](L-passing-fault-blanks-the-only-copies.md) once lost receipts.
 So the table remembers why it is short. A read past it tries the footer again, and gives that read's error, which may pass.
 
-**Test.** `a_segment_gives_its_sound_records_although_its_footer_has_a_bad_sector` was an expected failure. `a_segment_whose_footer_cannot_be_read_gives_its_records_and_calls_none_damaged` has the kind of error. `a_segment_with_a_bad_sector_on_every_node_is_mended_from_the_rest` is its control.
+**Test.** `a_segment_gives_its_sound_records_although_its_footer_has_a_bad_sector` was an expected failure. `a_segment_whose_footer_cannot_be_read_gives_its_records_and_calls_none_damaged` has the kind of error. `a_segment_with_a_bad_sector_on_every_node_is_repaired_from_the_rest` is its control.

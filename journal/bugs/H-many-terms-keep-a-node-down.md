@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** A list gives all that it can at the latest term that it shares, so it is used once. The result is the same.
 
-**Test.** `a_log_of_many_terms_is_mended_in_good_time`, in `consensus/src/repair.rs`, failed without the fix.
+**Test.** `a_log_of_many_terms_is_repaired_in_good_time`, in `consensus/src/repair.rs`, failed without the fix.
 
 **Cost.** None.

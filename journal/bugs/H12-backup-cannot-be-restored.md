@@ -12,7 +12,7 @@ cannot write beside it. `backup` fetches damaged segments and parts again, once 
 an earlier version has no such note, so it can be restored up to the damage, but not mended.
 
 **Tests.** `a_bad_record_costs_only_the_blocks_from_it_on` and `a_backup_that_cannot_be_written_is_verified_and_restored` in `operator/restores.rs`,
-and `damage_is_reported_and_the_next_run_mends_it`, failed on 0.3.0. The three scripts and their controls exit 0.
+and `damage_is_reported_and_the_next_run_repairs_it`, failed on 0.3.0. The three scripts and their controls exit 0.
 `an_older_segment_is_mended_too` covers a bad record, a bad footer and a lost file in a sealed segment.
 
 **A bad sector** in the backup's own log failed every run, and every restore if it lay in the last segment. It now counts as damage: `restore` reads up to it, and `backup` writes that segment anew.

@@ -17,9 +17,9 @@ A damaged file on an old volume that was read-only could not be mended in place,
 `files_without_a_tag_are_found_in_a_folder_that_is_the_archive_no_more`, `a_mount_point_is_remembered_after_a_move_to_another` and `a_segment_that_is_written_anew_keeps_a_file_in_its_way_that_has_other_entries`.
 
 **A fix that was undone.** For that regression, a link took any file with its segment's footer, and mended it. The last tester then gave it copies that could not be mended: the old folder came back, and was not used or named, though it had the only sound files.
-That can end in a loss, so it is worse. `a_copy_that_cannot_be_mended_does_not_hide_an_old_archive_that_comes_back` failed with it.
+That can end in a loss, so it is worse. `a_copy_that_cannot_be_repaired_does_not_hide_an_old_archive_that_comes_back` failed with it.
 
-**What remains.** If the old folder is gone, and one segment is damaged in every node's new one, its blocks stay unreadable, with an alarm. `files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged` is expected to fail.
+**What remains.** If the old folder is gone, and one segment is damaged in every node's new one, its blocks stay unreadable, with an alarm. `files_that_are_mounted_elsewhere_repair_each_other_if_each_is_damaged` is expected to fail.
 A symbolic link at the old path ends it, as `damaged_copies_mend_each_other_once_the_old_path_leads_to_them` shows.
 
 **Weighed and not built.** A note of the old place beside each stand-in. It would need its own alarm after a restart, which the link gives for nothing.

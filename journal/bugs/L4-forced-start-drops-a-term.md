@@ -14,13 +14,13 @@ Status: fixed
 - If too little is left for that, a block fits if the next sound block names it as its parent.
 - Otherwise the node waits, says that it cannot tell, and gives up nothing, even by force. That takes a blank or a list of members whose header and body are both gone, while the next record is sound and is an earlier release's.
 
-A node that sees the gap in another's remains waits for that node to decide. The core tester showed the same mistake in another place: a node whose store stood in the damage, just before a dead term, took an entry that never was for committed, and waited for ever. With the joint its own history is known, so that ends too (`damage_at_the_stores_position_is_mended_though_a_dead_term_follows_it`, in `waits.rs`).
+A node that sees the gap in another's remains waits for that node to decide. The core tester showed the same mistake in another place: a node whose store stood in the damage, just before a dead term, took an entry that never was for committed, and waited for ever. With the joint its own history is known, so that ends too (`damage_at_the_stores_position_is_repaired_though_a_dead_term_follows_it`, in `waits.rs`).
 
 Taking an unproven blank by force was considered, as it holds no payment. But two logs could then share an entry and differ before it, which all else relies on.
 
 **Tests.** In `crates/cli/tests/recovery/forced.rs`: a flipped bit in a block, one in a blank's header, a block that is zeroed, and a blank that is zeroed. All four fail on 0.3.0. The script loses 0 of 30, with no forced start.
 
-Those four run on logs as earlier releases wrote them. `a_destroyed_blank_at_a_terms_end_is_mended` failed until headers had the step, and `a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival`, in the log's tests, tries each term.
+Those four run on logs as earlier releases wrote them. `a_destroyed_blank_at_a_terms_end_is_repaired` failed until headers had the step, and `a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival`, in the log's tests, tries each term.
 
 **What no fix can reach.** In a log that an earlier release wrote, two histories that differ only in the term of a destroyed blank leave the same bytes. That wait stays for the first cold start after the upgrade, and ends for good once a second node has the term.
 

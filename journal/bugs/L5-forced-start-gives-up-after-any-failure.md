@@ -18,7 +18,7 @@ peer that could not yet vouch for a record all passed for "no copy".
 
 The core tester lost 30 of 30 receipts by a third trigger, one reset connection. That script now loses none.
 
-**Tests.** In `crates/cli/tests/recovery/forced.rs`: `a_full_disk_is_no_reason_to_give_entries_up`, `a_member_that_is_still_mending_is_waited_for` and
+**Tests.** In `crates/cli/tests/recovery/forced.rs`: `a_full_disk_is_no_reason_to_give_entries_up`, `a_member_that_is_still_repairing_is_waited_for` and
 `the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on`. All three fail on 0.3.0. Both modes of the script lose 0 of 60.
 
 **Cost.** A forced start waits for a member whose reads keep failing, until the operator stops and names it. A round of mending waits up to 2 s for a hung peer.

@@ -19,7 +19,7 @@ A repair also opens the footer that it wrote, and fails, with an alarm, if that 
 The newest sealed segment is where the terms come from, so a stale copy of it with exactly as many entries and blocks as the true one has no wrong term. That has [its own checks](stale-segment-with-equal-counts.md).
 
 **Tests.** `records_that_never_committed_are_neither_served_nor_kept`, `a_segment_that_was_sealed_over_a_dead_term_is_not_served` and
-`another_clusters_segment_is_not_served_or_sent_and_is_mended_only_from_this_chain` fail without the fix. `stale-segment-is-served` exits 0, also `alone`, `spread` and its control.
+`another_clusters_segment_is_not_served_or_sent_and_is_repaired_only_from_this_chain` fail without the fix. `stale-segment-is-served` exits 0, also `alone`, `spread` and its control.
 
 **Cost.** Reading an old block takes one look-up in the store more. A run of sealed entries, about a megabyte, takes one decoding and one look-up more. A read of the open segment, which is on a lagging
 follower's path, compares each entry's term under a read lock. No format changed.

@@ -23,6 +23,6 @@ Each told the operator to start the other four, which were running.
 **Fix.** The history keeps the first list that named each node, and a forced start leaves that alone. No checker, limit or seed changed, nor any of the product's code.
 
 **Test.** `added_nodes_hear_each_other_though_their_additions_are_given_up` failed before the fix, with the same wait.
-`added_nodes_mend_each_other_beside_old_founders` has the seed's shape. It passed before too, since the history now keeps whatever the members' sound copies lead up to.
+`added_nodes_repair_each_other_beside_old_founders` has the seed's shape. It passed before too, since the history now keeps whatever the members' sound copies lead up to.
 
 **Not covered.** No cluster of real processes ran this. By the code, real nodes would wait in the same way if neither of two added nodes had the other in `cluster.members`, as after an edit by hand.

@@ -8,7 +8,7 @@ Found by the second tester of the operator's tools. `restore` then refused the b
 **Fix.** It has a digest, which `verify`, `replay`, `backup` and `restore` check. `restore` says what is lost without the file, both when it refuses a
 damaged one and when there is none.
 
-**Test.** The end of `damage_is_reported_and_the_next_run_mends_it` in `operator/backups.rs` changes a setting in it. That test fails on 0.3.0, at an earlier step.
+**Test.** The end of `damage_is_reported_and_the_next_run_repairs_it` in `operator/backups.rs` changes a setting in it. That test fails on 0.3.0, at an earlier step.
 The script exits 0, with `setting` and `control` too.
 
 **Cost.** None. Notes of earlier versions have no digest, and are believed.

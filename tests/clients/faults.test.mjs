@@ -50,7 +50,7 @@ async function steer(context, choose) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-/** A follower whose disk `hang` stops, until `mend` or the test's end. */
+/** A follower whose disk `hang` stops, until `repair` or the test's end. */
 async function frailFollower(context) {
   const [frail] = (await cluster.whole()).followers;
   // Its own, since another node may still have the shim from an earlier test.
@@ -58,9 +58,9 @@ async function frailFollower(context) {
   await cluster.kill(frail);
   cluster.revive(frail, { LD_PRELOAD: shim, STALL_FLAG: flag });
   await balanced();
-  const mend = () => rmSync(flag, { force: true });
-  context.after(mend);
-  return { frail, sound: cluster.nodes.find((node) => node !== frail), hang: () => writeFileSync(flag, ""), mend };
+  const repair = () => rmSync(flag, { force: true });
+  context.after(repair);
+  return { frail, sound: cluster.nodes.find((node) => node !== frail), hang: () => writeFileSync(flag, ""), repair };
 }
 
 /** The roles, once HAProxy uses every follower. It spares the leader. */
@@ -74,11 +74,11 @@ function balanced() {
 }
 
 test("web3.js does not sign an earlier payment again, with the nonce of a node that is behind", async (context) => {
-  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  const [{ key, to, paid }, { frail, sound, hang, repair }] = [await newPayer(), await frailFollower(context)];
   let isSecond = false;
   const url = await steer(context, (methods) => {
     if (!isSecond || !methods.includes("eth_getTransactionCount")) return sound;
-    setTimeout(mend, 1_000);
+    setTimeout(repair, 1_000);
     return frail;
   });
   const web3 = new Web3(url);
@@ -96,12 +96,12 @@ test("web3.js does not sign an earlier payment again, with the nonce of a node t
 });
 
 test("cast gets its receipt, though it asks a node that is behind for it", async (context) => {
-  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  const [{ key, to, paid }, { frail, sound, hang, repair }] = [await newPayer(), await frailFollower(context)];
   let asked = 0;
   const url = await steer(context, (methods) => {
     // After one null it waits for the receipt, and then fails on another.
     if (!methods.includes("eth_getTransactionReceipt") || ++asked === 2) return sound;
-    if (asked === 1) setTimeout(mend, 2_000);
+    if (asked === 1) setTimeout(repair, 2_000);
     return frail;
   });
   hang();
@@ -114,7 +114,7 @@ test("cast gets its receipt, though it asks a node that is behind for it", async
 });
 
 test("ethers is told of each payment that a node with a hung disk takes", async (context) => {
-  const [{ key, to, paid }, { frail, sound, hang, mend }] = [await newPayer(), await frailFollower(context)];
+  const [{ key, to, paid }, { frail, sound, hang, repair }] = [await newPayer(), await frailFollower(context)];
   const url = await steer(context, (methods) => (methods.includes("eth_sendRawTransaction") ? frail : sound));
   const provider = new JsonRpcProvider(url, undefined, { cacheTimeout: -1 });
   context.after(() => provider.destroy());
@@ -125,7 +125,7 @@ test("ethers is told of each payment that a node with a hung disk takes", async 
     () => 2,
     () => 1,
   );
-  mend();
+  repair();
   assert.equal(await paid(), successes);
 });
 

@@ -242,7 +242,7 @@ impl Archive {
         Error::Replaced(self.objects.to_string())
     }
 
-    /// For an object that can be mended. That replaces it only with a whole one, so a bad sector may count as
+    /// For an object that can be repaired. That replaces it only with a whole one, so a bad sector may count as
     /// a loss, even if it would pass.
     pub(crate) fn get(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         match self.objects.get(path, range) {

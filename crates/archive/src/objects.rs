@@ -16,7 +16,7 @@ pub trait Objects: Display + Send + Sync {
     /// False if there is one already, which stays as it is.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
 
-    /// For mending. Deleting first would let a slow node delete what a quicker one had mended.
+    /// For repairing. Deleting first would let a slow node delete what a quicker one had repaired.
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
     /// The last components of the objects' names that are directly in `folder`, sorted.

@@ -122,8 +122,13 @@ impl Retention {
         doubts.retain(|it| is_news(it) && *it < holding.periods() && holding.may_scrub());
         if lanes[lane].report.is_some() || lanes[lane].rest_until_ms > view.now_ms {
             return None;
-        } else if let Some(&period) = doubts.first().filter(|_| lane == Task::Mend.lane()) {
-            return Some(Job { archive, task: Task::Mend, period, step: holding.lanes[lane].step });
+        } else if let Some(&period) = doubts.first().filter(|_| lane == Task::Repair.lane()) {
+            return Some(Job {
+                archive,
+                task: Task::Repair,
+                period,
+                step: holding.lanes[lane].step,
+            });
         }
         let job = next_job(archive, holding, lane, view, self.timing)?;
         let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
@@ -168,7 +173,7 @@ impl Retention {
         if place.id() != Some(job.archive) || matches!(outcome, Err(Error::Overtaken)) {
             return;
         }
-        place.doubts.retain(|it| (Task::Mend, *it) != (job.task, job.period));
+        place.doubts.retain(|it| (Task::Repair, *it) != (job.task, job.period));
         let watch = &mut place.lanes[job.task.lane()];
         watch.report = outcome.as_ref().ok().map(|(finding, _)| (job, *finding));
         let written = matches!(outcome, Ok((Finding::Written(_), _))).then_some(job.period);
@@ -235,7 +240,7 @@ impl Retention {
                     reach
                 ));
             }
-            let failure = [Task::Mend, Task::Add, Task::Make, Task::Summarise, Task::Thin]
+            let failure = [Task::Repair, Task::Add, Task::Make, Task::Summarise, Task::Thin]
                 .iter()
                 .find_map(|it| place.lanes[it.lane()].failure.as_ref());
             let alarm = match holding.suspects.keys().next() {
@@ -289,8 +294,10 @@ impl Retention {
                 watch.due = job.map(|_| date(watch.due, step));
                 watch.stalled = job.map(|job| date(watch.stalled, progress(&job)));
                 watch.report.take_if(|(job, _)| job.step != step);
-                let is_mending = lane == Task::Mend.lane() && !holding.suspects.is_empty();
-                watch.failure.take_if(|it| Some(it.0) != job.as_ref().map(progress) && !is_mending);
+                let is_repairing = lane == Task::Repair.lane() && !holding.suspects.is_empty();
+                watch
+                    .failure
+                    .take_if(|it| Some(it.0) != job.as_ref().map(progress) && !is_repairing);
             }
         }
     }
@@ -342,11 +349,11 @@ fn next_job(
     let wait_ms = if holding.scrub_next == 0 { timing.scrub } else { timing.scrub_gap };
     let is_scrubbing = holding.may_scrub() && view.wall_ms.abs_diff(holding.scrubbed_ms) >= wait_ms;
     let scrub = is_scrubbing.then(|| job(Task::Scrub, holding.scrub_next));
-    let mends = holding.suspects.keys().map(|&period| job(Task::Mend, period));
-    // By lot, so that damage which cannot be mended holds up nothing else for good.
-    let lot = digest(&holding.lane(Task::Mend).step.to_le_bytes())[0];
+    let repairs = holding.suspects.keys().map(|&period| job(Task::Repair, period));
+    // By lot, so that damage which cannot be repaired holds up nothing else for good.
+    let lot = digest(&holding.lane(Task::Repair).step.to_le_bytes())[0];
     let count = holding.suspects.len() + usize::from(is_scrubbing);
-    mends.chain(scrub).nth(usize::from(lot).checked_rem(count)?)
+    repairs.chain(scrub).nth(usize::from(lot).checked_rem(count)?)
 }
 
 fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Task> {
@@ -378,7 +385,7 @@ fn rank(id: NodeId, holding: &Holding, job: &Job, leader: Option<NodeId>) -> Opt
             Task::Add => holding.offers.contains_key(&node),
             Task::Thin => holding.thinning.offer == Some(node),
             Task::Summarise => holding.summaries.offers.contains_key(&node),
-            Task::Scrub | Task::Mend => holding.suspects.get(&job.period) == Some(&Some(node)),
+            Task::Scrub | Task::Repair => holding.suspects.get(&job.period) == Some(&Some(node)),
             Task::Make | Task::Check | Task::Review => {
                 holding.checkpoints.offer.is_some_and(|it| it.1 == node)
             }

@@ -82,9 +82,9 @@ impl<'a> Workshop<'a> {
         others.into_iter().try_fold(summary.shards() >= 4, |all, it| Ok(all && it?.is_none()))
     }
 
-    /// A shard that the target should have, and whether it had to be mended: from another archive, or else
+    /// A shard that the target should have, and whether it had to be repaired: from another archive, or else
     /// from its part of each of its periods' pieces.
-    fn mended(&self, summary: &Summary, shard: u64) -> Result<(Bytes, bool)> {
+    fn repaired(&self, summary: &Summary, shard: u64) -> Result<(Bytes, bool)> {
         let check_kept =
             || self.index.is_kept(self.target.id(), summary).then_some(()).ok_or(Error::Overtaken);
         if let Some(bytes) = self.sound(self.target, summary, shard)? {
@@ -134,7 +134,7 @@ pub(crate) fn work(visit: &Visit, target: &Archive, holding: &Holding) -> Result
             let shard = shard >> (summary.bits() - input.bits());
             let cached = last.lock().clone().filter(|it| it.0 == shard);
             let bytes =
-                cached.map_or_else(|| shop.mended(input, shard).map(|it| it.0), |it| Ok(it.1))?;
+                cached.map_or_else(|| shop.repaired(input, shard).map(|it| it.0), |it| Ok(it.1))?;
             *last.lock() = Some((shard, bytes.clone()));
             Ok((*input, bytes))
         };
@@ -165,7 +165,7 @@ pub(crate) fn scrub(visit: &Visit, target: &Archive, holding: &Holding) -> Resul
         let [start, end] = [period, period + 1]
             .map(|it| ((it - summary.periods.0) * summary.shards() / summary.length()).min(*done));
         for shard in start..end {
-            let (bytes, is_new) = shop.mended(summary, shard)?;
+            let (bytes, is_new) = shop.repaired(summary, shard)?;
             has_written |= is_new;
             (visit.pace)(bytes.len() as u64)?;
         }

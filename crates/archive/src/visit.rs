@@ -1,4 +1,4 @@
-//! Does one job. Uploading, reading back, scrubbing and mending are all the same thing: work out what a
+//! Does one job. Uploading, reading back, scrubbing and repairing are all the same thing: work out what a
 //! period's objects must be, read each, and write those that are missing or wrong.
 
 use std::cell::Cell;
@@ -52,7 +52,7 @@ impl Visit<'_> {
         let holding = self.state.get(&target.id()).expect("it gave the job");
         let outcome = match (self.job.task, holding.checkpoints.offer) {
             (Task::Add, _) => visitor.add()?.map(left),
-            (Task::Scrub | Task::Mend, _) => match visitor.mend()? {
+            (Task::Scrub | Task::Repair, _) => match visitor.repair()? {
                 Err(_) if self.state.lost().contains(&self.job.period) => Ok(Finding::Damaged),
                 Err(why) => Err(why),
                 Ok(seal) => Ok(or_given_up(summaries::scrub(self, target, holding).map(
@@ -146,7 +146,7 @@ impl Visitor<'_> {
         Ok(id)
     }
 
-    fn mend(&self) -> Outcome {
+    fn repair(&self) -> Outcome {
         let Visit { job, source, .. } = *self.visit;
         let tip = self.tip(self.target).expect("only what is held is looked after");
         let is_damaged = Cell::new(false);
@@ -155,7 +155,7 @@ impl Visitor<'_> {
             metrics::counter!("forewarn_archive_damaged_objects_total").increment(1);
             is_damaged.set(true);
         };
-        // The seals on the way are mended too, since without them the archive cannot give this period.
+        // The seals on the way are repaired too, since without them the archive cannot give this period.
         let step = |id: SealId| match self.target.read(&id.into()) {
             Err(Error::Damaged(_)) => {
                 note(&id.into());
@@ -166,7 +166,7 @@ impl Visitor<'_> {
             }
             read => Seal::decode(&read?),
         };
-        let mended = walk(tip, |it| it.period >= job.period, step).and_then(|seal| {
+        let repaired = walk(tip, |it| it.period >= job.period, step).and_then(|seal| {
             let mut lost = Vec::new();
             for name in seal.names() {
                 if !self.holds(&name)? {
@@ -189,7 +189,7 @@ impl Visitor<'_> {
             }
             if lost.is_empty() { Ok(seal.id()) } else { Err(Error::Differs(job.period)) }
         });
-        if is_damaged.get() { Ok(mended) } else { mended.map(Ok) }
+        if is_damaged.get() { Ok(repaired) } else { repaired.map(Ok) }
     }
 
     /// Makes a seal that no archive has. That takes the seal before, which only the lost one names. So any

@@ -107,7 +107,7 @@ fn periods(archive: &Path, count: u64) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[test]
-fn two_folders_get_one_copy_each_and_are_mended_while_nodes_fail() {
+fn two_folders_get_one_copy_each_and_are_repaired_while_nodes_fail() {
     let (mut cluster, [one, other]) = Cluster::with_folders(["one", "the other"], false);
     cluster.fill(4);
     cluster.await_calm();
@@ -136,8 +136,8 @@ fn two_folders_get_one_copy_each_and_are_mended_while_nodes_fail() {
         (nth % 2 == 0).then(|| fs::remove_file(one.join(name)).unwrap());
         (nth % 5 == 0).then(|| fs::write(other.join(name), "rot").unwrap());
     }
-    let is_mended = || [&one, &other].iter().all(|it| periods(it, 8) == sound);
-    eventually("both are mended", || is_mended().then_some(()));
+    let is_repaired = || [&one, &other].iter().all(|it| periods(it, 8) == sound);
+    eventually("both are repaired", || is_repaired().then_some(()));
     cluster.await_calm();
 
     fs::rename(&one, one.with_extension("lost")).unwrap();
@@ -147,7 +147,7 @@ fn two_folders_get_one_copy_each_and_are_mended_while_nodes_fail() {
     cluster.fill(1);
     fs::create_dir_all(&one).unwrap();
     cluster.await_calm();
-    assert!(is_mended());
+    assert!(is_repaired());
 }
 
 #[test]

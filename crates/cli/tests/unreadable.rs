@@ -62,12 +62,12 @@ fn a_file_with_a_bad_sector_is_replaced_from_peers() {
     let params = serde_json::json!([Wallet::new(7).address, "latest"]);
     let balance = || nodes.client(id).try_call("eth_getBalance", params.clone()).ok();
     let deadline = Instant::now() + Duration::from_secs(10);
-    let is_mended = eventually("it is mended, or should have been", || {
+    let is_repaired = eventually("it is repaired, or should have been", || {
         balance().map(|_| true).or((Instant::now() > deadline).then_some(false))
     });
     faults.end();
     eventually("it answers once the device does", balance);
-    assert!(is_mended, "the node still cannot read what its peers have");
+    assert!(is_repaired, "the node still cannot read what its peers have");
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub type ArchiveId = Raw<[u8; 16]>;
 pub const LANES: usize = 5;
 /// Each of 32 voters may have four of its own, as when no shared volume is mounted.
 const ARCHIVES_MAX: usize = 160;
-/// With this many, the scrub waits for some to be mended.
+/// With this many, the scrub waits for some to be repaired.
 const SUSPECTS_MAX: usize = 64;
 
 /// Names a period's seal.
@@ -97,7 +97,7 @@ pub enum Task {
     Scrub,
     /// A suspect, or a period in which a read has met damage.
     #[n(2)]
-    Mend,
+    Repair,
     /// A checkpoint.
     #[n(3)]
     Make,
@@ -138,7 +138,7 @@ pub enum Finding {
     /// With whether it wrote any shard.
     #[n(6)]
     Summarised(#[n(0)] Batch, #[n(1)] bool),
-    /// It has lost too much to be mended.
+    /// It has lost too much to be repaired.
     #[n(7)]
     Unsummarised(#[n(0)] Summary),
 }
@@ -178,7 +178,7 @@ pub struct Holding {
     /// The seal that each node has made for the next period, and has stored or found there.
     #[n(2)]
     pub offers: BTreeMap<NodeId, SealId>,
-    /// Periods that may be damaged, each with the node that has mended it, if one has.
+    /// Periods that may be damaged, each with the node that has repaired it, if one has.
     #[n(3)]
     pub suspects: BTreeMap<u64, Option<NodeId>>,
     /// The next period to scrub. It is 0 between passes.
@@ -228,7 +228,7 @@ impl Task {
     pub fn lane(self) -> usize {
         match self {
             Self::Add => 0,
-            Self::Scrub | Self::Mend => 1,
+            Self::Scrub | Self::Repair => 1,
             Self::Make | Self::Check | Self::Review => 2,
             Self::Summarise => 3,
             Self::Thin => 4,
@@ -281,7 +281,7 @@ impl Holding {
         let is_due = match job.task {
             Task::Add => job.period == self.periods(),
             Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
-            Task::Mend => {
+            Task::Repair => {
                 self.suspects.contains_key(&job.period)
                     || job.period < self.periods() && self.may_scrub()
             }
@@ -292,12 +292,12 @@ impl Holding {
         };
         let fits = match (job.task, finding) {
             (
-                Task::Add | Task::Scrub | Task::Mend | Task::Thin,
+                Task::Add | Task::Scrub | Task::Repair | Task::Thin,
                 Finding::Whole(it) | Finding::Written(it),
             ) => it.period == job.period,
             (Task::Make, Finding::Made(it)) => it.step == job.step,
             (Task::Summarise, Finding::Summarised(..)) | (Task::Thin, Finding::Sound) => true,
-            (Task::Summarise | Task::Scrub | Task::Mend, Finding::Unsummarised(_)) => true,
+            (Task::Summarise | Task::Scrub | Task::Repair, Finding::Unsummarised(_)) => true,
             (Task::Review, Finding::Sound | Finding::Lost(_)) => true,
             (Task::Check, Finding::Sound) | (_, Finding::Damaged) => true,
             _ => false,
@@ -326,9 +326,9 @@ impl Holding {
     }
 
     fn note_held(&mut self, by: Reporter, period: u64, finding: Finding) {
-        let mender = self.suspects.get(&period).copied().flatten();
+        let repairer = self.suspects.get(&period).copied().flatten();
         match finding {
-            Finding::Whole(_) if mender.is_some_and(|it| !by.may_confirm(it)) => {}
+            Finding::Whole(_) if repairer.is_some_and(|it| !by.may_confirm(it)) => {}
             Finding::Whole(_) => _ = self.suspects.remove(&period),
             Finding::Written(_) => {
                 self.suspects.insert(period, Some(by.id));
@@ -405,7 +405,7 @@ impl Archives {
                 let thin = holding.thinning.note(by, finding, limit);
                 self.thinned = thin.into_iter().chain(self.thinned).max_by_key(|it| it.period);
             }
-            (Task::Scrub | Task::Mend, _) if self.lost.contains(&job.period) => {
+            (Task::Scrub | Task::Repair, _) if self.lost.contains(&job.period) => {
                 holding.suspects.remove(&job.period);
             }
             (Task::Add, _) => holding.note_next(by, finding, stamp.at_ms),

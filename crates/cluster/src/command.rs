@@ -68,7 +68,7 @@ pub enum Command {
     /// The archives may drop the write sets of the blocks up to this one.
     #[n(27)]
     DropWriteSets(#[n(0)] u64),
-    /// No archive can be mended for this period.
+    /// No archive can be repaired for this period.
     #[n(28)]
     AcceptLoss(#[n(0)] u64),
     #[n(10)]

@@ -26,7 +26,7 @@ pub(crate) fn laid_over(
         };
         let wrong = |message| ConfigError::Variable { name: name.to_string(), message };
         set(&mut settings, &key.to_lowercase(), value(text.trim()).map_err(wrong)?);
-        // A later variable may mend it, as when two listeners swap ports.
+        // A later variable may put it right, as when two listeners swap ports.
         outcome = match parse(&settings.to_string()) {
             Ok(config) => Ok(Some(config)),
             Err(mistake) => outcome.and(Err(wrong(mistake.message))),

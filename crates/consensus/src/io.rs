@@ -194,7 +194,7 @@ pub struct Status {
 pub enum Wait {
     #[error(
         "the members {0:?} do not answer, and may hold the only copy of a receipted block. Start \
-         them, or mend the network: if they are only cut off, they may be going on. Name only those \
+         them, or repair the network: if they are only cut off, they may be going on. Name only those \
          that are stopped for good in `forewarn resume --lost`"
     )]
     Members(Vec<NodeId>),

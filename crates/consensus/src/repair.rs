@@ -300,7 +300,7 @@ mod tests {
 
     /// This takes a fraction of a second. Work for each pair of terms would take many minutes.
     #[test]
-    fn a_log_of_many_terms_is_mended_in_good_time() {
+    fn a_log_of_many_terms_is_repaired_in_good_time() {
         const TERMS: u64 = 50_000;
         let id = |term| LogId { term, index: term };
         let mut log = LogShape::default();

@@ -1,6 +1,6 @@
 //! Reads a geth `genesis.json`, and a stream of further accounts, into the state at block 0.
 //!
-//! A misread genesis cannot be mended once the chain has started. So what is taken means what it
+//! A misread genesis cannot be corrected once the chain has started. So what is taken means what it
 //! does to the client that it was written for, and the rest is refused with its line.
 
 #![forbid(unsafe_code)]

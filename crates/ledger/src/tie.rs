@@ -21,7 +21,7 @@ impl Ledger {
 }
 
 /// The index vouches for the last block that it has been given, and each block for the one before. What it
-/// cannot judge passes, or a damaged log and a lost piece would each wait for the other to be mended.
+/// cannot judge passes, or a damaged log and a lost piece would each wait for the other to be repaired.
 fn has_in_chain(index: &Index, spec: &ChainSpec, tagger: Tagger, entries: &[Entry]) -> bool {
     let blocks = Vec::from_iter(entries.iter().filter_map(|entry| match &entry.payload {
         Payload::Block { number, bytes } => Some((*number, bytes)),

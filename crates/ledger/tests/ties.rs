@@ -67,7 +67,7 @@ fn long_chain(wei: u64) -> TestChain {
 
 /// Two clusters may have the same genesis, and the same terms at the same entries.
 #[test]
-fn another_clusters_segment_is_not_served_or_sent_and_is_mended_only_from_this_chain() {
+fn another_clusters_segment_is_not_served_or_sent_and_is_repaired_only_from_this_chain() {
     let (own, other) = (long_chain(1), long_chain(2));
     let read_only = |chain: &TestChain| {
         Log::read_only(&Folders::new(&chain.data_dir()).log, Disk::cached().unwrap()).unwrap()

@@ -294,7 +294,7 @@ impl End {
         Ok(Some(Self { after: LogId { term, index }, segments, reach, unread }))
     }
 
-    /// A piece says that its entries were in one log, and peers mend theirs by that. But a file may
+    /// A piece says that its entries were in one log, and peers repair theirs by that. But a file may
     /// be an old copy, which ends in entries that never committed. So the next file goes on the
     /// same piece only if it goes on in the same term. The first piece begins with the `log`.
     fn pieces(&self, log: &LogShape) -> Vec<Piece> {

@@ -1,5 +1,5 @@
 //! One log on a simulated volume, against a list of what it has acknowledged. The process may die between
-//! any two calls, also while it opens or mends the log.
+//! any two calls, also while it opens or repairs the log.
 //!
 //! `SEEDS=0..100000 cargo test -p forewarn-log --test storms`
 
@@ -108,7 +108,7 @@ impl Storm {
         let first = names.len().saturating_sub(self.rng.random_range(3..8));
         let path = Path::new(DIR).join(names[first..].choose(&mut self.rng).unwrap());
         if let bytes @ 1.. = disk.volume().stat(&path).unwrap().unwrap().bytes {
-            // A file with another version in its magic and no sound record is refused, and not mended.
+            // A file with another version in its magic and no sound record is refused, and not repaired.
             let offset = Some(self.rng.random_range(0..bytes)).filter(|at| *at != 7).unwrap_or(0);
             println!("flip {path:?} at {offset}");
             self.memory.flip_bit(&path, offset);
@@ -179,7 +179,7 @@ impl Storm {
         }
         let (writer, reader) = loop {
             self.threaten();
-            match self.open_and_mend(&possible, kept as u64) {
+            match self.open_and_repair(&possible, kept as u64) {
                 Ok(opened) if !self.memory.is_dead() => break opened,
                 Ok(_) => {}
                 Err(error) => self.assert_is_excused(&error),
@@ -215,7 +215,7 @@ impl Storm {
     }
 
     /// From a peer that has all `entries`. A torn truncation may have left a hole past those that it `kept`.
-    fn open_and_mend(&self, entries: &[Entry], kept: u64) -> Result<(LogWriter, LogReader)> {
+    fn open_and_repair(&self, entries: &[Entry], kept: u64) -> Result<(LogWriter, LogReader)> {
         let (mut writer, reader) = Log::salvage(DIR.as_ref(), self.memory.disk())?;
         writer.set_segment_bytes(6_000);
         let mut remains = Remains::open(&reader)?;

@@ -40,7 +40,7 @@ impl Node {
         let numbers = (1..).filter(|it| !lost.contains(&forewarn_recovery::archive_id(*it)));
         let refusal = |number, failure| {
             Declined::ForGood(format!(
-                "{failure}. It may hold later blocks than the members do, so no order was given. Mend that, \
+                "{failure}. It may hold later blocks than the members do, so no order was given. Repair it, \
                  or give up what only it holds with --lost-archive {number}"
             ))
         };

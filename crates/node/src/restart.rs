@@ -64,7 +64,7 @@ impl<'a> Restart<'a> {
         if let Some(replica) = node.replica.get() {
             // A process is replaced only once all its threads have ended.
             let risk =
-                "a restart could hang on the archive, and so could a stop; mend its volume first";
+                "a restart could hang on the archive, and so could a stop; repair its volume first";
             replica.archiver.check_folders().context(risk).map_err(for_good)?;
             replica.vitals.is_leaving.store(true, Relaxed);
         }

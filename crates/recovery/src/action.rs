@@ -38,7 +38,7 @@ pub enum Action {
     AskLogs,
     /// Bring the log towards `claim`, as far as there are sound copies: here, and perhaps on the peers
     /// that were last asked. Entries up to `applied` are committed.
-    Mend {
+    RepairLog {
         claim: Claim,
         applied: u64,
         with_peers: bool,
@@ -49,7 +49,7 @@ pub enum Action {
         newest: Option<LogId>,
     },
     /// Take all that is known to continue the log, though it cannot be joined to the claim.
-    MendUnbroken,
+    RepairUnbroken,
     /// Mark the disk, and move aside the remains that make this claim.
     GiveUp(Claim),
     /// The log meets their claim, so delete the remains. Those with bad sectors are watched instead.

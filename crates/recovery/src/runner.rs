@@ -1,14 +1,14 @@
 //! Carries out the machine's actions. It decides nothing, and has no thread, clock or randomness of its own.
 
 mod blank;
-mod mend;
+mod repair;
 
 use std::path::PathBuf;
 
 use forewarn_log::{Log, LogReader, LogWriter, Remains};
 use forewarn_types::{NodeId, planted};
 
-use self::mend::{Holder, OpenLog};
+use self::repair::{Holder, OpenLog};
 use crate::{
     Action, Cause, Context, Failure, Finding, Host, Input, Loss, Peer, Reach, Recovery, Result,
     Settings, Shared, Standing, Survey, copy_back, copy_log, is_archive,
@@ -137,12 +137,12 @@ impl<H: Host> Runner<'_, H> {
         match action {
             Action::ServeLog => host.serve_log(log.own.clone()),
             Action::Reread => log.reread(shared)?,
-            Action::Mend { claim, applied, with_peers } => {
+            Action::RepairLog { claim, applied, with_peers } => {
                 let holders = if with_peers { &mut holders[..] } else { &mut [] };
-                log.mend(host, claim, applied, holders).await?;
+                log.repair(host, claim, applied, holders).await?;
             }
             Action::Refute { newest } => return log.refute(shared, newest, holders).await,
-            Action::MendUnbroken => log.mend_unbroken(host, holders).await?,
+            Action::RepairUnbroken => log.repair_unbroken(host, holders).await?,
             Action::GiveUp(claim) => log.give_up(shared, claim, holders)?,
             Action::DropRemains => log.drop_remains(shared)?,
             Action::Rebase(base) => {

@@ -31,7 +31,7 @@ impl Site {
     }
 }
 
-/// Mends the segment that holds `index`. If it cannot, another gets a turn, since nobody may have
+/// Repairs the segment that holds `index`. If it cannot, another gets a turn, since nobody may have
 /// this one for long.
 pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     repair_one(site, reader, index).inspect_err(|_| {
@@ -41,14 +41,14 @@ pub fn repair(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
 }
 
 fn repair_one(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
-    mend(site, reader, index).or_else(|error| {
+    repair_from_donors(site, reader, index).or_else(|error| {
         let skip = || blocking(skip_damage(&mut donor::find_logs(site, Reach::All), reader, index));
         if index <= reader.base().index || skip()? { Ok(()) } else { Err(error) }
     })
 }
 
 /// What one donor lacks is asked of the next.
-fn mend(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+fn repair_from_donors(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     if let Some(folder) = linked_folder(reader, index) {
         let keep = || format!("a file may be only in {}, so keep that", folder.display());
         return replace_link(site, reader, index, &folder).with_context(keep);

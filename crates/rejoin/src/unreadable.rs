@@ -4,7 +4,7 @@
 //! that gave up the file at once could be one of all that did. Nothing is given up before its
 //! replacement is here, or the other nodes are seen to be sound.
 //!
-//! | File | Met | Mended by |
+//! | File | Met | Repaired by |
 //! |---|---|---|
 //! | A segment of the log | While the log is open | [`forewarn_log::LogReader::rebuild`] |
 //! | A part of the store or the genesis | At any time | [`parts`] |

@@ -1,4 +1,4 @@
-//! What keeps a running node's data whole: threads that mend the log, and one that slowly
+//! What keeps a running node's data whole: threads that repair the log, and one that slowly
 //! reads everything, so that damage is found while peers still hold sound copies.
 
 use std::collections::BTreeMap;
@@ -78,7 +78,7 @@ impl Site {
         self.peers.serve(move |from, call| server.serve(from, call));
     }
 
-    /// Starts threads that last as long as the process. The log is mended in place. A damaged part
+    /// Starts threads that last as long as the process. The log is repaired in place. A damaged part
     /// of the store is unlinked and `must_reopen` called, as it is for a missing file: the node should stop using the ledger,
     /// and the next [`Site::recover`] fetches what is missing.
     pub fn keep_up(

@@ -164,7 +164,7 @@ impl World {
         let (files, rng) = (self.files(id), &mut self.rng);
         if harm == Harm::FlipAnywhere {
             let (name, bytes) = files.log_files().choose(rng)?.clone();
-            // Not the version in a magic: with no sound record either, such a file is refused, and not mended.
+            // Not the version in a magic: with no sound record either, such a file is refused, and not repaired.
             let at = bytes.saturating_sub(1 + rng.random_range(0..bytes.clamp(1, 200)));
             return (at != 7).then(|| (Path::new(LOG).join(name), at));
         }

@@ -5,7 +5,7 @@
 //!
 //! - A node restarts on its own disk, or on any earlier or empty one. At most a minority of disks
 //!   is old at once. Or it restarts with one entry damaged, which any number may.
-//! - Some group of nodes can talk. One of them times out, mends its log, proposes, adds or removes a node, or
+//! - Some group of nodes can talk. One of them times out, repairs its log, proposes, adds or removes a node, or
 //!   held messages are let go. Messages then travel for some number of hops. Those that leave the
 //!   group are lost, and those still under way at the end are held for a later step. A node that is
 //!   late to start is one that is in no group.
@@ -17,7 +17,7 @@
 //! ```
 
 mod checks;
-mod mending;
+mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -299,7 +299,7 @@ impl State {
                 let nodes = self.nodes.clone();
                 let peers = (0..).zip(&nodes).filter(|(peer, _)| inside(*peer));
                 let peers: Vec<_> = peers.map(|(_, node)| &node.disk).collect();
-                self.restart(cluster, id, |disk| drop(disk.mend(&peers, usize::MAX)));
+                self.restart(cluster, id, |disk| drop(disk.repair(&peers, usize::MAX)));
             }
             Cause::Timeout(id) => {
                 // Loyalty to a leader rests on a clock, so the model does without it.

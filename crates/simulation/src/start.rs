@@ -33,7 +33,7 @@ pub struct Run {
     pub voter: Voter,
     /// Ends with the index that the store has applied.
     start: Option<Start>,
-    has_mended: bool,
+    has_repaired: bool,
 }
 
 type Start = Pin<Box<dyn Future<Output = Result<Opened<u64>>>>>;
@@ -108,8 +108,15 @@ impl World {
         let nonce = self.rng.random();
         let mut voter = Voter::new(id, nonce, past);
         voter.origin = node.origin;
-        node.run =
-            Some(Run { shared, record, host, nonce, voter, start: Some(start), has_mended: false });
+        node.run = Some(Run {
+            shared,
+            record,
+            host,
+            nonce,
+            voter,
+            start: Some(start),
+            has_repaired: false,
+        });
         let record = self.setup.keeps_records.then_some(Input::Record);
         for input in [Input::Wake, Input::PreVote, Input::Upkeep].into_iter().chain(record) {
             self.schedule(self.now_ms, id, input);
@@ -143,12 +150,12 @@ impl World {
         };
         let node = &mut self.nodes[usize::from(id)];
         let run = node.run.as_mut().expect("it runs");
-        run.has_mended |= shared.phase() == Phase::RepairingLog;
+        run.has_repaired |= shared.phase() == Phase::RepairingLog;
         match ended {
             _ if node.disk.memory.is_dead() => {}
             None => run.start = Some(start),
             Some(Ok(opened)) => {
-                self.mended += u64::from(run.has_mended);
+                self.repaired += u64::from(run.has_repaired);
                 host.0.source.replace(Some(shared.source(&opened.reader)));
                 self.check_honesty(id, &opened, shared.is_emptied())?;
                 self.boot(id, opened);

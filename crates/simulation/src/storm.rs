@@ -57,7 +57,7 @@ const RESERVE: NodeId = 3;
 pub struct Report {
     pub faults: u64,
     pub old_disks: u64,
-    pub mended_logs: u64,
+    pub repaired_logs: u64,
     pub harms: u64,
     pub bases: Bases,
     pub was_forced: bool,
@@ -378,7 +378,7 @@ impl Storm {
         let World { history, books, .. } = &self.world;
         Report {
             bases: self.world.bases,
-            mended_logs: self.world.mended,
+            repaired_logs: self.world.repaired,
             terms_led: history.terms_led() as u64,
             member_changes: self.world.changes_reported,
             committed: history.last_index(),

@@ -28,13 +28,13 @@ impl World {
             && let Some(&index) = process.reader.all_damage().choose(&mut self.rng)
         {
             let log = process.reader.clone();
-            self.mended += u64::from(self.repair(id, &log, index));
+            self.repaired += u64::from(self.repair(id, &log, index));
             let store = self.files(id).stored();
             if store.is_some_and(|it| !supports(log.base(), it.position(), BLOCKS_BEFORE)) {
                 return self.restart(id, Crash::Kill);
             }
             let sealed = self.process(id).expect("it runs").writer.seal_if_asked();
-            // The very sector that it must write next is bad. Only the operator's restart mends that.
+            // The very sector that it must write next is bad. Only the operator's restart repairs that.
             if sealed.is_err()
                 && self.nodes[usize::from(id)].disk.memory.faults() == Faults::default()
             {

@@ -106,7 +106,7 @@ pub struct World {
     pub books: Books,
     /// Running nodes that have reported `CaughtUp`.
     pub recovered: BTreeSet<NodeId>,
-    pub mended: u64,
+    pub repaired: u64,
     pub bases: Bases,
     pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
@@ -156,7 +156,7 @@ impl World {
             history: History::new(first, members),
             books,
             recovered: BTreeSet::new(),
-            mended: 0,
+            repaired: 0,
             bases: Bases::default(),
             changes_reported: 0,
             damaged: BTreeSet::new(),

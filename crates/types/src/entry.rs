@@ -256,7 +256,7 @@ impl Wire for Members {
     }
 }
 
-/// An entry has one encoding for ever, since a record is mended in place from a peer's entry. So a
+/// An entry has one encoding for ever, since a record is repaired in place from a peer's entry. So a
 /// kind never gains a field: a later version adds a kind.
 impl Wire for Entry {
     fn encode(&self, out: &mut Vec<u8>) {

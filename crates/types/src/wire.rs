@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub struct DecodeError(pub &'static str);
 
 impl DecodeError {
-    /// Behind a good checksum this is not damage, and nothing may be cut or mended for it.
+    /// Behind a good checksum this is not damage, and nothing may be cut or repaired for it.
     pub const TOO_NEW: Self = Self("it is of a kind that only a later version of Forewarn knows");
 }
 

@@ -85,7 +85,7 @@ fn holds_periods_of_many_objects(place: impl Fn(&str) -> Arc<dyn Objects>) {
 }
 
 #[test]
-fn a_folder_is_filled_mended_and_read() {
+fn a_folder_is_filled_repaired_and_read() {
     let dir = tempfile::tempdir().unwrap();
     holds_periods_of_many_objects(|name| {
         std::fs::create_dir(dir.path().join(name)).unwrap();
@@ -95,7 +95,7 @@ fn a_folder_is_filled_mended_and_read() {
 
 #[test]
 #[ignore = "needs SeaweedFS"]
-fn s3_is_filled_mended_and_read() {
+fn s3_is_filled_repaired_and_read() {
     let server = S3Server::start();
     holds_periods_of_many_objects(|name| server.objects(name, DEADLINE));
 }

@@ -43,7 +43,7 @@ fn unreadable_blocks(world: &World) -> Vec<u64> {
 }
 
 #[test]
-fn one_lost_shard_is_mended_and_all_are_made_anew() {
+fn one_lost_shard_is_repaired_and_all_are_made_anew() {
     let (mut world, stores) = settled(1, 1);
     let batches = |it: &World| it.state.archives().iter().next().unwrap().1.summaries.batches;
     let (sound, before) = (named(&stores[0], ".shard"), batches(&world));

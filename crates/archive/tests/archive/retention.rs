@@ -102,7 +102,7 @@ fn a_faulty_archive_raises_an_alarm_holds_up_no_other_and_catches_up() {
 }
 
 #[test]
-fn archives_mend_each_other_once_no_node_has_the_log() {
+fn archives_repair_each_other_once_no_node_has_the_log() {
     let (mut world, stores) = nine_nodes(2, false);
     world.run_until(World::is_settled);
     world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
@@ -115,7 +115,7 @@ fn archives_mend_each_other_once_no_node_has_the_log() {
 }
 
 #[test]
-fn a_sole_archive_that_has_lost_every_seal_is_mended_from_the_log() {
+fn a_sole_archive_that_has_lost_every_seal_is_repaired_from_the_log() {
     let (mut world, stores) = nine_nodes(1, true);
     world.run_until(World::is_settled);
     stores[0].shelf().objects.retain(|name, _| !name.ends_with(".seal"));
@@ -123,7 +123,7 @@ fn a_sole_archive_that_has_lost_every_seal_is_mended_from_the_log() {
 }
 
 #[test]
-fn what_cannot_be_mended_keeps_its_alarm_and_the_scrub_goes_on() {
+fn what_cannot_be_repaired_keeps_its_alarm_and_the_scrub_goes_on() {
     let (mut world, stores) = nine_nodes(1, true);
     world.run_until(World::is_settled);
     world.nodes.iter_mut().for_each(|it| it.log.first_period = 4);

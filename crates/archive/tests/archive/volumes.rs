@@ -61,7 +61,7 @@ fn storm(seed: u64) {
 }
 
 #[test]
-fn a_node_drops_only_what_its_own_volume_holds_and_volumes_mend_each_other() {
+fn a_node_drops_only_what_its_own_volume_holds_and_volumes_repair_each_other() {
     (0..30).for_each(storm);
 }
 
@@ -78,7 +78,7 @@ fn a_copy_of_another_nodes_volume_lets_neither_drop_anything() {
 }
 
 #[test]
-fn damage_that_a_read_meets_is_mended_long_before_the_scrub_comes_by() {
+fn damage_that_a_read_meets_is_repaired_long_before_the_scrub_comes_by() {
     let chain = || Chain::new(PERIODS, 3, 20);
     for (mut world, stores) in
         [World::with_volumes(1, 4, chain()), World::in_memory(1, 4, (1, true), chain())]

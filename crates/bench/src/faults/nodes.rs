@@ -93,7 +93,9 @@ pub(super) async fn create(
             vacant: Arc::new(true.into()),
             is_replica: (founders..founders + replicas).contains(&seat),
             has_site: has_sites,
-            clock: clock.transpose().context("cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or mend this")?,
+            clock: clock.transpose().context(
+                "cannot shift clocks: leave clock and boot-clock out of --fault-kinds, or fix this",
+            )?,
             true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
             binary: programs.as_ref().map_or(&binary, |both| &both[seat % 2]).clone(),

@@ -213,7 +213,7 @@ impl Survey {
         Err(Declined::ForGood(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \
              receipts. A forced start would then fork the chain, and those receipts would be lost. \
-             Mend the network, or make sure that their machines are off and add --lost-are-stopped"
+             Repair the network, or make sure that their machines are off and add --lost-are-stopped"
         )))
     }
 }

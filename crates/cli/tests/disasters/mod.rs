@@ -252,7 +252,7 @@ fn s3_takes_an_encrypted_backup_that_follows_the_chain() {
 }
 
 #[test]
-fn a_backups_old_periods_are_mended_and_it_can_become_an_archive() {
+fn a_backups_old_periods_are_repaired_and_it_can_become_an_archive() {
     let mut cluster = Cluster::start(Devnet::start(NODES, &[]), &[], false);
     let dir = cluster.devnet.scratch().join("backup");
     let place = Location::from(dir.clone());

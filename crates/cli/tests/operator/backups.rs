@@ -250,7 +250,7 @@ fn a_wrong_block_that_no_audit_noted_is_not_restored() {
 }
 
 #[test]
-fn damage_is_reported_and_the_next_run_mends_it() {
+fn damage_is_reported_and_the_next_run_repairs_it() {
     let (devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let dir = backup_dir(&devnet);
     pay(&devnet, &mut wallet, 10);
@@ -308,7 +308,7 @@ fn a_run_whose_reads_fail_removes_nothing() {
 }
 
 #[test]
-fn a_run_that_fails_or_is_killed_as_it_mends_leaves_the_blocks_before_the_damage() {
+fn a_run_that_fails_or_is_killed_as_it_repairs_leaves_the_blocks_before_the_damage() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let early = pay(&devnet, &mut wallet, 3);
     pay(&devnet, &mut wallet, 30);
@@ -340,7 +340,7 @@ fn a_run_that_fails_or_is_killed_as_it_mends_leaves_the_blocks_before_the_damage
 }
 
 #[test]
-fn a_bad_sector_is_mended_by_the_next_run() {
+fn a_bad_sector_is_repaired_by_the_next_run() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     let early = pay(&devnet, &mut wallet, 2);
     pay(&devnet, &mut wallet, 40);

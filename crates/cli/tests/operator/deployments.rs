@@ -85,7 +85,7 @@ fn a_slow_copy_in_place_over_every_node_stops_them_only_until_it_is_done() {
         let bytes = fs::read(&parts[0]).unwrap();
         (0..5).for_each(|id| nodes.signal(id, Signal::STOP));
         let emptied = Vec::from_iter(parts.iter().map(|it| fs::File::create(it).unwrap()));
-        // One runs at a time, since a node that has yet to notice mends the others from its store.
+        // One runs at a time, since a node that has yet to notice repairs the others from its store.
         for (id, part) in (0..5).zip(&parts) {
             let stored = nodes.node_dir(id).join("data/store").join(part.file_name().unwrap());
             nodes.signal(id, Signal::CONT);

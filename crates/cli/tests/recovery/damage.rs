@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn logs_that_are_all_damaged_in_different_places_mend_each_other() {
+fn logs_that_are_all_damaged_in_different_places_repair_each_other() {
     let mut cluster = Cluster::start(5);
     cluster.kill(3..5);
     cluster.pay(10);

@@ -13,7 +13,7 @@ fn force_beside_a_full_disk(cluster: &mut Cluster, lost: &str, others: &[u8]) {
         .for_each(|&id| drop(eventually("it answers", || cluster.nodes.client(id).role())));
     let force = || cluster.nodes.command(&["resume", "--lost", lost]);
     let mut first = force().stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    // The order comes ten times a second at most, and a node tries to mend four times a second.
+    // The order comes ten times a second at most, and a node tries to repair four times a second.
     eventually("the order has stood for a while", || {
         let has_ended = first.try_wait().unwrap().is_some();
         (has_ended || cluster.said(3).matches("request=Force").count() >= 25).then_some(())
@@ -39,7 +39,7 @@ fn a_full_disk_is_no_reason_to_give_entries_up() {
 }
 
 #[test]
-fn a_member_that_is_still_mending_is_waited_for() {
+fn a_member_that_is_still_repairing_is_waited_for() {
     let mut cluster = Cluster::start(5);
     cluster.kill(3..5);
     cluster.pay(10);
@@ -106,14 +106,14 @@ fn lose_the_end_of_a_term(
 }
 
 #[test]
-fn a_flipped_bit_in_the_last_block_of_a_term_is_mended() {
+fn a_flipped_bit_in_the_last_block_of_a_term_is_repaired() {
     for is_old in [false, true] {
         lose_the_end_of_a_term(false, is_old, |record| *record.last_mut().unwrap() ^= 1).check();
     }
 }
 
 #[test]
-fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_mended() {
+fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_repaired() {
     for is_old in [false, true] {
         lose_the_end_of_a_term(true, is_old, |record| record[0] ^= 1).check();
     }
@@ -135,7 +135,7 @@ fn a_term_is_not_given_up_for_an_entry_that_others_may_hold() {
 }
 
 #[test]
-fn a_destroyed_blank_at_a_terms_end_is_mended() {
+fn a_destroyed_blank_at_a_terms_end_is_repaired() {
     let cluster = lose_the_end_of_a_term(true, false, |record| record.fill(0));
     let has_started = cluster.starts_without(2, "whether the members [");
     assert!(has_started, "the node cannot tell its peers' copy from a rival");

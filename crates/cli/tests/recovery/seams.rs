@@ -84,7 +84,7 @@ fn an_old_copy_is_found_though_no_block_follows_it() {
 }
 
 #[test]
-fn an_old_copy_in_an_earlier_releases_log_is_mended() {
+fn an_old_copy_in_an_earlier_releases_log_is_repaired() {
     let fork = Fork::new();
     Cluster::as_of_earlier_release(&fork.splice(fork.shared.term));
     fork.check();

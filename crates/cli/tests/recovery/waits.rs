@@ -221,7 +221,7 @@ fn a_cold_start_takes_the_last_blocks_from_a_node_that_copies_a_store() {
 }
 
 #[test]
-fn damage_at_the_stores_position_is_mended_though_a_dead_term_follows_it() {
+fn damage_at_the_stores_position_is_repaired_though_a_dead_term_follows_it() {
     let mut cluster = Cluster::start(5);
     cluster.pay(3);
     cluster.kill(0..5);

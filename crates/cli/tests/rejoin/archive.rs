@@ -239,7 +239,7 @@ fn an_archive_for_which_nothing_is_due_is_not_written() {
 }
 
 #[test]
-fn a_file_that_no_node_has_does_not_keep_a_read_from_getting_another_mended() {
+fn a_file_that_no_node_has_does_not_keep_a_read_from_getting_another_repaired() {
     let mut cluster = start();
     cluster.devnet.stop();
     let before = objects(&archive(&cluster, 0));
@@ -345,7 +345,7 @@ pub fn start_without_archive(cluster: &mut Cluster, id: u8) -> Result<(), String
 }
 
 #[test]
-fn a_bad_sector_that_only_the_archiver_meets_is_mended() {
+fn a_bad_sector_that_only_the_archiver_meets_is_repaired() {
     for is_copying in [false, true] {
         let cluster = Cluster::start(|upkeep, _| upkeep.scrub_rate = ByteSize::b(0));
         let (mut cluster, mut faults) = bad_sectors::with_faults(cluster);

@@ -68,7 +68,7 @@ pub fn cut_entry_by_entry(data: &Path, segment: ByteSize) {
 
 /// Whether one segment is replaced on every node, if its first sector is bad on one, and on the others that
 /// with the byte at `offset` for its length.
-fn is_mended_everywhere(offset: fn(u64) -> u64) -> bool {
+fn is_repaired_everywhere(offset: fn(u64) -> u64) -> bool {
     let segment = ByteSize::kib(16);
     let mut cluster = Cluster::start(|upkeep, _| upkeep.segment = segment);
     let mut faults = ReadFaults::new(&mut cluster.devnet);
@@ -85,20 +85,20 @@ fn is_mended_everywhere(offset: fn(u64) -> u64) -> bool {
         faults.spoil(file, at..at + 1);
     }
     (0..5).for_each(|id| cluster.devnet.start_node(id));
-    let was_mended = holds_within(30, || files.iter().all(|it| faults.is_replaced(it)));
+    let was_repaired = holds_within(30, || files.iter().all(|it| faults.is_replaced(it)));
     faults.end();
     cluster.check(0);
-    was_mended
+    was_repaired
 }
 
 #[test]
-fn a_segment_with_a_bad_sector_on_every_node_is_mended_from_the_rest() {
-    assert!(is_mended_everywhere(|length| length * 2 / 3));
+fn a_segment_with_a_bad_sector_on_every_node_is_repaired_from_the_rest() {
+    assert!(is_repaired_everywhere(|length| length * 2 / 3));
 }
 
 #[test]
 fn a_segment_gives_its_sound_records_although_its_footer_has_a_bad_sector() {
-    assert!(is_mended_everywhere(|length| length - 1));
+    assert!(is_repaired_everywhere(|length| length - 1));
 }
 
 #[test]

@@ -128,7 +128,7 @@ fn an_old_archive_that_is_away_on_every_node_is_used_again_once_it_is_back() {
 
 /// Each node's oldest file has a bit flipped in another record.
 #[test]
-fn damaged_files_of_a_moved_volume_mend_each_other_once_the_old_path_leads_to_them() {
+fn damaged_files_of_a_moved_volume_repair_each_other_once_the_old_path_leads_to_them() {
     let mut cluster = linked();
     let [old, new] = ["archive", "elsewhere"].map(|it| cluster.devnet.scratch().join(it));
     let firsts = Vec::from_iter((0..5).map(|id| segments(&cluster.data(id)).remove(0)));
@@ -141,7 +141,7 @@ fn damaged_files_of_a_moved_volume_mend_each_other_once_the_old_path_leads_to_th
     (0..5).for_each(|id| start_with_archive(&mut cluster, id, Some(&new)));
     await_problem(&cluster, 5, "so keep that");
     std::os::unix::fs::symlink(new, old).unwrap();
-    eventually("each is mended", || firsts.iter().all(|it| !it.is_symlink()).then_some(()));
+    eventually("each is repaired", || firsts.iter().all(|it| !it.is_symlink()).then_some(()));
     cluster.check(0);
 }
 

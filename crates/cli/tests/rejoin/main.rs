@@ -332,7 +332,7 @@ fn damage_to_a_running_leader_is_found_and_repaired() {
     flip(&parts(&cluster.data(id).join("genesis"))[0], 100);
     cluster.await_log(id, "it will be replaced from a peer");
     // The restart for the store may come between the log's repair and the line that reports it.
-    eventually("the log is mended", || {
+    eventually("the log is repaired", || {
         (fs::read(&segment).unwrap()[200] != sound[200] ^ 0x10).then_some(())
     });
     eventually("the node is back", || {

@@ -119,7 +119,7 @@ fn with_copy(harm: fn(u8, &Path)) -> (Cluster, archive::Objects) {
 }
 
 #[test]
-fn a_copy_that_cannot_be_mended_does_not_hide_an_old_archive_that_comes_back() {
+fn a_copy_that_cannot_be_repaired_does_not_hide_an_old_archive_that_comes_back() {
     let (cluster, before) = with_copy(|_, file| fs::remove_file(file).unwrap());
     await_problem(&cluster, 5, "archive-damaged");
     await_problem(&cluster, 5, "so keep it");
@@ -135,7 +135,7 @@ fn a_volume_that_is_mounted_elsewhere_is_used_as_it_is() {
 }
 
 #[test]
-fn files_that_are_mounted_elsewhere_mend_each_other_if_each_is_damaged() {
+fn files_that_are_mounted_elsewhere_repair_each_other_if_each_is_damaged() {
     let harm =
         |id, file: &Path| flip(file, file.metadata().unwrap().len() * (u64::from(id) + 1) / 7);
     let (cluster, before) = with_copy(harm);

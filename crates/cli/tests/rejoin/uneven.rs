@@ -36,7 +36,7 @@ fn check_all(mut cluster: Cluster) {
 }
 
 #[test]
-fn damaged_and_lost_files_are_mended_on_every_node() {
+fn damaged_and_lost_files_are_repaired_on_every_node() {
     let (mut cluster, _) = cut_unevenly();
     let mut files = second_segments(&cluster);
     // Its entries come back in the file before.
@@ -44,8 +44,8 @@ fn damaged_and_lost_files_are_mended_on_every_node() {
     let sound = Vec::from_iter(files.iter().map(|it| fs::read(it).ok()));
     files.iter().for_each(|file| flip(file, 30));
     (0..5).for_each(|id| cluster.devnet.start_node(id));
-    let are_mended = || files.iter().map(|it| fs::read(it).ok()).eq(sound.clone());
-    eventually("each is as it was", || are_mended().then_some(()));
+    let are_repaired = || files.iter().map(|it| fs::read(it).ok()).eq(sound.clone());
+    eventually("each is as it was", || are_repaired().then_some(()));
     cluster.await_log(0, "repaired the log");
     check_all(cluster);
 }

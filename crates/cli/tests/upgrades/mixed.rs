@@ -305,7 +305,7 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
         spares.for_each(|(path, _)| fs::remove_file(path).unwrap());
         cluster.start(NODES.map(|id| (id, program)));
         let is_back = |(path, bytes)| fs::read(path).ok().as_ref() == Some(bytes);
-        eventually("the archive is mended", || seals.iter().all(is_back).then_some(()));
+        eventually("the archive is repaired", || seals.iter().all(is_back).then_some(()));
     };
     let await_periods = |Cluster { devnet, .. }: &Cluster, count| {
         let metrics = || devnet.client(devnet.leader()).metrics();

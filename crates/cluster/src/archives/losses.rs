@@ -1,4 +1,4 @@
-//! What an operator has given up of history: the write sets of old blocks, and periods that no archive can mend.
+//! What an operator has given up of history: the write sets of old blocks, and periods that no archive can repair.
 //!
 //! An archive *thins* a period by storing its objects again without write sets and postings of keys. The full
 //! ones are deleted once a second node has made the same, and has read them back.

@@ -155,7 +155,7 @@ pub struct Table {
     id: u32,
     serial: Serial,
     pub filter: RwLock<Option<Filter>>,
-    /// Some of a summary's pages are lost. It serves with the others until it has been mended.
+    /// Some of a summary's pages are lost. It serves with the others until it has been repaired.
     pub is_damaged: AtomicBool,
 }
 

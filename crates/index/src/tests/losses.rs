@@ -169,7 +169,7 @@ fn blocks_that_do_not_lead_to_the_head_vouch_for_nothing() {
     assert!(matches!(node.settle(&spliced), Err(Error::Seam(901))));
     assert!(node.index.holds(spliced.edge(700)).is_err());
     node.refusals(&model, 300);
-    // The log is mended, but what was made from the wrong blocks is still there.
+    // The log is repaired, but what was made from the wrong blocks is still there.
     assert!(node.settle(&model).is_err());
     node.refusals(&model, 300);
     node = node.reopen(&model, model.head());

@@ -3,8 +3,8 @@
 
 mod fetch;
 mod freeze;
-mod mend;
 mod remake;
+mod repair;
 mod summarise;
 mod watch;
 

@@ -44,8 +44,8 @@ impl Index {
                 && (view.periods - covered) * RUSH_SHARE < view.periods;
             let periods = |it: &Arc<Table>| it.plan().periods.0..it.plan().periods.1 + 1;
             let damaged = held.iter().filter(|it| it.is_damaged.load(Relaxed));
-            let mends = Vec::from_iter(damaged.map(|it| Job { family, periods: periods(it) }));
-            jobs.extend(mends.clone());
+            let repairs = Vec::from_iter(damaged.map(|it| Job { family, periods: periods(it) }));
+            jobs.extend(repairs.clone());
             let first = match family {
                 Family::Hashes => view.hashes_from(),
                 // One that reaches before the floor is merged whole.
@@ -66,7 +66,7 @@ impl Index {
             };
             let wanted = wanted.filter(|it| !is_rush && !is_held(it) && is_ready(it));
             let wanted = wanted.map(|periods| Job { family, periods });
-            jobs.extend(wanted.filter(|job| !mends.iter().any(|it| it.overlaps(job))));
+            jobs.extend(wanted.filter(|job| !repairs.iter().any(|it| it.overlaps(job))));
         }
         jobs.sort_by_key(|job| job.periods.end - job.periods.start);
         jobs
@@ -101,7 +101,7 @@ impl Index {
             let (table, input) = match view.summary(family, period) {
                 Some(table) if table.plan().periods == (periods.start, periods.end - 1) => {
                     let is_damaged = table.is_damaged.load(Relaxed);
-                    return if is_damaged { self.mend(family, table) } else { Ok(()) };
+                    return if is_damaged { self.repair(family, table) } else { Ok(()) };
                 }
                 Some(table) => (table.clone(), Input::summary_from(self, table.clone(), period)?),
                 None => self.persist(|| self.input_of(period, family))?,

@@ -97,7 +97,7 @@ impl Log {
         folder.is_some_and(|name| name.to_string_lossy().contains(TAG))
     }
 
-    /// What can be read of the term and the claim of a log that cannot be opened or mended. Changes
+    /// What can be read of the term and the claim of a log that cannot be opened or repaired. Changes
     /// nothing. Fails if there is no sound commit mark to bound what bad sectors hide, and for a log that
     /// has yet to make its first start.
     pub fn claim_in_place(dir: &Path, disk: &Disk) -> Result<(u64, Claim)> {

@@ -1,4 +1,4 @@
-//! Mending a segment of which the device fails reads. A write in place would have to read the bad
+//! Repairing a segment of which the device fails reads. A write in place would have to read the bad
 //! sector, and the failure may pass, so the file stays as it is until a new one is whole.
 //!
 //! ```text

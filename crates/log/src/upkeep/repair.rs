@@ -1,4 +1,4 @@
-//! Mending a segment in place, from a peer's entries.
+//! Repairing a segment in place, from a peer's entries.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,7 +12,7 @@ use crate::segment::{self, Walk};
 use crate::{LogReader, Result};
 
 impl LogReader {
-    /// Mends the segment that holds `index`, in place, and returns how many entries it replaced.
+    /// Repairs the segment that holds `index`, in place, and returns how many entries it replaced.
     /// `fetch` gives a peer's entries from some index on. A record is kept, or taken, only if it is this
     /// log's. So it has the length of the one that was written, and such records never move.
     pub fn repair(
@@ -23,13 +23,13 @@ impl LogReader {
         let truncations = *self.shared.truncations.lock();
         let (bounds, mut replaced) = (self.bounds(index), 0);
         let rewritten = self.rewrite(&bounds, truncations, fetch, &mut replaced);
-        // Peers may need even what a repair that failed has mended.
+        // Peers may need even what a repair that failed has repaired.
         if rewritten.is_ok() || replaced > 0 {
             self.shared.forget(bounds.after);
         }
         rewritten?;
-        let mended = bounds.after.index + 1..=index;
-        self.shared.damage.lock().retain(|first| !mended.contains(first));
+        let repaired = bounds.after.index + 1..=index;
+        self.shared.damage.lock().retain(|first| !repaired.contains(first));
         Ok(replaced)
     }
 

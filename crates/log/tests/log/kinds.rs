@@ -119,7 +119,7 @@ fn assert_refused_and_untouched(subject: &Subject) {
 }
 
 #[test]
-fn an_entry_of_a_later_kind_is_neither_cut_nor_mended() {
+fn an_entry_of_a_later_kind_is_neither_cut_nor_repaired() {
     for is_behind_damage in [false, true] {
         let subject = Subject::filled();
         let path = subject.segments().pop().unwrap();

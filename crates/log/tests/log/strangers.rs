@@ -62,7 +62,7 @@ fn a_segment_that_was_sealed_over_a_dead_term_is_not_served() {
 }
 
 #[test]
-fn logs_that_have_each_lost_a_footer_and_other_records_mend_each_other() {
+fn logs_that_have_each_lost_a_footer_and_other_records_repair_each_other() {
     let subjects = [&[100, 1500][..], &[600]].map(|places| {
         let mut subject = Subject::filled();
         let path = subject.segments().remove(0);

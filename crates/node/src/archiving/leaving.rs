@@ -50,7 +50,7 @@ impl Archiver {
     }
 
     /// A volume that was copied by hand has the old one's id, and perhaps not all its objects. So it is read
-    /// through first, and mended.
+    /// through first, and repaired.
     fn leave_formers(&self, periods_read: &mut u64) {
         let state = self.own.ledger.cluster();
         if self.formers.folders().is_empty() || self.safe_base(&state).is_none() {
@@ -59,7 +59,7 @@ impl Archiver {
         let own = state.archives().iter().find(|it| it.1.owner() == Some(self.id));
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         while let Some((&archive, _)) = own.filter(|it| *periods_read < it.1.periods()) {
-            let job = Job { archive, task: Task::Mend, period: *periods_read, step: 0 };
+            let job = Job { archive, task: Task::Repair, period: *periods_read, step: 0 };
             let archives = &Vec::from_iter(self.readable(&state).map(|it| it.for_jobs));
             let pace = &|bytes| {
                 rate.borrow_mut().pay(bytes);

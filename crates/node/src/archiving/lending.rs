@@ -1,4 +1,4 @@
-//! Nodes read each other's volumes: to fill or mend their own, and to answer clients meanwhile.
+//! Nodes read each other's volumes: to fill or repair their own, and to answer clients meanwhile.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -16,18 +16,18 @@ impl Recovery {
     pub(super) fn repairing_log(&mut self, done: Action, outcome: Result<Finding>) -> Action {
         let is_met = self.log.claim.is_met(&self.log.shape);
         match (done, outcome) {
-            (Action::Mend { claim, .. }, _) if !is_met && planted("vote-with-cut-log") => {
+            (Action::RepairLog { claim, .. }, _) if !is_met && planted("vote-with-cut-log") => {
                 Action::GiveUp(claim)
             }
             // This node's own records come first, so that its peers need send only the rest. What
             // fails here is tried again with them.
-            (Action::Mend { with_peers: false, .. }, _) if !is_met => Action::AskLogs,
-            (Action::Mend { .. }, outcome) if !is_met => {
+            (Action::RepairLog { with_peers: false, .. }, _) if !is_met => Action::AskLogs,
+            (Action::RepairLog { .. }, outcome) if !is_met => {
                 self.setback =
                     outcome.err().filter(|_| !planted("forced-start-gives-up-after-any-failure"));
                 Action::Refute { newest: self.running_end() }
             }
-            (Action::MendUnbroken, Err(_))
+            (Action::RepairUnbroken, Err(_))
                 if planted("forced-start-gives-up-after-any-failure") =>
             {
                 self.give_up_if(self.order.clone())
@@ -36,12 +36,12 @@ impl Recovery {
             (_, Err(failure)) => self.repair_later(failure),
             (Action::ServeLog | Action::Rebase(_) | Action::CopyLog { .. }, _)
             | (Action::Refute { .. }, Ok(Finding::Refuted)) => Action::Reread,
-            (Action::Reread | Action::Mend { .. }, _) if is_met => Action::DropRemains,
+            (Action::Reread | Action::RepairLog { .. }, _) if is_met => Action::DropRemains,
             (Action::Reread, _) => {
                 self.before = self.last();
-                self.mend(false)
+                self.repair(false)
             }
-            (Action::AskLogs, _) => self.mend(true),
+            (Action::AskLogs, _) => self.repair(true),
             (Action::Refute { .. }, _) => match self.setback.take() {
                 Some(failure) => self.repair_later(failure),
                 None => self.nearest_base().unwrap_or_else(|| self.without_a_copy()),
@@ -62,7 +62,7 @@ impl Recovery {
                 Ok((peer, _)) => Action::AskBase { peer, block: 0 },
                 Err(failure) => self.repair_later(failure),
             },
-            (Action::MendUnbroken, _) => self.give_up_if(self.order.clone()),
+            (Action::RepairUnbroken, _) => self.give_up_if(self.order.clone()),
             (Action::DropRemains | Action::GiveUp(_), _) => {
                 self.withdraw_ballot();
                 (self.outlook.waiting, self.setback) = (None, None);
@@ -74,11 +74,11 @@ impl Recovery {
         }
     }
 
-    fn mend(&self, with_peers: bool) -> Action {
+    fn repair(&self, with_peers: bool) -> Action {
         let claim = self.log.claim;
         // A log that never reached the store is an old one, and may end in entries that never committed.
         let applied = if claim.best().index < self.applied() { 0 } else { self.applied() };
-        Action::Mend { claim, applied, with_peers }
+        Action::RepairLog { claim, applied, with_peers }
     }
 
     fn without_a_copy(&mut self) -> Action {
@@ -86,13 +86,13 @@ impl Recovery {
             return Action::AskArchives;
         }
         // Files that cannot be joined to the claim are not given up with it.
-        if self.order.is_some() { Action::MendUnbroken } else { self.give_up_if(None) }
+        if self.order.is_some() { Action::RepairUnbroken } else { self.give_up_if(None) }
     }
 
     /// None of the peers that answered has a sound copy of the entry that the log needs next.
     fn give_up_if(&mut self, order: Option<Order>) -> Action {
         if self.last() != self.before {
-            return self.repair_later(Failure::other("the log is being mended"));
+            return self.repair_later(Failure::other("the log is being repaired"));
         }
         // A fault that passes must not cost the entry, so only the operator may do without these.
         let (absent, unread) = (self.absent(order.as_ref()), self.with_unread());
@@ -120,7 +120,7 @@ impl Recovery {
     }
 }
 
-/// What to do about a damaged log that no peer can mend past block `kept`.
+/// What to do about a damaged log that no peer can repair past block `kept`.
 struct Advice {
     own_id: NodeId,
     kept: u64,

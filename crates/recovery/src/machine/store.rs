@@ -84,13 +84,13 @@ impl Recovery {
                 let own = self.last().max(self.log.claim.last);
                 let last = self.peers.iter().fold(own, |last, peer| last.max(peer.best));
                 // The store says nothing of a log that is older than itself.
-                Action::Mend {
+                Action::RepairLog {
                     claim: Claim { last, ..self.log.claim },
                     applied: 0,
                     with_peers: true,
                 }
             }
-            Action::Mend { claim, .. } => {
+            Action::RepairLog { claim, .. } => {
                 ensure!(
                     end >= applied || claim.last.index < applied,
                     "no member that answers has a sound copy of entry {}",

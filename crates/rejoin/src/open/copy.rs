@@ -60,12 +60,13 @@ impl Start<'_> {
             let held = unreadable.iter().filter(|it| folder::holds(&folders.store, it));
             Vec::from_iter(lacking.iter().chain(held).cloned())
         });
-        let mends = lost.clone().filter(|parts| parts.iter().all(offered));
-        let lost = lost.filter(|it| mends.is_none() && !it.is_empty() && !self.was_rejected.get());
+        let repairs = lost.clone().filter(|parts| parts.iter().all(offered));
+        let lost =
+            lost.filter(|it| repairs.is_none() && !it.is_empty() && !self.was_rejected.get());
         let graft = lost.and_then(|lost| graft(&folders.store, &lost, &store));
         let is_graft = graft.is_some();
         let store = graft.unwrap_or(store);
-        let for_store = mends.as_ref().unwrap_or(&store.parts);
+        let for_store = repairs.as_ref().unwrap_or(&store.parts);
         let wanted: BTreeSet<Part> = genesis.parts.iter().chain(for_store).cloned().collect();
         let is_donors_own =
             |it: &&Part| !genesis.parts.contains(it) && !folder::holds(&folders.store, it);
@@ -74,7 +75,7 @@ impl Start<'_> {
         folder::remove_all(disk, &site.candidate())?;
         let pool = Pool::open(disk, site.pool(), folders, &wanted)?;
         pool.distrust(&Vec::from_iter(unreadable.iter().flat_map(|it| site.files_of(it))))?;
-        if mends.is_none() && own.lacking.as_ref().is_none_or(|it| !it.is_empty()) {
+        if repairs.is_none() && own.lacking.as_ref().is_none_or(|it| !it.is_empty()) {
             // It can never be opened again, and the copy may need its room.
             let needed = store.parts.iter().map(|it| &*it.name).chain([folder::MANIFEST]);
             folder::remove_files(
@@ -91,7 +92,7 @@ impl Start<'_> {
         if !own.has_genesis_record {
             disk.replace(folders.genesis_record(), &genesis_record)?;
         }
-        if let Some(parts) = &mends {
+        if let Some(parts) = &repairs {
             return folder::link(disk, &pool.dir, &folders.store, parts).map(|()| None);
         }
         folder::assemble(disk, &pool.dir, &site.candidate(), &store)?;

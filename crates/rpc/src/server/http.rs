@@ -25,7 +25,7 @@ pub(super) const HEALTH: &str = "/health";
 pub(super) const DRAIN: &str = "/health?drain";
 /// The same, but it drains the leader too, whose own clients' payments have no hints.
 pub(super) const FOLLOWERS: &str = "/health?followers";
-/// For a supervisor, which must not restart a node for a problem that only time mends.
+/// For a supervisor, which must not restart a node for a problem that only time cures.
 pub(super) const LIVE: &str = "/health?live";
 /// For a balancer's last resort, when no node has a leader.
 pub(super) const READS: &str = "/health?reads";

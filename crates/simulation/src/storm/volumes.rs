@@ -85,7 +85,7 @@ impl Volumes {
         self.storm.report.was_forced = true;
         self.storm.force(FAULT_MS_MAX, |world, id| {
             let for_ms = world.rng.random_range(0..FAULT_MS_MAX);
-            // Above all on those that have a log to mend.
+            // Above all on those that have a log to repair.
             if world.rng.random_ratio(1, 4) || !world.backup(id).is_whole() {
                 let faults = draw_faults(&mut world.rng);
                 world.fail_device(id, faults, for_ms);

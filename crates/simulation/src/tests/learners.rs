@@ -30,7 +30,7 @@ fn force(world: &mut World) -> Checked {
 }
 
 #[test]
-fn added_nodes_mend_each_other_beside_old_founders() -> Checked {
+fn added_nodes_repair_each_other_beside_old_founders() -> Checked {
     let mut world = founders()?;
     let (old, index) = ([0, 1, 2, 3].map(|id| world.backup(id)), world.committed());
     grow(&mut world)?;
@@ -39,7 +39,7 @@ fn added_nodes_mend_each_other_beside_old_founders() -> Checked {
     (4..7).for_each(|id| world.damage(id, index + u64::from(id)));
     assert_eq!(world.damaged.len(), 3);
     force(&mut world)?;
-    assert_eq!((world.mended, world.history.members.0.len()), (3, 7));
+    assert_eq!((world.repaired, world.history.members.0.len()), (3, 7));
     Ok(())
 }
 

@@ -131,14 +131,14 @@ pub fn check_seeds(run: fn(u64, bool) -> Result<Report, Violation>) -> Vec<Repor
     });
     let sum = |field: fn(&Report) -> u64| reports.iter().map(field).sum::<u64>();
     println!(
-        "{} seeds passed: {} faults ({} old or empty disks, {} mended logs), {} terms led, \
+        "{} seeds passed: {} faults ({} old or empty disks, {} repaired logs), {} terms led, \
          {} changes of members, {} entries, {} transactions ({} run by a preparer), \
          {} refusals ({} for load), {} duplicates; \
          the slowest settled in {} ms, and {} stayed stopped for an entry with no sound copy",
         reports.len(),
         sum(|report| report.faults),
         sum(|report| report.old_disks),
-        sum(|report| report.mended_logs),
+        sum(|report| report.repaired_logs),
         sum(|report| report.terms_led),
         sum(|report| report.member_changes),
         sum(|report| report.committed),

@@ -1,5 +1,5 @@
 //! The terms of the keys that were written most lately. With them a leader checks such a key's bare
-//! value, and mends a bucket that a follower read from its old runs alone.
+//! value, and repairs a bucket that a follower read from its old runs alone.
 //!
 //! **Contract.** Keys fall into *classes*, by their bucket and mark. A class has at most one *print*. That
 //! is the term of the committed value of the class's last written key, or [`DELETED`]. Any print may be

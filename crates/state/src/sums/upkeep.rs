@@ -416,7 +416,7 @@ impl Upkeep {
         self.await_log(sums, block, &self.history)
     }
 
-    /// A damaged piece of the log is soon mended from other nodes, so it tries until the state closes.
+    /// A damaged piece of the log is soon repaired from other nodes, so it tries until the state closes.
     fn await_log<T>(
         &self,
         sums: &Arc<Sums>,

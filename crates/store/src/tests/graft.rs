@@ -1,4 +1,4 @@
-//! Stores that lack parts: mended from another's, or hollow.
+//! Stores that lack parts: repaired from another's, or hollow.
 
 use std::fs;
 
@@ -40,15 +40,15 @@ fn whichever_parts_are_lost_a_graft_has_the_donors_state() {
             });
             let is_lost = |name: &str| lost.iter().any(|it| it == name);
             let Some(graft) = Graft::plan(&own, is_lost, &offered) else { continue };
-            let (mended, mut copied) = (tempfile::tempdir_in(dir.path()).unwrap(), 0);
+            let (repaired, mut copied) = (tempfile::tempdir_in(dir.path()).unwrap(), 0);
             for (name, bytes) in graft.checkpoint.files.iter().filter(|it| it.0 != "manifest") {
                 let is_kept = own.join(name).exists() && !is_lost(name);
                 let from = if is_kept { &own } else { &donor };
-                fs::hard_link(from.join(name), mended.path().join(name)).unwrap();
+                fs::hard_link(from.join(name), repaired.path().join(name)).unwrap();
                 copied += if is_kept { 0 } else { *bytes };
             }
-            fs::write(mended.path().join("manifest"), graft.manifest).unwrap();
-            let store = open(mended.path(), SMALL);
+            fs::write(repaired.path().join("manifest"), graft.manifest).unwrap();
+            let store = open(repaired.path(), SMALL);
             model.check(&store, &mut random);
             model.check_all(&store);
             (grafts, cheap) = (grafts + 1, cheap + u32::from(copied < whole / 2));

@@ -13,7 +13,7 @@ fn three_old_disks_wait_for_two_late_nodes() {
 }
 
 #[test]
-fn nine_logs_that_are_damaged_in_different_places_mend_each_other() {
+fn nine_logs_that_are_damaged_in_different_places_repair_each_other() {
     needs_its_rule(Bug::VoteWithCutLog, 9, |world| {
         world.run_for(1_000)?;
         world.ids().for_each(|id| world.damage(id, 1 + 3 * u64::from(id)));

@@ -1,4 +1,4 @@
-//! Damage and mending for the model, whose states must be small and comparable, and so hold no files. The
+//! Damage and repairing for the model, whose states must be small and comparable, and so hold no files. The
 //! product chooses the route.
 
 use forewarn_consensus::{Bug, Piece, Route};
@@ -18,7 +18,7 @@ impl Image {
     }
 
     /// One attempt, which ends after `entries_max`. Returns the entries that it wrote.
-    pub fn mend(&mut self, peers: &[&Image], entries_max: usize) -> Vec<Entry> {
+    pub fn repair(&mut self, peers: &[&Image], entries_max: usize) -> Vec<Entry> {
         let disks = || [&*self].into_iter().chain(peers.iter().copied());
         let pieces = self.pieces(peers);
         let Route { kept, runs } = self.claim().route(&self.shape(), self.applied, &pieces);

@@ -17,7 +17,7 @@ pub struct OpenLog {
     pub writer: LogWriter,
     /// Peers read it meanwhile, so its remains are never locked during a call or a slow read.
     pub own: Source,
-    is_mended: bool,
+    is_repaired: bool,
 }
 
 /// A peer, and what it could read when it was asked.
@@ -29,7 +29,7 @@ pub struct Holder<P> {
 
 impl OpenLog {
     pub fn new(writer: LogWriter, own: Source) -> Self {
-        Self { writer, own, is_mended: false }
+        Self { writer, own, is_repaired: false }
     }
 
     pub fn view(&self) -> LogView {
@@ -55,14 +55,14 @@ impl OpenLog {
     }
 
     /// Succeeds if the log has come as far as there are sound copies.
-    pub async fn mend<H: Host>(
+    pub async fn repair<H: Host>(
         &mut self,
         host: &H,
         claim: Claim,
         applied: u64,
         holders: &mut [Holder<H::Peer>],
     ) -> Result<()> {
-        self.is_mended = true;
+        self.is_repaired = true;
         let mut pieces = self.pieces(holders);
         let joined = self.join(claim, holders, &mut pieces).await;
         let applied = applied.max(self.own.log.base().index);
@@ -70,7 +70,7 @@ impl OpenLog {
         if claim.is_met(&self.own.log.shape()) { Ok(()) } else { joined }
     }
 
-    pub async fn mend_unbroken<H: Host>(
+    pub async fn repair_unbroken<H: Host>(
         &mut self,
         host: &H,
         holders: &mut [Holder<H::Peer>],
@@ -121,7 +121,7 @@ impl OpenLog {
     }
 
     pub fn drop_remains(&mut self, shared: &Shared) -> Result<()> {
-        if std::mem::take(&mut self.is_mended) {
+        if std::mem::take(&mut self.is_repaired) {
             counter!("forewarn_log_repairs_total").increment(1);
             tracing::warn!(entry = self.own.log.end().index, "repaired the log");
         }
@@ -159,8 +159,8 @@ impl OpenLog {
                 if entries.is_empty() {
                     return Ok(());
                 }
-                self.writer.append(&entries).step("cannot write the mended log")?;
-                host.progress("mending the log", index, total);
+                self.writer.append(&entries).step("cannot write the repaired log")?;
+                host.progress("repairing the log", index, total);
             }
         }
         Ok(())
@@ -200,7 +200,7 @@ impl OpenLog {
         };
         let Some(traces) = self.own.remains.read().traces(&entry, next)? else {
             return Err(Failure::other(format_args!(
-                "the member that holds entry {} has not yet mended its log that far",
+                "the member that holds entry {} has not yet repaired its log that far",
                 next.index
             )));
         };
@@ -264,7 +264,7 @@ impl<P: Peer> Holder<P> {
         // A record that follows a lost header is vouched for only once the log has come up to it.
         crate::ensure!(
             !entries.is_empty() || self.log.last.index + 1 >= first.index,
-            "node {} has not yet mended its log that far",
+            "node {} has not yet repaired its log that far",
             self.log.id
         );
         Ok(entries)

@@ -1,4 +1,4 @@
-//! Mending a summary: its sound pages are copied, and only the tags between them come from the pieces.
+//! Repairing a summary: its sound pages are copied, and only the tags between them come from the pieces.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::{Error, Index, Posting, Result};
 const LOST_CHUNKS_MAX: usize = 16;
 
 impl Index {
-    pub(super) fn mend(&self, family: Family, table: &Arc<Table>) -> Result<()> {
+    pub(super) fn repair(&self, family: Family, table: &Arc<Table>) -> Result<()> {
         let draft = self.folder.write(*table.plan(), |out| {
             let (mut unread, mut last, mut lost) = (1..table.header.pages, None, 0);
             while !unread.is_empty() {
@@ -38,8 +38,8 @@ impl Index {
             }
             Ok(())
         });
-        let mended = draft.map_err(|it| it.downcast().unwrap_or_else(Error::Io))?.publish()?;
-        self.edit(|view| view.add_summary(family, mended));
+        let repaired = draft.map_err(|it| it.downcast().unwrap_or_else(Error::Io))?.publish()?;
+        self.edit(|view| view.add_summary(family, repaired));
         Ok(())
     }
 
