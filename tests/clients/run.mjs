@@ -2,7 +2,7 @@
 //
 //   node run.mjs FOREWARN_BINARY [SUITE...]
 //
-// A suite finds the cluster, a funded key, a compiled token, the program and a scratch folder in
+// A suite finds the cluster, a funded key, a compiled token, the executable and a scratch folder in
 // FOREWARN_CLIENTS, as JSON.
 
 import { spawn } from "node:child_process";

@@ -88,11 +88,12 @@ pub enum Request {
     ClearHalt,
     /// Ends the alarm about retired programs, on every node. Answered by that alarm, if there is one.
     AcknowledgePrograms,
-    /// Stop in good order, and start again in the same process from the program and the
+    /// Stop in good order, and start again in the same process from the executable and the
     /// configuration now on disk, unless they would fail. Answered before the stop begins.
     Restart {
-        /// A new program must have this digest. `None` allows any.
-        program: Option<[u8; 32]>,
+        /// A new executable must have this digest. `None` allows any.
+        #[serde(rename = "program")]
+        executable: Option<[u8; 32]>,
         /// The answer to [`Request::Spare`]. Declined unless a majority of the members are among these,
         /// and are not restarting.
         able: Vec<NodeId>,
@@ -205,7 +206,7 @@ pub struct Report {
     /// As far as it has applied the log. 0 from a release that has none.
     #[serde(default)]
     pub cluster_version: Version,
-    /// The newest that its program supports.
+    /// The newest that its executable supports.
     #[serde(default)]
     pub newest_version: Version,
     /// The names of those in its `forewarn.toml` that only a later release has.

@@ -48,9 +48,9 @@ enum Command {
     ClearHalt(halt::Args),
     /// Let a stopped cluster go on, by confirming its members, and naming any that are lost.
     Resume(resume::Args),
-    /// Restart nodes one at a time, with the program and configuration now on their disks.
+    /// Restart nodes one at a time, with the executable and configuration now on their disks.
     Restart(restart::Args),
-    /// End an upgrade, once every node runs the new program. The old one cannot run after that.
+    /// End an upgrade, once every node runs the new executable. The old one cannot run after that.
     FinalizeUpgrade(operate::ClusterDir),
     /// Shrink the archives by two thirds, by giving up old state and traces for good.
     DropWriteSets(operate::history::DropArgs),

@@ -1,6 +1,6 @@
 //! `forewarn node`, and its restart in place.
 //!
-//! A restart replaces the program but keeps the process, so a supervisor need not notice, and keeps
+//! A restart replaces the executable but keeps the process, so a supervisor need not notice, and keeps
 //! the public socket, so clients wait in its backlog instead of being refused.
 //!
 //! A start that cannot get its threads begins again in the same way, without the socket. It must not
@@ -37,13 +37,13 @@ pub struct Args {
     /// The public socket, from the run before a restart
     #[arg(long, hide = true, value_parser = clap::value_parser!(RawFd).range(3..))]
     listener: Option<RawFd>,
-    /// Where the program is installed, if this process was not started from there
-    #[arg(long, hide = true)]
-    program: Option<PathBuf>,
+    /// Where the executable is installed, if this process was not started from there
+    #[arg(long = "program", hide = true)]
+    executable: Option<PathBuf>,
     /// The run before could not start a thread, so this one first pauses
     #[arg(long, hide = true)]
     after_shortage: bool,
-    /// Only say whether this program could take over from the running node that this describes
+    /// Only say whether this executable could take over from the running node that this describes
     #[arg(long, hide = true)]
     succeed: Option<String>,
 }
@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<()> {
         return Ok(());
     }
     let listener = args.listener.map(inherit).transpose()?;
-    let installed = args.program.clone().map_or_else(installed_executable, Ok)?;
+    let installed = args.executable.clone().map_or_else(installed_executable, Ok)?;
     let start = Start { executable: installed.clone(), listener };
     let again = |executable: &Path, flag: &str| {
         let mut again = Command::new(executable);

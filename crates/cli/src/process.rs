@@ -1,4 +1,4 @@
-//! What belongs to the process as a whole: its limits, its program, its output and its signals.
+//! What belongs to the process as a whole: its limits, its executable, its output and its signals.
 
 use std::ffi::OsStr;
 use std::fmt::Display;
@@ -82,17 +82,17 @@ impl StopSignals {
     }
 }
 
-/// The path by which this program was started, with no link in it followed: an upgrade replaces what
+/// The path by which this executable was started, with no link in it followed: an upgrade replaces what
 /// is there, and that may be the link.
 pub fn installed_executable() -> Result<PathBuf> {
     let started = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
     // Started by a descriptor, it has no other name than its file's.
     let is_descriptor = started.starts_with("/dev/fd") || started.starts_with("/proc");
     let path = if is_descriptor { std::env::current_exe() } else { std::path::absolute(started) };
-    path.context("cannot find this program's file")
+    path.context("cannot find this executable's file")
 }
 
-/// Runs `command` in place of this program, whose other threads may be running. Returns only if that
+/// Runs `command` in place of this executable, whose other threads may be running. Returns only if that
 /// fails, and the process must then end.
 pub fn replace(command: &mut Command) -> io::Error {
     let _ = Stderr.flush();
@@ -123,7 +123,7 @@ mod tests {
     const SUCCESSOR: &str = "FOREWARN_TEST_SUCCESSOR";
 
     #[test]
-    fn a_program_is_replaced_while_its_threads_start_threads() {
+    fn an_executable_is_replaced_while_its_threads_start_threads() {
         if let Some(successor) = env::var_os(SUCCESSOR) {
             // As in a release build.
             std::panic::set_hook(Box::new(|_| std::process::abort()));
@@ -150,7 +150,7 @@ mod tests {
         for _ in 0..20 {
             let mut child = Command::new(env::current_exe().unwrap());
             let output =
-                child.arg("a_program_is_replaced").env(SUCCESSOR, path(0)).output().unwrap();
+                child.arg("an_executable_is_replaced").env(SUCCESSOR, path(0)).output().unwrap();
             assert!(output.status.success(), "{}", output.status);
             assert!(!String::from_utf8_lossy(&output.stdout).contains("test result"));
         }

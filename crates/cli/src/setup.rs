@@ -268,7 +268,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     Ok(roster)
 }
 
-/// Puts orders in a new log, so that the cluster is never at an older version than this program's newest,
+/// Puts orders in a new log, so that the cluster is never at an older version than this executable's newest,
 /// nor open if it is to be closed. The operator's `commands` follow.
 fn give_first_orders(
     node: &NodeFolder,

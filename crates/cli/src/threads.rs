@@ -41,7 +41,7 @@ pub fn announce_retry(error: &anyhow::Error) {
     say(format_args!("{}, and will start again: {error:#}", cause(error)));
 }
 
-/// Runs `retry` in place of this program if a library panics because it was refused a thread.
+/// Runs `retry` in place of this executable if a library panics because it was refused a thread.
 pub fn retry_after_panic(retry: Command) {
     let (retry, otherwise) = (Mutex::new(retry), panic::take_hook());
     panic::set_hook(Box::new(move |panic| {

@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use alloy_primitives::Address;
-use harness::{Devnet, Signal, Wallet, eventually, fails, program, succeeds};
+use harness::{Devnet, Signal, Wallet, eventually, executable, fails, succeeds};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -50,9 +50,9 @@ fn install(path: &Path, bytes: &[u8], mode: u32) {
 }
 
 #[test]
-fn a_node_restarts_only_into_a_program_and_settings_that_work() {
+fn a_node_restarts_only_into_an_executable_and_settings_that_work() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
-    let (installed, whole) = (devnet.scratch().join("forewarn"), fs::read(program()).unwrap());
+    let (installed, whole) = (devnet.scratch().join("forewarn"), fs::read(executable()).unwrap());
     install(&installed, &whole, 0o755);
     devnet.end_node(1, Signal::TERM);
     devnet.start_node_as(1, &installed, &[]);
@@ -86,11 +86,11 @@ fn a_node_restarts_only_into_a_program_and_settings_that_work() {
         is_refused(words);
     }
 
-    // Damage restarts it unasked, and it keeps the program that it has.
+    // Damage restarts it unasked, and it keeps the executable that it has.
     fs::write(dir.join("data/genesis/manifest"), "damaged").unwrap();
     eventually("it has restarted and caught up", || {
         let log = fs::read_to_string(dir.join("node.log")).unwrap();
-        log.split_once("restarting with the running program")?.1.find("caught up")
+        log.split_once("restarting with the running executable")?.1.find("caught up")
     });
     install(&installed, &whole, 0o755);
     succeeds(&mut devnet.command(&["restart", "1"]));

@@ -10,7 +10,7 @@ use std::thread;
 use alloy_primitives::{Address, U256, hex};
 use serde_json::json;
 
-use crate::harness::{Devnet, Signal, Wallet, eventually, program};
+use crate::harness::{Devnet, Signal, Wallet, eventually, executable};
 
 /// Each runs until its gas is nearly gone.
 const FRAMES: &str = "5f62030d40525f5f5f5f5f305af100";
@@ -56,7 +56,7 @@ fn a_node_keeps_within_its_cache_and_a_gibibyte_under_the_largest_calls_traces_a
 fn connections_leave_a_node_with_a_low_limit_most_of_its_files() {
     let mut devnet = Devnet::start(4, &[]);
     let (id, wrapper) = (devnet.follower(), devnet.scratch().join("limited"));
-    let script = format!("#!/bin/sh\nulimit -n 512\nexec '{}' \"$@\"\n", program().display());
+    let script = format!("#!/bin/sh\nulimit -n 512\nexec '{}' \"$@\"\n", executable().display());
     fs::write(&wrapper, script).unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
     devnet.end_node(id, Signal::TERM);

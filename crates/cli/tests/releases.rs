@@ -6,7 +6,7 @@
 //! None is ever changed or removed. Each release adds its own:
 //!
 //! ```sh
-//! FOREWARN_PROGRAM=path/to/forewarn cargo test -p forewarn --test releases -- --ignored
+//! FOREWARN_EXECUTABLE=path/to/forewarn cargo test -p forewarn --test releases -- --ignored
 //! ```
 
 mod harness;
@@ -170,10 +170,10 @@ fn is_open_to_old_releases(dir: &Path) -> bool {
     fs::File::options().write(true).create(true).truncate(false).open(dir.join("lock")).is_ok()
 }
 
-/// If `FOREWARN_OLD_PROGRAM` names 0.4.0, it is run too.
+/// If `FOREWARN_OLD_EXECUTABLE` names 0.4.0, it is run too.
 fn check_old_releases_refuse(dir: &Path) {
     assert!(!is_open_to_old_releases(dir), "{}", dir.display());
-    let Some(program) = std::env::var_os("FOREWARN_OLD_PROGRAM") else { return };
+    let Some(executable) = std::env::var_os("FOREWARN_OLD_EXECUTABLE") else { return };
     let (before, scratch) = (contents(dir), tempfile::tempdir().unwrap());
     let own: &[_] = match dir.join("forewarn.toml").exists() {
         true => &["node", "--dir"],
@@ -182,7 +182,7 @@ fn check_old_releases_refuse(dir: &Path) {
         }
     };
     for args in [own, &["verify", "--dir"], &["replay", "--dir"]] {
-        let error = fails(Command::new(&program).current_dir(&scratch).args(args).arg(dir));
+        let error = fails(Command::new(&executable).current_dir(&scratch).args(args).arg(dir));
         assert!(error.contains("lock: Is a directory"), "{error}");
     }
     assert!(contents(dir) == before);
@@ -196,10 +196,10 @@ fn check_0_4_0_refuses_the_data_alone(dir: &Path) {
         let own = forewarn_types::certificate_stamp(&fs::read(dir.join(key)).unwrap());
         assert!(noted != own && noted.len() == own.len() && hex::decode(noted).is_ok());
     }
-    let Some(program) = std::env::var_os("FOREWARN_OLD_PROGRAM") else { return };
+    let Some(executable) = std::env::var_os("FOREWARN_OLD_EXECUTABLE") else { return };
     let before = contents(&dir.join("data"));
     fs::remove_dir_all(dir.join("lock")).unwrap();
-    fails(Command::new(program).args(["node", "--dir"]).arg(dir));
+    fails(Command::new(executable).args(["node", "--dir"]).arg(dir));
     assert!(contents(&dir.join("data")) == before);
 }
 

@@ -162,7 +162,7 @@ fn a_lack_of_aio_contexts_is_not_blamed_on_threads() {
     nodes.stop();
     let mut strace = std::process::Command::new("strace");
     strace.args(["-f", "-o", "/dev/null", "-e", "inject=io_setup:error=EAGAIN"]);
-    strace.arg(harness::program()).args(["verify", "--dir"]).arg(nodes.node_dir(0));
+    strace.arg(harness::executable()).args(["verify", "--dir"]).arg(nodes.node_dir(0));
     let error = harness::fails(&mut strace);
     assert!(error.contains("fs.aio-max-nr") && !error.contains("thread"), "{error}");
 }

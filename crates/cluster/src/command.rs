@@ -37,10 +37,10 @@ pub enum Orderer {
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub enum Command {
-    /// The program of the node that orders this supports these versions.
+    /// The executable of the node that orders this supports these versions.
     #[n(0)]
     Announce(#[n(0)] Versions),
-    /// Ends an upgrade. No program without this version can run in the cluster again.
+    /// Ends an upgrade. No executable without this version can run in the cluster again.
     #[n(1)]
     RaiseVersion(#[n(0)] Version),
     /// Adds to those that are disabled.
@@ -118,7 +118,7 @@ impl Command {
     /// The most that one may take, encoded.
     pub const BYTES_MAX: usize = 256 << 10;
 
-    /// The first version of the cluster that has it. An earlier program could not read it, so a leader
+    /// The first version of the cluster that has it. An earlier executable could not read it, so a leader
     /// proposes none before.
     pub fn since(&self) -> Version {
         match self {
@@ -130,7 +130,7 @@ impl Command {
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
             Self::ChangeTrust(_) => Versions::FIRST,
-            // A program that lacks a fork would read the order without it.
+            // An executable that lacks a fork would read the order without it.
             Self::ChangeRules(RuleChange { fork, .. }, ..) => match fork {
                 None | Some(Fork::Cancun | Fork::Prague | Fork::Osaka) => Versions::FIRST,
             },

@@ -15,7 +15,7 @@
 //!    reads, what a restore does with it, and what it does.
 //! 3. If a release has been made without it, have [`Command::since`] name the next version.
 //!
-//! Applying may depend on nothing but the state and the order: not on a clock, a setting or the program.
+//! Applying may depend on nothing but the state and the order: not on a clock, a setting or the executable.
 //! It must be safe to repeat, since an orderer that hears no answer asks again.
 
 #![forbid(unsafe_code)]

@@ -81,7 +81,7 @@ pub struct Stamp {
 pub struct Record {
     #[n(0)]
     pub stamp: Stamp,
-    /// In words, which a program that lacks the command can still show.
+    /// In words, which an executable that lacks the command can still show.
     #[n(1)]
     pub command: String,
     #[n(2)]
@@ -97,13 +97,13 @@ impl ClusterState {
     }
 
     /// The version when `block` was made. What all nodes must make alike from that block, such as an
-    /// archive's objects, has that version's form whenever it is made, and by whichever program.
+    /// archive's objects, has that version's form whenever it is made, and by whichever executable.
     pub fn version_at(&self, block: u64) -> Version {
         self.versioning.at(block)
     }
 
-    /// What a node must order next, whose program has the versions `own`, and which wants only this `leave`.
-    /// It announces them before it ends another, or the version could be raised on its last program's word.
+    /// What a node must order next, whose executable has the versions `own`, and which wants only this `leave`.
+    /// It announces them before it ends another, or the version could be raised on its last executable's word.
     pub fn duty_of(&self, node: NodeId, own: Versions, leave: Option<u64>) -> Option<Command> {
         self.nodes.get(node)?;
         let needless = self.leaves.of(node).filter(|it| Some(*it) != leave);
@@ -138,7 +138,7 @@ impl ClusterState {
         self.labels.as_ref()?.get(&node).copied()
     }
 
-    /// Those that the node's program supported when it last said so.
+    /// Those that the node's executable supported when it last said so.
     pub fn versions_of(&self, node: NodeId) -> Versions {
         self.versioning.of(node)
     }

@@ -1,4 +1,4 @@
-//! The cluster's version, and those that each node's program supports.
+//! The cluster's version, and those that each node's executable supports.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use forewarn_types::{NodeId, Version, Versions};
 use crate::periods::UNDATED;
 use crate::{Leaves, Nodes, Orderer, Outcome, Stamp};
 
-/// What a node supports until it says otherwise, so that a program with no more has nothing to announce.
+/// What a node supports until it says otherwise, so that an executable with no more has nothing to announce.
 const UNANNOUNCED: Versions = Versions { oldest: Versions::FIRST, newest: Versions::FIRST };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -65,7 +65,7 @@ impl Versioning {
             return Err(format!("node {id} supports {}, and could not follow", self.of(id)));
         }
         if let Some(id) = nodes.ids().find(|&id| leaves.of(id).is_some()) {
-            return Err(format!("node {id} is restarting, perhaps with the old program"));
+            return Err(format!("node {id} is restarting, perhaps with the old executable"));
         }
         self.raised = Some((to, stamp.clone()));
         self.eras.push((UNDATED, to));

@@ -1,10 +1,10 @@
-//! Lets a node go back to an earlier program with a `forewarn.toml` that has a later one's settings.
+//! Lets a node go back to an earlier executable with a `forewarn.toml` that has a later one's settings.
 //!
 //! ```text
 //! added-settings   their names, such as `upkeep.example`, one a line
 //! ```
 //!
-//! Each program adds its own new ones to that file when it starts. A program that lacks one that is
+//! Each executable adds its own new ones to that file when it starts. An executable that lacks one that is
 //! listed there ignores it, and says so. Any other unknown name is still a mistake.
 
 use std::fs;

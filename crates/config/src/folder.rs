@@ -6,8 +6,8 @@
 //! keys/removed      the node has been removed, and never votes again
 //! trust             the authorities and revocations that the node knows of; see `forewarn-peers`
 //! lock/             keeps a second process out, and every release up to 0.4.0; see `lock.rs`
-//! version           keeps out a program that is too old for the cluster; see `version.rs`
-//! added-settings    those that an earlier program may ignore; see `added.rs`
+//! version           keeps out an executable that is too old for the cluster; see `version.rs`
+//! added-settings    those that an earlier executable may ignore; see `added.rs`
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
 //! settled           a block that the node has known of for 2 s, and its hash
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
@@ -64,7 +64,7 @@ impl NodeFolder {
     }
 
     /// Reads the configuration and takes the lock: the first step of anything that uses `data/`.
-    /// Every migration comes after this, since no program that would misread its result gets in then.
+    /// Every migration comes after this, since no executable that would misread its result gets in then.
     pub fn open(&self) -> Result<(NodeConfig, FolderLock), ConfigError> {
         // Before the settings, of which a later version may have more.
         self.check_version()?;

@@ -47,7 +47,7 @@ pub enum ConfigError {
     )]
     Leftovers { dir: PathBuf, leftovers: String },
     #[error(
-        "{} is of a cluster at version {version}, and this program supports {}. Nothing was \
+        "{} is of a cluster at version {version}, and this executable supports {}. Nothing was \
          changed: use a release of Forewarn that supports version {version}",
         .dir.display(),
         Versions::SUPPORTED

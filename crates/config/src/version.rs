@@ -4,8 +4,8 @@
 //! version   "FWVERS\0" and 1, the number in CBOR, CRC-32 of both; absent at the first version
 //! ```
 //!
-//! It is read before anything else, so a program that is too old changes nothing. It is only a copy: if it
-//! is lost or damaged, the store and the log each stop that program a little later.
+//! It is read before anything else, so an executable that is too old changes nothing. It is only a copy: if it
+//! is lost or damaged, the store and the log each stop that executable a little later.
 
 use std::fs;
 
@@ -17,7 +17,7 @@ const FILE: &str = "version";
 const MAGIC: &[u8; 8] = b"FWVERS\0\x01";
 
 impl NodeFolder {
-    /// Fails if the folder may hold anything that this program is too old to read.
+    /// Fails if the folder may hold anything that this executable is too old to read.
     pub fn check_version(&self) -> Result<(), ConfigError> {
         match self.version() {
             version if version <= Versions::SUPPORTED.newest => Ok(()),
@@ -25,7 +25,7 @@ impl NodeFolder {
         }
     }
 
-    /// Durably keeps out the programs that do not reach `version`.
+    /// Durably keeps out the executables that do not reach `version`.
     pub fn raise_version(&self, version: Version) -> Result<(), ConfigError> {
         if version <= self.version() {
             return Ok(());

@@ -160,7 +160,7 @@ fn a_removal_can_be_recorded_by_several_at_once() {
 }
 
 #[test]
-fn only_the_settings_that_a_later_program_has_noted_are_ignored() {
+fn only_the_settings_that_a_later_executable_has_noted_are_ignored() {
     let dir = tempfile::tempdir().unwrap();
     let folder = NodeFolder::new(dir.path());
     let text = example().to_string().replace("[upkeep]\n", "[upkeep]\nfuture = [\n1,\n]\n");

@@ -1,4 +1,4 @@
-//! Which programs a folder lets in.
+//! Which executables a folder lets in.
 
 use std::fs;
 

@@ -25,7 +25,7 @@ pub enum Fault {
 struct Described(Fault, String);
 
 impl Fault {
-    /// `None` for a mistake in the set-up or the program, such as a lack of permission.
+    /// `None` for a mistake in the set-up or the executable, such as a lack of permission.
     pub fn of(error: &io::Error) -> Option<Self> {
         if let Some(Described(fault, _)) = error.get_ref().and_then(|it| it.downcast_ref()) {
             return Some(*fault);

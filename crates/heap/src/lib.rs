@@ -1,4 +1,4 @@
-//! The program's allocator. It decides when freed memory goes back to the system.
+//! The executable's allocator. It decides when freed memory goes back to the system.
 //!
 //! Left alone, mimalloc returns all of it every second, on whichever thread notices, and a busy node
 //! faults most of it in again. So a thread here does that. While there is room, it waits the longer

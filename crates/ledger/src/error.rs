@@ -56,9 +56,9 @@ pub enum Error {
     Block { number: u64, cause: DecodeError },
     #[error("the write sets up to block {0} do not add up to its state root")]
     StateRoot(u64),
-    #[error("the cluster is at version {0}, and this program supports {all}", all = Versions::SUPPORTED)]
+    #[error("the cluster is at version {0}, and this executable supports {all}", all = Versions::SUPPORTED)]
     Version(Version),
-    #[error("this program cannot read the cluster's state at entry {index}: {cause}")]
+    #[error("this executable cannot read the cluster's state at entry {index}: {cause}")]
     TooNew { index: u64, cause: DecodeError },
     #[error("{}: {cause}", path.display())]
     Genesis { path: PathBuf, cause: io::Error },

@@ -18,7 +18,7 @@ fn order(by: Orderer, command: Command) -> Payload {
     Payload::Command(Order { by, at_ms: 0, command }.to_bytes())
 }
 
-/// Its one voter has announced a version that this program lacks.
+/// Its one voter has announced a version that this executable lacks.
 fn announced() -> TestChain {
     let mut chain = TestChain::default();
     let voters = Payload::Members(Members(vec![Member::new(7, "h:1".into())]));
@@ -47,7 +47,7 @@ fn a_start_has_the_state_of_its_stores_position_without_applying_anything() {
 }
 
 #[test]
-fn a_program_that_is_too_old_for_an_order_does_not_pass_it() {
+fn an_executable_that_is_too_old_for_an_order_does_not_pass_it() {
     let raise = order(Orderer::Operator, Command::RaiseVersion(LATER.newest));
     let unknown = Payload::Command(b"\x83\x82\x00\x80\x00\x82\x18\xc8\x80"[..].into());
     for payload in [raise, unknown] {

@@ -108,8 +108,8 @@ impl Node {
             Request::FinalizeUpgrade => {
                 self.finalize_upgrade(replica()?, orderer(who)).map(|it| json!(it))
             }
-            Request::Restart { program, able, .. } => {
-                *restart = Some(Restart::prepare(self, *program, able)?);
+            Request::Restart { executable, able, .. } => {
+                *restart = Some(Restart::prepare(self, *executable, able)?);
                 Ok(Value::Null)
             }
             Request::Drain(time) => {

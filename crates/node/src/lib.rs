@@ -102,7 +102,7 @@ struct Node {
     /// The cluster's certificate.
     authority: String,
     executable: PathBuf,
-    /// The digest of the program that an operator last asked to restart into.
+    /// The digest of the executable that an operator last asked to restart into.
     vouched_executable: Mutex<Option<[u8; 32]>>,
     /// Unix time.
     started_ms: u64,
@@ -114,7 +114,7 @@ struct Node {
 /// What a run of a node is given, besides its folder.
 #[derive(Debug)]
 pub struct Start {
-    /// Where the program is installed, and an upgrade would replace it.
+    /// Where the executable is installed, and an upgrade would replace it.
     pub executable: PathBuf,
     /// From [`Exit::Restart`].
     pub listener: Option<TcpListener>,
@@ -321,7 +321,7 @@ async fn serve(
     let executable = match node.try_successor() {
         Ok(()) => node.executable.clone(),
         Err(error) => {
-            tracing::warn!("restarting with the running program: {error:#}");
+            tracing::warn!("restarting with the running executable: {error:#}");
             successor::RUNNING_EXECUTABLE.into()
         }
     };

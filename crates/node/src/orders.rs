@@ -144,7 +144,7 @@ impl Orders {
                 .filter(|_| status.role != Role::Recovering && !self.peers.is_replica())?;
             Some(format!("cannot {command} yet: {}", self.send(leader, &command).err()?))
         };
-        // The leader's program may not be able to read a later one.
+        // The leader's executable may not be able to read a later one.
         wanted.into_iter().filter(|it| it.since() <= state.version()).filter_map(refusal).collect()
     }
 

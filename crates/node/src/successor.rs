@@ -1,8 +1,8 @@
-//! The program that a restart in place would run, and a trial of it beforehand.
+//! The executable that a restart in place would run, and a trial of it beforehand.
 //!
 //! Once the process has been replaced there is no way back. So the running node first starts the
-//! program on disk as a child, which [`check`]s all that it can without the node's data and ports.
-//! No trial runs all of a program, so its bytes must also be those of one that is known to be sound.
+//! executable on disk as a child, which [`check`]s all that it can without the node's data and ports.
+//! No trial runs all of an executable, so its bytes must also be those of one that is known to be sound.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
@@ -19,7 +19,7 @@ use forewarn_peers::{Credentials, bind, listen_addresses};
 use forewarn_types::{NodeId, Version, Versions};
 use serde::{Deserialize, Serialize};
 
-/// The running program, even if its file has since been replaced or deleted.
+/// The running executable, even if its file has since been replaced or deleted.
 pub const RUNNING_EXECUTABLE: &str = "/proc/self/exe";
 /// Another program, or an empty file that a shell would run, also ends without an error.
 pub const FIT: &str = "fit to run this node";
@@ -54,7 +54,7 @@ fn addresses(Listen { rpc, peers, admin }: &Listen) -> [&str; 3] {
     [rpc, peers, admin]
 }
 
-/// Fails unless `program` says that it could take over from this process, which runs with `config`
+/// Fails unless `executable` says that it could take over from this process, which runs with `config`
 /// in the cluster of that `authority`, at that `version`.
 pub(crate) fn try_out(
     executable: &Path,
@@ -98,7 +98,7 @@ pub(crate) fn try_out(
     trial().with_context(|| format!("{} could not take over", executable.display()))
 }
 
-/// Fails unless `program` is the running one, or has the digest that an operator has `vouched` for.
+/// Fails unless `executable` is the running one, or has the digest that an operator has `vouched` for.
 pub(crate) fn check_bytes(executable: &Path, vouched: Option<[u8; 32]>) -> Result<()> {
     let identity = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
     let running = Path::new(RUNNING_EXECUTABLE);
@@ -108,9 +108,9 @@ pub(crate) fn check_bytes(executable: &Path, vouched: Option<[u8; 32]>) -> Resul
     let found = digest(executable)?;
     ensure!(
         Some(found) == vouched || found == digest(running)?,
-        "{} is neither the program that this node runs nor the one that gives this command, so \
-         it may be a damaged copy. Run `restart` with the new program, or if hosts have builds of \
-         their own, add --any-program",
+        "{} is neither the executable that this node runs nor the one that gives this command, so \
+         it may be a damaged copy. Run `restart` with the new executable, or if hosts have builds of \
+         their own, add --any-executable",
         executable.display()
     );
     Ok(())

@@ -1,4 +1,4 @@
-//! This node's part in an upgrade: saying what its program supports, and heeding the cluster's version.
+//! This node's part in an upgrade: saying what its executable supports, and heeding the cluster's version.
 
 use forewarn_admin::Declined;
 use forewarn_cluster::{Command, Orderer};
@@ -10,7 +10,7 @@ use crate::Node;
 use crate::orders::Orders;
 use crate::replica::Replica;
 
-/// Keeps out the peers whose programs do not reach `version`.
+/// Keeps out the peers whose executables do not reach `version`.
 pub(crate) fn heed(peers: &Peers, version: Version) {
     peers.set_profile(Profile { versions: Versions::SUPPORTED.since(version) });
 }
@@ -27,7 +27,7 @@ pub(crate) fn follow(node: &Node, orders: &Orders) {
             noted = version;
         }
         metrics::gauge!("forewarn_cluster_version").set(version);
-        // In a cold start the store may be from before the raise, and no old program may then come to lead.
+        // In a cold start the store may be from before the raise, and no old executable may then come to lead.
         heed(&peers, version.max(noted));
         state.duty_of(id, own, *leave.lock())
     });
@@ -41,7 +41,7 @@ impl Node {
         self.replica.get().map_or_else(|| self.folder.version(), |it| it.ledger.cluster().version())
     }
 
-    /// On the leader. Raises the cluster's version to the newest that any node's program has. Returns
+    /// On the leader. Raises the cluster's version to the newest that any node's executable has. Returns
     /// the versions before and after.
     pub(crate) fn finalize_upgrade(
         &self,

@@ -40,7 +40,7 @@ pub(crate) struct Identity {
 /// What a node says of itself when it dials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Profile {
-    /// Those that its program supports, from the cluster's version on as far as it knows that.
+    /// Those that its executable supports, from the cluster's version on as far as it knows that.
     #[n(0)]
     pub versions: Versions,
 }

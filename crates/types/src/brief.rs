@@ -1,4 +1,4 @@
-//! Advice to the program's allocator about how long objects will live. It changes no behaviour.
+//! Advice to the executable's allocator about how long objects will live. It changes no behaviour.
 
 use std::cell::Cell;
 

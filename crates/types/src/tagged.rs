@@ -19,7 +19,7 @@
 //!
 //! Names may change freely. Once a release has used a number, it keeps its meaning for ever.
 //!
-//! | Change | An older program | So |
+//! | Change | An older executable | So |
 //! |---|---|---|
 //! | A new field, an `Option` or `#[cbor(default)]` | Skips it | If that would do harm, set it only from the [version](crate::Versions) that adds it |
 //! | A new variant | Gets [`DecodeError::TOO_NEW`], or `None` inside an `Option` | Use it only from the version that adds it |

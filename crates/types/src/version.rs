@@ -1,7 +1,7 @@
 //! The cluster's version: one number for all that nodes send each other and store.
 //!
-//! A program supports a range. It accepts anything in that range at any time, but sends and stores
-//! only what the cluster's version has. So every member can go back to an earlier program until an
+//! An executable supports a range. It accepts anything in that range at any time, but sends and stores
+//! only what the cluster's version has. So every member can go back to an earlier executable until an
 //! operator raises that version.
 
 use std::fmt;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub type Version = u32;
 
-/// The versions at which a program can take part in a cluster.
+/// The versions at which an executable can take part in a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Serialize, Deserialize)]
 pub struct Versions {
     #[n(0)]
@@ -26,7 +26,7 @@ impl Versions {
     pub const FIRST: Version = 5;
     /// The one that the feature `next-version` adds, for tests.
     pub const NEXT: Version = 6;
-    /// This program's.
+    /// This executable's.
     pub const SUPPORTED: Self =
         Self { oldest: 5, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
 

@@ -72,7 +72,7 @@ pub(crate) struct Flags {
     /// Have the paying clients do nothing but provoke one race.
     #[arg(long, requires = "faults", value_name = "RACE", help_heading = "Faults")]
     aim: Option<Aim>,
-    /// Another `forewarn`, of the next version. Nodes change programs at each start. Then the upgrade is
+    /// Another `forewarn`, of the next version. Nodes change executables at each start. Then the upgrade is
     /// finalized, and as many faults follow.
     #[arg(
         long,

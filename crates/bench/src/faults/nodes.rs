@@ -42,8 +42,8 @@ pub(super) struct Node {
     true_from: Option<Instant>,
     pub endpoint: Endpoint,
     binary: PathBuf,
-    /// During an upgrade: the old program and the next, of which each start takes the other.
-    programs: Option<[PathBuf; 2]>,
+    /// During an upgrade: the old executable and the next, of which each start takes the other.
+    executables: Option<[PathBuf; 2]>,
     archives: Vec<String>,
     cluster_dir: PathBuf,
     dir: PathBuf,
@@ -80,7 +80,7 @@ pub(super) async fn create(
     let made = devnet.arg("--dir").arg(dir).args(options.devnet_flags()).output();
     let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
-    let programs = options.faults.next_binary.clone().map(|next| [binary.clone(), next]);
+    let executables = options.faults.next_binary.clone().map(|next| [binary.clone(), next]);
     let mut nodes = Vec::new();
     for seat in 0..founders + replicas + spare {
         let rpc = options.base_port + seat as u16;
@@ -98,8 +98,8 @@ pub(super) async fn create(
             )?,
             true_from: None,
             endpoint: format!("http://127.0.0.1:{rpc}").parse()?,
-            binary: programs.as_ref().map_or(&binary, |both| &both[seat % 2]).clone(),
-            programs: programs.clone(),
+            binary: executables.as_ref().map_or(&binary, |both| &both[seat % 2]).clone(),
+            executables: executables.clone(),
             archives: options.faults.archive.clone(),
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
@@ -199,7 +199,7 @@ impl Node {
         let at = self.recorder.now();
         self.recorder.put(Event::Started { at, node: self.seat });
         let mut log = File::options().create(true).append(true).open(self.dir.join("node.log"))?;
-        if let Some([old, next]) = &self.programs {
+        if let Some([old, next]) = &self.executables {
             self.binary = if self.binary == *old { next.clone() } else { old.clone() };
         }
         writeln!(
@@ -219,8 +219,8 @@ impl Node {
     }
 
     /// From its next start on. Returns whether its last was with the old one.
-    pub fn stay_on_next_program(&mut self) -> bool {
-        self.programs
+    pub fn stay_on_next_executable(&mut self) -> bool {
+        self.executables
             .take()
             .is_some_and(|[old, next]| std::mem::replace(&mut self.binary, next) == old)
     }

@@ -169,7 +169,7 @@ impl Backup<'_> {
         print(format_args!("{} holds the chain up to block {end}", self.args.to));
     }
 
-    /// Keeps out the programs that are too old for the cluster, and returns its version.
+    /// Keeps out the executables that are too old for the cluster, and returns its version.
     fn raise_version(&self) -> Result<Version> {
         let version = self.cluster.version()?;
         if let Location::Folder(dir) = &self.args.to {
@@ -239,10 +239,10 @@ impl Cluster {
         let version = self.survey().reports().map(|(_, it)| it.cluster_version).max();
         let (version, supported) = (version.unwrap_or(Versions::FIRST), Versions::SUPPORTED);
         if version < Versions::FIRST {
-            // The backup would be migrated, and the cluster's own program could not restore it.
-            bail!("the cluster runs Forewarn 0.4.0 or earlier: back it up with that program");
+            // The backup would be migrated, and the cluster's own executable could not restore it.
+            bail!("the cluster runs Forewarn 0.4.0 or earlier: back it up with that executable");
         } else if version > supported.newest {
-            bail!("the cluster is at version {version}, and this program supports {supported}");
+            bail!("the cluster is at version {version}, and this executable supports {supported}");
         }
         Ok(version)
     }

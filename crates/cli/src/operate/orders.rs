@@ -56,7 +56,7 @@ impl Cluster {
             let why = match self.ask(self.host(id)?, &Request::Status) {
                 Ok(Report { is_restarting: true, .. }) => "is restarting".into(),
                 Ok(report) if report.newest_version >= newest_version => continue,
-                Ok(_) => "has the old program".into(),
+                Ok(_) => "has the old executable".into(),
                 Err(error) => format!("does not answer ({error})"),
             };
             bail!("the replica {id} {why}, and might not follow. Upgrade it, or remove it");

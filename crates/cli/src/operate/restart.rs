@@ -30,9 +30,9 @@ pub struct Args {
     timeout: Duration,
     #[command(flatten)]
     drain: Drain,
-    /// Let a node run a new program that is not a copy of this one, such as its host's own build
-    #[arg(long)]
-    any_program: bool,
+    /// Let a node run a new executable that is not a copy of this one, such as its host's own build
+    #[arg(long, alias = "any-program")]
+    any_executable: bool,
     /// Go on even if, with the members that are down, one more site's loss would stop payments
     #[arg(long)]
     ignore_sites: bool,
@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> Result<()> {
     ensure!(
         cluster_version >= Versions::FIRST,
         "the cluster runs {version}, which has another peer protocol; stop every node, and then \
-         start them all with this program"
+         start them all with this executable"
     );
     let mut hosts = match args.ids.is_empty() {
         true => {
@@ -74,13 +74,13 @@ pub fn run(args: &Args) -> Result<()> {
         }
         false => args.ids.iter().map(|id| cluster.host(*id)).collect::<Result<Vec<_>>>()?,
     };
-    let program =
-        (!args.any_program).then(|| successor::digest(successor::RUNNING_EXECUTABLE.as_ref()));
-    let program = program.transpose()?;
+    let executable =
+        (!args.any_executable).then(|| successor::digest(successor::RUNNING_EXECUTABLE.as_ref()));
+    let executable = executable.transpose()?;
     // The leader goes last, so that leadership moves once.
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
-        cluster.restart(host, program, args)?;
+        cluster.restart(host, executable, args)?;
         print(format_args!("node {} is serving again", host.id));
     }
     cluster.survey().reminders().for_each(print);
@@ -112,12 +112,12 @@ impl Cluster {
         });
     }
 
-    fn restart(&self, host: &Host, program: Option<[u8; 32]>, args: &Args) -> Result<()> {
+    fn restart(&self, host: &Host, executable: Option<[u8; 32]>, args: &Args) -> Result<()> {
         if !host.is_replica && !args.ignore_sites {
             self.check_sites(host.id, Absence::Restart)?;
         }
         let able = if host.is_replica { Vec::new() } else { self.spare(host)? };
-        let request = Request::Restart { program, able, drain: args.drain.time };
+        let request = Request::Restart { executable, able, drain: args.drain.time };
         let failed = format!("cannot restart node {}", host.id);
         let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
         // Its leave may meet an election.

@@ -41,7 +41,7 @@ impl Cluster {
                 Ok(register) => return Ok(Some((register, replicas.clone()))),
                 // It would add a newcomer without its key, and refuse it after the upgrade.
                 Err(Error::Declined(Declined::ForGood(_))) => bail!(
-                    "node {} runs version {version}: use that version's program, or upgrade first",
+                    "node {} runs version {version}: use that version's executable, or upgrade first",
                     host.id
                 ),
                 Err(_) => {}

@@ -129,7 +129,7 @@ impl Survey {
         let next = match behind.len() {
             0 => "run `forewarn finalize-upgrade` once you will not go back".into(),
             count if count == self.reports().count() => return None,
-            _ => format!("the nodes {behind:?} have the old program"),
+            _ => format!("the nodes {behind:?} have the old executable"),
         };
         Some(format!(
             "an upgrade is under way, and the cluster is still at version {version}: {next}"
@@ -172,7 +172,7 @@ impl Survey {
                 if let Some(version) = version.filter(|it| it > newest_version) =>
             {
                 Some(format!(
-                    "node {id} has a program that is too old for the cluster's version, {version}"
+                    "node {id} has an executable that is too old for the cluster's version, {version}"
                 ))
             }
             Ok(report) if let Some(alarm) = alarms(report) => {

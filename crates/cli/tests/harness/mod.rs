@@ -1,6 +1,6 @@
 //! Runs the real `forewarn` binary for tests: a devnet in a temporary folder, on ports that no
 //! other test has. Everything here panics on failure, and every process ends with its [`Devnet`].
-#![allow(dead_code, reason = "each test program uses a part")]
+#![allow(dead_code, reason = "each test executable uses a part")]
 
 mod ports;
 mod process;
@@ -30,13 +30,14 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 const OUTCOME_UNKNOWN: i64 = 4;
 const NOT_TAKEN: i64 = 5;
 
-/// This build's, unless `FOREWARN_PROGRAM` names another.
-pub fn program() -> PathBuf {
-    std::env::var_os("FOREWARN_PROGRAM").map_or(env!("CARGO_BIN_EXE_forewarn").into(), Into::into)
+/// This build's, unless `FOREWARN_EXECUTABLE` names another.
+pub fn executable() -> PathBuf {
+    std::env::var_os("FOREWARN_EXECUTABLE")
+        .map_or(env!("CARGO_BIN_EXE_forewarn").into(), Into::into)
 }
 
 pub fn forewarn(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-    let mut command = Command::new(program());
+    let mut command = Command::new(executable());
     command.args(args).stdin(Stdio::null());
     command
 }
@@ -248,13 +249,13 @@ impl Devnet {
     }
 
     pub fn start_node_with(&mut self, id: u8, flags: &[&str]) {
-        self.start_node_as(id, &program(), flags);
+        self.start_node_as(id, &executable(), flags);
     }
 
-    pub fn start_node_as(&mut self, id: u8, program: &Path, flags: &[&str]) {
+    pub fn start_node_as(&mut self, id: u8, executable: &Path, flags: &[&str]) {
         let log =
             File::options().create(true).append(true).open(self.node_dir(id).join("node.log"));
-        let mut command = Command::new(program);
+        let mut command = Command::new(executable);
         command.args(["node", "--dir"]).arg(self.node_dir(id)).stdin(Stdio::null());
         command.envs(self.env.clone());
         if let Some(clock) = self.clocks.get(&id) {

@@ -1,4 +1,4 @@
-//! Hands each test a hundred loopback ports, across threads and test programs alike.
+//! Hands each test a hundred loopback ports, across threads and test executables alike.
 
 use std::net::{SocketAddr, TcpListener};
 

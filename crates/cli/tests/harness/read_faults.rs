@@ -1,6 +1,6 @@
 //! Nodes whose reads fail or hang, by a library that they preload. It does not see the asynchronous
 //! reads of a store on a disk with no model.
-#![allow(dead_code, reason = "each test program uses a part")]
+#![allow(dead_code, reason = "each test executable uses a part")]
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -70,7 +70,7 @@ impl ReadFaults {
         symlink(port.to_string(), self.rules.join("narrow")).unwrap();
     }
 
-    /// Each run of a program can start only so many threads.
+    /// Each run of an executable can start only so many threads.
     pub fn limit_threads(&self, spare: usize) {
         let draft = self.rules.join("draft");
         symlink(spare.to_string(), &draft).unwrap();

@@ -1,4 +1,4 @@
-//! Earlier releases' backups that are damaged, or that are being replaced when the program is killed.
+//! Earlier releases' backups that are damaged, or that are being replaced when the executable is killed.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! `restart` runs the program that is installed, and takes no node into what would end it.
+//! `restart` runs the executable that is installed, and takes no node into what would end it.
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown, symlink};
@@ -7,7 +7,7 @@ use std::process::Command;
 
 use forewarn_config::NodeConfig;
 
-use crate::harness::{fails, program, succeeds};
+use crate::harness::{executable, fails, succeeds};
 use crate::*;
 
 /// Renames a new file over `path`. By another process, since a file that is open for writing, as in
@@ -17,19 +17,19 @@ fn install(from: &Path, path: &Path) {
     fs::rename(path.with_extension("new"), path).unwrap();
 }
 
-fn start_as(devnet: &mut Devnet, id: u8, program: &Path) {
+fn start_as(devnet: &mut Devnet, id: u8, executable: &Path) {
     devnet.end_node(id, Signal::TERM);
-    devnet.start_node_as(id, program, &[]);
+    devnet.start_node_as(id, executable, &[]);
     devnet.wait_until_serving(id);
 }
 
 #[test]
-fn a_program_that_replaces_a_link_is_run() {
+fn an_executable_that_replaces_a_link_is_run() {
     let mut devnet = Devnet::start(5, &[]);
     let installed = devnet.scratch().join("forewarn");
-    symlink(program(), &installed).unwrap();
+    symlink(executable(), &installed).unwrap();
     start_as(&mut devnet, 1, &installed);
-    install(&program(), &installed);
+    install(&executable(), &installed);
     succeeds(&mut devnet.command(&["restart", "1"]));
     let running = fs::metadata(format!("/proc/{}/exe", devnet.pid(1).as_raw_nonzero())).unwrap();
     assert_eq!(running.ino(), installed.metadata().unwrap().ino());
@@ -86,14 +86,14 @@ fn settings_that_would_take_a_node_out_are_refused() {
 }
 
 #[test]
-fn a_program_with_one_changed_byte_is_refused() {
+fn an_executable_with_one_changed_byte_is_refused() {
     let mut devnet = Devnet::start(5, &[]);
     let (installed, changed) =
         (devnet.scratch().join("forewarn"), devnet.scratch().join("changed"));
-    install(&program(), &installed);
+    install(&executable(), &installed);
     start_as(&mut devnet, 1, &installed);
     // In a message, where it does no harm, and no trial would meet it.
-    let mut bytes = fs::read(program()).unwrap();
+    let mut bytes = fs::read(executable()).unwrap();
     let at = bytes.windows(20).position(|it| it == b"is not a backup: it ").unwrap();
     bytes[at] ^= 1;
     fs::write(&changed, bytes).unwrap();
@@ -109,8 +109,9 @@ fn a_program_with_one_changed_byte_is_refused() {
     // It is an upgrade if the operator runs it too, or vouches for it.
     succeeds(Command::new(&installed).args(devnet.command(&["restart", "1"]).get_args()));
     assert!(is_upgraded());
-    fs::write(&changed, [fs::read(program()).unwrap(), vec![0]].concat()).unwrap();
+    fs::write(&changed, [fs::read(executable()).unwrap(), vec![0]].concat()).unwrap();
     install(&changed, &installed);
+    // By the name that the flag had in 0.4.0.
     succeeds(&mut devnet.command(&["restart", "1", "--any-program"]));
     assert!(is_upgraded());
 }
@@ -120,12 +121,12 @@ fn a_node_counts_again_if_its_restart_is_interrupted_during_the_trial() {
     let mut devnet = Devnet::start(5, &[]);
     let [installed, slow, trying] =
         ["forewarn", "slow", "trying"].map(|it| devnet.scratch().join(it));
-    symlink(program(), &installed).unwrap();
+    symlink(executable(), &installed).unwrap();
     start_as(&mut devnet, 1, &installed);
-    let script = format!("#!/bin/sh\ntouch {trying:?}\nsleep 3\nexec {:?} \"$@\"\n", program());
+    let script = format!("#!/bin/sh\ntouch {trying:?}\nsleep 3\nexec {:?} \"$@\"\n", executable());
     fs::write(&slow, script).unwrap();
     install(&slow, &installed);
-    let mut restart = devnet.command(&["restart", "1", "--any-program"]).spawn().unwrap();
+    let mut restart = devnet.command(&["restart", "1", "--any-executable"]).spawn().unwrap();
     eventually("the trial begins", || trying.exists().then_some(()));
     restart.kill().unwrap();
     restart.wait().unwrap();

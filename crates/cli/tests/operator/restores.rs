@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 
 use rustix::process::geteuid;
 
-use crate::harness::{fails, forewarn, program};
+use crate::harness::{executable, fails, forewarn};
 use crate::*;
 
 const NOBODY: u32 = 65_534;
@@ -34,7 +34,7 @@ fn a_backup_that_cannot_be_written_is_verified_and_restored() {
     pay(&devnet, &mut Wallet::new(0), 3);
     succeeds(&mut backup(&devnet, &[]));
     let (dir, installed) = (backup_dir(&devnet), new.scratch().join("forewarn"));
-    succeeds(Command::new("install").arg(program()).arg(&installed));
+    succeeds(Command::new("install").arg(executable()).arg(&installed));
     let chmod =
         |mode: &str, path: &Path| succeeds(Command::new("chmod").args(["-R", mode]).arg(path));
     chmod("a+rX", devnet.scratch());
@@ -129,7 +129,7 @@ fn a_check_copies_no_state_from_a_volume_that_holds_only_the_data() {
         .unwrap();
     // No file may grow past 4 KiB, which is less than any part.
     let mut limited = Command::new("prlimit");
-    limited.arg("--fsize=4096").arg(harness::program());
+    limited.arg("--fsize=4096").arg(harness::executable());
     succeeds(limited.args(["verify", "--dir"]).arg(folder.path()));
 }
 
@@ -230,5 +230,5 @@ fn a_newcomer_takes_its_own_data_for_no_leftovers() {
 }
 
 fn start_fails(folder: &Path) -> String {
-    fails(Command::new("timeout").arg("20").arg(program()).args(["node", "--dir"]).arg(folder))
+    fails(Command::new("timeout").arg("20").arg(executable()).args(["node", "--dir"]).arg(folder))
 }

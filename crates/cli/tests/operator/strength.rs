@@ -6,7 +6,7 @@ use std::process::Child;
 use forewarn_admin::{Request, ask};
 use forewarn_peers::{Authority, Operator};
 
-use crate::harness::{fails, program};
+use crate::harness::{executable, fails};
 use crate::*;
 
 /// Starts a node again on a copy of its folder, on a volume of 64 MiB that only it sees.
@@ -17,7 +17,7 @@ fn move_to_small_volume(devnet: &mut Devnet, id: u8) {
         "#!/bin/sh\nexec unshare --map-root-user --mount sh -ec \
          'mount -t tmpfs -o size=64m none \"$1\"; cp -r \"$2/.\" \"$1\"; exec \"$0\" node --dir \"$1\"' \
          {:?} {volume:?} \"$3\"\n",
-        program()
+        executable()
     );
     fs::create_dir_all(&volume).and_then(|()| fs::write(&script, text)).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
@@ -57,10 +57,10 @@ fn cluster_in_a_restart() -> (Devnet, Child, PathBuf) {
     let mut devnet = Devnet::start(5, &[]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "0"]));
     devnet.end_node(4, Signal::KILL);
-    // Node 2 stays in the trial of this program, and answers the leader, until the mark is removed.
+    // Node 2 stays in the trial of this executable, and answers the leader, until the mark is removed.
     let (script, mark) = (devnet.scratch().join("script"), devnet.scratch().join("mark"));
     let installed = devnet.scratch().join("installed");
-    succeeds(Command::new("install").args([&program(), &installed]));
+    succeeds(Command::new("install").args([&executable(), &installed]));
     devnet.end_node(2, Signal::TERM);
     devnet.start_node_as(2, &installed, &[]);
     devnet.wait_until_serving(2);
@@ -68,7 +68,7 @@ fn cluster_in_a_restart() -> (Devnet, Child, PathBuf) {
     fs::write(&script, text).unwrap();
     succeeds(Command::new("install").args([&script, &installed]));
 
-    let restart = devnet.command(&["restart", "2", "--any-program"]).spawn().unwrap();
+    let restart = devnet.command(&["restart", "2", "--any-executable"]).spawn().unwrap();
     eventually("the trial has begun", || mark.exists().then_some(()));
     (devnet, restart, mark)
 }
@@ -108,7 +108,7 @@ fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
         let error = fails(&mut devnet.command(&["restart", "3"]));
         assert!(error.contains("another command is taking [2] away"), "{error}");
     }
-    let late = Request::Restart { program: None, able, drain: Default::default() };
+    let late = Request::Restart { executable: None, able, drain: Default::default() };
     let error = ask::<()>(&operator, 3, &address(3), &late).err().unwrap().to_string();
     assert!(error.contains("another command is taking [2] away"), "{error}");
 

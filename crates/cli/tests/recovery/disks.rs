@@ -153,8 +153,8 @@ impl Cluster {
     /// Starts a node whose disk is full from the first.
     pub fn run_full(&mut self, id: u8) {
         let [draft, script] = ["draft", "full"].map(|name| self.nodes.scratch().join(name));
-        let program = harness::program();
-        let text = format!("#!/bin/sh\ntrap '' XFSZ\nulimit -S -f 0\nexec {program:?} \"$@\"\n");
+        let executable = harness::executable();
+        let text = format!("#!/bin/sh\ntrap '' XFSZ\nulimit -S -f 0\nexec {executable:?} \"$@\"\n");
         fs::write(&draft, text).unwrap();
         // A file that this process has had open for writing may be too busy to run.
         succeeds(Command::new("install").args([&draft, &script]));

@@ -1,8 +1,8 @@
-//! The cluster's version and its state, on running nodes. Those in `mixed` need two programs:
+//! The cluster's version and its state, on running nodes. Those in `mixed` need two executables:
 //!
 //! ```sh
 //! cargo build --release
-//! FOREWARN_OLD_PROGRAM=$PWD/target/release/forewarn \
+//! FOREWARN_OLD_EXECUTABLE=$PWD/target/release/forewarn \
 //!     cargo test -p forewarn --features next-version --test upgrades -- --include-ignored
 //! ```
 
@@ -92,7 +92,7 @@ fn await_version(devnet: &Devnet, version: u32) {
 }
 
 #[test]
-fn a_new_cluster_has_its_programs_newest_version_and_nothing_to_finalize() {
+fn a_new_cluster_has_its_executables_newest_version_and_nothing_to_finalize() {
     let (devnet, newest) = (Devnet::start(5, &[]), forewarn_types::Versions::SUPPORTED.newest);
     await_version(&devnet, newest);
     let before = orders(&devnet);

@@ -1,4 +1,4 @@
-//! Clusters of two programs: this one, and a build without `next-version`.
+//! Clusters of two executables: this one, and a build without `next-version`.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::symlink;
@@ -8,23 +8,25 @@ use std::process::Command;
 use alloy_primitives::{Address, B256, TxKind, U256, keccak256};
 use forewarn_config::{ByteSize, Location, NodeConfig, NodeFolder};
 
-use crate::harness::{Wallet, fails, program, write_genesis};
+use crate::harness::{Wallet, executable, fails, write_genesis};
 use crate::*;
 
 const NODES: std::ops::Range<u8> = 0..5;
 
 #[derive(Clone, Copy)]
-enum Program {
+enum Executable {
     Old,
     New,
 }
-use Program::{New, Old};
+use Executable::{New, Old};
 
-impl Program {
+impl Executable {
     fn path(self) -> PathBuf {
         match self {
-            Old => std::env::var_os("FOREWARN_OLD_PROGRAM").expect("FOREWARN_OLD_PROGRAM").into(),
-            New => program(),
+            Old => {
+                std::env::var_os("FOREWARN_OLD_EXECUTABLE").expect("FOREWARN_OLD_EXECUTABLE").into()
+            }
+            New => executable(),
         }
     }
 
@@ -42,7 +44,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// As the old program makes it. No node runs yet.
+    /// As the old executable makes it. No node runs yet.
     fn create() -> Self {
         let devnet = Devnet::unstarted();
         let (genesis, port) = (devnet.scratch().join("genesis.json"), devnet.ports.base());
@@ -55,24 +57,24 @@ impl Cluster {
         Self { devnet, wallet: Wallet::new(0), receipts: Vec::new() }
     }
 
-    fn install(&self, id: u8, program: Program) -> PathBuf {
+    fn install(&self, id: u8, executable: Executable) -> PathBuf {
         let installed = self.devnet.scratch().join(format!("forewarn{id}"));
         let _ = fs::remove_file(&installed);
-        symlink(program.path(), &installed).unwrap();
+        symlink(executable.path(), &installed).unwrap();
         installed
     }
 
-    fn start(&mut self, nodes: impl IntoIterator<Item = (u8, Program)>) {
-        for (id, program) in nodes {
-            self.devnet.start_node_as(id, &self.install(id, program), &[]);
+    fn start(&mut self, nodes: impl IntoIterator<Item = (u8, Executable)>) {
+        for (id, executable) in nodes {
+            self.devnet.start_node_as(id, &self.install(id, executable), &[]);
         }
         self.devnet.ids().into_iter().for_each(|id| self.devnet.wait_until_serving(id));
     }
 
     /// Does what the manual says, while a client pays. Returns what the command said.
-    fn restart_into(&mut self, program: Program) -> String {
-        NODES.for_each(|id| drop(self.install(id, program)));
-        let mut restart = program.runs(&self.devnet.command(&["restart", "--drain=300ms"]));
+    fn restart_into(&mut self, executable: Executable) -> String {
+        NODES.for_each(|id| drop(self.install(id, executable)));
+        let mut restart = executable.runs(&self.devnet.command(&["restart", "--drain=300ms"]));
         std::thread::scope(|scope| {
             let restart = scope.spawn(|| succeeds(&mut restart));
             for id in NODES.cycle().take_while(|_| !restart.is_finished()) {
@@ -130,7 +132,7 @@ fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
 fn a_cluster_goes_up_back_and_up_and_does_nothing_new_until_it_is_finalized() {
     let mut cluster = Cluster::create();
     cluster.start(NODES.map(|id| (id, Old)));
@@ -169,8 +171,8 @@ fn a_cluster_goes_up_back_and_up_and_does_nothing_new_until_it_is_finalized() {
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
-fn a_mixed_cluster_copies_from_the_other_program_starts_cold_and_cannot_be_finalized() {
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
+fn a_mixed_cluster_copies_from_the_other_executable_starts_cold_and_cannot_be_finalized() {
     let mut cluster = Cluster::create();
     for (most, odd) in [(Old, New), (New, Old)] {
         cluster.start(NODES.map(|id| (id, most)));
@@ -183,7 +185,7 @@ fn a_mixed_cluster_copies_from_the_other_program_starts_cold_and_cannot_be_final
             assert!(error.contains("supports version 5, and could not follow"), "{error}");
             cluster.check();
         }
-        assert!(cluster.devnet.problems().contains("have the old program"));
+        assert!(cluster.devnet.problems().contains("have the old executable"));
 
         (0..4).for_each(|id| cluster.devnet.end_node(id, Signal::KILL));
         cluster.empty(4);
@@ -196,8 +198,8 @@ fn a_mixed_cluster_copies_from_the_other_program_starts_cold_and_cannot_be_final
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
-fn after_the_finalizing_the_old_program_changes_nothing_and_is_kept_out() {
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
+fn after_the_finalizing_the_old_executable_changes_nothing_and_is_kept_out() {
     let mut cluster = Cluster::create();
     cluster.start(NODES.map(|id| (id, New)));
     cluster.check();
@@ -225,7 +227,7 @@ fn after_the_finalizing_the_old_program_changes_nothing_and_is_kept_out() {
     cluster.devnet.start_node_as(4, &Old.path(), &[]);
     eventually("it is told why", || cluster.log(4).find("no common cluster version"));
     eventually("so is the operator", || {
-        cluster.devnet.problems().find("node 4 has a program that is too old")
+        cluster.devnet.problems().find("node 4 has an executable that is too old")
     });
     assert_eq!(cluster.devnet.client(4).role().unwrap(), "recovering");
     cluster.devnet.end_node(4, Signal::KILL);
@@ -235,7 +237,7 @@ fn after_the_finalizing_the_old_program_changes_nothing_and_is_kept_out() {
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
 fn the_version_outlasts_a_rejoin_and_a_restore_to_a_block_from_before_it() {
     let mut cluster = Cluster::create();
     cluster.start(NODES.map(|id| (id, New)));
@@ -264,8 +266,8 @@ fn the_version_outlasts_a_rejoin_and_a_restore_to_a_block_from_before_it() {
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
-fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_after() {
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
+fn a_period_is_the_same_bytes_from_either_executable_before_the_finalizing_and_after() {
     let mut cluster = Cluster::create();
     let archive = cluster.devnet.scratch().join("archive");
     fs::create_dir(&archive).unwrap();
@@ -297,13 +299,13 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
         }
     };
     // A seal has the digests of its period's other objects.
-    let are_made_again = |cluster: &mut Cluster, program, seals: &BTreeMap<PathBuf, Vec<u8>>| {
+    let are_made_again = |cluster: &mut Cluster, executable, seals: &BTreeMap<PathBuf, Vec<u8>>| {
         // A running node may have just read a seal, and would only write that back.
         cluster.devnet.stop();
         periods().keys().for_each(|path| fs::remove_file(path).unwrap());
         let spares = contents(&archive).into_iter().filter(|(_, it)| it.starts_with(b"FWSEAL"));
         spares.for_each(|(path, _)| fs::remove_file(path).unwrap());
-        cluster.start(NODES.map(|id| (id, program)));
+        cluster.start(NODES.map(|id| (id, executable)));
         let is_back = |(path, bytes)| fs::read(path).ok().as_ref() == Some(bytes);
         eventually("the archive is repaired", || seals.iter().all(is_back).then_some(()));
     };
@@ -331,8 +333,8 @@ fn a_period_is_the_same_bytes_from_either_program_before_the_finalizing_and_afte
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
-fn faults_among_nodes_of_both_programs_and_after_the_finalizing_break_no_promise() {
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
+fn faults_among_nodes_of_both_executables_and_after_the_finalizing_break_no_promise() {
     let devnet = Devnet::unstarted();
     let mut bench = Command::new(Old.path());
     bench.args("bench --nodes 5 --rate 500 --faults 7 --seed 1 --keep --fault-kinds".split(' '));
@@ -348,7 +350,7 @@ fn faults_among_nodes_of_both_programs_and_after_the_finalizing_break_no_promise
 }
 
 #[test]
-#[ignore = "needs FOREWARN_OLD_PROGRAM"]
+#[ignore = "needs FOREWARN_OLD_EXECUTABLE"]
 fn rules_that_change_in_mid_upgrade_hold_after_going_back() {
     let mut cluster = Cluster::create();
     cluster.start(NODES.map(|id| (id, if id < 3 { New } else { Old })));

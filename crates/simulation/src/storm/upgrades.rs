@@ -1,7 +1,7 @@
 //! A storm in which an operator restarts nodes into the next version and back, and keeps trying to finalize.
 //!
-//! The cluster's state, each node's own orders and the leader's check are the product's. A program is only
-//! its range of versions, so formats are left to the tests that run two real programs.
+//! The cluster's state, each node's own orders and the leader's check are the product's. An executable is only
+//! its range of versions, so formats are left to the tests that run two real executables.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +28,7 @@ struct Machine {
     installed: Versions,
     running: Versions,
     run: Option<u64>,
-    /// The leave that this run wants, and the program to restart into.
+    /// The leave that this run wants, and the executable to restart into.
     leave: Option<(u64, Versions)>,
 }
 
@@ -48,8 +48,8 @@ pub fn run_with_upgrade(seed: u64, trace: bool, takes_leave: bool) -> Result<Rep
     let mut storm = Storm::draw(seed, |setup| setup.trace = trace);
     storm.bounded = false;
     let machine = |id| {
-        let program = if id < storm.world.setup.members { OLD } else { NEW };
-        Machine { installed: program, running: program, run: None, leave: None }
+        let executable = if id < storm.world.setup.members { OLD } else { NEW };
+        Machine { installed: executable, running: executable, run: None, leave: None }
     };
     let (machines, states) =
         (storm.world.ids().map(machine).collect(), [Default::default()].into());
@@ -105,10 +105,10 @@ impl Upgrade {
         }
     }
 
-    fn restart(&mut self, id: NodeId, program: Versions) {
+    fn restart(&mut self, id: NodeId, executable: Versions) {
         let machine = &mut self.machines[usize::from(id)];
-        if machine.running != program {
-            machine.leave.get_or_insert((self.storm.world.now_ms, program));
+        if machine.running != executable {
+            machine.leave.get_or_insert((self.storm.world.now_ms, executable));
         }
     }
 
@@ -173,8 +173,8 @@ impl Upgrade {
             Some((number, _)) if self.takes_leave && state.leaves().of(id) != Some(number) => {
                 self.order(by, Command::TakeLeave(number, state.nodes().ids().collect()))?
             }
-            Some((_, program)) if program.contains(state.version()) => {
-                self.machines[at].installed = program;
+            Some((_, executable)) if executable.contains(state.version()) => {
+                self.machines[at].installed = executable;
                 self.storm.world.restart(id, Crash::Kill);
                 return self.tend(id);
             }

@@ -1,4 +1,4 @@
-//! The end of an upgrade, in a run whose nodes have had two programs.
+//! The end of an upgrade, in a run whose nodes have had two executables.
 
 use std::time::Instant;
 
@@ -8,10 +8,10 @@ use super::{Health, Injector, Kind};
 use crate::faults::COMEBACK;
 
 impl Injector {
-    /// Gives every node the next program, and finalizes. The copies of their disks are then from before that.
+    /// Gives every node the next executable, and finalizes. The copies of their disks are then from before that.
     pub async fn finalize_upgrade(&mut self) -> Result<()> {
         for at in 0..self.nodes.len() {
-            if self.nodes[at].stay_on_next_program() && self.ports.seated().contains(&at) {
+            if self.nodes[at].stay_on_next_executable() && self.ports.seated().contains(&at) {
                 self.hit(Kind::Kill, &[at], Default::default())?;
                 self.await_room(self.tolerated()).await?;
             }

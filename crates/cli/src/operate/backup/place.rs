@@ -75,7 +75,7 @@ impl Choice {
         let version = only.notes().version;
         ensure!(
             version <= supported.newest,
-            "{location} is of a cluster at version {version}, and this program supports {supported}"
+            "{location} is of a cluster at version {version}, and this executable supports {supported}"
         );
         Archived::new(only).map(Some).with_context(|| location.to_string())
     }

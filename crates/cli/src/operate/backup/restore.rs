@@ -70,7 +70,7 @@ impl Source {
         let (notes, last) = (archived.saved.notes().clone(), archived.end().block);
         let head = to_block.unwrap_or(last);
         ensure!(head <= last, "the backup ends at block {last}, before block {head}");
-        // A program wrote them, so an unknown name is a later release's, and no typo.
+        // An executable wrote them, so an unknown name is a later release's, and no typo.
         let settings = NodeConfig::parse_later(&notes.settings, false, |_| true);
         Ok(Self {
             kept: Kept::Archived(archived),
