@@ -23,7 +23,7 @@ and nodes 1 to 3 for a second whose log was slow to open. It repeated a change. 
 Tests, seen to fail first: `a_filter_ends_if_its_node_is_put_back_while_only_the_first_members_run` in `filters.rs`, and `handovers::two_runs_do_not_take_the_same_filters_…`.
 
 That stranded a filter whose node was down while two of its four witnesses were replaced, as the tester of the fixes found. Half now suffice if the rest are removed, and with fewer the filter ends at once.
-Test, seen to fail first: `handovers::a_filter_outlasts_the_removal_of_half_its_witnesses_…`.
+Test, seen to fail first: `handovers::a_filter_outlasts_the_removal_of_half_its_arbiters_…`.
 
 **The file was good for only a minute**, less than a reboot may take. Now it lasts as long as a filter that nobody polls (`handovers::a_filter_outlasts_a_stop_…`). It cannot do without the majority: nothing else tells a copy from the original.
 

@@ -168,20 +168,20 @@ impl Cluster {
 
     /// Kills the node at that place in `nodes`, deletes its data, and starts it again.
     pub fn empty(&mut self, place: usize) -> Result<()> {
-        self.halt(place..place + 1)?;
+        self.crash(place..place + 1)?;
         fs::remove_dir_all(self.nodes[place].dir.join("data"))?;
         self.revive(place)
     }
 
     /// Kills the nodes at those places with SIGKILL, and waits until they have gone.
-    pub fn halt(&self, places: Range<usize>) -> Result<()> {
+    pub fn crash(&self, places: Range<usize>) -> Result<()> {
         let nodes = &self.nodes[places];
         nodes.iter().for_each(|node| system::signal(node.pid, libc::SIGKILL));
         // A folder's lock is free once its node has gone.
         nodes.iter().try_for_each(|node| Ok(File::open(node.dir.join("lock"))?.lock()?))
     }
 
-    /// Starts a node that was halted.
+    /// Starts a node that has crashed.
     pub fn revive(&mut self, place: usize) -> Result<()> {
         let node = &mut self.nodes[place];
         let log = File::options().append(true).open(node.dir.join("node.log"))?;

@@ -39,7 +39,7 @@ impl Outage {
         let places = 0..cluster.nodes.len();
         ensure!(places.end <= NODES_MAX, "a cut can be done to at most {NODES_MAX} nodes");
         let (network, proxies) = (Arc::new(Network::default()), tokio::runtime::Runtime::new()?);
-        cluster.halt(places.clone())?;
+        cluster.crash(places.clone())?;
         for place in places {
             let rpc = cluster.nodes[place].endpoint.address.port();
             network::move_behind_proxy(&cluster.nodes[place].dir, rpc)?;
@@ -53,7 +53,7 @@ impl Outage {
 
     pub fn begin(&self, cluster: &Cluster) -> Result<()> {
         let places = 0..cluster.nodes.len();
-        let Self::Cut { network, .. } = self else { return cluster.halt(places) };
+        let Self::Cut { network, .. } = self else { return cluster.crash(places) };
         let leader = cluster.leader()?;
         let away = places.clone().filter(|&at| at != leader).take((places.end - 1) / 2);
         let pairs = away.flat_map(|one| places.clone().flat_map(move |it| [(one, it), (it, one)]));

@@ -357,7 +357,7 @@ impl World {
             *noted = applied;
         }
         let told = DiskReport { noted: *noted, applied };
-        for (peer, node) in (0..).zip(&mut self.nodes).filter(|_| self.setup.witnesses) {
+        for (peer, node) in (0..).zip(&mut self.nodes).filter(|_| self.setup.remembers_peers) {
             if let Some(process) = &mut node.process
                 && peer != id
                 && process.paused_until_ms <= self.now_ms

@@ -40,7 +40,7 @@ pub struct Setup {
     /// Whether they keep the product's record instead.
     pub keeps_records: bool,
     /// Whether those notes also say what the other nodes have noted.
-    pub witnesses: bool,
+    pub remembers_peers: bool,
     /// Whether a storm's old disks are snapshots, with which the notes go back.
     pub takes_snapshots: bool,
     /// Whether an old disk shows that it is a copy.
@@ -71,7 +71,7 @@ impl Setup {
             copies_stores: false,
             remembers: false,
             keeps_records: false,
-            witnesses: true,
+            remembers_peers: true,
             takes_snapshots: false,
             shows_copies: false,
             has_bases: false,

@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     /// Waits until node 4 has noted that each of these nodes is past its snapshot.
-    fn await_witness(&self, notes: &[(u8, Vec<u8>)]) {
+    fn await_later_notes(&self, notes: &[(u8, Vec<u8>)]) {
         for (id, note) in notes {
             let then = numbers(&String::from_utf8_lossy(note))[1];
             eventually("node 4 has heard of a later note", || {
@@ -69,11 +69,11 @@ impl Cluster {
 }
 
 /// The first `count` nodes go back to their snapshots, and the rest of the three holders are emptied.
-fn lose_the_holders(count: u8, witnesses_run_on: bool) {
+fn lose_the_holders(count: u8, others_run_on: bool) {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(0..count);
-    cluster.await_witness(&notes);
-    match witnesses_run_on {
+    cluster.await_later_notes(&notes);
+    match others_run_on {
         true => (3..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP)),
         false => cluster.kill(3..5),
     }
@@ -83,7 +83,7 @@ fn lose_the_holders(count: u8, witnesses_run_on: bool) {
     cluster.revert(notes);
     (count..3).for_each(|id| cluster.empty(id));
     cluster.run(0..3);
-    match witnesses_run_on {
+    match others_run_on {
         true => (3..5).for_each(|id| cluster.nodes.signal(id, Signal::CONT)),
         false => cluster.run(3..5),
     }
@@ -104,7 +104,7 @@ fn a_majority_of_snapshots_waits_beside_nodes_that_never_stopped() {
 fn a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores() {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(0..3);
-    cluster.await_witness(&notes);
+    cluster.await_later_notes(&notes);
     cluster.kill(3..5);
     cluster.pay(1);
     cluster.kill(0..3);
@@ -141,7 +141,7 @@ fn snapshots_wait_if_another_node_has_seen_only_their_logs_move_on() {
 fn a_minority_of_snapshots_stops_nothing() {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(0..2);
-    cluster.await_witness(&notes);
+    cluster.await_later_notes(&notes);
     cluster.pay(2);
     cluster.kill(0..5);
     cluster.revert(notes);
@@ -389,7 +389,7 @@ fn snapshots_from_just_after_the_others_stopped_and_an_empty_disk_wait() {
 fn a_snapshot_may_stand_in_for_a_member_that_is_only_cut_off() {
     let mut cluster = Cluster::start(5);
     let notes = cluster.snapshot(2..3);
-    cluster.await_witness(&notes);
+    cluster.await_later_notes(&notes);
     cluster.kill(2..5);
     (0..2).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
     cluster.revert(notes);

@@ -196,8 +196,8 @@ fn an_emptied_node_rejoins_from_a_follower_and_resumes_after_a_crash() {
     cluster.pay(5);
 
     cluster.devnet.end_node(id, Signal::KILL);
-    let witness = cluster.devnet.scratch().join("witness");
-    fs::hard_link(&first, &witness).unwrap();
+    let original = cluster.devnet.scratch().join("original");
+    fs::hard_link(&first, &original).unwrap();
     configure(&cluster.devnet, id, |upkeep| upkeep.copy_rate = ByteSize::mib(100));
     cluster.devnet.start_node(id);
     cluster.check(id);
@@ -207,7 +207,7 @@ fn an_emptied_node_rejoins_from_a_follower_and_resumes_after_a_crash() {
         // A part that is still in use is the very file that the first attempt fetched.
         if let Ok(kept) = fs::metadata(cluster.data(id).join(dir).join(first.file_name().unwrap()))
         {
-            assert_eq!(kept.ino(), fs::metadata(&witness).unwrap().ino());
+            assert_eq!(kept.ino(), fs::metadata(&original).unwrap().ino());
         }
     }
 }

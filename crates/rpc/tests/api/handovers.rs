@@ -89,7 +89,7 @@ async fn a_filter_outlasts_a_stop_for_as_long_as_it_would_wait_for_a_poll() {
 }
 
 #[tokio::test]
-async fn a_filter_outlasts_the_removal_of_half_its_witnesses_and_ends_at_once_after_more() {
+async fn a_filter_outlasts_the_removal_of_half_its_arbiters_and_ends_at_once_after_more() {
     for (removed, expected) in [(vec![3, 4], Ok(json!([]))), (vec![2, 3, 4], Err(json!(-32000)))] {
         let mut cluster = Cluster::start(5).await;
         let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);

@@ -44,9 +44,9 @@ fn snapshots_stop_the_cluster_only_while_they_are_a_majority() {
 }
 
 #[test]
-fn snapshots_that_no_node_is_a_witness_against_are_caught() {
-    let unwitnessed = |seed| run_with_snapshots(seed, |setup| setup.witnesses = false).err();
-    let violation = (0..10).find_map(unwitnessed).expect("no seed lost an entry");
+fn snapshots_that_no_node_has_evidence_against_are_caught() {
+    let unnoticed = |seed| run_with_snapshots(seed, |setup| setup.remembers_peers = false).err();
+    let violation = (0..10).find_map(unnoticed).expect("no seed lost an entry");
     assert!(matches!(violation.promise, Promise::NeverLost | Promise::OneLeader), "{violation}");
 }
 
