@@ -72,8 +72,11 @@ test("a payment that waits in it outlasts a reload", async () => {
   const [before, send] = [await metric(), (via, raw) => rpc(via, "eth_sendRawTransactionSync", raw)];
   const waiting = send(own, signed[1]).catch((error) => error);
   await until("its arrival", async () => (await metric()) !== before);
-  const ended = once(cluster.reload(own).old, "exit");
-  await sleep(1_000);
+  const { old } = cluster.reload(own);
+  const ended = once(old, "exit");
+  let said = "";
+  old.stderr.on("data", (chunk) => (said += chunk));
+  await until("the old one's stopping", () => /Proxy \S+ stopped/.test(said));
   await send(leader.rpc, signed[0]);
   // On a slow machine its wait may have ended, and that is an answer too.
   const answer = await waiting;

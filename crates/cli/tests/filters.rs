@@ -58,6 +58,7 @@ fn a_filter_ends_if_its_node_is_put_back_while_only_the_first_members_run() {
             let notes = nodes.node_dir(id).join("filters-taken");
             eventually("it has been asked", || notes.exists().then_some(()));
         }
+        // Long enough to take these answers for a majority, even if they are none.
         sleep(Duration::from_secs(1));
         down.for_each(|id| nodes.start_node(id));
         (0..8).for_each(|id| nodes.wait_until_serving(id));

@@ -167,11 +167,13 @@ fn a_newcomer_that_knows_few_of_the_members_that_are_left_is_added() {
     succeeds(forewarn(early.get_args()).arg("--create-only"));
     devnet.start_node(5);
     await_copy(&devnet, 5);
+    let newcomer = devnet.client(5);
+    let has_time = || newcomer.metric("forewarn_clock_agreed") == 1.0;
+    eventually("it has the time", || has_time().then_some(()));
     devnet.add_node(6);
     succeeds(&mut devnet.command(&["remove-node", "4"]));
     [2, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
-    // Until their last word of the time has run out.
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    eventually("their last word of the time has run out", || (!has_time()).then_some(()));
     succeeds(&mut early);
     assert_eq!(members(&devnet), [0, 1, 2, 3, 5, 6]);
 }
@@ -243,13 +245,15 @@ fn giving_up_a_newcomer_while_no_node_leads_does_not_remove_that_member() {
         eventually("it has no leader", || devnet.client(id).health_problem());
     }
     let mut removal = forewarn(["remove-node", "5", "--dir"]);
-    let refusal = std::thread::scope(|scope| {
-        let refusal = scope.spawn(|| fails(removal.arg(&copy)));
-        // For its first look.
-        std::thread::sleep(std::time::Duration::from_secs(1));
+    let output = devnet.scratch().join("removal.log");
+    removal.arg(&copy).stderr(fs::File::create(&output).unwrap());
+    let said = || fs::read_to_string(&output).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| fails(&mut removal));
+        eventually("it has had its first look, and waits", || said().find(" s)"));
         (2..5).for_each(|id| devnet.start_node(id));
-        refusal.join().unwrap()
     });
+    let refusal = said();
     assert!(refusal.contains("has given the id 5 to another machine"), "{refusal}");
     assert_eq!(members(&devnet), [0, 1, 2, 3, 4, 5]);
 }

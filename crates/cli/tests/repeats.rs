@@ -3,8 +3,7 @@
 mod harness;
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{Address, hex};
 use forewarn_config::NodeFolder;
 use forewarn_types::Moment;
+use harness::socket::{connect, read_answer, write_call, write_call_with};
 use harness::{Devnet, Wallet, eventually, succeeds};
 use rustix::fs::OFlags;
 use rustix::process::Signal;
@@ -19,36 +19,11 @@ use serde_json::{Value, json};
 
 const WINDOW: Duration = Duration::from_secs(2);
 
-fn connect(nodes: &Devnet, id: u8) -> TcpStream {
-    TcpStream::connect(nodes.url(id).trim_start_matches("http://")).unwrap()
-}
-
-/// When this returns, the call has reached the node's socket.
-fn write_call(nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStream {
-    write_call_with("", nodes, id, raw)
-}
-
-fn write_call_with(headers: &str, nodes: &Devnet, id: u8, raw: &[u8]) -> TcpStream {
-    let (method, params) = ("eth_sendRawTransactionSync", [hex::encode_prefixed(raw)]);
-    let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string();
-    let head = "POST / HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Type: application/json";
-    let request = format!("{head}\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
-    let mut stream = connect(nodes, id);
-    stream.write_all(request.as_bytes()).unwrap();
-    stream
-}
-
 fn check_health(headers: &str, nodes: &Devnet, id: u8) {
     let mut stream = connect(nodes, id);
     write!(stream, "GET /health HTTP/1.1\r\nHost: x\r\nConnection: close\r\n{headers}\r\n")
         .unwrap();
     read_answer(stream);
-}
-
-fn read_answer(mut stream: TcpStream) -> Value {
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
 #[test]

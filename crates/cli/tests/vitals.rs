@@ -118,9 +118,10 @@ fn the_heir_is_not_a_slow_machine_and_leads_after_a_crash() {
     let heir = while_frozen_by_turns(&devnet, &[next], [8, 22], || {
         let heir = || devnet.ids().into_iter().find(is_heir);
         assert_ne!(eventually("an heir is named", heir), next);
-        // All have then heard of it.
-        thread::sleep(Duration::from_secs(1));
-        eventually("there is an heir", heir)
+        let knows = |id, heir| devnet.client(id).metric("forewarn_heir") == f64::from(heir);
+        eventually("all have heard of it", || {
+            heir().filter(|heir| devnet.ids().into_iter().all(|id| knows(id, *heir)))
+        })
     });
     devnet.end_node(leader, Signal::KILL);
     let leads = |id: &u8| devnet.client(*id).role().is_some_and(|role| role == "leader");

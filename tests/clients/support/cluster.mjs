@@ -21,7 +21,8 @@ export async function startCluster(name, flags) {
     await Promise.all([stop(), ...running.map((child) => once(child, "exit"))]);
   });
   const start = (command, args, env = {}) => {
-    children.push(spawn(command, args, { stdio: "ignore", env: { ...process.env, ...env } }));
+    children.push(spawn(command, args, { stdio: ["ignore", "ignore", "pipe"], env: { ...process.env, ...env } }));
+    children.at(-1).stderr.resume();
     return children.at(-1);
   };
 

@@ -4,6 +4,7 @@
 
 mod ports;
 mod process;
+pub mod socket;
 mod wrong;
 
 use std::collections::HashMap;

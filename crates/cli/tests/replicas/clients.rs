@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{Address, U256};
 use serde_json::json;
 
+use crate::harness::socket::{read_answer, write_call};
 use crate::harness::{Client, Signal, Wallet, eventually};
 use crate::{cluster, run, source_of, try_send};
 
@@ -58,11 +59,9 @@ fn a_repeat_is_dated_by_when_the_replica_learnt_of_the_commit() {
     devnet.client(0).send(&raw);
     (0..4)
         .for_each(|id| _ = eventually("it is settled", || try_send(&devnet.client(id), &raw).ok()));
-    let client = devnet.client(4);
-    let repeat = thread::spawn(move || try_send(&client, &raw));
-    thread::sleep(Duration::from_millis(200));
+    let repeat = write_call(&devnet, 4, &raw);
     devnet.signal(4, Signal::CONT);
-    let error = repeat.join().unwrap().unwrap_err();
+    let error = read_answer(repeat)["error"].take();
     assert!(error["message"].as_str().unwrap().contains("applied as"), "{error}");
 }
 
@@ -117,6 +116,7 @@ fn a_replica_that_wakes_is_unhealthy_until_it_has_heard_something_new() {
     let is_healthy = || devnet.client(4).health_problem().is_none().then_some(());
     eventually("it is healthy", is_healthy);
     devnet.signal(4, Signal::STOP);
+    // It is paused this much longer than its source.
     thread::sleep(Duration::from_millis(300));
     (0..4).for_each(|id| devnet.signal(id, Signal::STOP));
     thread::sleep(Duration::from_secs(3));

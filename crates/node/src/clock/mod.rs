@@ -127,6 +127,7 @@ impl Timekeeper {
         };
         let skew_ms = self.state.lock().survey.ahead_ms(members, Moment::now());
         gauge!("forewarn_clock_skew_seconds").set(skew_ms as f64 / 1000.0);
+        gauge!("forewarn_clock_agreed").set(u8::from(matches!(verdict, Verdict::Agreed { .. })));
         gauge!("forewarn_clock_alarm").set(u8::from(alarm.is_some()));
         let before = std::mem::replace(&mut *self.alarm.lock(), alarm.clone());
         match (before, alarm) {

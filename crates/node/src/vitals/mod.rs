@@ -372,6 +372,7 @@ fn show(standing: &Standing, id: NodeId) {
     gauge!("forewarn_vital_seconds", "vital" => WORK).set(standing.power.work_ns() / 1e9);
     gauge!("forewarn_strained").set(u8::from(standing.is_strained));
     gauge!("forewarn_is_heir").set(u8::from(standing.orders.heir == Some(id)));
+    gauge!("forewarn_heir").set(standing.orders.heir.map_or(-1.0, f64::from));
 }
 
 fn median(values: impl Iterator<Item = u64>) -> u64 {
