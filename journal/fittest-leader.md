@@ -4,7 +4,7 @@
 matters as much, since the leader's CPU sets the rate. On nine shared machines the first leader lost 20 times as much time to its host as the best, and kept the lead:
 `checkout` at 40,000 a second had p99 148 ms under it, and 71 and 96 under the best. And in most runs one slow follower set p99, while its `/health` passed.
 
-[The rules](../docs/consensus.md#the-fittest-leads) are in `crates/node/src/vitals`. The measurements below are from one 32-vCPU machine whose load average from other work was 30 to 170, one run each.
+[The rules](../docs/failover.md#the-preferred-successor) are in `crates/node/src/vitals`. The measurements below are from one 32-vCPU machine whose load average from other work was 30 to 170, one run each.
 
 ## A probe that traffic cannot move
 

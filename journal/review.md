@@ -208,7 +208,7 @@ peer's copy would let the forgery spread when every log is damaged. A secret in 
 The test of five empty disks now waits those 3 s before its limit of one second begins. With the fixes, seeds 910,000 to 919,999 pass, and 279 of them stay stopped
 for a damaged entry. The storms had found none of the five: they never force a start, grow past ten, or write real records.
 
-**Left,** and listed in the docs: the [needless waits](../docs/consensus.md#waits-that-can-be-needless), of which one flipped bit and a power cut can cause two; a node whose
+**Left,** and listed in the docs: the [needless waits](../docs/cold-starts.md#when-a-forced-start-loses-nothing), of which one flipped bit and a power cut can cause two; a node whose
 addition failed counts as an old disk while it runs; and `--force-start` cannot give up an entry of an older segment.
 
 | Checked, by reasoning | Why it holds |

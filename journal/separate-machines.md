@@ -78,7 +78,7 @@ started again, 8 s later, they refused 1,468 and 1,147 payments in the 0.6-0.8 s
 
 ### Findings
 
-1. **With four empty disks, a cold start is not "at once"**, as [Starting](../docs/consensus.md#starting) says. The five whole nodes
+1. **With four empty disks, a cold start is not "at once"**, as [Starting](../docs/cold-starts.md) says. The five whole nodes
    logged that the empty ones did not answer, and elected nobody until the last had copied and scanned everything: 24 s for 2 GB.
    By [Repair](../docs/repair.md)'s figures, 400 GB would keep the cluster down for 20 minutes or more (reasoned).
 2. **A rejoined or restored node needs more disk than the manual says.** The new machine used 7.5 GiB where its peers used 5.8, and

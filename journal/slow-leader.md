@@ -14,7 +14,7 @@ The hard part is that overload looks the same from inside. A move under overload
 | Hand over after refusing for some seconds | Moves leadership round and round in every burst that is too large. Reasoned |
 | Followers judge the leader by their clients' latency | Needs agreement among them, and a way to tell overload too. Reasoned |
 | The leader compares its throughput with a *proven rate*, and hands over in a *slump* | Released (`sequencer/src/slump.rs` at eb74cb0), and withdrawn |
-| **Every node measures its own machine in the same way, and the leader compares** | Chosen (a0a930f). [The rule](../docs/consensus.md#a-slow-leader) uses the ordinary handover, so it adds nothing to consensus |
+| **Every node measures its own machine in the same way, and the leader compares** | Chosen (a0a930f). [The rule](../docs/failover.md#a-slow-leader) uses the ordinary handover, so it adds nothing to consensus |
 
 The proven rate did catch both faults in 2-3 s, with 15,000 to 48,000 payments refused. But a rate says as much about the traffic as about the
 machine. Fed synthetic samples, it made 157 moves an hour from a shared slowness that came and went. We bounded that, and thought it enough. Then on

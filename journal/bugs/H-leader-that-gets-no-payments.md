@@ -5,7 +5,7 @@ Status: partly fixed
 
 **Cause.** Each channel has its own connections. Heartbeats, acknowledgements and empty blocks are small, so [consensus saw a storing majority](H2-leader-that-cannot-commit.md). Only the connections for payments jammed, and only the followers' `/health` looked at those.
 
-**Fix.** Each node [compares its links for payments with the clock's](../../docs/consensus.md#a-leader-that-payments-cannot-reach). If most of the first have been down or kept breaking for 15 s while the second held, it raises an alarm, and is treated like a node with a wrong clock: it hands over, and stands last.
+**Fix.** Each node [compares its links for payments with the clock's](../../docs/failover.md#a-leader-that-payments-cannot-reach). If most of the first have been down or kept breaking for 15 s while the second held, it raises an alarm, and is treated like a node with a wrong clock: it hands over, and stands last.
 
 | Rejected by reasoning | Why |
 |---|---|

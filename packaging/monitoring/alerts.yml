@@ -26,6 +26,7 @@ groups:
         annotations:
           summary: Only {{ $value }} members store the leader's entries, itself included. The cluster stops if it loses another.
 
+      # For any alarm that refuses payments, not only the audit's halt. Operators' routes match on this name.
       - alert: ForewarnNodeHalted
         expr: forewarn_refusing_payments == 1
         for: 30s
