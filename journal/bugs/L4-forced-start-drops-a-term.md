@@ -20,7 +20,7 @@ Taking an unproven blank by force was considered, as it holds no payment. But tw
 
 **Tests.** In `crates/cli/tests/recovery/forced.rs`: a flipped bit in a block, one in a blank's header, a block that is zeroed, and a blank that is zeroed. All four fail on 0.3.0. The script loses 0 of 30, with no forced start.
 
-Those four run on logs as earlier releases wrote them. `a_destroyed_blank_at_a_terms_end_is_repaired` failed until headers had the step, and `a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival`, in the log's tests, tries each term.
+Those four run on logs as earlier releases wrote them. `a_destroyed_no_op_at_a_terms_end_is_repaired` failed until headers had the step, and `a_record_tells_a_copy_of_the_destroyed_entry_before_it_from_a_rival`, in the log's tests, tries each term.
 
 **What no fix can reach.** In a log that an earlier release wrote, two histories that differ only in the term of a destroyed blank leave the same bytes. That wait stays for the first cold start after the upgrade, and ends for good once a second node has the term.
 

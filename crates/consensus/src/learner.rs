@@ -75,7 +75,7 @@ mod tests {
     use super::*;
     use crate::{Boot, Config, Event, LogShape, Output, Past, Voter};
 
-    fn blank(term: u64, index: u64) -> Entry {
+    fn no_op(term: u64, index: u64) -> Entry {
         Entry { id: LogId { term, index }, payload: Payload::NoOp }
     }
 
@@ -83,8 +83,8 @@ mod tests {
     fn learner() -> Core {
         let members = Members(Vec::from_iter((0..5).map(|id| Member::new(id, "h:1".into()))));
         let mut log = LogShape::default();
-        log.push(&Entry { payload: Payload::Members(members), ..blank(1, 1) });
-        log.push(&blank(2, 2));
+        log.push(&Entry { payload: Payload::Members(members), ..no_op(1, 1) });
+        log.push(&no_op(2, 2));
         let boot = Boot { nonce: 1, term: 2, log, applied: 1, commit_mark: None, copied: false };
         let config = Config { is_learner: true, ..Config::default() };
         Core::new(config, Voter::new(9, 2, Past::default()), boot, 0)
@@ -109,7 +109,7 @@ mod tests {
     fn a_learner_replaces_an_uncommitted_end_and_catches_up_without_a_word() {
         let mut core = learner();
         assert_eq!(events(&mut core), []);
-        core.learn(0, 3, core.last_committed(), vec![blank(3, 2), blank(3, 3)]);
+        core.learn(0, 3, core.last_committed(), vec![no_op(3, 2), no_op(3, 3)]);
         core.hear_source(0, 4, Some(1), 7);
         assert_eq!(events(&mut core).last(), Some(&Event::Committed(3)));
         core.admit_learner();
@@ -121,10 +121,10 @@ mod tests {
     #[test]
     fn a_learner_stops_at_a_source_of_another_history() {
         let mut core = learner();
-        core.learn(0, 3, core.last_committed(), vec![blank(2, 2), blank(2, 3)]);
+        core.learn(0, 3, core.last_committed(), vec![no_op(2, 2), no_op(2, 3)]);
         events(&mut core);
         core.learn(0, 4, LogId { term: 9, index: 2 }, Vec::new());
         assert!(matches!(events(&mut core)[..], [Event::Diverged(Alarm { index: 2, .. })]));
-        assert_eq!(core.status().last, blank(2, 3).id);
+        assert_eq!(core.status().last, no_op(2, 3).id);
     }
 }

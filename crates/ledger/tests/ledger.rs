@@ -140,8 +140,8 @@ fn entries_out_of_order_or_from_another_chain_change_nothing() {
     assert_eq!(chain.ledger.position(), position);
     assert_eq!(chain.ledger.at(1).unwrap().value(&register_slot(1)).unwrap(), Value::Absent);
 
-    let blank = Entry { id: LogId { term: 1, index: position.index + 1 }, payload: Payload::NoOp };
-    chain.commit_entries(&[blank]);
+    let no_op = Entry { id: LogId { term: 1, index: position.index + 1 }, payload: Payload::NoOp };
+    chain.commit_entries(&[no_op]);
     assert_eq!(chain.commit([]).number(), 2);
 }
 

@@ -9,7 +9,7 @@ use forewarn_ledger::{Folders, Ledger, Result};
 use forewarn_log::Log;
 use forewarn_types::{Entry, LogId, Payload};
 
-/// A block that pays each amount, and a blank entry for each 0. All of it is in the store.
+/// A block that pays each amount, and a no-op entry for each 0. All of it is in the store.
 fn history(amounts: &[u64]) -> StoppedChain {
     let (mut chain, mut wallet) = (TestChain::default(), Wallet::new(0));
     for &wei in amounts {

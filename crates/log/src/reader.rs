@@ -147,7 +147,7 @@ impl LogReader {
         self.read(reached, record, bytes_max, true)
     }
 
-    /// The same, but with a blank for each block that was withdrawn. They must not be copied to a log.
+    /// The same, but with a no-op for each block that was withdrawn. They must not be copied to a log.
     pub fn chain_entries(&self, first: u64, bytes_max: usize) -> Result<Vec<Entry>> {
         Ok(self.shared.without_withdrawn(self.entries(first, bytes_max)?))
     }

@@ -75,7 +75,7 @@ fn the_order_reaches_a_node_that_asks_for_it_while_the_rest_go_on() {
 /// Nodes 3 and 4 hold the last entry of one term, and only node 2 holds the next term. If its log
 /// `is_old`, an earlier release wrote it.
 fn lose_the_end_of_a_term(
-    ends_in_a_blank: bool,
+    ends_in_a_no_op: bool,
     is_old: bool,
     harm: impl Fn(&mut [u8]),
 ) -> Cluster {
@@ -85,10 +85,10 @@ fn lose_the_end_of_a_term(
     let mut last = cluster.log(0).shape().id_at(cluster.index_of(0, 2));
     // Any entry after that block is an idle one.
     (0..5).for_each(|id| cluster.cut_back(id, last.index));
-    if ends_in_a_blank {
+    if ends_in_a_no_op {
         last.index += 1;
-        let blank = [Entry { id: last, payload: Payload::NoOp }];
-        (0..5).for_each(|id| cluster.writer(id).append(&blank).unwrap());
+        let no_op = [Entry { id: last, payload: Payload::NoOp }];
+        (0..5).for_each(|id| cluster.writer(id).append(&no_op).unwrap());
     }
     (3..5).for_each(|id| cluster.save_data(id));
     cluster.run(0..5);
@@ -113,7 +113,7 @@ fn a_flipped_bit_in_the_last_block_of_a_term_is_repaired() {
 }
 
 #[test]
-fn a_flipped_bit_in_the_header_of_a_blank_that_ends_a_term_is_repaired() {
+fn a_flipped_bit_in_the_header_of_a_no_op_that_ends_a_term_is_repaired() {
     for is_old in [false, true] {
         lose_the_end_of_a_term(true, is_old, |record| record[0] ^= 1).check();
     }
@@ -135,7 +135,7 @@ fn a_term_is_not_given_up_for_an_entry_that_others_may_hold() {
 }
 
 #[test]
-fn a_destroyed_blank_at_a_terms_end_is_repaired() {
+fn a_destroyed_no_op_at_a_terms_end_is_repaired() {
     let cluster = lose_the_end_of_a_term(true, false, |record| record.fill(0));
     let has_started = cluster.starts_without(2, "whether the members [");
     assert!(has_started, "the node cannot tell its peers' copy from a rival");

@@ -72,11 +72,11 @@ impl Fork {
 #[test]
 fn an_old_copy_is_found_though_no_block_follows_it() {
     let mut fork = Fork::new();
-    let blank =
+    let no_op =
         Entry { id: LogId { index: fork.live.index + 1, ..fork.live }, payload: Payload::NoOp };
     for id in 0..5 {
         fork.cluster.cut_back(id, fork.live.index);
-        fork.cluster.writer(id).append(std::slice::from_ref(&blank)).unwrap();
+        fork.cluster.writer(id).append(std::slice::from_ref(&no_op)).unwrap();
     }
     fork.cluster.receipts.truncate(2);
     fork.splice(fork.shared.term);

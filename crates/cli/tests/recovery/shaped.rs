@@ -5,7 +5,7 @@ use super::*;
 const NO_COPY: &str = "no member that answers has a sound copy";
 
 impl Cluster {
-    /// The shaped record is a blank of a far later term.
+    /// The shaped record is a no-op of a far later term.
     fn append_shaped_block(&self, id: u8) {
         let path = self.data(id).join(disks::SEGMENT);
         let (log, start) = (self.log(id), path.metadata().unwrap().len() as usize);

@@ -256,8 +256,8 @@ fn a_lost_log_waits_for_members_that_only_the_best_log_names() {
     let (log, last) = (cluster.log(id), cluster.log(id).shape().last());
     (0..4).for_each(|id| cluster.save_data(id));
     let mut dead = log.entries(cluster.log(0).end().index + 1, usize::MAX).unwrap();
-    let blank = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::NoOp };
-    dead.extend((1..500).map(blank));
+    let no_op = |n| Entry { id: LogId { index: last.index + n, ..last }, payload: Payload::NoOp };
+    dead.extend((1..500).map(no_op));
     cluster.run(0..7);
     cluster.check();
     cluster.pay(3);

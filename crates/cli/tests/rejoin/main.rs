@@ -378,8 +378,8 @@ fn a_copy_replaces_an_uncommitted_end_of_the_log() {
         writer.append(&leaders.entries(next, 1).unwrap()).unwrap();
     }
     let LogId { term, index } = reader.shape().last();
-    let blank = |index| Entry { id: LogId { term, index }, payload: Payload::NoOp };
-    writer.append(&(index + 1..index + 4).map(blank).collect::<Vec<_>>()).unwrap();
+    let no_op = |index| Entry { id: LogId { term, index }, payload: Payload::NoOp };
+    writer.append(&(index + 1..index + 4).map(no_op).collect::<Vec<_>>()).unwrap();
     cluster.pay(10);
 
     fs::remove_dir_all(cluster.data(id).join("store")).unwrap();

@@ -325,7 +325,7 @@ fn a_record_inside_a_block_does_not_stand_in_for_that_block() {
         let mut subject = Subject::new();
         let end = |subject: &Subject| fs::read(&subject.segments()[0]).unwrap().len();
         subject.append(1, &[0]);
-        let blank = end(&subject);
+        let no_op = end(&subject);
         subject.append(1, &[0]);
         let host = end(&subject);
         // A body is the term, the index, 2 for a block, its number, and its bytes with their length.
@@ -334,7 +334,7 @@ fn a_record_inside_a_block_does_not_stand_in_for_that_block() {
         subject.expected.push(Entry { id: LogId { term: 1, index: 4 }, payload });
         subject.writer.append(&subject.expected[3..]).unwrap();
         subject.append(1, &[50, 60]);
-        [host, blank][..lost_headers].iter().for_each(|at| flip(&subject.segments()[0], *at));
+        [host, no_op][..lost_headers].iter().for_each(|at| flip(&subject.segments()[0], *at));
         assert_eq!(subject.salvage(), lost_headers as u64);
         subject.check();
     }

@@ -148,7 +148,7 @@ fn contents(dir: &Path) -> std::collections::BTreeMap<PathBuf, Vec<u8>> {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn blank(index: u64) -> [Entry; 1] {
+fn no_op(index: u64) -> [Entry; 1] {
     [Entry { id: LogId { term: 9, index }, payload: Payload::NoOp }]
 }
 
@@ -165,7 +165,7 @@ fn a_log_that_takes_the_place_of_an_open_one_is_left_as_it_is() {
     fs::rename(late.dir.path(), dir).unwrap();
     let before = contents(dir);
 
-    own.writer.append(&blank(own.reader.end().index + 1)).unwrap();
+    own.writer.append(&no_op(own.reader.end().index + 1)).unwrap();
     own.writer.set_term(10).unwrap();
     own.reader.set_commit_mark(2).unwrap();
     // It may refuse, or cut its own files.
@@ -182,9 +182,9 @@ fn a_seal_does_not_replace_a_file_that_has_appeared_under_the_next_name() {
     let path = own.dir.path().join(theirs.file_name().unwrap());
     fs::copy(&theirs, &path).unwrap();
 
-    let error = own.writer.append(&blank(3)).unwrap_err().to_string();
+    let error = own.writer.append(&no_op(3)).unwrap_err().to_string();
     assert!(error.contains("is in the way"), "{error}");
     assert_eq!(fs::read(&path).unwrap(), fs::read(theirs).unwrap());
     fs::remove_file(path).unwrap();
-    own.writer.append(&blank(3)).unwrap();
+    own.writer.append(&no_op(3)).unwrap();
 }
