@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
-use forewarn_cluster::Trust;
 use forewarn_peers::{Connection, Subject, serve_operators};
 use forewarn_rpc::Backend;
 use forewarn_types::alarm::{Audience, Effect};
@@ -89,15 +88,7 @@ impl Node {
                 replica()?.orders.confirm_lead()?;
                 Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())))
             }
-            Request::Trust(Encoded(trust)) => {
-                let trust = Trust::from_bytes(&trust.clone().into());
-                let mut trust = trust.map_err(|error| for_good(error.into()))?;
-                // Only the authority's key can change those.
-                if who.holder.is_some() {
-                    (trust.epoch, trust.authorities) = Default::default();
-                }
-                self.learn_trust(&trust).map(Value::from)
-            }
+            Request::Trust(Encoded(trust)) => self.learn_trust(who, trust).map(Value::from),
             Request::MakeKey => {
                 let key = self.peers.keyring().make_key().map_err(|it| for_good(it.into()))?;
                 Ok(json!(Encoded(key)))
@@ -121,16 +112,7 @@ impl Node {
             }
             Request::Backup => replica().map(|_| Value::Null),
             Request::Resume { members } => {
-                let replication = &replica()?.replication;
-                let known = replication.status().members;
-                replication.vouch(members.clone());
-                match members.iter().find(|id| !known.contains(**id)) {
-                    None => Ok(Value::Null),
-                    Some(id) => Err(Declined::ForNow(format!(
-                        "its log does not list node {id}, so it may be an old disk. Start node \
-                         {id}, or leave it out of --members if it never became a member"
-                    ))),
-                }
+                crate::forced::vouch(&replica()?.replication, members).map(Value::from)
             }
             Request::Force { members, lost, running, archived, promoted } => {
                 self.force(members, lost, running, promoted, *archived).map(Value::from)
@@ -151,14 +133,7 @@ impl Node {
             Request::CorrectRoot(scan) => {
                 replica()?.expect_correction(scan).map(Value::from).map_err(for_good)
             }
-            Request::HaltForRoot => {
-                let auditor = &replica()?.auditor;
-                let is_halted = auditor.wrong_block().is_some();
-                if !is_halted {
-                    auditor.halt_for_root();
-                }
-                Ok(is_halted.into())
-            }
+            Request::HaltForRoot => Ok(replica()?.halt_for_root().into()),
             Request::ClearHalt => {
                 let halted = replica()?.auditor.clear_halt();
                 halted

@@ -75,6 +75,15 @@ impl Replica {
         self.auditor.take(block, arrival, |own| self.router.gateway().groundwork(block, own));
     }
 
+    /// Returns whether commits were halted already.
+    pub fn halt_for_root(&self) -> bool {
+        let is_halted = self.auditor.wrong_block().is_some();
+        if !is_halted {
+            self.auditor.halt_for_root();
+        }
+        is_halted
+    }
+
     /// On the leader. The alarm about retired programs then ends on every node, once all blocks are
     /// checked. Returns it, if there was one.
     pub fn acknowledge_programs(&self, by: Orderer) -> Result<Option<String>, Declined> {

@@ -1,4 +1,4 @@
-//! This node's part in a forced start.
+//! This node's part in `forewarn resume`, and so in a forced start.
 //!
 //! The operator's command first asks every node where its archives end, and its order then names the furthest.
 //! Consensus lets no log lead that lacks that entry, and `forewarn-recovery` copies up to it.
@@ -9,13 +9,26 @@ use forewarn_admin::{Archived, Declined};
 use forewarn_config::Location;
 use forewarn_log::LogReader;
 use forewarn_rejoin::{History, Places};
-use forewarn_replication::{Force, Order};
+use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload, certificate_stamp};
 
 use crate::{Node, open_place};
 
 /// For one object. The operator's command waits longer.
 const DEADLINE: Duration = Duration::from_secs(20);
+
+/// Takes the operator's word that the cluster has no other `members`.
+pub(crate) fn vouch(replication: &Replication, members: &[NodeId]) -> Result<(), Declined> {
+    let known = replication.status().members;
+    replication.vouch(members.to_vec());
+    match members.iter().find(|id| !known.contains(**id)) {
+        None => Ok(()),
+        Some(id) => Err(Declined::ForNow(format!(
+            "its log does not list node {id}, so it may be an old disk. Start node {id}, or leave \
+             it out of --members if it never became a member"
+        ))),
+    }
+}
 
 impl Node {
     pub(crate) fn places(&self) -> Places {

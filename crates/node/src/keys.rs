@@ -8,6 +8,7 @@ use forewarn_cluster::{Command, Trust};
 use forewarn_config::is_unwritable;
 use forewarn_peers::{Keyring, Subject, Validity};
 use forewarn_types::alarm::Alarm;
+use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, alarm};
 
 use crate::Node;
@@ -44,8 +45,14 @@ fn learn(keyring: &Keyring, trust: &Trust, dir: &Path) -> io::Result<()> {
 }
 
 impl Node {
-    pub(crate) fn learn_trust(&self, trust: &Trust) -> Result<(), Declined> {
-        learn(self.peers.keyring(), trust, &self.folder.keys())
+    pub(crate) fn learn_trust(&self, from: &Subject, encoded: &[u8]) -> Result<(), Declined> {
+        let mut trust = Trust::from_bytes(&encoded.to_vec().into())
+            .map_err(|error| Declined::ForGood(error.to_string()))?;
+        // Only the authority's key can change those.
+        if from.holder.is_some() {
+            (trust.epoch, trust.authorities) = Default::default();
+        }
+        learn(self.peers.keyring(), &trust, &self.folder.keys())
             .map_err(|error| Declined::ForGood(error.to_string()))
     }
 
