@@ -70,6 +70,10 @@ pub fn is_idle(shared: &Shared) -> bool {
 }
 
 fn claim(shared: &Shared, claims: &mut Vec<Job>) -> Option<Job> {
+    #[cfg(test)]
+    if *shared.merges_are_manual.lock() {
+        return None;
+    }
     let runs = &shared.version().runs;
     let is_claimed =
         |run: &Run| claims.iter().any(|it| it.output == run.id || it.inputs.contains(&run.id));

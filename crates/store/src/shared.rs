@@ -111,6 +111,9 @@ pub struct Shared {
     pub load: Mutex<Option<f32>>,
     #[cfg(test)]
     pub fault: Mutex<Option<Fault>>,
+    /// Set by a test that runs a merge itself, with no claim on its inputs.
+    #[cfg(test)]
+    pub merges_are_manual: Mutex<bool>,
 }
 
 impl Shared {

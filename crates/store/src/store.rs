@@ -97,6 +97,8 @@ impl Store {
             load: Default::default(),
             #[cfg(test)]
             fault: Default::default(),
+            #[cfg(test)]
+            merges_are_manual: Default::default(),
         });
         let mut handle = Handle {
             shared,

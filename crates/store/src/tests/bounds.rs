@@ -112,7 +112,7 @@ fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
     }
     store.flush().unwrap();
     // Half-merged runs keep their filters twice.
-    eventually("the merges have ended", || store.shared().progress.lock().merges == 0);
+    eventually("the merges have ended", || crate::compaction::is_idle(store.shared()));
     drop(store);
     let store = reads.open(dir.path(), MEMORY_BYTES);
     let cost = reads.each(KEYS / 100, |number| {

@@ -77,6 +77,7 @@ fn a_bucket_never_skips_a_run_that_lies_over_one_with_later_blocks() {
     let dir = tempfile::tempdir().unwrap();
     let mut model = Model::import(dir.path(), &mut seeded(1));
     let store = open(dir.path(), Options::default());
+    *store.shared().merges_are_manual.lock() = true;
     let oldest = crate::rewrite::Job::new(&store.shared().version().runs, true);
     for block in [1, 2] {
         let new = Value::slot(U256::from(block));
