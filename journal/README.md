@@ -149,7 +149,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
-**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
+**X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
 
 | Class | Bug | State |
