@@ -61,6 +61,10 @@ pub enum Bug {
     /// In the driver: it starts the core on a log that is cut at its damage.
     VoteWithCutLog,
     ConfirmWithoutRoll,
+    PollOfMinority,
+    PollOfOldMembers,
+    PollTakesOldAnswers,
+    RecoveringNodeAnswersPoll,
     DecideUnmatched,
 }
 

@@ -1,5 +1,5 @@
 //! One node's consensus state, and its inputs and outputs. What it does with them is in
-//! `follower`, `election`, `muster`, `leader`, `read_index`, `membership` and `removal`.
+//! `follower`, `election`, `muster`, `leader`, `read_index`, `poll`, `membership` and `removal`.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -9,6 +9,7 @@ use crate::election::{Campaign, Candidacy, PreVote};
 use crate::follower::Following;
 use crate::leader::Leadership;
 use crate::message::Body;
+use crate::poll::Poll;
 use crate::writes::{Stored, Writes};
 use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status, Voter};
 
@@ -43,6 +44,7 @@ pub struct Core {
     pub(crate) seat: Seat,
     pub(crate) following: Following,
     pub(crate) campaign: Campaign,
+    pub(crate) poll: Poll,
     /// Removed nodes that can never vote again, by the operator's word.
     pub(crate) silenced: BTreeSet<NodeId>,
     pub(crate) outputs: VecDeque<Output>,
@@ -102,6 +104,7 @@ impl Core {
             seat: Seat::Follower,
             following: Following::default(),
             campaign: Campaign::default(),
+            poll: Poll::default(),
             silenced: BTreeSet::new(),
             outputs: VecDeque::new(),
             applied,
@@ -141,6 +144,7 @@ impl Core {
             self.acknowledge();
             self.announce();
             self.advance_questions();
+            self.advance_poll(self.announced_commit);
         }
         self.outputs.pop_front()
     }
@@ -196,6 +200,8 @@ impl Core {
             }
             Body::ReadIndex { call } => self.on_read_index(from, call),
             Body::Present { call } => self.on_present(from, call),
+            Body::Poll { nonce, call } => self.on_poll(from, nonce, call),
+            Body::LogEnd { nonce, call, index } => self.on_log_end(from, nonce, call, index),
             Body::Outdated => {}
         }
     }
@@ -410,6 +416,7 @@ impl Core {
     fn announce_role(&mut self, role: Event) {
         if role != self.announced_role {
             self.announced_role = role.clone();
+            self.poll.drop_questions();
             self.outputs.push_back(Output::Event(role));
         }
     }

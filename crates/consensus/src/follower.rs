@@ -86,6 +86,7 @@ impl Core {
         }
         self.following.ack_due_to = Some(leader);
         self.on_commit(leader, commit);
+        self.send_poll();
     }
 
     pub(crate) fn on_resign(&mut self, leader: NodeId, successor: Option<NodeId>) {

@@ -92,8 +92,8 @@ pub enum Event {
     Following { term: u64, leader: Option<NodeId> },
     /// Recovery is over: all that was committed before this boot has been announced. Comes once.
     CaughtUp,
-    /// For the oldest [`Core::question`](crate::Core::question) of this term that was open: all
-    /// that any node had committed when it was asked has been announced.
+    /// For the oldest [`Core::question`](crate::Core::question) or [`Core::poll`](crate::Core::poll) that is
+    /// open: all that any node had committed when it was asked has been announced.
     Confirmed,
     /// The end of a change that `add_member` or `remove_member` accepted.
     MembersChanged(Result<(), ChangeError>),

@@ -58,6 +58,7 @@ mod learner;
 mod membership;
 mod message;
 mod muster;
+mod poll;
 mod progress;
 mod read_index;
 mod removal;

@@ -81,6 +81,16 @@ pub(crate) enum Body {
     },
     /// Committed entries prove that the receiver has been removed.
     Dismissed,
+    /// Asks where the receiver's log ends. The nonce names the sender's run.
+    Poll {
+        nonce: u64,
+        call: u64,
+    },
+    LogEnd {
+        nonce: u64,
+        call: u64,
+        index: u64,
+    },
 }
 
 /// The run of a node named by `nonce` may count itself trusted once it has flushed `index`.
@@ -236,6 +246,17 @@ impl Wire for Message {
                 put_varint(out, *call);
             }
             Body::Dismissed => out.push(13),
+            Body::Poll { nonce, call } => {
+                out.push(14);
+                out.extend(nonce.to_le_bytes());
+                put_varint(out, *call);
+            }
+            Body::LogEnd { nonce, call, index } => {
+                out.push(15);
+                out.extend(nonce.to_le_bytes());
+                put_varint(out, *call);
+                put_varint(out, *index);
+            }
         }
     }
 
@@ -294,6 +315,12 @@ impl Wire for Message {
             11 => Body::ReadIndex { call: number(reader)? },
             12 => Body::Present { call: number(reader)? },
             13 => Body::Dismissed,
+            14 => Body::Poll { nonce: nonce(reader)?, call: number(reader)? },
+            15 => Body::LogEnd {
+                nonce: nonce(reader)?,
+                call: number(reader)?,
+                index: number(reader)?,
+            },
             _ => return Err(DecodeError("unknown kind of consensus message")),
         };
         Ok(Self { term, body })

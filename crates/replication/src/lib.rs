@@ -161,6 +161,16 @@ impl Replication {
         });
     }
 
+    /// The same on a follower, which asks the other followers, and so spares the leader. While too few
+    /// of them answer, `done` waits.
+    pub fn when_polled(&self, done: Box<dyn FnOnce() + Send>) {
+        self.driver.step(&mut self.driver.state.lock(), |state, now_ms| {
+            if state.mailbox.takes_questions() && state.core.poll(now_ms) {
+                state.mailbox.question(done);
+            }
+        });
+    }
+
     /// The core's view, which the applier may not have reached yet.
     pub fn status(&self) -> Status {
         self.driver.state.lock().core.status()

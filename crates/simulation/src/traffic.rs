@@ -62,6 +62,9 @@ impl World {
 
     pub fn serve_clients(&mut self, id: NodeId) -> Checked {
         let Some(process) = &mut self.nodes[usize::from(id)].process else { return Ok(()) };
+        if self.setup.polls && process.core.poll(self.now_ms) {
+            process.mailbox.question(Waiter::Head { needs: self.history.last_index() });
+        }
         let load = self.setup.load;
         if load.burst_max > 0 && process.is_serving && self.rng.random_bool(0.4) {
             process.station.submit(self.now_ms, load, &mut self.books, &mut self.rng);

@@ -49,6 +49,8 @@ pub struct Setup {
     pub has_bases: bool,
     /// Whether history becomes safe elsewhere, so that nodes trim.
     pub has_archive: bool,
+    /// Whether followers poll each other, as they do for their replicas.
+    pub polls: bool,
     pub load: Load,
     pub consensus: Config,
     pub wiring_bug: Option<WiringBug>,
@@ -76,6 +78,7 @@ impl Setup {
             shows_copies: false,
             has_bases: false,
             has_archive: false,
+            polls: false,
             load: Load::LIGHT,
             consensus,
             wiring_bug: None,

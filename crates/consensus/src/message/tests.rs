@@ -26,7 +26,7 @@ fn any_payload() -> impl Strategy<Value = Payload> {
 
 fn any_message() -> impl Strategy<Value = Message> {
     let fields = (any_id(), any_number(), any::<u64>(), any::<[bool; 4]>(), of(any::<NodeId>()));
-    (0..14, fields, vec(any_payload(), 0..4)).prop_map(|(kind, fields, payloads)| {
+    (0..16, fields, vec(any_payload(), 0..4)).prop_map(|(kind, fields, payloads)| {
         let (id, number, nonce, [a, b, c, d], successor) = fields;
         let entry = |(index, payload)| Entry { id: LogId { index, ..id }, payload };
         let entries = (id.index + 1..).zip(payloads).map(entry).collect();
@@ -74,6 +74,8 @@ fn any_message() -> impl Strategy<Value = Message> {
             10 => Body::Outdated,
             11 => Body::ReadIndex { call: number },
             13 => Body::Dismissed,
+            14 => Body::Poll { nonce, call: number },
+            15 => Body::LogEnd { nonce, call: number, index: id.index },
             _ => Body::Present { call: number },
         };
         Message { term: id.term, body }

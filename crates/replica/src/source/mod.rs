@@ -2,6 +2,7 @@
 //!
 //! Entries are not queued, but read when the last have been written. So a slow replica costs no memory.
 
+mod head;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use self::head::Head;
 use self::requests::Requests;
 use crate::message::{Heartbeat, Message, out_of_place};
 use crate::outbox::Outbox;
@@ -47,6 +49,7 @@ pub struct Source {
     replication: Replication,
     post: Arc<Post>,
     runtime: Handle,
+    head: Head,
     fed_max: usize,
     sessions: Mutex<BTreeMap<NodeId, Arc<Session>>>,
 }
@@ -70,6 +73,7 @@ impl Source {
     ) -> Arc<Self> {
         let fed_max = if peers.is_replica() { FED_BY_REPLICA_MAX } else { FED_BY_MEMBER_MAX };
         let source = Arc::new(Self {
+            head: Head::new(host.clone(), replication.clone()),
             host,
             replication,
             post,

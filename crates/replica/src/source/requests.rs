@@ -143,7 +143,6 @@ impl<'a> Requests<'a> {
         Ok(())
     }
 
-    /// It joins this node's own question, so the leader is asked no more often.
     fn ask_head(&mut self, question: u64) {
         match self.question.take() {
             Some(open) if open.0 == question && !open.1.is_finished() => {
@@ -152,7 +151,7 @@ impl<'a> Requests<'a> {
             Some((_, earlier)) => earlier.abort(),
             None => {}
         }
-        let (head, outbox) = (self.source.host.leader_head(), self.session.outbox.clone());
+        let (head, outbox) = (self.source.head.find(), self.session.outbox.clone());
         let replication = self.source.replication.clone();
         let task = tokio::spawn(async move {
             if let Some(number) = head.await {

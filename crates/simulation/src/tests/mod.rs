@@ -1,5 +1,6 @@
 mod bases;
 mod learners;
+mod polls;
 mod promotions;
 mod recovery;
 mod stories;

@@ -171,7 +171,7 @@ fn a_seed_repeats_exactly() {
 }
 
 /// A bug may also trip the product's own assertions, which proves nothing about the checkers.
-fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
+pub fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
     let broken = |seed| {
         let outcome = catch_unwind(AssertUnwindSafe(|| run(seed, &plant)));
         outcome.ok()?.err().filter(|it| it.promise == by).map(|it| (seed, it))
