@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::{Devnet, Ports, forewarn, succeeds};
+use harness::{Devnet, Ports, eventually, forewarn, succeeds};
 use serde_json::Value;
 
 const PLAIN_KINDS: &str =
@@ -72,6 +72,17 @@ fn the_loss_of_sites_and_the_return_of_the_lead_break_no_promise() {
     breaks_no_promise(&format!("--faults 12 --replicas 2 --seed 1 --fault-kinds {kinds}"), 7);
 }
 
+#[test]
+fn scheduled_forks_among_other_faults_break_no_promise() {
+    breaks_no_promise("--faults 6 --replicas 1 --seed 1 --fault-kinds fork,pause,partition", 5);
+}
+
+#[test]
+fn promotions_by_command_and_by_a_forced_start_break_no_promise() {
+    let kinds = "promote,lose-majority,kill,pause";
+    breaks_no_promise(&format!("--faults 4 --replicas 2 --seed 1 --fault-kinds {kinds}"), 6);
+}
+
 fn breaks_no_promise(flags: &str, kinds: usize) {
     let ports = Ports::take();
     let verdict = last_line(&succeeds(&mut faults(&ports, flags)));
@@ -90,6 +101,25 @@ fn a_record_of_given_endpoints_can_be_judged_again() {
     let flags = "bench --faults 0 --seconds 2 --rate 500 --endpoints".split(' ');
     let first = succeeds(forewarn(flags).arg(endpoints.join(",")).arg("--record").arg(&record));
     assert_eq!(succeeds(forewarn(["bench", "--judge"]).arg(&record)), first);
+}
+
+#[test]
+fn a_given_endpoint_that_is_promoted_is_known_to_have_restarted() {
+    let mut devnet = Devnet::unstarted();
+    devnet.open(&["--nodes", "5", "--cache", "64MiB"]);
+    devnet.add_replica(5);
+    let record = devnet.scratch().join("record.jsonl");
+    let mut bench = forewarn("bench --faults 0 --seconds 15 --rate 500 --endpoints".split(' '));
+    bench.arg([0, 5].map(|id| devnet.url(id)).join(",")).arg("--record").arg(&record);
+    let events = || std::fs::read_to_string(&record).unwrap_or_default();
+    std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(&mut bench));
+        eventually("the clients have begun", || events().contains("Sent").then_some(()));
+        succeeds(&mut devnet.command(&["promote-node", "5"]));
+    });
+    let restarted = |line| serde_json::from_str::<Value>(line).unwrap()["Started"]["node"].as_u64();
+    let events = events();
+    assert_eq!(Vec::from_iter(events.lines().filter_map(restarted)), [1]);
 }
 
 /// The audit is off, or the node would catch a stale value before a client did.

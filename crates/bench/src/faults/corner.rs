@@ -70,7 +70,7 @@ pub(super) fn number(value: &Value) -> u128 {
     U256::deserialize(value).map_or(u128::MAX, |it| it.saturating_to())
 }
 
-fn address_of(key: &SecretKey) -> Address {
+pub(super) fn address_of(key: &SecretKey) -> Address {
     Address::from_raw_public_key(&key.public_key().serialize_uncompressed()[1..])
 }
 

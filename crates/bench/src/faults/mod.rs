@@ -5,6 +5,7 @@
 //! clients  -> ports               send and read, in a corner of the chain that is theirs alone
 //! feeds, queries -> ports         subscribe, poll filters, and ask for logs, calls and traces
 //! closing                         fetches the chain as it stands at the end
+//! restarts -> ports               watches nodes that are not ours
 //!          => record => judge     a file, and a pure function of it
 //! ```
 
@@ -19,6 +20,7 @@ mod nodes;
 mod ports;
 mod queries;
 mod record;
+mod restarts;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -169,7 +171,13 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
             let began = std::time::Instant::now();
             injector.record_restarts_until(|| began.elapsed().as_secs() >= options.seconds).await?;
         }
-        (None, _) => sleep(Duration::from_secs(options.seconds)).await,
+        (None, _) => {
+            let stop = async {
+                sleep(Duration::from_secs(options.seconds)).await;
+                clients.stop.store(true, Relaxed);
+            };
+            tokio::join!(stop, restarts::record_until(&clients.ports, || running.is_finished()));
+        }
     }
     clients.stop.store(true, Relaxed);
     if let Some(injector) = &mut injector {

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::clock::FakeClock;
-use super::injector::{Kind, SPARE_SEATS, first_sites};
+use super::injector::{Kind, SPARE_SEATS, first_sites, write_oldest_genesis};
 use super::record::{Event, Recorder};
 use crate::args::Options;
 use crate::client::Endpoint;
@@ -51,13 +51,12 @@ pub(super) struct Node {
     /// How much of its log has been read, and when.
     log_read: (u64, u64),
     /// Whether its files, or its old copy, may hold damage that it has had no cause to find.
-    flipped: bool,
+    pub flipped: bool,
     network: Arc<Network>,
     recorder: Arc<Recorder>,
 }
 
-/// Makes a devnet in `dir` on the built-in genesis, with proxies between its nodes. None is
-/// started.
+/// Makes a devnet in `dir`, with proxies between its nodes. None is started.
 pub(super) async fn create(
     options: &Options,
     dir: &Path,
@@ -65,7 +64,12 @@ pub(super) async fn create(
     recorder: &Arc<Recorder>,
 ) -> Result<Vec<Node>> {
     let draws = |some: [Kind; 2]| some.iter().any(|kind| options.faults.kinds().contains(kind));
-    let spare = if draws([Kind::Resize, Kind::Replace]) { SPARE_SEATS } else { 0 };
+    let spare =
+        if draws([Kind::Resize, Kind::Replace]) || draws([Kind::Promote, Kind::LoseMajority]) {
+            SPARE_SEATS
+        } else {
+            0
+        };
     let (founders, nodes_max) = (options.nodes as usize, NODES_MAX - spare);
     let replicas = usize::from(options.faults.replicas);
     ensure!(
@@ -77,6 +81,13 @@ pub(super) async fn create(
     devnet.args(["devnet", "--create-only", "--base-port", &options.base_port.to_string()]);
     let has_sites = draws([Kind::LoseSite, Kind::PreferSite]);
     devnet.args(first_sites(founders).iter().filter(|_| has_sites));
+    if options.faults.kinds().contains(&Kind::Fork) {
+        let has_own = options.devnet_flags().iter().any(|it| it.starts_with("--genesis"));
+        ensure!(!has_own, "the fault `fork` needs its own genesis: leave it out of --fault-kinds");
+        let genesis = dir.with_file_name("genesis.json");
+        write_oldest_genesis(options, &genesis)?;
+        devnet.arg("--genesis").arg(genesis);
+    }
     let made = devnet.arg("--dir").arg(dir).args(options.devnet_flags()).output();
     let made = made.with_context(|| format!("cannot run {}", binary.display()))?;
     ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());

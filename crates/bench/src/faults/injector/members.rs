@@ -11,12 +11,13 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::forks::postpone;
 use super::sites::site_of;
 use super::{Health, Injector, Kind};
 use crate::faults::COMEBACK;
 
 /// The most members that are added, beyond those at the start.
-const GROWTH_MAX: usize = 2;
+pub(super) const GROWTH_MAX: usize = 2;
 /// A replacement joins before its predecessor leaves, and so needs one more.
 pub(in crate::faults) const SPARE_SEATS: usize = GROWTH_MAX + 1;
 
@@ -47,8 +48,7 @@ impl Injector {
         let replica = self.some_replicas().pop().filter(|_| !shrinks && self.random.random());
         if let Some(at) = replica.filter(|_| kind == Kind::Resize && self.replicas().len() > 1) {
             self.begin(vec!["promote-node".into(), self.nodes[at].id.to_string()], None, None)?;
-            self.nodes[at].is_replica = false;
-            self.health[at] = Health::Returning;
+            self.count_as_member(at);
             return Ok(vec![at]);
         }
         let leaving = (shrinks || kind == Kind::Replace).then(|| {
@@ -63,8 +63,7 @@ impl Injector {
         if shrinks && self.nodes[0].has_site {
             arguments.push("--ignore-sites".into());
         }
-        let vacant = self.health.iter().position(|health| matches!(health, Health::Vacant));
-        let joining = vacant.filter(|_| !shrinks);
+        let joining = self.vacant_seats().next().filter(|_| !shrinks);
         joining.inspect(|&at| self.nodes[at].is_replica = replica.is_some() && replica == leaving);
         self.begin(arguments, joining, leaving)?;
         Ok(leaving.into_iter().chain(joining).collect())
@@ -79,17 +78,32 @@ impl Injector {
         let members_min =
             self.all_but(&[]).len() - usize::from(leaving.is_some() && joining.is_none());
         if let Some(at) = joining {
-            let id = self.nodes.iter().map(|node| node.id).max().unwrap_or_default() + 1;
-            arguments.extend(["--host".into(), self.nodes[at].endpoint.address.to_string()]);
-            arguments.extend(self.nodes[at].has_site.then(|| format!("--site={}", site_of(at))));
-            self.nodes[at].enlist(id, &arguments)?;
-            self.nodes[at].resume()?;
-            self.health[at] = Health::Returning;
+            self.start_newcomer(at, &mut arguments)?;
         }
         let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
         self.change =
             Some(Change { arguments, command, began, kill_at: None, leaving, members_min });
         Ok(())
+    }
+
+    /// Adds its address to the `arguments` of the command that makes its folder.
+    pub(super) fn start_newcomer(&mut self, at: usize, arguments: &mut Vec<String>) -> Result<()> {
+        let id = self.nodes.iter().map(|node| node.id).max().unwrap_or_default() + 1;
+        arguments.extend(["--host".into(), self.nodes[at].endpoint.address.to_string()]);
+        arguments.extend(self.nodes[at].has_site.then(|| format!("--site={}", site_of(at))));
+        self.nodes[at].enlist(id, arguments)?;
+        self.nodes[at].resume()?;
+        self.health[at] = Health::Returning;
+        Ok(())
+    }
+
+    pub(super) fn vacant_seats(&self) -> impl Iterator<Item = usize> {
+        (0..self.health.len()).filter(|&at| matches!(self.health[at], Health::Vacant))
+    }
+
+    /// As commands take them.
+    pub(super) fn ids(&self, seats: &[usize]) -> String {
+        Vec::from_iter(seats.iter().map(|&at| self.nodes[at].id.to_string())).join(",")
     }
 
     /// Runs a command again if a fault made it fail, as an operator would.
@@ -112,19 +126,25 @@ impl Injector {
             "`{command}` does not finish: see operator.log"
         );
         if status.is_some() {
+            postpone(&mut change.arguments);
             change.command = self.nodes[0].operate(&change.arguments)?;
         }
         Ok(())
     }
 
-    pub(super) async fn finish_change(&mut self) -> Result<()> {
+    pub(super) async fn await_change(&mut self) -> Result<()> {
         while self.change.is_some() {
             self.tend().await?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn finish_change(&mut self) -> Result<()> {
+        self.await_change().await?;
         self.bring_old_disks().await
     }
 
-    /// After a change, rolls back as many nodes as may fail, half the time in a blackout. A copy is
+    /// After a change, rolls back as many nodes as may fail, every other time in a blackout. A copy is
     /// from the node's last kill, and so as a rule from before the change.
     pub(super) async fn bring_old_disks(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.owes_old_disks) {
@@ -134,7 +154,8 @@ impl Injector {
         self.await_room(count).await?;
         let victims = self.choose(Kind::RollBack, count);
         let held = Duration::from_millis(self.random.random_range(0..500));
-        let kind = if self.random.random() { Kind::Blackout } else { Kind::RollBack };
+        self.was_blackout ^= true;
+        let kind = if self.was_blackout { Kind::Blackout } else { Kind::RollBack };
         self.announce(kind, &victims, held);
         if kind == Kind::Blackout {
             self.black_out(&[], held)?;

@@ -3,8 +3,10 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
+mod forks;
 mod keys;
 mod members;
+mod promotions;
 mod replicas;
 mod rules;
 mod sites;
@@ -24,6 +26,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::forks::write_oldest_genesis;
 use self::members::Change;
 pub(super) use self::members::SPARE_SEATS;
 pub(super) use self::sites::first_sites;
@@ -90,6 +93,12 @@ pub(crate) enum Kind {
     LoseSite,
     /// A site is named again and preferred, and the lead goes there. Then some get disks from before that.
     PreferSite,
+    /// The next fork is scheduled, on a chain that began with the oldest. Then the same.
+    Fork,
+    /// A replica is added, and one is made a member. Then the same.
+    Promote,
+    /// A majority is destroyed, and a forced start puts replicas and new nodes in its place. Then the same.
+    LoseMajority,
 }
 
 enum Health {
@@ -113,10 +122,14 @@ pub(super) struct Injector {
     change: Option<Change>,
     /// A change is done, and no disk has been rolled back since.
     owes_old_disks: bool,
+    /// The last old disks came in a blackout.
+    was_blackout: bool,
     /// The operator that [`Kind::Operator`] adds has not been revoked since.
     has_visitor: bool,
     /// The commands of [`Kind::Rules`], the next one first.
     rule_changes: Vec<String>,
+    /// How many forks have been ordered.
+    fork: usize,
     /// Processes that ended with no cause from us.
     deaths: u32,
     /// Its own, so that asking for status does not queue behind the clients.
@@ -150,8 +163,10 @@ impl Injector {
             founders,
             change: None,
             owes_old_disks: false,
+            was_blackout: seed.is_multiple_of(2),
             has_visitor: false,
             rule_changes: Vec::new(),
+            fork: 0,
             deaths: 0,
             ports,
             network,
@@ -176,7 +191,8 @@ impl Injector {
             self.strike(deck.pop().expect("just filled")).await?;
         }
         self.finish_change().await?;
-        self.await_room(self.tolerated()).await
+        self.await_room(self.tolerated()).await?;
+        self.await_fork().await
     }
 
     fn tolerated(&self) -> usize {
@@ -200,15 +216,20 @@ impl Injector {
         match kind {
             Kind::LoseSite => return self.lose_site().await,
             Kind::PreferSite => return self.change_sites().await,
+            Kind::Promote => return self.begin_promotion().await,
+            Kind::LoseMajority => return self.lose_majority().await,
             _ => {}
         }
-        if matches!(kind, Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority | Kind::Rules) {
+        if matches!(
+            kind,
+            Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority | Kind::Rules | Kind::Fork
+        ) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
-            return if kind == Kind::Rules {
-                self.begin_rule_change()
-            } else {
-                self.begin_rotation(kind)
+            return match kind {
+                Kind::Rules => self.begin_rule_change(),
+                Kind::Fork => self.begin_fork(),
+                _ => self.begin_rotation(kind),
             };
         }
         if matches!(kind, Kind::Resize | Kind::Replace | Kind::Amnesia) {

@@ -52,16 +52,14 @@ impl Injector {
         let seat = *self.all_but(&[]).choose(&mut self.random).expect("a cluster has nodes");
         let (site, seats) = (site_of(seat), self.in_site(site_of(seat)));
         self.announce(Kind::PreferSite, &seats, Duration::ZERO);
-        let ids = Vec::from_iter(seats.iter().map(|&at| self.nodes[at].id.to_string())).join(",");
+        let ids = self.ids(&seats);
         for line in [
             format!("set-site {ids} --none"),
             format!("set-site {ids} {site}"),
             format!("prefer-site {site}"),
         ] {
             self.begin_command(line.split(' ').map(String::from).collect())?;
-            while self.change.is_some() {
-                self.tend().await?;
-            }
+            self.await_change().await?;
         }
         if self.random.random() {
             let wait = Duration::from_millis(self.random.random_range(RETURN_MS));

@@ -1,11 +1,8 @@
 //! The end of an upgrade, in a run whose nodes have had two executables.
 
-use std::time::Instant;
-
 use anyhow::{Result, ensure};
 
-use super::{Health, Injector, Kind};
-use crate::faults::COMEBACK;
+use super::{Injector, Kind};
 
 impl Injector {
     /// Gives every node the next executable, and finalizes. The copies of their disks are then from before that.
@@ -16,11 +13,7 @@ impl Injector {
                 self.await_room(self.tolerated()).await?;
             }
         }
-        let deadline = Instant::now() + COMEBACK;
-        while self.replicas().iter().any(|&at| !matches!(self.health[at], Health::Serving)) {
-            ensure!(Instant::now() < deadline, "a replica did not come back");
-            self.tend().await?;
-        }
+        self.await_replicas().await?;
         let mut command = self.nodes[0].operate(&["finalize-upgrade".into()])?;
         while command.try_wait()?.is_none() {
             self.tend().await?;
