@@ -7,7 +7,7 @@ use alloy_primitives::{Address, U256};
 use serde_json::json;
 
 use crate::harness::socket::{read_answer, write_call};
-use crate::harness::{Client, Signal, Wallet, eventually};
+use crate::harness::{Client, Devnet, Signal, Wallet, eventually};
 use crate::{cluster, run, source_of, try_send};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -34,6 +34,35 @@ fn a_payment_through_any_node_is_shown_at_once_by_every_other() {
         devnet.client(4).health_problem().is_none().then_some(())
     });
     eventually("all is well", || devnet.problems().is_empty().then_some(()));
+}
+
+#[test]
+fn a_replicas_reads_reach_the_leader_only_while_too_few_followers_answer() {
+    let (mut devnet, mut wallet) = (cluster(5, 1, &[]), Wallet::new(0));
+    let mut paid = 0;
+    let mut is_read_by = |devnet: &Devnet, way: &str| {
+        let source = devnet.client(source_of(devnet, 5));
+        let counts = || {
+            ["poll", "upstream"].map(|by| {
+                (by, source.metric(&format!(r#"forewarn_replica_heads_total{{by="{by}"}}"#)))
+            })
+        };
+        let before = counts();
+        for _ in 0..20 {
+            devnet.client(devnet.leader()).send(&wallet.pay(PAYEE, 1));
+            paid += 1;
+            assert_eq!(devnet.client(5).balance(PAYEE, &json!("pending")), U256::from(paid));
+        }
+        let mut pairs = counts().into_iter().zip(before);
+        pairs.all(|((by, now), (_, before))| (now > before) == (by == way)).then_some(())
+    };
+    eventually("polls answer all", || is_read_by(&devnet, "poll"));
+    let needed = [devnet.leader(), source_of(&devnet, 5)];
+    let spare = Vec::from_iter((0..5).filter(|id| !needed.contains(id)).take(2));
+    spare.iter().for_each(|id| devnet.end_node(*id, Signal::KILL));
+    eventually("the leader answers all", || is_read_by(&devnet, "upstream"));
+    spare.iter().for_each(|id| devnet.start_node(*id));
+    eventually("polls answer all again", || is_read_by(&devnet, "poll"));
 }
 
 #[test]
