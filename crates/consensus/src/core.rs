@@ -26,6 +26,8 @@ pub struct Core {
     /// Whether a majority agrees with this node's wall clock. Without that it makes no blocks.
     pub(crate) is_fit_to_lead: bool,
     pub(crate) heir: Option<NodeId>,
+    /// The same, if its link has been reset since it was named.
+    pub(crate) lost_heir: Option<NodeId>,
     pub(crate) now_ms: u64,
     /// When a leader next sends heartbeats, or any other node next campaigns.
     pub(crate) deadline_ms: u64,
@@ -93,6 +95,7 @@ impl Core {
             voter,
             is_fit_to_lead: true,
             heir: None,
+            lost_heir: None,
             now_ms,
             term,
             writes: Writes::new(Stored { term, index: log.last_index }),
@@ -209,9 +212,13 @@ impl Core {
     /// The link to `peer` broke, so messages may have been lost and the peer may be dead.
     pub fn link_reset(&mut self, now_ms: u64, peer: NodeId) {
         self.now_ms = now_ms;
+        self.lost_heir = self.heir.filter(|heir| *heir == peer).or(self.lost_heir);
         match &mut self.seat {
             Seat::Leading(leadership) => leadership.link_reset(peer),
-            Seat::Follower if self.following.leader == Some(peer) => self.lose_leader(peer, 0),
+            Seat::Follower if self.following.leader == Some(peer) => {
+                self.lose_leader(peer, 0);
+                self.begin_yielding();
+            }
             _ => {}
         }
     }
@@ -252,7 +259,7 @@ impl Core {
 
     /// Who stands first, and is the first choice in a handover. It only steers the choice of leader.
     pub fn set_heir(&mut self, heir: Option<NodeId>) {
-        self.heir = heir;
+        (self.heir, self.lost_heir) = (heir, self.lost_heir.filter(|id| Some(*id) == heir));
     }
 
     pub fn status(&self) -> Status {

@@ -21,11 +21,15 @@ const HASTY_ELECTIONS_MAX: u32 = 4;
 /// For so long a stranger is heeded after its last pre-vote. One that is busy, or is starting after a copy, may
 /// fall silent for a while.
 const STRANGER_MS: u64 = 3_000;
+/// After a leader's crash the others give its heir this many heartbeats in which to stand. It is under an
+/// election's timeout, for which an heir that lags waits.
+const YIELD_BEATS: u64 = 4;
 
 /// What lasts from losing one leader to finding the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Campaign {
     elections: u32,
+    yields_until_ms: u64,
     /// Since when the answers have allowed a muster that is worth waiting to avoid.
     patient_since_ms: Option<u64>,
     pub waiting: Option<Wait>,
@@ -88,6 +92,23 @@ impl Core {
     pub(crate) fn lose_leader(&mut self, leader: NodeId, delay_ms: u64) {
         self.following.leader = None;
         self.deadline_ms = self.now_ms + delay_ms + self.turn_ms(leader) + self.handicap_ms();
+    }
+
+    pub(crate) fn begin_yielding(&mut self) {
+        if self.heir.is_some() {
+            self.campaign.yields_until_ms = self.now_ms + YIELD_BEATS * self.config.heartbeat_ms;
+        }
+    }
+
+    /// Busy machines notice a crash more than a turn apart. So the heir is waited for, unless it is dead too,
+    /// or has shown that this node could not vote for it.
+    fn yields_to_heir(&self, pre_vote: &PreVote) -> bool {
+        let could_win = |it: &Answer| it.trusted && !it.unable && it.last >= self.log.last();
+        self.now_ms < self.campaign.yields_until_ms
+            && self.heir != self.lost_heir
+            && self.heir.is_some_and(|heir| {
+                heir != self.id && pre_vote.answers.get(&heir).is_none_or(could_win)
+            })
     }
 
     /// Nodes that start a timer at about the same moment take turns: the heir, and then by id from
@@ -175,7 +196,10 @@ impl Core {
         // A leader that could not commit would only keep the muster from being held.
         let is_member = self.log.voters().contains(self.id);
         if is_member && self.is_trusted() && self.quorums().all(is_won) {
-            return self.request_votes(term, None);
+            if !self.yields_to_heir(pre_vote) {
+                self.request_votes(term, None);
+            }
+            return;
         }
         let Ok(Some(muster)) = self.possible_muster(pre_vote) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);

@@ -67,6 +67,8 @@ pub(super) struct Ranking {
     id: NodeId,
     /// The newest first.
     spells: VecDeque<Spell>,
+    /// Since this node started.
+    periods: usize,
     /// Its orders are the last leader's, unless this node leads.
     own: Standing,
     /// Each with the time that it came.
@@ -89,6 +91,7 @@ impl Ranking {
         Self {
             id,
             spells,
+            periods: 0,
             own,
             others,
             leader,
@@ -140,7 +143,7 @@ impl Ranking {
             (self.weak_since_ms, self.excused_until_ms, self.heir_since_ms) = (None, 0, now_ms);
             return None;
         }
-        let (is_home, mut candidates) = (period.home.contains(&self.id), self.candidates(period));
+        let (is_home, mut candidates) = (period.home.contains(&self.id), self.able(period, true));
         let may_host =
             |(id, _): &(NodeId, f64)| period.home.contains(id) && !period.deposed.contains(id);
         let has_host = candidates.iter().any(may_host);
@@ -159,7 +162,10 @@ impl Ranking {
             && !self.excuse(now_ms);
         if !is_weak || handovers >= HANDOVERS_MAX {
             self.weak_since_ms = None;
-            let best = candidates.first().map_or(0.0, |(_, times)| *times);
+            let mut rivals = self.nearly_ready(period);
+            rivals.retain(|it| !has_host || may_host(it));
+            let best =
+                candidates.iter().chain(&rivals).map(|(_, times)| *times).fold(0.0, f64::max);
             let mut fit = candidates.clone();
             fit.retain(|(_, times)| times * HEIR_TIMES_SLOWER > best);
             // Among equals, the one that would be heir if none were named.
@@ -195,6 +201,7 @@ impl Ranking {
 
     fn measure(&mut self, period: &Period) {
         let Period { now_ms, place, has_sums, .. } = *period;
+        self.periods += 1;
         self.spells.push_front(period.spell);
         self.spells.truncate(PERIODS);
         self.handovers_ms.retain(|at_ms| now_ms < at_ms + HANDOVERS_SPAN_MS);
@@ -228,16 +235,22 @@ impl Ranking {
         }
     }
 
-    /// Those that could lead at once, the fittest first, with how many times slower this node is.
-    fn candidates(&self, period: &Period) -> Vec<(NodeId, f64)> {
+    /// Those that could lead, at once or when they are ready. The fittest first, with how many times slower this node is.
+    fn able(&self, period: &Period, is_ready: bool) -> Vec<(NodeId, f64)> {
         let able = self.fresh(period.now_ms).filter(|(id, it)| {
             let has_all = it.has_sums >= self.own.has_sums && it.means.covers(self.own.means);
-            it.is_ready && has_all && !period.ill.contains(id)
+            it.is_ready == is_ready && has_all && !period.ill.contains(id)
         });
         let mut able =
             Vec::from_iter(able.map(|(id, it)| (id, self.own.power.times_slower(&it.power))));
         able.sort_by(|a, b| b.1.total_cmp(&a.1));
         able
+    }
+
+    /// Members that start together are ready a moment apart, and the first may be the slowest.
+    fn nearly_ready(&self, period: &Period) -> Vec<(NodeId, f64)> {
+        let is_first_choice = self.own.orders.heir.is_none() && self.periods < 2 * PERIODS;
+        if is_first_choice { self.able(period, false) } else { Vec::new() }
     }
 
     /// Keeps the heir if it is one of `choice`, and otherwise names the first.

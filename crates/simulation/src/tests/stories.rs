@@ -59,6 +59,48 @@ fn a_killed_leader_is_replaced_without_a_timeout() {
     });
 }
 
+/// It is the last by id.
+fn name_heir(world: &mut World, leader: NodeId) -> Result<NodeId, Violation> {
+    let heir = (leader + 8) % 9;
+    for id in world.ids() {
+        world.command(id, |core, _| core.set_heir(Some(heir)))?;
+    }
+    Ok(heir)
+}
+
+#[test]
+fn an_heir_that_notices_the_crash_late_still_succeeds() {
+    assert_within(250, "leader killed, heir late", |world, leader| {
+        let heir = name_heir(world, leader)?;
+        // So that all have the same log.
+        world.pause(leader, 100);
+        world.run_for(20)?;
+        world.pause(heir, 100);
+        world.crash(leader, Crash::Kill);
+        let took_ms = succession_ms(world, leader)?;
+        assert_eq!(world.leader(), Some(heir));
+        Ok(took_ms)
+    });
+}
+
+#[test]
+fn an_heir_that_cannot_win_is_waited_for_only_if_it_is_silent_and_not_for_long() {
+    let harms: [(_, _, fn(&mut World, NodeId, NodeId)); 3] = [
+        (150, "leader and heir killed", |world, _, heir| world.crash(heir, Crash::Kill)),
+        (150, "leader killed, heir behind", |world, leader, heir| world.cut(leader, heir)),
+        (500, "leader killed, heir silent", |world, _, heir| world.crash(heir, Crash::PowerLoss)),
+    ];
+    for (limit_ms, name, harm) in harms {
+        assert_within(limit_ms, name, |world, leader| {
+            let heir = name_heir(world, leader)?;
+            harm(world, leader, heir);
+            world.run_for(50)?;
+            world.crash(leader, Crash::Kill);
+            succession_ms(world, leader)
+        });
+    }
+}
+
 #[test]
 fn a_silent_leader_is_replaced_even_with_three_more_dead() {
     assert_within(800, "leader and three followers lose power", |world, leader| {

@@ -170,6 +170,17 @@ fn one_lucky_machine_does_not_take_it_but_is_the_heir() {
 }
 
 #[test]
+fn a_slow_member_that_is_ready_first_is_not_the_heir() {
+    let mut cluster = Cluster::new();
+    cluster.run(1_000, |it| it.slower_if(it.id == 1, 2.5));
+    (2..9).for_each(|id| cluster.nodes[usize::from(id)] = Ranking::new(id));
+    while cluster.nodes[0].standing().orders.heir.is_none() && cluster.now_ms < 12_000 {
+        cluster.run(PERIOD_MS, |it| it.slower_if(it.id == 1, 2.5));
+    }
+    assert_eq!(cluster.nodes[0].standing().orders.heir, Some(2));
+}
+
+#[test]
 fn the_heir_is_the_next_by_id_that_is_fit_and_stays_while_it_is() {
     let mut cluster = Cluster::new();
     (cluster.ill, cluster.without_sums) = (vec![2], vec![3]);
