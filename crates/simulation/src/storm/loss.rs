@@ -50,7 +50,9 @@ impl Storm {
         for &id in returning {
             // A replica here is served as soon as it is applied. So the mark stands for the store.
             let mut disk = world.backup(id);
-            let applied = disk.shape().id_at(std::mem::take(&mut disk.applied));
+            // Not by the log, which may have damage that the node has yet to find.
+            let applied = world.files(id).store().unwrap_or_default();
+            disk.applied = 0;
             disk.commit_mark = disk.commit_mark.max((applied.index > 0).then_some(applied));
             // The power cut may have taken every sign that they committed.
             if world.rng.random_ratio(1, 4) {

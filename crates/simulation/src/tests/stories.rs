@@ -85,7 +85,8 @@ fn an_heir_that_notices_the_crash_late_still_succeeds() {
 
 #[test]
 fn an_heir_that_cannot_win_is_waited_for_only_if_it_is_silent_and_not_for_long() {
-    let harms: [(_, _, fn(&mut World, NodeId, NodeId)); 3] = [
+    type Harm = fn(&mut World, NodeId, NodeId);
+    let harms: [(_, _, Harm); 3] = [
         (150, "leader and heir killed", |world, _, heir| world.crash(heir, Crash::Kill)),
         (150, "leader killed, heir behind", |world, leader, heir| world.cut(leader, heir)),
         (500, "leader killed, heir silent", |world, _, heir| world.crash(heir, Crash::PowerLoss)),
