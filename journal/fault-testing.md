@@ -249,3 +249,12 @@ The same command then held every promise, over 67 faults and 237,720 transaction
 Torn writes, full or hung disks, and membership changes. On one machine, the fault run never loses unsynced
 writes, and the state fits in any cache over a few MiB. [On separate machines](separate-machines.md) we did not spoil hints, or use more
 than 1.6 GB of genesis state.
+
+## Forks and promotions
+
+The run had no change of fork, since its genesis had the last one. It promoted a replica only by chance, and never forced a start.
+
+A forced start may lose receipts, which the judge forbids. Teaching it which ones would have weakened its chief check, and the clients' nonces would have had to go back too.
+So `lose-majority` kills as many as may fail, waits for a block that all the rest must hold, and only then destroys one more. The judge excuses nothing. The loss of every member is left to `replicas::disaster` and the simulation.
+
+With `--endpoints` the recorder had no log to learn of restarts from. Taking a silence or the role `recovering` for one would also excuse a node after a cut, so it goes by the uptime.

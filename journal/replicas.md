@@ -33,7 +33,7 @@ What went wrong on the way:
 - An empty newcomer has the alarm that no peer answers, for which a promotion refused it. The first test had won that race. Only `promote-node` looks at alarms now.
 
 The simulation runs it on 100 seeds, with one to five of five members lost and a crash just after the election. On real processes under load, with three of five destroyed and the command killed twice,
-payments paused for 14 s in each of two runs, and no receipt was lost. In one, the judge flagged a single `undated` answer. It came from a promoted replica just after its restart, which is allowed, but with `--endpoints` the judge knows of no restarts.
+payments paused for 14 s in each of two runs, and no receipt was lost. In one, the judge flagged a single `undated` answer. It came from a promoted replica just after its restart, which is allowed, but with `--endpoints` the judge knew of no restarts. The recorder now reads each node's uptime.
 
 ## Faults that tests found
 
@@ -66,10 +66,10 @@ A follower went from 104 to 117 µs. Payments' p99 was 31 ms with none, 31-33 ms
 **Two series were useless.** With no least interval, the leader's cost followed the number of blocks, and that followed the machine's load: 166 to 305 µs. And with all 39 processes in one scheduling group,
 the replicas took time from the members, so that batches grew and the leader seemed 20% *cheaper*, at a p99 of up to 1 s. Each node then got a session of its own.
 
-**Reads grow in step on the replicas, but miss the 3%.** [The manual](../docs/replicas.md#what-replicas-cost) has the table. A read took a replica 16 to 20 µs, whether one or 30 were read.
+**Reads grew in step on the replicas, but at first missed the 3%.** A read took a replica 16 to 20 µs, whether one or 30 were read.
 But 125,000 reads a second at `latest` took the leader from 0.47 to 0.89 cores, and its packets from 2.3 to 13-16 for each payment. By reasoning, those are the followers' questions about the head, one at a time from each, and the leader's proofs that it leads.
 Their number is bounded by the members, not the replicas, and the same reads on the followers should cost the same. That control was not run, nor was a high rate of payments, where commits give the proof.
-The next step is to pace a follower's questions, which trades a read's latency for the leader's CPU.
+[Polls among the followers](polled-reads.md) have since taken those reads off the leader.
 
 **Ids.** 300 runs of `replace-node` in a row on five members took about 3 s each, from first to last. Nodes 300 to 304 then came back from a kill of all five, with the same number of threads.
 Members still cost each other 12 threads, which 32 members bound.

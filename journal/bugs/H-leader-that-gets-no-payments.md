@@ -22,6 +22,7 @@ Status: partly fixed
 
 **A probe was weighed later, and not built.** Padding the keepalives of the links for payments is a few lines, and would make idle links jam too. But it would also jam, for as long as the fault lasts, links over which small payments still pass.
 A probe on a connection of its own does no such harm. It needs a new service, and a way for each node to say what it found, so that the leader leaves only for a member that is better off.
+It was weighed again for 0.5.0 and left. It would be a fourth rule that moves the lead, and a probe that a full link delays could move it at peak traffic. Neither case loses anything, and both end when the network is repaired.
 
 A node that is unfit in this way also no longer counts as able, so it is not named heir. That has no test of its own.
 

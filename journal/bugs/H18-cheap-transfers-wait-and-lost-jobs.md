@@ -20,6 +20,8 @@ A made-up clock shows two ways in which they can be, and both are closed. Whethe
 **Open.** Cheap and costly calls of one function, with like sizes and gas limits, share one guess. So the cheap ones wait among the costly, and are refused with them in overload. Those of another function take 14 ms under the same load.
 `a_cheap_call_does_not_wait_for_costly_ones_of_its_own_function` is expected to fail. Only running a call tells the two apart, and a first run of every costly call among payments is what the guess is there to prevent. No fix has been tried.
 
+A guess by sender and function was weighed for 0.5.0, and not built. It helps only a sender that has called before, and the test's have not, like most of 30 million wallets. It needs a table that grows with senders, and a sender could earn the first tier with one cheap call for each costly one.
+
 **The lost job.** With the sweep turned off, the pipeline's 103 tests were run with 1,000 cases for each property. Nearly all of them require every job to end, and all memory to come back.
 Only the three tests of the sweep itself failed. So no job is lost in what those tests do; a fault in the threads that drive a real leader would not show there.
 

@@ -32,3 +32,6 @@ The expected failure is `bytes_that_are_shaped_like_a_record_claim_nothing_if_no
 `sound_records_between_a_lost_header_and_a_short_write_are_all_kept` is the first fix's loss. `shaped-payment-keeps-node-down` exits 0, also `cold` and its control, and so do all modes of `mending-1-bad-sector-and-short-write`.
 
 **Cost.** While a claim cannot be met, each attempt asks each peer for up to eight more runs of entries. No format changed.
+
+**A salt in each segment's name was weighed for 0.5.0, and not built.** It adds no place to be damaged. But it is a second format of segments, which every reader, repair and copy between nodes must know, and older segments keep the fault.
+That is neither small nor safe, for a wait that needs a hostile payment, a lost header and a cold start together, and that one command ends with no loss.
