@@ -13,7 +13,7 @@ use crate::stamps::{Stamp, Stamps};
 
 /// Applied blocks are kept for the sake of values that were read before them. This is most of a
 /// second at 20,000 payments a second, and a fifth at 100,000. An older hint's values are read again.
-const APPLIED_MAX: u64 = 256;
+const APPLIED_MAX: usize = 256;
 const APPLIED_BYTES_MAX: usize = 48 << 20;
 
 /// Each block is the child of the one before. The last applied one is always among them.
@@ -22,6 +22,8 @@ pub struct Window {
     /// The last block that has passed, and the last that only a withdrawal can replace.
     committed: u64,
     held: u64,
+    /// How many of its blocks come before the last applied one, and their memory.
+    earlier: (usize, usize),
     stamps: Arc<Stamps>,
     stamp: Stamp,
 }
@@ -31,7 +33,7 @@ impl Window {
         let (committed, stamps, stamp) =
             (applied.number(), Arc::new(Stamps::new()), Stamp::default().next());
         let blocks = [Claims::stamped(applied, &stamps, stamp).into()].into();
-        Self { blocks, committed, held: 0, stamps, stamp }
+        Self { blocks, committed, held: 0, earlier: (0, 0), stamps, stamp }
     }
 
     fn first(&self) -> u64 {
@@ -89,12 +91,14 @@ impl Window {
 
     /// The node's state is now at block `number` or later, so older blocks may go.
     pub fn applied(&mut self, number: u64) {
-        let (number, bytes) =
-            (number.min(self.committed), |it: &Arc<Claims>| it.block().memory_bytes());
-        let earlier = number.saturating_sub(self.first()) as usize;
-        let mut held: usize = self.blocks.range(..earlier).map(bytes).sum();
-        while self.first() + APPLIED_MAX < number || held > APPLIED_BYTES_MAX {
-            held -= self.blocks.pop_front().as_ref().map_or(0, bytes);
+        let earlier = number.min(self.committed).saturating_sub(self.first()) as usize;
+        let (count, bytes) = &mut self.earlier;
+        while *count < earlier {
+            (*count, *bytes) = (*count + 1, *bytes + self.blocks[*count].block().memory_bytes());
+        }
+        while *count > APPLIED_MAX || *bytes > APPLIED_BYTES_MAX {
+            let oldest = self.blocks.pop_front().expect("it was counted");
+            (*count, *bytes) = (*count - 1, *bytes - oldest.block().memory_bytes());
         }
     }
 
