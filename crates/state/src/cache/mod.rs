@@ -104,14 +104,17 @@ impl Cache {
     }
 
     /// Starts loading the names' sets and then their entries. If one has none and is `filling`,
-    /// it is the entry that a fill would replace.
+    /// they are those that a fill would touch.
     #[inline]
     pub fn prefetch(&self, names: &[Name], filling: bool) {
         names.iter().for_each(|name| prefetch(self.set(*name)));
         for &name in names {
             let set = self.set(name);
-            if let Some(way) = set.ways(name).next().or(filling.then(|| set.staging())) {
-                prefetch(&self.way(name, way)[0]);
+            let fetch = |way| prefetch(&self.way(name, way)[0]);
+            if let Some(way) = set.ways(name).next() {
+                fetch(way);
+            } else if filling {
+                set.admitting(self.ways.load(Relaxed)).into_iter().flatten().for_each(fetch);
             }
         }
     }

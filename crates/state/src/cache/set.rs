@@ -16,6 +16,7 @@
 //! So speculative fills only ever replace one another, or hasten a verdict. A value that is cheap to get
 //! again may [pass by](Set::passes_by) a full set, straight to the ghosts.
 
+use std::iter::successors;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{self, AtomicU8, AtomicU32, fence};
 
@@ -109,8 +110,21 @@ impl Set {
     }
 
     #[inline]
-    pub fn staging(&self) -> usize {
+    fn staging(&self) -> usize {
         self.staging.load(Relaxed).into()
+    }
+
+    /// The ways whose entries [`Locked::admit`] would probably read, and have written.
+    #[inline]
+    pub fn admitting(&self, ways: usize) -> [Option<usize>; 2] {
+        let (staging, heats) = (self.staging(), self.heats.load(Relaxed));
+        if heat(heats, staging) == UNUSED {
+            return [Some(staging), None];
+        }
+        let next = next_way(staging, ways);
+        let mut ring = successors(Some(next), |way| Some(next_way(*way, ways))).take(ways);
+        let may_go = heat(heats, staging) == USED && !self.is_empty(next);
+        [may_go.then_some(staging), ring.find(|way| heat(heats, *way) <= USED)]
     }
 
     #[inline]
