@@ -253,6 +253,8 @@ impl<B: Backing> Reader<B> {
                 self.names.extend((!miss.passes_by).then_some(name));
             }
             state.0.cache.prefetch(&self.names, true);
+            // Close together, so that the walks of the page tables overlap.
+            places.iter().for_each(|place| sums.prefetch(Bucket::of(*place, sums.bits())));
             let mut hearing = Hearing::new(&sums, &mut self.tokens);
             for (number, (miss, &place)) in misses.iter_mut().zip(places).enumerate() {
                 let hear = |body| hearing.hear(number, &wants[miss.at].key, place, body);

@@ -87,7 +87,6 @@ impl<'a> Hearing<'a> {
                 if testimony.bits != sums.bits() {
                     return Some(Verdict::Unusable);
                 }
-                sums.prefetch(bucket);
                 for (member, value) in testimony.opened() {
                     let Some(key) = family.key(member) else { return Some(Verdict::Failed) };
                     open(&key, member, value);
