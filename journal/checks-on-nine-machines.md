@@ -174,3 +174,13 @@ The raw output was lost with the machine that held it, so these figures are from
 - The long run was started, and its output was lost.
 - The recorder ran beside the benchmark through real power cuts: the leader with three others, and three times all nine, the last with two disks emptied. There were also a partition and a paused leader.
   It found no violation in 2,281,331 checks. The chain had 3.45 million transactions, at a median of 22,952 a second. `verify` agreed on two nodes, and `replay` was not run.
+
+## The eighth question
+
+On the final code, with what one machine cannot carry:
+
+1. The tenth minute of `mix`, and all nine replacements under load, which the seventh run left open.
+2. The table of rates against 0.4.0, and the leader's power cut after a calm part.
+3. Two unseen workloads, 64 relayers at twice the best rate, and 30 million wallets.
+
+That takes nine machines, two for the archive, of which one is the spare, and three for the load.
