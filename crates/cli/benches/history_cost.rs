@@ -1,4 +1,4 @@
-//! What a node's disk, start and rejoin cost as history grows, and how fast a new node copies.
+//! What a node's disk, start, rejoin and backup cost as history grows, and how fast a new node copies.
 //!
 //! ```text
 //! cargo bench -p forewarn --bench history_cost [-- growth|copying]
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, TxKind, U256, hex, keccak256};
 use forewarn_config::{ByteSize, NodeFolder, Upkeep};
-use harness::{Devnet, Signal, Wallet, eventually};
+use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use serde_json::json;
 
 const NODES: u8 = 4;
@@ -22,6 +22,9 @@ const WALLETS: u64 = 20;
 const PAYMENTS: usize = 30_000;
 /// Segments and pieces come and go, so each figure is the mean of so many.
 const SAMPLES: usize = 6;
+/// Where `/proc/PID/stat` has user and system time, in fields after the program's name.
+const OWN_TIMES: usize = 11;
+const CHILDRENS_TIMES: usize = 13;
 
 fn main() {
     let wants =
@@ -83,7 +86,20 @@ fn sample(devnet: &mut Devnet) -> Vec<(String, f64)> {
         ];
         rows.extend(figures.map(|(unit, figure)| (format!("{what}, {unit}"), figure)));
     }
+    rows.extend(backup_of_nothing_new(devnet).map(|(unit, it)| (format!("Backup, {unit}"), it)));
     rows
+}
+
+/// A process's counts take in those of each child that it has waited for.
+fn backup_of_nothing_new(devnet: &Devnet) -> [(&'static str, f64); 3] {
+    let mut backup = devnet.command(&["backup"]);
+    succeeds(backup.arg("--to").arg(devnet.scratch().join("backup")));
+    let own = |name| fs::read_to_string(format!("/proc/self/{name}")).unwrap();
+    let used = || (stat_ms(&own("stat"), CHILDRENS_TIMES), field(&own("io"), "rchar:"));
+    let (before, began) = (used(), Instant::now());
+    succeeds(&mut backup);
+    let (ms, after) = (began.elapsed().as_secs_f64() * 1e3, used());
+    [("ms", ms), ("CPU ms", after.0 - before.0), ("KB read", (after.1 - before.1) / 1e3)]
 }
 
 fn copying() {
@@ -170,12 +186,18 @@ fn proc_file(devnet: &Devnet, id: u8, name: &str) -> String {
 }
 
 fn proc_field(devnet: &Devnet, id: u8, file: &str, label: &str) -> f64 {
-    let text = proc_file(devnet, id, file);
+    field(&proc_file(devnet, id, file), label)
+}
+
+fn field(text: &str, label: &str) -> f64 {
     text.split_whitespace().skip_while(|it| *it != label).nth(1).unwrap().parse().unwrap()
 }
 
 fn cpu_ms(devnet: &Devnet, id: u8) -> f64 {
-    let text = proc_file(devnet, id, "stat");
-    let ticks = text.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+    stat_ms(&proc_file(devnet, id, "stat"), OWN_TIMES)
+}
+
+fn stat_ms(stat: &str, times: usize) -> f64 {
+    let ticks = stat.rsplit(')').next().unwrap().split_whitespace().skip(times).take(2);
     10.0 * ticks.map(|it| it.parse::<f64>().unwrap()).sum::<f64>()
 }
