@@ -1,16 +1,30 @@
 //! Moving a log's base with a peer's help, while the log may be in use.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_log::LogReader;
-use forewarn_types::Payload;
+use forewarn_types::{Entry, NodeId, Payload, Position};
 
 use crate::{DonorName, Peer, Result, Standing, ensure, holds};
 
 /// Gives the log one more segment before its first, from a `donor` whose log begins earlier.
 pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
-    let (name, base, shape) = (DonorName(donor.id()), log.base(), log.shape());
-    let after = donor.segment_start(base).await?;
+    let after = donor.segment_start(log.base()).await?;
+    write_back(donor.id(), log, after, async |lacking| donor.stretch(lacking, false).await).await
+}
+
+/// The writing half of [`copy_back`], for the segment that follows `after`. `next` gives the first of the
+/// entries that it lacks. The shape shows them to be committed, which a donor that waits for its cluster may
+/// not know.
+pub async fn write_back(
+    donor: NodeId,
+    log: &LogReader,
+    after: Position,
+    mut next: impl AsyncFnMut(RangeInclusive<u64>) -> Result<Vec<Entry>>,
+) -> Result<()> {
+    let (name, shape) = (DonorName(donor), log.shape());
     let mut segment = log.begin_earlier(after)?;
     // Terms tell entries apart only within one cluster, so the blocks must lead up to this log's.
     let mut parent: Option<(u64, Bytes)> = None;
@@ -20,8 +34,7 @@ pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
         Ok(())
     };
     while !segment.lacking().is_empty() {
-        // The shape shows them to be committed, which a donor that waits for its cluster may not know.
-        let entries = donor.stretch(segment.lacking(), false).await?;
+        let entries = next(segment.lacking()).await?;
         ensure!(!entries.is_empty(), "{name} sent no entries");
         for entry in entries.iter().filter(|it| !shape.has_withdrawn(it)) {
             if let Payload::Block { number, bytes } = &entry.payload {

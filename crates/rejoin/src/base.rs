@@ -2,6 +2,8 @@
 //! [`Needs`] has the rule.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -10,14 +12,14 @@ use forewarn_cluster::archives::Cover;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
-use forewarn_recovery::{Needs, Reach, Standing, copy_back, holds};
+use forewarn_recovery::{Needs, Peer, Reach, Standing, holds, write_back};
 use forewarn_store::Checkpoint;
-use forewarn_types::Position;
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
+use forewarn_types::{Entry, Position, start_thread};
 use metrics::gauge;
 
-use crate::donor::{self, blocking};
+use crate::donor::{self, Donor, blocking};
 use crate::upkeep::Job;
 use crate::{Report, Site};
 
@@ -26,6 +28,8 @@ const COPYING: Job = (Code::RepairFailing, "copying history");
 const POLL: Duration = Duration::from_millis(200);
 /// Between searches that find nothing to copy.
 const SEARCH_PAUSE: Duration = Duration::from_secs(2);
+/// Each has up to about 4 MiB.
+const STRETCHES_AHEAD: usize = 2;
 
 /// A node's archives, as its log needs them. Neither call does I/O.
 pub trait Archived: Send + Sync {
@@ -138,21 +142,67 @@ impl Site {
         let mut report =
             Report::new("copying history", "blocks", from.saturating_sub(self.cover().stored));
         for mut donor in donors {
-            while wants(donor.description.base.index) {
-                if self.upkeep.own_archive().is_some() {
-                    self.ensure_room()?;
-                }
-                outcome = blocking(copy_back(&mut donor, log));
-                if outcome.is_err() {
-                    break;
-                }
-                gauge!("forewarn_log_base_block").set(log.base().block as f64);
-                report.show(from.saturating_sub(log.base().block));
+            if wants(donor.description.base.index) {
+                outcome =
+                    self.copy_from(&mut donor, log, |base| report.show(from.saturating_sub(base)));
             }
         }
         *self.has_peer_with_more.lock() = Some(wants(least));
         // The donor may have trimmed what has become safe meanwhile.
-        if wants(least) { Ok(outcome?) } else { Ok(()) }
+        if wants(least) { outcome } else { Ok(()) }
+    }
+
+    /// [`forewarn_recovery::copy_back`] for each segment in turn, with entries arriving while the disk is
+    /// waited for. `moved` gets the block of each new base.
+    fn copy_from(
+        &self,
+        donor: &mut Donor,
+        log: &LogReader,
+        mut moved: impl FnMut(u64) + Send,
+    ) -> Result<()> {
+        let (id, end) = (donor.id, log.base());
+        let (sender, fetched) = mpsc::sync_channel::<(_, _)>(STRETCHES_AHEAD);
+        let write = move || {
+            let mut fetched = fetched.into_iter().peekable();
+            while let Some(&(after, _)) = fetched.peek() {
+                let next = async |_| Ok(fetched.next().map(|it| it.1).unwrap_or_default());
+                blocking(write_back(id, log, after, next))?;
+                gauge!("forewarn_log_base_block").set(after.block as f64);
+                moved(after.block);
+            }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let writer = start_thread(scope, "copy-write", write);
+            self.fetch_before(end, donor, sender)
+                .and(writer.join().expect("a write does not panic"))
+        })
+    }
+
+    /// Sends each stretch with the start of its segment. The `writer` judges them, and ends this by failing.
+    fn fetch_before(
+        &self,
+        mut end: Position,
+        donor: &mut Donor,
+        writer: mpsc::SyncSender<(Position, Vec<Entry>)>,
+    ) -> Result<()> {
+        while donor.description.base.index < end.index && !holds(end, self.cover().stored) {
+            if self.upkeep.own_archive().is_some() {
+                self.ensure_room()?;
+            }
+            let after = blocking(donor.segment_start(end))?;
+            ensure!(after.index < end.index, "node {} has no earlier segment", donor.id);
+            let mut next = after.index + 1;
+            while next <= end.index {
+                let entries = blocking(donor.stretch(next..=end.index, false))?;
+                next += entries.len() as u64;
+                if writer.send((after, entries)).is_err() {
+                    return Ok(());
+                }
+            }
+            end = after;
+        }
+        Ok(())
     }
 
     /// A node with no archive keeps all history in its log, though the others may have it only in their volumes.
