@@ -13,4 +13,4 @@ A longer first turn was rejected: under load the heir's log is often not the lon
 **Cost**, in the simulation, as the worst of 50 seeds: 41 ms if the heir is killed too, 40 if its log is behind, and **218 if it has just fallen silent**. That is still less than a silent leader takes.
 After a silent leader the heir has only its turn, since a lost site takes both.
 
-**Tests.** `a_slow_member_that_is_ready_first_is_not_the_heir`, `an_heir_that_notices_the_crash_late_still_succeeds` and `an_heir_that_cannot_win_is_waited_for_only_if_it_is_silent_and_not_for_long`.
+**Tests.** On the same core, that test then passed 40 times of 40. The first two of these fail without their fixes: `a_slow_member_that_is_ready_first_is_not_the_heir`, `an_heir_that_notices_the_crash_late_still_succeeds` and `an_heir_that_cannot_win_is_waited_for_only_if_it_is_silent_and_not_for_long`.

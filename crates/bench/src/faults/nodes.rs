@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::clock::FakeClock;
-use super::injector::{Kind, SPARE_SEATS, first_sites, write_oldest_genesis};
+use super::injector::{Kind, first_sites, spare_seats, write_oldest_genesis};
 use super::record::{Event, Recorder};
 use crate::args::Options;
 use crate::client::Endpoint;
@@ -64,17 +64,12 @@ pub(super) async fn create(
     recorder: &Arc<Recorder>,
 ) -> Result<Vec<Node>> {
     let draws = |some: [Kind; 2]| some.iter().any(|kind| options.faults.kinds().contains(kind));
-    let spare =
-        if draws([Kind::Resize, Kind::Replace]) || draws([Kind::Promote, Kind::LoseMajority]) {
-            SPARE_SEATS
-        } else {
-            0
-        };
-    let (founders, nodes_max) = (options.nodes as usize, NODES_MAX - spare);
-    let replicas = usize::from(options.faults.replicas);
+    let (founders, replicas) = (options.nodes as usize, usize::from(options.faults.replicas));
+    let needs = options.faults.kinds().iter().map(|kind| spare_seats(*kind, founders, replicas));
+    let spare = needs.max().unwrap_or(0);
     ensure!(
-        founders + replicas <= nodes_max,
-        "a run with these faults has at most {nodes_max} nodes"
+        founders + replicas + spare <= NODES_MAX,
+        "a run has at most {NODES_MAX} nodes, and these kinds of fault add up to {spare}"
     );
     let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut devnet = Command::new(&binary);

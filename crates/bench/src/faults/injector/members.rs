@@ -18,8 +18,17 @@ use crate::faults::COMEBACK;
 
 /// The most members that are added, beyond those at the start.
 pub(super) const GROWTH_MAX: usize = 2;
-/// A replacement joins before its predecessor leaves, and so needs one more.
-pub(in crate::faults) const SPARE_SEATS: usize = GROWTH_MAX + 1;
+
+pub(in crate::faults) fn spare_seats(kind: Kind, founders: usize, replicas: usize) -> usize {
+    // A replacement joins before its predecessor leaves, and so needs one more.
+    let usual = GROWTH_MAX + 1;
+    match kind {
+        Kind::Resize | Kind::Replace | Kind::Promote => usual,
+        // No newcomer can have a lost member's address.
+        Kind::LoseMajority => usual.max(((founders + GROWTH_MAX) / 2 + 1).saturating_sub(replicas)),
+        _ => 0,
+    }
+}
 
 pub(super) struct Change {
     pub arguments: Vec<String>,

@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 
 pub(super) use self::forks::write_oldest_genesis;
 use self::members::Change;
-pub(super) use self::members::SPARE_SEATS;
+pub(super) use self::members::spare_seats;
 pub(super) use self::sites::first_sites;
 use super::COMEBACK;
 use super::nodes::Node;

@@ -60,8 +60,7 @@ impl Injector {
         promoted.shuffle(&mut self.random);
         promoted.truncate(count);
         while promoted.len() < count {
-            let at =
-                self.vacant_seats().min_by_key(|at| lost.contains(at)).expect("some were lost");
+            let at = self.vacant_seats().find(|at| !lost.contains(at)).expect("enough are spare");
             self.start_newcomer(at, &mut vec!["add-node".into(), "--replica".into()])?;
             promoted.push(at);
         }
