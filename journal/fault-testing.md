@@ -258,3 +258,5 @@ A forced start may lose receipts, which the judge forbids. Teaching it which one
 So `lose-majority` kills as many as may fail, waits for a block that all the rest must hold, and only then destroys one more. The judge excuses nothing. The loss of every member is left to `replicas::disaster` and the simulation.
 
 With `--endpoints` the recorder had no log to learn of restarts from. Taking a silence or the role `recovering` for one would also excuse a node after a cut, so it goes by the uptime.
+
+Its first run on nine nodes gave a newcomer a lost member's address, which `add-node` refuses. The manual now says so, and the run keeps more seats. Three runs at 500 a second then broke no promise, one of them with all 26 kinds on nine members and two replicas.
