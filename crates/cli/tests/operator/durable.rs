@@ -127,16 +127,23 @@ fn a_replaced_file_is_synced_with_its_name_and_its_new_folders() {
 #[test]
 fn a_period_is_durable_in_the_archive_with_its_folders_before_the_log_drops_it() {
     let mut devnet = Devnet::start(4, &["--cache", "256KiB"]);
+    // The size of periods follows the leader's segments, and a traced leader may be too slow to stay.
+    devnet.stop();
+    for folder in (0..4).map(|id| NodeFolder::new(devnet.node_dir(id))) {
+        let mut config = folder.load_config().unwrap();
+        config.upkeep.segment = ByteSize::kib(4);
+        folder.save_config(&config).unwrap();
+    }
+    devnet.open(&[]);
     devnet.end_node(1, Signal::TERM);
     let (folder, volume) = (NodeFolder::new(devnet.node_dir(1)), devnet.scratch().join("archive"));
     fs::create_dir(&volume).unwrap();
     let mut config = folder.load_config().unwrap();
     config.upkeep.archive = vec![volume.clone().into()];
-    (config.upkeep.segment, config.upkeep.archive_after) = (ByteSize::kib(4), ByteSize::kib(4));
+    config.upkeep.archive_after = ByteSize::kib(4);
     folder.save_config(&config).unwrap();
     let calls = calls_during(&devnet, || {
         let mut wallet = Wallet::new(0);
-        // The size of periods follows the leader's segments.
         succeeds(&mut devnet.command(&["move-leader", "--to", "1"]));
         let noise = Vec::from_iter((0..=255).flat_map(|it| alloy_primitives::keccak256([it])));
         while !folder.data().join("log/base").exists() {
