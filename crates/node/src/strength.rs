@@ -92,22 +92,39 @@ pub(crate) fn remove(
     own: NodeId,
     id: NodeId,
 ) -> Result<Result<(), ChangeError>, Declined> {
+    // A pause must not pass for a death, where that alone would let history go.
+    let (means, deadline) = (|| replica.vitals.means(id), Instant::now() + PATIENCE);
+    let mut heard = means();
+    while heard.is_none() && check_history(replica, id).is_err() && Instant::now() < deadline {
+        thread::sleep(POLL);
+        heard = means();
+    }
     let mut able = spare(replica, own, id, Absence::Removal)?;
+    let may_have_history = means().or(heard).map_or(able.contains(&id), |it| it.has_history);
     // No leave, and no other removal, may come between the count and the change.
     let _turn = replica.orders.take_turn()?;
     let rest = Vec::from_iter(replica.replication.status().members.ids().filter(|it| *it != id));
     able.retain(|it| rest.contains(it));
     let needed = Members::majority_of(rest.len());
     replica.ledger.cluster().leaves().check(id, &able, needed).map_err(Declined::ForNow)?;
+    if may_have_history {
+        check_history(replica, id)?;
+    }
+    Ok(replica.replication.remove_member(id))
+}
+
+/// Fails unless a majority of the members other than `id` are known to hold all of history.
+fn check_history(replica: &Replica, id: NodeId) -> Result<(), Declined> {
     let has_history = |id: &NodeId| replica.vitals.means(*id).is_some_and(|it| it.has_history);
-    let (holders, lacking): (Vec<_>, Vec<_>) = rest.into_iter().partition(has_history);
-    if has_history(&id) && holders.len() < needed {
+    let (holders, lacking): (Vec<_>, Vec<_>) =
+        replica.replication.status().members.ids().filter(|it| *it != id).partition(has_history);
+    if holders.len() < Members::majority_of(holders.len() + lacking.len()) {
         return Err(Declined::ForNow(format!(
             "without node {id} no majority would hold all of history, since {lacking:?} are still \
              copying it, or do not answer; see `forewarn status`"
         )));
     }
-    Ok(replica.replication.remove_member(id))
+    Ok(())
 }
 
 /// Fails if the larger majority would need a newcomer that lacks the means that the leader has.

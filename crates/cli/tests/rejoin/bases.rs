@@ -1,6 +1,7 @@
 //! Logs that begin after entry 1: new nodes that copy history behind their work, and nodes that trim.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use alloy_primitives::{B256, TxKind};
 
@@ -149,6 +150,25 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
     eventually("all have everything", || (0..5).all(is_whole).then_some(()));
     chain.devnet.end_node(one, Signal::TERM);
     succeeds(&mut chain.devnet.node_command(one, &["replay"]));
+}
+
+#[test]
+fn a_node_whose_history_is_needed_is_not_removed_during_a_pause() {
+    let mut chain = Chain::start(5, |_, _| {});
+    let leader = chain.devnet.leader();
+    let [one, other, old] = [1, 2, 3].map(|it| (leader + it) % 5);
+    [one, other].into_iter().for_each(|id| chain.empty(id, ByteSize::kib(100)));
+    let mut remove = chain.devnet.command(&["remove-node", &old.to_string()]);
+    let refusal = std::thread::spawn(move || harness::fails(&mut remove));
+    for (seconds, signal) in [(2, Signal::STOP), (4, Signal::CONT)] {
+        std::thread::sleep(Duration::from_secs(seconds));
+        chain.devnet.signal(old, signal);
+    }
+    let refusal = refusal.join().unwrap();
+    assert!(refusal.contains("no majority would hold all of history"), "{refusal}");
+
+    chain.devnet.end_node(old, Signal::KILL);
+    succeeds(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
 }
 
 #[test]
