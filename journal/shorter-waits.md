@@ -1,6 +1,6 @@
 # Thirteen small changes to the check's wait and the leader's CPU
 
-**No change here has a recorded gain by itself.** Their figures, if any were taken, were lost. This is what their commits and tests establish.
+Their first figures, if any were taken, were lost. Most were [measured later](#each-by-itself), and six could not be.
 
 ## The wait for checks
 
@@ -17,8 +17,6 @@ That does not say how much was the machines'.
 | 89a92877 | A check with no hint scouts a list's keys | It read some 350 keys one at a time, and every later block waited 0.4 s | `a_list_whose_every_entry_is_guarded_takes_one_round_of_reads` |
 | a9a6b5ed | No hint is begun for a transaction that is already in a block | A follower that fell behind read its keys twice | None |
 
-The branch `checks-abl` has switches, by the variable `OFF`: `ack`, `trail`, `prio`, `slice`, `window` and `scout`. Short blocks and the last row have none. No run of them is recorded, and a machine with a load average of 100 to 400 could not time them.
-
 fb0eac4c broke two tests in `pipeline/tests/pipeline/execution.rs`, which counted the wait for the last block's cut as a wait for reads. They now bound the two apart.
 
 ## CPU
@@ -30,3 +28,33 @@ fb0eac4c broke two tests in `pipeline/tests/pipeline/execution.rs`, which counte
 | 5f81b926 | A bucket's prints are fetched only if its witness does not add up | They take five lines of memory, which was the preparers' longest wait |
 | 46732d3b | A long list's witnesses are found by halving | Each of a payout's hundreds of keys searched all of them twice |
 | 16cdb20e, 175a6f96 | A witnessed value passes by a full cache the first time | It saves a lock and two lines of memory. `a_key_passes_by_only_a_full_set_and_only_once_and_then_stays` tests the rule |
+
+## Each by itself
+
+One build had [a switch for each](../experiments/cpu-switches). The machine's load was 200-340.
+
+On the leader alone, by [this method](stalls.md#how-it-was-measured), in µs a payment:
+
+| Change | Workload | Gain |
+|---|---|---|
+| Witnesses found by halving | `mix` | 0.7 ± 0.2 of the large preparers' 5.5 |
+| TurboSHAKE256. The switch does the other twelve rounds on a copy | `checkout` | 0.30 ± 0.05 of the applier, and 0.1 ± 0.2 of the preparers. Hinters were not measured |
+| Prints fetched only if needed | `mix`; `checkout`, saturated | 0.6 ± 0.3; 0.5 ± 0.5 of the preparers |
+| Passing by a full cache | The same | -0.1 ± 0.4; 0.9 ± 0.5. **Not shown,** and the rig's cache is seldom full |
+| Affine buckets | `checkout`, saturated | **A loss of about 0.2** with IFMA, by samples, in each of four pairs. By the preparers' time, a loss of 0.8 ± 0.6. They stay, since AVX2 was not measured, and its multiplications are dearer |
+
+On four real nodes without LTO, in three runs of 8 s each, in turn:
+
+| Change | Set-up | Figure | Without | With |
+|---|---|---|---|---|
+| Scouting a list's keys | `bulk` at 1,000 a second, `--hint-fault missing` | Mean ms that the last check ran | 118, 111, 110 | 11, 13, 12 |
+| | | A follower's costly checks, µs a payment | 74, 64, 58 | 24, 28, 31 |
+| Reading the trail's keys at once | `mix` at 4,000 | Its ordinary checks, µs a payment | 23.6, 23.2, 23.6 | 13.0, 16.9, 19.9 |
+| | | Hinted, of every 100 payments, at least | 68, 76, 84 | 51, 67, 93 |
+| A write reported with its pass | The same | The leader's incoming links, µs a block | 653, 690, 752 | 452, 537, 674 |
+| | | A follower's | 240, 250, 264 | 197, 207, 234 |
+
+So the trail's keys save about a quarter of a hinted check.
+
+**Still not measured:** short blocks, the costly checks' priority, short time slices, the longer window, the stand-in's early stop, and no hint for what is in a block.
+They change waits, or act only in an overload, so they need quiet separate machines.
