@@ -1,7 +1,7 @@
 # The closing check of 0.5.0
 
 The checker is a model that wrote none of the features. It used release builds on a machine with a load of 120 to 420, so no time here measures the product.
-The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). It continues [the check before](last-check-of-0.5.0.md).
+The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). A second such model went on from there, with trials on b4bc8e9c and a later build. It continues [the check before](last-check-of-0.5.0.md).
 
 ## The promises, and what checks each
 
@@ -24,9 +24,12 @@ The recorder is a Python program with its own signing, hashing and model, and is
 | | Replicas keep every promise, and may all fail | The same checks of their clients |
 | | Upgrades, backups and restores lose nothing | One chain throughout, and a restored cluster with the same hash and balances |
 | | Rules change with no pause | The same checks, while the gas limit and the allowlist change |
+| | Each block keeps its own rules | Fees, results and calls follow the block's base fee and fork. A refusal's rule was in force, and a repeat under other rules gets its original answer |
+| | A closed cluster serves only keys, within their roles and quotas | Nothing without a key, even from a disk of the open cluster. A removed key gets no later block. Payments stay within the quota, plus a second's worth for each node, and what faulty nodes count apart |
+| | Keys rotate under load | Each rotation ends although it is interrupted, and a revoked operator can order nothing |
+| | Dropping write sets loses only old state | Old blocks, receipts, logs and transfers equal the model's. State is refused only before the block that was named |
 
-**Not recorded:** clients' keys and quotas, key rotation, sites, a change of fork or base fee, buckets, `drop-write-sets`, `accept-loss`, `eth_simulateV1`, and every bound on speed or memory.
-The project's own tests have those. Its fault run has key rotation, sites and the base fee.
+**Not recorded:** the loss of a whole named site, quotas of reads, `accept-loss`, `eth_simulateV1`, and every bound on speed or memory. The project's own tests have those.
 
 ## The recorder's runs
 
@@ -55,12 +58,15 @@ Each has 80 s of faults, and the rolling upgrade as long as it takes. A figure c
 | 3 | Old repeats got `undated` for 2 s after the upgrade | [Fixed](bugs/P-undated-after-the-upgrade.md) |
 | 4 | The same after a forced start | The same fix, which came after the middle build |
 | 5 | A node that caught up during `forewarn_getBlockByTime` said that no block was past that time | Fixed by its author meanwhile (ef503f42) |
+| 6 | In a trial, five old repeats got `undated` in a node's first 2 s. It was killed within 2 s of the upgrade from 0.4.0, and came back twice with an old disk. 0.4.0's `settled` file needs its block, which a node that has copied the state lacks | Not fixed. The answer says that the payment is made. The manual has the case |
+| 7 | In a trial, three restarted nodes had no alarm after 1 s without a leader. The first came at 1.1 s | No time is promised. The judge keeps its limit |
 
 ### Where the checker was wrong
 
 - Its first run with faulty leaders halted. The recorder still set `audit_share = 0.1`, which the promise excepts. The first build's archive, volume and upgrade runs had that too. All others have the default.
 - One run with power cuts left a disk full, because the machine ran out of process ids and the injector could not fork. It was run again.
-- The judge was changed in five places, each after reading the record and the manual:
+- In trials of the new rows, it took the cap of 2^24 gas for Osaka's, though it holds on every fork, and it did not expect the allowlist's system transactions. One run ended before any write set was dropped, so that row is now longer.
+- The judge was also changed in five places, each after reading the record and the manual:
 
 | It had called a violation | Why that is none |
 |---|---|
@@ -125,3 +131,11 @@ The checker read each hunk that alters or removes a test's line from 16e653a4 on
 | The log's list of replicas | It moved to the cluster's state, and so did its test |
 | The simulation's recovery stories, and the tests of repeats | Moved. No assertion differs |
 | Two expected failures of floods, and the words of halts | Stricter |
+| 3a8b5ebf, f4f7a9fa | The product changed, and the first adds two tests. No case or assertion differs |
+| 7f20f3e5: the benchmark keeps its proxies longer | As strict. The cut, its times and the conditions are the same |
+| Four renamings, from 5390103b to 154b2dee | Compared by counting each word and number in the tests' hunks. Only names differ |
+| 31608377: five sleeps became waits | As strict, and each now shows that its case was reached |
+| 9dab8d26: two store tests turn automatic merges off, and one waits for all merges | As strict. Those two make their merge by hand, and the third's limit stands |
+| 495c53e8, d0052f99: old disks come in a blackout by turns, and there are three more kinds of fault | As strict. The share is still half, though a seed now draws other faults. `lose-majority` loses no receipted block by design, so it does not test giving one up |
+| 88d898d2: a story reads a position from the store | As strict. It changes how the case is set up, and no check |
+| c886a4dc: all nodes have small segments | As strict. The traced node's settings and the assertions are the same |
