@@ -30,7 +30,7 @@ Reads share one question, but never one already in flight, and a busy node asks 
 At first the leader named the last block that it had cut, once that was applied. An idle one answered at once, so a leader that
 was cut off or paused could name an old head. We paused the leader, paid through its successor and queued a read at the old one:
 0 of 12 were stale on resuming, which is why it was left open for a while. The simulation finds it readily, with
-`Bug::ConfirmWithoutRoll`. A busy leader had the hole too (reasoned): its last block's acknowledgements may predate the question.
+`Bug::ConfirmWithoutReadIndex`. A busy leader had the hole too (reasoned): its last block's acknowledgements may predate the question.
 
 | Proof | Verdict |
 |---|---|

@@ -60,7 +60,7 @@ pub enum Bug {
     OutgrowUnawareNode,
     /// In the driver: it starts the core on a log that is cut at its damage.
     VoteWithCutLog,
-    ConfirmWithoutRoll,
+    ConfirmWithoutReadIndex,
     PollOfMinority,
     PollOfOldMembers,
     PollTakesOldAnswers,

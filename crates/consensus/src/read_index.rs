@@ -52,7 +52,7 @@ impl Core {
             question.index <= self.commit
                 || answers.filter(|it| it.present_at >= question.call).count() + 1
                     >= voters.majority()
-                || planted!(self.config, ConfirmWithoutRoll)
+                || planted!(self.config, ConfirmWithoutReadIndex)
         };
         while read_index.waiting.pop_front_if(confirmed).is_some() {
             self.outputs.push_back(Output::Event(Event::Confirmed));

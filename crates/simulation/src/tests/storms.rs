@@ -272,7 +272,7 @@ fn a_vote_with_a_log_cut_at_its_damage_is_caught() {
 
 #[test]
 fn an_old_head_from_a_deposed_leader_is_caught() {
-    assert_caught(in_core(Bug::ConfirmWithoutRoll), Promise::CurrentHead);
+    assert_caught(in_core(Bug::ConfirmWithoutReadIndex), Promise::CurrentHead);
 }
 
 #[test]
