@@ -22,3 +22,17 @@ The experiments stay in the lint, though a review advised taking them out: besid
 ## Result
 
 From a fresh clone on 32 idle cores, `.ci/run` takes 13 minutes with 1,616 Rust tests, against an aim of 12. The client suites and the release build each take about 9 of them, side by side.
+
+## On two cores
+
+The Rust tests of 31608377 ran in three parts, each under `taskset` on two cores, on a machine whose load was mostly 200 to 330. The client suites and Ethereum's public tests were not run.
+
+| | Ran | Failed | The three parts together |
+|---|---|---|---|
+| Tests of real processes | 512 | [One](bugs/H-starved-node-greets-diallers-that-have-gone.md) | 105 minutes |
+| The rest | 1,368 | None | 42 minutes |
+
+## Sleeps
+
+Five more sleeps became waits on a report, for which `forewarn_heir` and `forewarn_clock_agreed` were added. Those that stay are a fault's length, a time that a promise names, or show that nothing happens.
+Two still wait for something that no node reports: for a server to leave the hold-up with which it begins, in `recovery/repeats.rs`, and for the poll in a waiting batch to have run, in `faults.test.mjs`.

@@ -83,9 +83,22 @@ pub(crate) fn accept_until(
     }
 }
 
+/// Passes over diallers that have given up. A starved node that made a handshake for each would reach
+/// every later one too late as well, and so never catch up.
+fn accept_live(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    for _ in 0..HANDSHAKES_MAX {
+        let (stream, from) = listener.accept()?;
+        let hang_up = PollFd::new(&stream, PollFlags::RDHUP);
+        if poll(&mut [hang_up], Some(&Timespec::default()))? == 0 {
+            return Ok((stream, from));
+        }
+    }
+    Err(ErrorKind::WouldBlock.into())
+}
+
 impl Handshake {
     fn accept(listener: &TcpListener, keyring: &Keyring) -> io::Result<Self> {
-        let (stream, from) = listener.accept()?;
+        let (stream, from) = accept_live(listener)?;
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         let tls = ServerConnection::new(keyring.tls().server).map_err(io::Error::other)?;
@@ -150,4 +163,19 @@ impl Endings {
             Ok(()) => {}
         }
     }
+}
+
+#[test]
+fn diallers_that_gave_up_in_the_queue_get_no_handshake() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let dial = || {
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        io::Write::write_all(&mut stream, b"a first flight").unwrap();
+        stream
+    };
+    // The close then returns only once the other end has it.
+    let give_up = |it| socket2::SockRef::from(&it).set_linger(Some(Duration::from_secs(60)));
+    (0..20).for_each(|_| give_up(dial()).unwrap());
+    let waiting = dial();
+    assert_eq!(accept_live(&listener).unwrap().1, waiting.local_addr().unwrap());
 }
