@@ -28,6 +28,7 @@ send again as fast as forwards leave, and the line never ends. Hints and notices
 **Tests.** `nothing_about_ended_calls_piles_up_behind_a_standing_line_of_forwards` and `hints_that_wait_to_be_sent_take_64_mib_at_most_and_each_call_still_gets_one`, in `pipeline/tests/pipeline/gateway.rs`, failed without the fix.
 
 **Left.** The scenario still fails on that machine. With the fix it took 894 MiB after a warm-up of about 45 s (with the limit at 32 MiB), and 1,093 after one of about 100 s. So the fix's gain is not shown in the peak.
+[Later runs](../scenarios-of-0.5.0.md#memory) took 1,036 there, and 952 with nine nodes on a quiet machine.
 
 Followers begin the burst at up to 880 MiB, and it adds about 200. In the profile's steady load, resident memory went from 715 to 826 MiB in half a minute while allocations went from 403 to 447.
 So much of it is probably the allocator's partly empty pages, as in [the earlier creep](../memory.md#a-creep-under-steady-load). That was not confirmed.
