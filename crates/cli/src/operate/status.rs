@@ -59,23 +59,25 @@ pub fn status(args: &StatusArgs) -> Result<()> {
     if let Some(why) = survey.refusal() {
         bail!("the nodes refuse this operator: {why}");
     }
-    ensure!(
-        leader.is_some(),
-        "no node leads. An election takes under a second, but a cluster that has stopped waits for \
-         what its nodes' alarms name; see also `forewarn resume --help`"
-    );
-    let down = survey.down();
-    ensure!(
-        down.is_empty(),
-        "the members {down:?} are down, or cut off from the leader, or not in operator/cluster.toml"
-    );
+    let mut faults = Vec::new();
+    if leader.is_none() {
+        faults.push(
+            "no node leads. An election takes under a second, but a cluster that has stopped waits for \
+             what its nodes' alarms name; see also `forewarn resume --help`"
+                .to_owned(),
+        );
+    } else if let down @ [_, ..] = &survey.down()[..] {
+        faults.push(format!(
+            "the members {down:?} are down, or cut off from the leader, or not in operator/cluster.toml"
+        ));
+    }
     let lacking =
         survey.reports().filter(|(_, it)| it.alarms.get(Code::HistoryIncomplete).is_some());
     let lacking = Vec::from_iter(lacking.map(|(host, _)| host.id));
-    ensure!(
-        lacking.is_empty(),
-        "the nodes {lacking:?} lack history, so keep the other nodes' disks"
-    );
+    if !lacking.is_empty() {
+        faults.push(format!("the nodes {lacking:?} lack history, so keep the other nodes' disks"));
+    }
+    ensure!(faults.is_empty(), "{}", faults.join("; and "));
     Ok(())
 }
 

@@ -168,6 +168,8 @@ fn a_node_whose_history_is_needed_is_not_removed_during_a_pause() {
     assert!(refusal.contains("no majority would hold all of history"), "{refusal}");
 
     chain.devnet.end_node(old, Signal::KILL);
+    let faults = harness::fails(&mut chain.devnet.command(&["status"]));
+    assert!(faults.contains("lack history"), "{faults}");
     succeeds(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
 }
 
