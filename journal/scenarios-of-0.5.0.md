@@ -1,6 +1,6 @@
-# The scenarios of overload, on a quiet machine
+# The scenarios of overload and of hints, on 0.5.0
 
-[Pacing](paced-runs.md) had run only on the made-up clock and on swamped machines. These runs had 32 quiet vCPUs of an AMD EPYC without AVX-512, and thin LTO.
+[Pacing](paced-runs.md) had run only on the made-up clock and on swamped machines. The first runs below had 32 quiet vCPUs of an AMD EPYC without AVX-512, and thin LTO.
 Each figure is one run of 86089b51, with nine nodes unless it says otherwise. No answer was wrong, and `replay` and `verify` passed.
 
 ## `flood` and `bank` miss
@@ -64,3 +64,17 @@ So most were hinted as they came, and their values were too old for the check. T
 
 **The change was not kept.** It does keep hints fresh, but the rate did not follow, and may have fallen. The leader then waits 39-48 ms for each hint, not 15, and hinted checks take up much of the CPU that the others give back.
 On one machine the generator also takes the nodes' cores, so these runs cannot say how much of the fall is the ledger's. Separate machines could.
+
+## The hints' three failures
+
+These are single runs without LTO, on a machine that had other work. `replay` and `verify` passed after each.
+
+| Scenario | Nodes | Cores with other work | Result |
+|---|---|---|---|
+| `lagging`: `checkout`, 1,000 blocks back on all followers | 5 | Most | 4% of reads wasted, and none without programs |
+| `lagging`: `trust-returns` | 9 | 18 | Trusted again within a second |
+| `hint-faults`: `checkout`, steady, from all followers | 9 | 7 for `self`, 1-3 for the rest | Flood 23,997 a second and forged 9,873, against `self`'s 10,436 |
+| `eviction` without programs: `self`; missing; flood | 4 | 0.5; 13; 11 | 59,575; **36,225**; **35,093** a second. The hot set's hit rate was 101.1; **92.5**; **91.2** |
+
+- Forged hints passed in that run. But `self` gave 12,976 on the quiet machine, where time ran out before forged hints' turn. Both were at 98% of the disk's ceiling.
+- `eviction` missed. Only `self` had the machine to itself, so the run does not show whether hints were the cause.
