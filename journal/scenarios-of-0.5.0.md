@@ -75,6 +75,8 @@ These are single runs without LTO, on a machine that had other work. `replay` an
 | `lagging`: `trust-returns` | 9 | 18 | Trusted again within a second |
 | `hint-faults`: `checkout`, steady, from all followers | 9 | 7 for `self`, 1-3 for the rest | Flood 23,997 a second and forged 9,873, against `self`'s 10,436 |
 | `eviction` without programs: `self`; missing; flood | 4 | 0.5; 13; 11 | 59,575; **36,225**; **35,093** a second. The hot set's hit rate was 101.1; **92.5**; **91.2** |
+| The same again | 4 | 2; 18; 12 | 59,651; **26,908**; **47,320** a second, and 100.7; **92.3**; **92.6** |
 
 - Forged hints passed in that run. But `self` gave 12,976 on the quiet machine, where time ran out before forged hints' turn. Both were at 98% of the disk's ceiling.
-- `eviction` missed. Only `self` had the machine to itself, so the run does not show whether hints were the cause.
+- `eviction` missed twice. Both times only `self` had the machine nearly to itself, so the rates say little. A flood moved the hit rate by -1.3 and +0.3 points.
+  The gap to `self` was 8 points with no hints at all. [The sums' memory](eviction.md#the-gap-to-self-is-the-sums-memory) used to cost four, and the rest is not explained.
