@@ -40,7 +40,7 @@ On the leader alone, by [this method](stalls.md#how-it-was-measured), in µs a p
 | Witnesses found by halving | `mix` | 0.7 ± 0.2 of the large preparers' 5.5 |
 | TurboSHAKE256. The switch does the other twelve rounds on a copy | `checkout` | 0.30 ± 0.05 of the applier, and 0.1 ± 0.2 of the preparers. Hinters were not measured |
 | Prints fetched only if needed | `mix`; `checkout`, saturated | 0.6 ± 0.3; 0.5 ± 0.5 of the preparers |
-| Passing by a full cache | The same | -0.1 ± 0.4; 0.9 ± 0.5. **Not shown,** and the rig's cache is seldom full |
+| Passing by a full cache | The same | -0.1 ± 0.4; 0.9 ± 0.5. **Not shown.** The rig's cache starts empty |
 | Affine buckets | `checkout`, saturated | **A loss of about 0.2** with IFMA, by samples, in each of four pairs. By the preparers' time, a loss of 0.8 ± 0.6. They stay, since AVX2 was not measured, and its multiplications are dearer |
 
 On four real nodes without LTO, in three runs of 8 s each, in turn:
