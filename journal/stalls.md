@@ -48,3 +48,24 @@ Together they took the preparers from 21.4 to 20.0 for `checkout` (1.2 ± 0.4 on
 | The kernel in a hinter, mostly for reads | A quarter | Fewer reads than one a key |
 | Wake-ups, in small blocks | 30-45% of links and the executor at 12,000 a second | Fewer threads on a block's path |
 | A contract's `ecrecover`, repeated on the executor | 29% of it, on a tester's unseen workload. Probably the signed nonce is stored, and had moved | Preparers that see a signer's earlier calls |
+
+## Nine nodes on one machine
+
+e4a68b12 and 0.4.0 ran in turn on 32 vCPUs, with thin LTO. No answer was wrong. **The host was busy in four of the six runs, so only the third pair compares.**
+
+```sh
+forewarn bench --workload checkout --holding mix --size 2GB --wallets 150000 --rate 20000 --warm-up 4 --seconds 8 --then mix:20000,checkout:30000,checkout:40000,checkout:50000 --budget
+```
+
+| | 0.4.0: run 1 | 2 | 3 | 0.5.0: run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| Seconds that its vCPUs waited for the host | 636 | 938 | 0 | 120 | 723 | 0 |
+| `checkout` at 20,000: p50 / p99 | 176 / 1,283 | Refused some | 26 / 50 | 25 / 41 | Refused some | 23 / 38 |
+| There, µs of the leader; of a follower | 189; 124 | 220; 134 | 175; 139 | 187; 108 | 267; 182 | 176; 100 |
+| `mix` at 20,000 | 206 / 1,542, 2 refused | Refused some | 21 / 185 | 30 / 692 | Refused some | 23 / 113 |
+| `checkout` at 30,000: receipts a second | 7,971 | 18,413 | 28,720 | 21,920 | 12,083 | 27,481 |
+| At 40,000 | 9,621 | 10,919 | 28,260 | 13,717 | 5,467 | 22,095 |
+| At 50,000 | 0 | 7,313 | 24,192 | 12,003 | 12,526 | 24,161 |
+
+**The best rate is 0.96 times 0.4.0's, where the goal is 1.5.** At 20,000 the new build kept 19 cores busy against 25, but 0.4.0 sheds its audit and a quarter of its hints in an overload, and a check cannot be shed.
+At 30,000 both kept 27 cores busy, and a follower took 100 µs against 96. At 50,000 its checks took 22 of 104, of which 7.6 stood in for others. The generator was then a second late, so it is part of the limit.
