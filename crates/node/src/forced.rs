@@ -6,9 +6,11 @@
 use std::time::Duration;
 
 use forewarn_admin::{Archived, Declined};
+use forewarn_cluster::archives::Archives;
 use forewarn_config::Location;
 use forewarn_log::LogReader;
-use forewarn_rejoin::{History, Places};
+use forewarn_recovery::ARCHIVE_IDS;
+use forewarn_rejoin::{History, PathList, Place, Places};
 use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload, certificate_stamp};
 
@@ -39,8 +41,25 @@ impl Node {
             Some(it) => vec![it.prepare().and_then(|()| open(&it.dir.clone().into()))],
             None => upkeep.archive.iter().map(open).collect(),
         };
+        let may_be_empty = self.site.volume.is_some();
+        let named =
+            (1..).zip(opened).map(|(number, opened)| Place { number, opened, may_be_empty });
+        let formers = match PathList(self.folder.archive_folders_file()).read() {
+            Ok(noted) => {
+                let is_former = |dir: &_| !self.site.volume.iter().any(|it| it.is_at(dir));
+                noted.into_iter().filter(is_former).map(|dir| open(&dir.into())).collect()
+            }
+            Err(error) => vec![Err(error)],
+        };
+        let numbers = (Archives::PER_NODE_MAX + 1..).map(|it| it.min(ARCHIVE_IDS.into()));
+        // The node's folder is missing, and not empty, while its volume is away.
+        let formers = numbers.zip(formers).map(|(number, opened)| Place {
+            number,
+            opened,
+            may_be_empty: true,
+        });
         let cluster = certificate_stamp(self.authority.as_bytes());
-        Places { cluster, opened, may_be_empty: self.site.volume.is_some() }
+        Places { cluster, all: named.chain(formers).collect() }
     }
 
     pub(crate) fn archived(&self, lost: &[NodeId]) -> Result<Vec<Archived>, Declined> {
@@ -50,17 +69,13 @@ impl Node {
             block: it.last_block(),
         };
         let all = self.places().histories(lost, self.replica.get().map(|it| &it.log));
-        let numbers = (1..).filter(|it| !lost.contains(&forewarn_recovery::archive_id(*it)));
         let refusal = |number, failure| {
             Declined::ForGood(format!(
                 "{failure}. It may hold later blocks than the members do, so no order was given. Repair it, \
                  or give up what only it holds with --lost-archive {number}"
             ))
         };
-        all.into_iter()
-            .zip(numbers)
-            .map(|(it, number)| it.map(end).map_err(|it| refusal(number, it)))
-            .collect()
+        all.into_iter().map(|(number, it)| it.map(end).map_err(|it| refusal(number, it))).collect()
     }
 
     pub(crate) fn force(
@@ -79,7 +94,7 @@ impl Node {
         let order = Order { force, running: running.into(), archived, promoted: promoted.into() };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
         replica.inspect(|it| it.replication.force(order, self.site.recovery.has_unread()));
-        if !may_copy || self.config.upkeep.archive.is_empty() {
+        if !may_copy || self.places().all.is_empty() {
             return Ok(());
         }
         self.site

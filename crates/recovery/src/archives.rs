@@ -11,8 +11,8 @@ use forewarn_types::{LogId, NodeId};
 
 use crate::{Result, Shared};
 
-/// More than a node's settings may list.
-const ARCHIVE_IDS: NodeId = 8;
+/// For all that a node's settings may list, and as many former volumes.
+pub const ARCHIVE_IDS: NodeId = 8;
 
 /// Archives are numbered from 1, as the setting lists them.
 pub fn archive_id(number: usize) -> NodeId {

@@ -30,7 +30,7 @@ mod shared;
 mod source;
 
 pub use action::{Action, Finding, Input, LogView, PeerLog, StoreView, Survey};
-pub use archives::{DonorName, archive_id, is_archive};
+pub use archives::{ARCHIVE_IDS, DonorName, archive_id, is_archive};
 pub use copy::copy_log;
 pub use failure::{Cause, Context, Failure, Result, disk_alarm};
 pub use floor::{Headway, Needs, holds, supports};

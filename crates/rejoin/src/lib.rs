@@ -61,7 +61,7 @@ use forewarn_ledger::Folders;
 use forewarn_log::Far;
 use forewarn_peers::Peers;
 use forewarn_recovery::Shared;
-pub use forewarn_recovery::archive_id;
+pub use forewarn_recovery::{ARCHIVE_IDS, archive_id};
 use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
 pub use log::linked_folder;
@@ -71,7 +71,7 @@ pub use pins::Pins;
 #[cfg(feature = "fuzzing")]
 pub use protocol::decode_each;
 pub use restore::Restore;
-pub use saved::{History, Places};
+pub use saved::{History, Place, Places};
 pub use volume::Volume;
 
 /// One node's data folder, and the means to fill it.

@@ -166,7 +166,7 @@ impl Host for Start<'_> {
         (self.places)()
             .histories(&lost, Some(log))
             .into_iter()
-            .map(|it| it.and_then(offer))
+            .map(|(_, it)| it.and_then(offer))
             .collect()
     }
 

@@ -27,11 +27,17 @@ const BLOCKS_BEFORE: u64 = 512;
 /// Of entries, for one write and one sync.
 const BATCH_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// A node's archives, in the order of its setting.
+/// A node's archives, and the former volumes whose history it has yet to copy.
 pub struct Places {
     /// The tag that names this cluster's objects.
     pub cluster: String,
-    pub opened: Vec<io::Result<Arc<dyn Objects>>>,
+    pub all: Vec<Place>,
+}
+
+pub struct Place {
+    /// As `--lost-archive` names it.
+    pub number: usize,
+    pub opened: io::Result<Arc<dyn Objects>>,
     /// A place with no head may be a mount point without its volume. Only of its own volume does a node
     /// know that it is not.
     pub may_be_empty: bool,
@@ -56,16 +62,25 @@ pub struct SavedDonor {
 }
 
 impl Places {
-    /// Of all but the archives whose ids are among the `lost`. See [`forewarn_recovery::Host::archives`].
-    pub fn histories(self, lost: &[NodeId], log: Option<&LogReader>) -> Vec<Result<History>> {
-        let each = (1..).map(archive_id).zip(self.opened).filter(|it| !lost.contains(&it.0));
-        let read = |id, objects: io::Result<_>| -> Result<Option<History>> {
-            let found = History::find(id, &objects.map_err(Failure::other)?, &self.cluster)?;
-            ensure!(found.is_some() || self.may_be_empty, "it holds nothing of this cluster");
+    /// Of all but the archives whose ids are among the `lost`. Each comes with its place's number.
+    /// See [`forewarn_recovery::Host::archives`].
+    pub fn histories(
+        self,
+        lost: &[NodeId],
+        log: Option<&LogReader>,
+    ) -> Vec<(usize, Result<History>)> {
+        let each = self.all.into_iter().map(|it| (archive_id(it.number), it));
+        let read = |id, place: Place| -> Result<Option<History>> {
+            let found = History::find(id, &place.opened.map_err(Failure::other)?, &self.cluster)?;
+            ensure!(found.is_some() || place.may_be_empty, "it holds nothing of this cluster");
             found.as_ref().zip(log).map_or(Ok(()), |(it, log)| it.check_against(log))?;
             Ok(found)
         };
-        each.filter_map(|(id, it)| read(id, it).context(DonorName(id)).transpose()).collect()
+        each.filter(|it| !lost.contains(&it.0))
+            .filter_map(|(id, it)| {
+                Some((it.number, read(id, it).context(DonorName(id)).transpose()?))
+            })
+            .collect()
     }
 }
 

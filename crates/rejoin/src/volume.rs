@@ -39,6 +39,10 @@ impl Volume {
         }
     }
 
+    pub fn is_at(&self, dir: &PathBuf) -> bool {
+        self.dir == *dir || self.real_dir.get() == Some(dir)
+    }
+
     /// Makes the node's folder, once the volume has shown within a deadline that it is there.
     pub fn prepare(&self) -> io::Result<()> {
         let own = self.clone();

@@ -8,9 +8,8 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use forewarn_admin::{Archived, Declined, Error, Report, Request};
-use forewarn_cluster::archives::Archives;
 use forewarn_config::Host;
-use forewarn_rejoin::archive_id;
+use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 
@@ -33,10 +32,10 @@ pub struct Args {
     /// if any of their machines is silent
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
-    /// Do without these archives, numbered from 1 as upkeep.archive lists them. Receipted blocks
-    /// that only they hold are lost
+    /// Do without these archives, numbered from 1 as upkeep.archive lists them, and from 5 for folders
+    /// that it used to name. Receipted blocks that only they hold are lost
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "lost")]
-    #[arg(value_parser = clap::value_parser!(u8).range(1..=Archives::PER_NODE_MAX as i64))]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ARCHIVE_IDS)))]
     lost_archive: Vec<u8>,
     /// Make these replicas, or new nodes, members in place of the lost ones, which are removed. At least
     /// four members must result
@@ -165,7 +164,7 @@ pub fn run(args: &Args) -> Result<()> {
     match cluster.ask_leader::<Option<(u64, u64)>>("asking what is kept", &Request::LastForced)? {
         Some((term, block)) if is_new(term) => print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \
-             with their receipts"
+             with their receipts. So are later orders, such as a client's removal: check `forewarn orders`"
         )),
         // An earlier run may have timed out after its order took effect.
         Some((_, block)) => print(format_args!(

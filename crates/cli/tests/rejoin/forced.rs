@@ -94,6 +94,23 @@ fn a_forced_start_waits_for_an_archive_that_is_away_unless_that_is_named_too() {
 }
 
 #[test]
+fn a_forced_start_keeps_what_a_former_volume_holds_and_waits_while_that_is_away() {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_own_volume);
+    let [former, new, away] =
+        [&format!("own/node-{emptied}"), "new", "away"].map(|it| chain.devnet.scratch().join(it));
+    fs::create_dir(&new).unwrap();
+    configure(&chain.devnet, emptied, |upkeep| upkeep.archive = vec![new.into()]);
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    fs::rename(&former, &away).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let refusal = harness::fails(&mut chain.resume(lost));
+    assert!(refusal.contains("--lost-archive 5") && refusal.contains("own/node-"), "{refusal}");
+    fs::rename(&away, &former).unwrap();
+    assert!(chain.force(lost, &[]) >= archived);
+    chain.goes_on(lost);
+}
+
+#[test]
 fn the_only_current_log_gets_its_state_from_an_archive() {
     gets_its_state_from(with_two_archives);
 }

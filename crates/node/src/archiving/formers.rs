@@ -69,7 +69,7 @@ impl Formers {
     }
 
     fn is_present(&self, dir: &PathBuf) -> bool {
-        self.present.iter().any(|it| it.dir == *dir || it.real_dir.get() == Some(dir))
+        self.present.iter().any(|it| it.is_at(dir))
     }
 
     fn edit(&self, change: impl FnOnce(&mut BTreeSet<PathBuf>)) -> io::Result<()> {
