@@ -44,6 +44,8 @@ Transfers add no state. Periods were 256 KiB, the window 2 MiB, and the span of 
 The samples' own payments make that 8.9 times the history, and not ten. The must of 1.2 is met, and the aim of 1.05 only for the disk. Why a start read 18% more was not found out.
 A later run, with 10.55 times the history, gave 1.00 for the disk; 1.11, 1.11 and 1.16 for a start's CPU, memory and bytes; and 0.90, 1.00 and 0.99 for a rejoin's.
 Its times, which the machine's load decides, gave 1.46 for a start and 0.78 for a rejoin.
+A third, of a release build with one to three runnable threads for each core, had 9.8 times the history. A start took 0.81 times the time, 0.97 the memory and 1.02 the bytes. A rejoin took 0.64, 1.05, and 1.12 from peers. The disk gave 1.01.
+A backup of nothing new took 0.84 times the time, but **1.28 times the CPU and 1.58 times the bytes read**: 7.3 and 11.6 MB. What it reads was not found out.
 The log's shape still grows, by about ten bytes for each election.
 
 ### Copying
@@ -74,6 +76,13 @@ History's receiver is still one thread, since the simulation runs that code. It 
 
 **Whether this reaches 500 was not shown.** With six to ten runnable threads for each core, nine alternate copies gave a median of 386 MB/s of state before (301-440) and 409 after (340-455). History gave 339 (271-442) and 371 (298-426). That is within the noise.
 Several calls to one donor were rejected on paper: each has its own checkpoint, so they could share only the genesis.
+
+On a quiet machine, nine alternate copies then gave 383 MB/s of state before (312-420) and **508** after (489-541). History gave 252 (236-306) and 371 (351-382).
+Its receiver took 1.3 ms of CPU for a MB, and waited for its syncs too. So `copy_back` was split. The simulation still runs both halves in turn, and a running node writes on a second thread, while the first fetches on across segments.
+Fewer syncs were rejected on paper: more unsynced bytes would hold up the log's own.
+
+That gave 370 (276-459) before and **563** after (514-587), in nine alternate copies with one to three runnable threads for each core. All nine pass 500.
+But the state's copy, whose code was the same, gave 417 and 553 in those runs, so the machine may account for much of the gain. It was not timed on a quiet one.
 
 On nine machines at 20,000 payments a second, an emptied node took 10.3 GB from one donor at 152 MB/s, with the default limit of 200 MiB/s, and checked it in 19 s.
 p99 was 50-100 ms meanwhile, but for one stall of 4 s in which 1,241 payments were refused. Its cause is not known.

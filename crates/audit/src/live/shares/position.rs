@@ -74,17 +74,19 @@ impl Position {
         let reached =
             [&mut self.read, &mut self.heard].map(|it| it.take_if(|it| it.through.number <= head));
         reached.into_iter().chain([old]).flatten().for_each(|checked| self.learn(checked));
-        self.known = self.known.or_else(|| self.by_archives(self.unread?));
+        self.known = self.known.or(self.unread).and_then(|it| self.by_archives(it)).or(self.known);
         self.known
     }
 
-    /// They are given only blocks that have been checked.
-    fn by_archives(&self, unread: Checked) -> Option<Checked> {
+    /// For a position from which the log cannot go on. They are given only blocks that have been checked.
+    fn by_archives(&self, old: Checked) -> Option<Checked> {
         let last = self.ledger.cluster().archives().iter().map(|it| it.1.last_block()).max();
-        Some(Checked {
-            through: self.mark(last.filter(|it| *it > unread.through.number)?)?,
-            ..unread
-        })
+        let last = last.filter(|it| *it > old.through.number)?;
+        // The genesis can be read though the blocks after it have been dropped.
+        if self.known.is_some() && self.mark(old.through.number + 1).is_some() {
+            return None;
+        }
+        Some(Checked { through: self.mark(last)?, ..old })
     }
 
     pub fn learn(&mut self, checked: Checked) {
