@@ -74,7 +74,7 @@ What is the others' p99 now, with a follower starved, frozen or killed?
 
 ## The third answer
 
-A third set, with 1c2d804b. [The manual](../docs/performance.md#rates) has the table. The lead moved in the new build's `checkout` run alone, so those two columns had different leaders.
+A third set, with 1c2d804b. [The manual](earlier-figures.md#rates) has the table. The lead moved in the new build's `checkout` run alone, so those two columns had different leaders.
 
 - The new build carried 80,000 `checkout` a second, where 0.4.0 ended at 71,700. But its p99 was 26-49 ms higher at 20,000 to 60,000, where the second answer had -7 to 58.
 - **Overload does not level off.** At 100,000 the leader's CPU for a payment went from 53 to 79 µs, and it carried 67,400. Its peak memory, 1,377 MiB, was just past the line at which the allocator turns eager. That is a guess at the cause, and was not tested.

@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost
 
 0.3.0 and two later commits were timed alternately, three times each, on an otherwise idle 32-vCPU machine that nine nodes and the generator shared.
-[performance.md](../docs/performance.md#one-machine) has the command. The later commit was c39fa7a. No fix was timed alone.
+[performance.md](earlier-figures.md#one-machine) has the command. The later commit was c39fa7a. No fix was timed alone.
 
 The earlier commit, 128cefa, has the fixes to admission, costs, hints, the API and the log. It lacks the audit's larger share, the followers' check of old values, and the merges for witnesses.
 The first pair of its runs met a busy host.
@@ -69,7 +69,7 @@ The same command was run again after the later fixes. The host was busy: the mac
 
 They do show that 0.4.0, which keeps 26 of the 32 cores busy, has far less room for a neighbour.
 
-A last set, of 9c9eedc, is in [performance.md](../docs/performance.md#one-machine). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
+A last set, of 9c9eedc, is in [performance.md](earlier-figures.md#one-machine). In its one undisturbed pair, CPU for a payment was as at caf3cf5, but `checkout`'s p99 was 73 against 47 to 53, and `bulk`'s 339 against 130 to 166.
 0.3.0's were 37 and 214. One pair cannot tell a later fix's cost from the host's noise.
 
 ## The last fixes

@@ -28,5 +28,5 @@ Each figure is one run of 6 s at 20,000 a second. A machine's first run tended t
 **Cost.** A follower whose cores are busy audits less than before, so a wrong block may be found later.
 
 **What remains.** Nine nodes on that machine cannot both pay 20,000 a second and audit it all: the audit falls behind, and raises its alarm. The share stays 1, because a follower with cores to spare carries its 2,500 a second,
-and any lesser share leaves wrong blocks unnoticed for good. [The figures](../../docs/performance.md#one-machine) are also 15 ms worse than 0.3.0's, and [overloads](T5-scenarios-eased.md) are worse.
+and any lesser share leaves wrong blocks unnoticed for good. [The figures](../earlier-figures.md#one-machine) are also 15 ms worse than 0.3.0's, and [overloads](T5-scenarios-eased.md) are worse.
 `the_audit_keeps_up_on_a_follower_with_no_core_to_spare` is expected to fail: beside a busy thread, examiners get a fifth of a processor, and need half. It stops failing once they neither rest nor run at low priority, which is the delay above.

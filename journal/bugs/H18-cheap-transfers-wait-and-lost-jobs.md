@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Found** in the project's own measurements: [the manual's](../../docs/performance.md#overload-and-hard-traffic), and [the run that led to the sweep](../windows.md#every-wait-ends).
+**Found** in the project's own measurements: [the manual's](../earlier-figures.md#overload-and-hard-traffic), and [the run that led to the sweep](../windows.md#every-wait-ends).
 
 **The transfers** have not been slow again on real nodes. The stress tester's four runs had p99 20 ms. In six more, on five nodes of a machine with several times too much work, with programs and without, the slowest of 64,000 took 241 ms.
 

@@ -10,7 +10,7 @@ The flooding sender was given `--queue 8000` in a commit about something else, s
 **Fix.** `bank` has `after-3s-http`, and `flood` has `uncapped` and `uncapped-far-nonce`, with the flags and conditions that they first had.
 The eased runs stay beside them, since the manual's figures are theirs, and it now says which client each figure had.
 
-**All three miss,** with nine nodes and the generator on 32 vCPUs. [The manual](../../docs/performance.md#floods-and-overload) has the figures, beside 0.3.0's and those with the audit off.
+**All three miss,** with nine nodes and the generator on 32 vCPUs. [The manual](../earlier-figures.md#floods-and-overload) has the figures, beside 0.3.0's and those with the audit off.
 
 | Miss | In 0.3.0 | Cause |
 |---|---|---|
