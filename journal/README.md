@@ -142,9 +142,16 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [cost-of-going-live](cost-of-going-live.md) | What keys, quotas, deadlines and the statement index cost a payment |
 | [paced-runs](paced-runs.md) | Why relayers' pools collapsed, and why runs of nonces now wait |
 | [leader-without-clients](leader-without-clients.md) | The balancer drains the leader while it has two other nodes |
-| [shorter-waits](shorter-waits.md) | Thirteen small changes to the check's wait and to CPU, none timed by itself |
+| [shorter-waits](shorter-waits.md) | Thirteen small changes to the check's wait and to CPU, and what most gain by themselves |
+| [stalls](stalls.md) | The last stalls that a profile shows, and nine nodes on one machine against 0.4.0 |
+| [polled-reads](polled-reads.md) | For its replicas' reads, a follower polls a majority of followers, and spares the leader |
+| [scenarios-of-0.5.0](scenarios-of-0.5.0.md) | Floods, banks, relayers and the hints' failures, and two changes that showed no gain |
+| [unseen-workloads-of-0.5.0](unseen-workloads-of-0.5.0.md) | Whether the gains carry over to Aave V3 and to forwarded ERC-1155 payments |
+| [manual-of-0.5.0](manual-of-0.5.0.md) | The words, the pages that were split, and the figures that were taken again |
+| [earlier-figures](earlier-figures.md) | The figures of 0.2.0 to 0.4.0 that the manual once had |
 | [last-check-of-0.5.0](last-check-of-0.5.0.md) | The fault check, before replicas, sites and rules |
 | [break-test-of-0.5.0](break-test-of-0.5.0.md) | An independent break test: six finds, and what held |
+| [closing-check-of-0.5.0](closing-check-of-0.5.0.md) | The promises against a record of clients under faults, and the changed tests |
 
 ## Bugs
 
@@ -409,3 +416,16 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | L | [A replica dropped history that only the members had](bugs/replica-trims-on-a-members-word.md) | Fixed |
 | H | [A member whose peers had all changed restarted for ever](bugs/restarts-outrun-the-new-members.md) | Fixed |
 | H | [A restore from a node's volume needed shared storage](bugs/restored-volume-is-taken-for-shared.md) | Fixed |
+| H | [After a forced start from a volume, the checks stayed at block 0](bugs/H-checks-stay-at-the-genesis.md) | Fixed |
+| H | [A node restarted again and again on a store that it had found wrong](bugs/H-condemned-store-comes-back.md) | Fixed |
+| H | [A follower passed its memory bound in overload](bugs/H-outbox-grows-in-overload.md) | Partly fixed |
+| H | [H: the slowest member was named heir, or won the election in the heir's place](bugs/H-slow-member-succeeds.md) | Fixed |
+| H | [A starved node makes handshakes with diallers that have gone](bugs/H-starved-node-greets-diallers-that-have-gone.md) | Fixed |
+| H | [Two newcomers with wrong clocks could both be added](bugs/H-two-weak-newcomers.md) | Fixed |
+| L | [A forced start gave up blocks that only a former volume held](bugs/L-forced-start-ignores-a-former-volume.md) | Fixed |
+| L | [A pause of 1.5 s let `remove-node` take a needed copy of history](bugs/L-paused-node-is-removed-with-its-history.md) | Partly fixed |
+| T | [The benchmark reported 0 pages a second of a node that went on serving](bugs/T-backlog-reads-as-no-pages.md) | Fixed |
+| T | [T: a fault run's kinds depended on a coin](bugs/T-kinds-of-fault-by-a-coin.md) | Fixed |
+| T | [The benchmark stopped its proxies before it last looked for the leader](bugs/T-outage-proxies-end-early.md) | Fixed |
+| T | [Two tests of the store raced its merging thread](bugs/T-store-tests-race-the-merger.md) | Fixed |
+| T | [The test of a period's syncs needed its traced node to keep the lead](bugs/T-traced-leader-hands-over.md) | Fixed |
