@@ -429,3 +429,4 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [The benchmark stopped its proxies before it last looked for the leader](bugs/T-outage-proxies-end-early.md) | Fixed |
 | T | [Two tests of the store raced its merging thread](bugs/T-store-tests-race-the-merger.md) | Fixed |
 | T | [The test of a period's syncs needed its traced node to keep the lead](bugs/T-traced-leader-hands-over.md) | Fixed |
+| T | [A test read a gauge before its node had set it](bugs/T-gauge-read-before-it-is-set.md) | Fixed |

@@ -168,12 +168,12 @@ fn a_newcomer_that_knows_few_of_the_members_that_are_left_is_added() {
     devnet.start_node(5);
     await_copy(&devnet, 5);
     let newcomer = devnet.client(5);
-    let has_time = || newcomer.metric("forewarn_clock_agreed") == 1.0;
-    eventually("it has the time", || has_time().then_some(()));
+    let has_time = || Some(newcomer.try_metric("forewarn_clock_agreed")? == 1.0);
+    eventually("it has the time", || has_time()?.then_some(()));
     devnet.add_node(6);
     succeeds(&mut devnet.command(&["remove-node", "4"]));
     [2, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
-    eventually("their last word of the time has run out", || (!has_time()).then_some(()));
+    eventually("their last word of the time has run out", || (!has_time()?).then_some(()));
     succeeds(&mut early);
     assert_eq!(members(&devnet), [0, 1, 2, 3, 5, 6]);
 }

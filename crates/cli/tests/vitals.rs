@@ -118,7 +118,8 @@ fn the_heir_is_not_a_slow_machine_and_leads_after_a_crash() {
     let heir = while_frozen_by_turns(&devnet, &[next], [8, 22], || {
         let heir = || devnet.ids().into_iter().find(is_heir);
         assert_ne!(eventually("an heir is named", heir), next);
-        let knows = |id, heir| devnet.client(id).metric("forewarn_heir") == f64::from(heir);
+        let knows =
+            |id, heir| devnet.client(id).try_metric("forewarn_heir") == Some(f64::from(heir));
         eventually("all have heard of it", || {
             heir().filter(|heir| devnet.ids().into_iter().all(|id| knows(id, *heir)))
         })

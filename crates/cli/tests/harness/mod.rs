@@ -406,10 +406,12 @@ impl Client {
 
     /// The value of a metric, named with its labels.
     pub fn metric(&self, name: &str) -> f64 {
-        self.metrics()
-            .lines()
-            .find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-            .unwrap()
+        self.try_metric(name).unwrap_or_else(|| panic!("{} has no {name}", self.url))
+    }
+
+    /// None until the node first sets it.
+    pub fn try_metric(&self, name: &str) -> Option<f64> {
+        self.metrics().lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
     }
 
     /// Sends a signed transaction again whenever the node says to, and returns its receipt.
