@@ -1,7 +1,8 @@
 # The closing check of 0.5.0
 
 The checker is a model that wrote none of the features. It used release builds on a machine with a load of 120 to 420, so no time here measures the product.
-The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). A second such model went on from there, with trials on b4bc8e9c and a later build. It continues [the check before](last-check-of-0.5.0.md).
+The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). A second such model went on from there, with trials on b4bc8e9c and 71d174d3.
+The *last* build is dcfdccf3. Two fixes of forced starts and checks came after it, so part of the check was repeated on f971db55. It continues [the check before](last-check-of-0.5.0.md).
 
 ## The promises, and what checks each
 
@@ -33,23 +34,29 @@ The recorder is a Python program with its own signing, hashing and model, and is
 
 ## The recorder's runs
 
-Each has 80 s of faults, and the rolling upgrade as long as it takes. A figure counts successful sends. **No run lost a receipt, applied a payment twice, or gave a wrong value.**
+Each has 80 s of faults, the bucket's at least 160 s, and the rolling upgrade as long as it takes. A figure counts successful sends, and one in brackets is of f971db55. The last runs' flags were made anew from this table. **No run lost a receipt, applied a payment twice, or gave a wrong value.**
 
 | Nodes | Faults | First | Middle | Last |
 |---|---|---|---|---|
-| 9 | Kills, pauses, cuts, old and empty disks, late and detached volumes, old folders, blackouts. Changes of members and rules, backups, restarts | 43,403 | 68,346 |  |
-| 9, own volumes | Power cuts on ext4 of one node or all, during rejoins and with full disks. Flipped bits | 41,667 | 60,420 |  |
-| 5, two shared archives | Either or both away, hung or full. One loses objects, has bits flipped, and is emptied. Nodes fail meanwhile | 24,953 | 36,630; find 5 |  |
-| 5, own volumes | Members are replaced among blackouts and late volumes | 19,028 | 131,148 |  |
-| 5, and 3 replicas | Faults of both, no majority, splits, and handovers | 58,379; find 1 | 88,292 |  |
-| 5, and 4 replicas | All stop, two members are lost, and two replicas are promoted | | 48,335; find 4 |  |
-| 9, and a replica | Two leaders have `flipped-bit`, and one `often-wrong-program` | 67,858 | 83,500 |  |
-| 5, own volumes | 0.4.0 is killed under load, and this version starts. Old disks from before it return | 44,687; find 3 | 40,849 |  |
-| 9, and a replica | A rolling upgrade to the `next-version` build, back, up and finalized, among faults | | 128,684 |  |
-| 9 | Bad links, clocks, failing and hung disks, forced starts, bad hints and a flood | 39,407; find 4 | 34,646; find 4 |  |
-| 5 | Blocks 200 ms apart, with blackouts and restarts | | 90,681 |  |
+| 9 | Kills, pauses, cuts, old and empty disks, late and detached volumes, old folders, blackouts. Changes of members and rules, backups, restarts | 43,403 | 68,346 | 55,664 |
+| 9, own volumes | Power cuts on ext4 of one node or all, during rejoins and with full disks. Flipped bits | 41,667 | 60,420 | 62,064 |
+| 5, two shared archives | Either or both away, hung or full. One loses objects, has bits flipped, and is emptied. Nodes fail meanwhile | 24,953 | 36,630; find 5 | 51,417 (76,177) |
+| 5, own volumes | Members are replaced among blackouts and late volumes | 19,028 | 131,148 | 120,051 (54,761) |
+| 5, and 3 replicas | Faults of both, no majority, splits, and handovers | 58,379; find 1 | 88,292 | 79,220 |
+| 5, and 4 replicas | All stop, two members are lost, and two replicas are promoted | | 48,335; find 4 | 95,251 (59,487) |
+| 9, and a replica | Two leaders have `flipped-bit`, and one `often-wrong-program` | 67,858 | 83,500 | 61,865 |
+| 5, own volumes | 0.4.0 is killed under load, and this version starts. Old disks from before it return | 44,687; find 3 | 40,849 | 79,891 |
+| 9, and a replica | A rolling upgrade to the `next-version` build, back, up and finalized, among faults | | 128,684 | 325,700 |
+| 9 | Bad links, clocks, failing and hung disks, forced starts, bad hints and a flood | 39,407; find 4 | 34,646; find 4 | 65,941 (57,329) |
+| 5 | Blocks 200 ms apart, with blackouts and restarts | | 90,681 | 37,538 |
+| 5, and a replica | The cluster is closed. Clients come and go, and one is past its quota, among blackouts and disks of the open cluster | | | 44,759 |
+| 5, and a replica | Nodes' keys, operators and the authority change, among blackouts and old disks | | | 36,130 |
+| 5 in three sites, and a replica | The base fee, the fork, the listed senders and the preferred site change, among the same | | | 46,415 |
+| 5, a folder and a bucket | The bucket is away, hung or torn, and the folder is damaged. Nodes fail, and write sets are dropped | | | 159,399, with none dropped (113,418) |
 
-`forewarn bench --faults 34 --rate 2000 --replicas 2` held all 20 of its promises on the middle build, over 43 faults and 111,484 transactions.
+`forewarn bench --faults 34 --rate 2000 --replicas 2` held all 20 of its promises on the middle build, over 43 faults and 111,484 transactions. So it did on the last, over 46 and 116,117, and on f971db55, over 48 and 135,570.
+
+In the last rolling upgrade, the recorder twice ended `forewarn restart` after 60 s among faults. The upgrade was finalized on every node.
 
 | | Find | Now |
 |---|---|---|
@@ -65,7 +72,8 @@ Each has 80 s of faults, and the rolling upgrade as long as it takes. A figure c
 
 - Its first run with faulty leaders halted. The recorder still set `audit_share = 0.1`, which the promise excepts. The first build's archive, volume and upgrade runs had that too. All others have the default.
 - One run with power cuts left a disk full, because the machine ran out of process ids and the injector could not fork. It was run again.
-- In trials of the new rows, it took the cap of 2^24 gas for Osaka's, though it holds on every fork, and it did not expect the allowlist's system transactions. One run ended before any write set was dropped, so that row is now longer.
+- In trials of the new rows, it took the cap of 2^24 gas for Osaka's, though it holds on every fork, and it did not expect the allowlist's system transactions.
+- Two runs with the bucket, one of them on the last build, failed only because no write set had been dropped. The likely cause is that the oldest checkpoint had not moved on. That row's faults now last until some are dropped. Nobody else checked that change.
 - The judge was also changed in five places, each after reading the record and the manual:
 
 | It had called a violation | Why that is none |
@@ -79,6 +87,7 @@ Each has 80 s of faults, and the rolling upgrade as long as it takes. A figure c
 ## Separate machines
 
 The recorder also takes the URLs of a running cluster, beside the benchmark. On loopback it found no violation in 157,594 checks, and it caught the planted `receipt-before-fsync`, which the benchmark beside it missed.
+That program was lost, and written again. It takes the faults from nodes' silences. With one, four and all nine killed on loopback, it found no violation in 685,153 checks. It caught the same planted bug, as did the benchmark this time.
 
 ## The reproductions of earlier bugs
 
@@ -87,6 +96,15 @@ One of the two was the checker's mistake: it flipped a bit in a block that it th
 
 Four of the 26 were not adapted, and exit 0 on the middle build. At a load near 380, two had missed limits of time: `run_of_costly_calls_starves_other_senders` (2.05 s for 2, then 1.44) and `wide_calls_stop_all_payments` (p99 1,433 ms for 1,000, then 437).
 `sums-of-given-up-blocks-pay-twice` and `witnesses-end-in-silence` had not reached their triggers.
+
+| On the last build | Exit 0 | The rest |
+|---|---|---|
+| `run fixed L W V`, unchanged | 117 of 136, with those five that prove nothing | 19 could not tell. Each is in the table below |
+| `run S H P`, unchanged | 9 of 13 | Three are in the table below. `witnesses-end-in-silence` could not tell |
+| The adapted scripts, and their three new modes | 32 of 33 | **`ponder-falls-behind`,** by 33 s. The known issues list it |
+| On f971db55: those but Ponder's, and 16 about forced starts, old disks and checks | 47 of 47 | |
+
+At a load over 200, `witnesses-end-in-silence` began with too few keys witnessed, on b4bc8e9c too. On the idle machine it exits 0 on that and on f971db55, with 96% witnessed.
 
 No adaptation changes a verdict or its limit. This is the whole patch:
 
@@ -139,3 +157,5 @@ The checker read each hunk that alters or removes a test's line from 16e653a4 on
 | 495c53e8, d0052f99: old disks come in a blackout by turns, and there are three more kinds of fault | As strict. The share is still half, though a seed now draws other faults. `lose-majority` loses no receipted block by design, so it does not test giving one up |
 | 88d898d2: a story reads a position from the store | As strict. It changes how the case is set up, and no check |
 | c886a4dc: all nodes have small segments | As strict. The traced node's settings and the assertions are the same |
+| 1d20d13a, f971db55 | A planted bug is renamed. A forced start's test gets a harder case, with the same assertions |
+| Two of 31608377's waits allow for a gauge that is not yet set | As strict. An absent gauge ends no wait |
