@@ -430,3 +430,5 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [Two tests of the store raced its merging thread](bugs/T-store-tests-race-the-merger.md) | Fixed |
 | T | [The test of a period's syncs needed its traced node to keep the lead](bugs/T-traced-leader-hands-over.md) | Fixed |
 | T | [A test read a gauge before its node had set it](bugs/T-gauge-read-before-it-is-set.md) | Fixed |
+| T | [A test's wrong store was replaced before anything read it](bugs/T-rotten-store-is-replaced-unread.md) | Fixed |
+| W | [ethers reports two successes for equal payments that arrive 2 s apart](bugs/W-ethers-equal-payments-2-s-apart.md) | Open |

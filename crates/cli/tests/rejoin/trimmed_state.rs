@@ -29,6 +29,8 @@ fn the_genesis_state_goes_and_the_sums_outlast_the_blocks_that_they_were_saved_a
 fn a_wrong_value_that_only_the_genesis_could_contradict_is_repaired() {
     let mut chain = Chain::start(5, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4]);
+    // That saves its store. One that is far behind would be replaced at the next start, unread.
+    succeeds(&mut chain.devnet.command(&["restart", "1"]));
     let idle = Wallet::new(3).address;
     let ask =
         |devnet: &Devnet| devnet.client(1).try_call("eth_getBalance", json!([idle, "latest"]));
