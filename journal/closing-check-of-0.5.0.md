@@ -89,6 +89,24 @@ In the last rolling upgrade, the recorder twice ended `forewarn restart` after 6
 The recorder also takes the URLs of a running cluster, beside the benchmark. On loopback it found no violation in 157,594 checks, and it caught the planted `receipt-before-fsync`, which the benchmark beside it missed.
 That program was lost, and written again. It takes the faults from nodes' silences. With one, four and all nine killed on loopback, it found no violation in 685,153 checks. It caught the same planted bug, as did the benchmark this time.
 
+### Nine machines, with power cuts
+
+One run, of f971db55, beside 20,000 payments a second for 140 s. Power was cut for one follower, then for four nodes that included two successive leaders, and then twice for all nine. The second time, two nodes' data was deleted too.
+Another model did the faults, and gave the checker the judge's output. The record was too large to bring back.
+
+**No receipt was lost, no payment was applied twice, and no value was wrong.** The chain had 2,710,623 transactions, and the recorder 111,692 successful sends. The benchmark checked 2,607,399 receipts, at 18,479 a second with the blackouts.
+`replay` on one node and `verify` on the two emptied ones agreed. With a majority up, the longest pause was 390 ms.
+
+**The judge did not pass the run.** It called 28 of 1,601,262 checks violations, and one after the checker had corrected it:
+
+| Count | What it saw | Verdict |
+|---|---|---|
+| 8 | A subscription stayed open and silent after its node lost power | The judge was wrong: a dead machine closes nothing, where a killed process does. Silence now counts up to the cut. A client with no balancer must notice that itself |
+| 19 | Pipelined calls, early nonces and a first rival were not applied, 3 to 7 s after a blackout | The judge was wrong: it knew of no overload but its own floods. It now excuses a call that itself got `txpool is full`. For three that had closed their connections, it can only see that others did |
+| 1 | The same, but one of the run's calls got `nonce too low` | **Still reported.** The recorder had sent another payment with that nonce 1.6 s before, on a connection that it closed. The checks of refusals accept the answer, so the fault is the recorder's. The judge was not changed for it |
+
+The benchmark's backlog overloaded the cluster for about 7 s after each blackout, and payments were refused for load only then.
+
 ## The reproductions of earlier bugs
 
 Unchanged, 123 of 149 exit 0 on the first build. Five of those prove nothing, since the handshake turns their old hello away. Adapted, and with three more modes, 150 of 152 exit 0 on the middle build, and so do the 21 adapted controls.
@@ -159,3 +177,4 @@ The checker read each hunk that alters or removes a test's line from 16e653a4 on
 | c886a4dc: all nodes have small segments | As strict. The traced node's settings and the assertions are the same |
 | 1d20d13a, f971db55 | A planted bug is renamed. A forced start's test gets a harder case, with the same assertions |
 | Two of 31608377's waits allow for a gauge that is not yet set | As strict. An absent gauge ends no wait |
+| A store is saved before a test spoils it | As strict. The assertions are the same, and the wrong value now lasts until it is read |
