@@ -184,3 +184,26 @@ On the final code, with what one machine cannot carry:
 3. Two unseen workloads, 64 relayers at twice the best rate, and 30 million wallets.
 
 That takes nine machines, two for the archive, of which one is the spare, and three for the load.
+
+## The eighth answer
+
+An eighth set, in fat LTO. The long run had f9224ac9; the replacements, rates and relayers dcfdccf3; and the rest f971db55. Each was run once. [The manual](../docs/performance.md) has the tables.
+**Other tenants stole 1-25% of each machine,** and both versions ended at 60,000 `checkout` a second, where the seventh set gave 81,100 and 68,600.
+
+- **The long run missed.** It had 31.2 million receipts.
+
+  | Minute | 1 | 2 | 6 | 7 | 8 | 9 | 10 |
+  |---|---|---|---|---|---|---|---|
+  | Receipts a second | 59,600 | 45,900 | 53,200 | 49,100 | 46,900 | 43,100 | 42,900 |
+  | The leader's µs a payment | 65 | 93 | 91 | 96 | 101 | 105 | 106 |
+
+  Minutes 3 to 5 gave about 59,000, 50,000 and 56,000. The leader's disk reads stayed at 0.6 a payment, so witnesses held. Merges went from about 1 µs to 7, and the other main threads all grew by about 1.6 times.
+  That suggests the host or the overload itself, and not one stage, but no run separates them. The leader lost about 12% of its machine, and handed over only once the load had ended.
+  The archive had all 11 periods safe at the end, in 16 GB. Each node's free disk stayed at 9-12 GB from the third minute.
+- Relayers, offered 40, 50, 60, 80, 120 and 160 thousand a second, got 33.3, 24.8, 37.1, 21.7, 41.9 and 47.4 thousand, in steps of 7 s.
+- A replacement took 25-65 s, so the load of 300 s covered six. All nine under one load have run only on the sixth set.
+- 30 million wallets, in 8.7 GB with a 350 MB cache, had p99 176 at 40,000 and 142 at 60,000. Offered 80,000 for two steps of 30 s, they gave 67,000, and then 61,000 while two nodes rewrote their oldest runs.
+  1.5 million wallets, at `--size 4100MB` with 205 MB, gave 56,900 at best. So the smaller cache costs more than the wallets do: its leader made 1.5-2.4 reads a payment. Offered 100,000 it fell to 46,000, and 31,710 calls timed out in that run.
+- [The unseen workloads](unseen-workloads-of-0.5.0.md) peaked at 1.18 or more and at 0.99 times 0.4.0's rate. Each version had another leader, which matters as much.
+  On `vouchers` the new build's p99 was over 100 from 26,000 a second, and 0.4.0's from 62,000.
+- [The closing check](closing-check-of-0.5.0.md#nine-machines-with-power-cuts) has the power cuts. The leader's cut after a calm part at 60,000, `flood` and `bank` were not run, for lack of time.
