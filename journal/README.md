@@ -432,3 +432,4 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [A test read a gauge before its node had set it](bugs/T-gauge-read-before-it-is-set.md) | Fixed |
 | T | [A test's wrong store was replaced before anything read it](bugs/T-rotten-store-is-replaced-unread.md) | Fixed |
 | W | [ethers reports two successes for equal payments that arrive 2 s apart](bugs/W-ethers-equal-payments-2-s-apart.md) | Open |
+| P | [Old repeats got `undated` from a node that was paused just after it restarted](bugs/P-undated-after-a-restart-and-a-pause.md) | Open |
