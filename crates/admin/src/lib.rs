@@ -36,6 +36,8 @@ pub enum Request {
     /// To the leader. Answered once the change has committed. Declined unless a majority of those
     /// that would remain show that they can commit.
     RemoveMember(NodeId),
+    /// The same, with the operator's word that its copy of history is gone, which counts only if it is silent.
+    RemoveLost(NodeId),
     /// To the leader. Granted once a majority without this node have shown that they can commit.
     /// Answered by those, and by this node too if it stores the leader's entries.
     Spare(NodeId),

@@ -151,7 +151,8 @@ impl Node {
             &Request::AddIfFit { ref member, wall_ms, has_room, replaces } => {
                 members::add_if_fit(replica()?, self.config.id, member, wall_ms, has_room, replaces)
             }
-            Request::RemoveMember(id) => members::remove(replica()?, self.config.id, *id),
+            Request::RemoveMember(id) => members::remove(replica()?, self.config.id, *id, false),
+            Request::RemoveLost(id) => members::remove(replica()?, self.config.id, *id, true),
         }
     }
 

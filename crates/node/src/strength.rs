@@ -87,42 +87,48 @@ pub(crate) fn spare(
 }
 
 /// Removes a member that can be spared. The inner error is that of consensus.
+///
+/// No length of silence tells a death from a pause. So a silent member counts as holding history,
+/// unless the operator says that it `is_lost`.
 pub(crate) fn remove(
     replica: &Replica,
     own: NodeId,
     id: NodeId,
+    is_lost: bool,
 ) -> Result<Result<(), ChangeError>, Declined> {
-    // A pause must not pass for a death, where that alone would let history go.
-    let (means, deadline) = (|| replica.vitals.means(id), Instant::now() + PATIENCE);
-    let mut heard = means();
-    while heard.is_none() && check_history(replica, id).is_err() && Instant::now() < deadline {
-        thread::sleep(POLL);
-        heard = means();
-    }
+    let before = replica.vitals.means(id);
     let mut able = spare(replica, own, id, Absence::Removal)?;
-    let may_have_history = means().or(heard).map_or(able.contains(&id), |it| it.has_history);
+    let reports = [before, replica.vitals.means(id)].into_iter().flatten();
+    let has_history = reports.map(|it| it.has_history).max().or(able.contains(&id).then_some(true));
     // No leave, and no other removal, may come between the count and the change.
     let _turn = replica.orders.take_turn()?;
     let rest = Vec::from_iter(replica.replication.status().members.ids().filter(|it| *it != id));
     able.retain(|it| rest.contains(it));
     let needed = Members::majority_of(rest.len());
     replica.ledger.cluster().leaves().check(id, &able, needed).map_err(Declined::ForNow)?;
-    if may_have_history {
-        check_history(replica, id)?;
+    match has_history {
+        Some(true) => check_history(replica, id).map_err(Declined::ForNow)?,
+        None if !is_lost => check_history(replica, id).map_err(|why| {
+            Declined::ForNow(format!(
+                "{why}. Node {id} is silent, and may still have its copy. If that is gone for good, \
+                 run `forewarn remove-node {id} --lost`"
+            ))
+        })?,
+        _ => {}
     }
     Ok(replica.replication.remove_member(id))
 }
 
 /// Fails unless a majority of the members other than `id` are known to hold all of history.
-fn check_history(replica: &Replica, id: NodeId) -> Result<(), Declined> {
+fn check_history(replica: &Replica, id: NodeId) -> Result<(), String> {
     let has_history = |id: &NodeId| replica.vitals.means(*id).is_some_and(|it| it.has_history);
     let (holders, lacking): (Vec<_>, Vec<_>) =
         replica.replication.status().members.ids().filter(|it| *it != id).partition(has_history);
     if holders.len() < Members::majority_of(holders.len() + lacking.len()) {
-        return Err(Declined::ForNow(format!(
+        return Err(format!(
             "without node {id} no majority would hold all of history, since {lacking:?} are still \
              copying it, or do not answer; see `forewarn status`"
-        )));
+        ));
     }
     Ok(())
 }

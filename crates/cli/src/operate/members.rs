@@ -59,6 +59,9 @@ pub struct RemoveArgs {
     /// Your word that no copy of its keys can ever be started, for a node that cannot be told
     #[arg(long)]
     destroyed: bool,
+    /// Your word that its copy of history is gone for good, for a silent node whose copy is still needed
+    #[arg(long)]
+    lost: bool,
     /// Go on even if one more site's loss would then stop payments
     #[arg(long)]
     ignore_sites: bool,
@@ -92,7 +95,7 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
         if !args.ignore_sites {
             cluster.check_sites(id, Absence::Removal)?;
         }
-        dismiss(&mut cluster, id, &args.drain)?;
+        dismiss(&mut cluster, id, &args.drain, args.lost)?;
     }
     if args.destroyed && !cluster.roster.silenced.contains(&id) {
         cluster.change_roster(|roster| roster.silence(id))?;
@@ -111,22 +114,31 @@ pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
         return Ok(());
     }
     await_history(&cluster, &host, *id)?;
-    dismiss(&mut cluster, *id, drain)
+    dismiss(&mut cluster, *id, drain, false)
 }
 
-/// For as long as the `old` node has a copy of history, and the `new` one has not.
+/// For as long as the `new` node has no copy of history, and the `old` one has, or is silent and may
+/// have one that is needed.
 fn await_history(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
-    let has_history = |host| {
-        let report = cluster.ask::<Report>(host, &Request::Status).ok()?;
-        Some(report.alarms.get(Code::HistoryIncomplete).is_none())
-    };
+    let report = |id| cluster.ask::<Report>(cluster.host(id).ok()?, &Request::Status).ok();
+    let is_whole = |report: &Report| report.alarms.get(Code::HistoryIncomplete).is_none();
+    let has_history = |id| report(id).as_ref().map(is_whole);
     retry(&format!("waiting for node {}", new.id), Duration::MAX, || {
-        match has_history(new) == Some(false)
-            && cluster.host(old).ok().and_then(has_history) == Some(true)
-        {
-            true => Err(Declined::ForNow("it serves, and is copying history".into()).into()),
-            false => Ok(()),
-        }
+        let Some(Report { members, .. }) = report(new.id).filter(|it| !is_whole(it)) else {
+            return Ok(());
+        };
+        let is_needed = || {
+            let holders = members.ids().filter(|&id| id != old && has_history(id) == Some(true));
+            members.contains(old) && holders.count() < Members::majority_of(members.0.len() - 1)
+        };
+        let advice = match has_history(old) {
+            Some(true) => String::new(),
+            None if is_needed() => format!(
+                ". Node {old} stays a member until then, or until `forewarn remove-node {old} --lost`"
+            ),
+            _ => return Ok(()),
+        };
+        Err(Declined::ForNow(format!("it serves, and is copying history{advice}")).into())
     })
 }
 
@@ -271,7 +283,7 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     })
 }
 
-fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain) -> Result<()> {
+fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> Result<()> {
     let (leader, report) = cluster.follow_leader(Some(id))?;
     if report.members.contains(id) {
         let fewest = Members::VOTERS_MIN;
@@ -291,8 +303,9 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain) -> Result<()> {
     let is_heard = !report.unheard.contains(&id);
     let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
     drained.inspect(|()| std::thread::sleep(drain.time));
+    let request = if is_lost { Request::RemoveLost(id) } else { Request::RemoveMember(id) };
     cluster
-        .ask_leader::<()>(&format!("removing node {id}"), &Request::RemoveMember(id))
+        .ask_leader::<()>(&format!("removing node {id}"), &request)
         .inspect_err(|_| _ = drained.and_then(|()| drain_for(Duration::ZERO)))?;
     if report.replicas.contains(id) {
         cluster.order(&Command::RemoveReplica(id))?;

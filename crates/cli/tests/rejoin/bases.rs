@@ -170,7 +170,48 @@ fn a_node_whose_history_is_needed_is_not_removed_during_a_pause() {
     chain.devnet.end_node(old, Signal::KILL);
     let faults = harness::fails(&mut chain.devnet.command(&["status"]));
     assert!(faults.contains("lack history"), "{faults}");
-    succeeds(&mut chain.devnet.command(&["remove-node", &old.to_string()]));
+    succeeds(&mut chain.devnet.command(&["remove-node", &old.to_string(), "--lost"]));
+}
+
+#[test]
+fn no_length_of_silence_gives_up_a_needed_copy_of_history() {
+    let mut chain = Chain::start(5, |_, _| {});
+    let leader = chain.devnet.leader();
+    let [one, other, old] = [1, 2, 3].map(|it| (leader + it) % 5);
+    [one, other].into_iter().for_each(|id| chain.empty(id, ByteSize::kib(100)));
+    let name = old.to_string();
+    chain.devnet.signal(old, Signal::STOP);
+    let refusal = harness::fails(&mut chain.devnet.command(&["remove-node", &name]));
+    assert!(refusal.contains(&format!("`forewarn remove-node {old} --lost`")), "{refusal}");
+
+    chain.devnet.signal(old, Signal::CONT);
+    chain.devnet.wait_until_serving(old);
+    let refusal = harness::fails(&mut chain.devnet.command(&["remove-node", &name, "--lost"]));
+    assert!(refusal.contains("no majority would hold all of history"), "{refusal}");
+}
+
+#[test]
+fn a_dead_node_whose_history_is_needed_is_replaced_once_its_heir_has_a_copy() {
+    let mut chain = Chain::start(4, |_, _| {});
+    let leader = chain.devnet.leader();
+    let [emptied, old] = [1, 2].map(|it| (leader + it) % 4);
+    chain.empty(emptied, ByteSize::kib(100));
+    chain.devnet.end_node(old, Signal::KILL);
+    let (name, host) = (old.to_string(), chain.devnet.host(4));
+    let replace = ["replace-node", &name, "--host", &host];
+    succeeds(chain.devnet.command(&replace).arg("--create-only"));
+    configure(&chain.devnet, 4, |upkeep| upkeep.copy_rate = ByteSize::kib(100));
+    chain.devnet.start_node(4);
+    let mut replace = chain.devnet.command(&replace);
+    let replaced = std::thread::spawn(move || succeeds(&mut replace));
+    // For longer than a refused removal is repeated.
+    std::thread::sleep(Duration::from_secs(30));
+    assert!(!replaced.is_finished());
+
+    chain.devnet.end_node(4, Signal::TERM);
+    chain.start_with(4, ByteSize::mib(200));
+    assert!(replaced.join().unwrap().contains(&format!("node {old} is removed")));
+    assert_eq!(chain.base(4), Some(0));
 }
 
 #[test]

@@ -36,14 +36,19 @@ pub(super) fn add_if_fit(
         // From an even size, so the rest tolerate as many faults as before.
         Err(ChangeError::Behind(id)) if Some(id) == replaces && is_down(replica, id) => {
             // The command then asks again.
-            strength::remove(replica, own, id)?.and(Err(ChangeError::Busy))
+            strength::remove(replica, own, id, false)?.and(Err(ChangeError::Busy))
         }
         added => added,
     })
 }
 
-pub(super) fn remove(replica: &Replica, own: NodeId, id: NodeId) -> Result<Value, Declined> {
-    match strength::remove(replica, own, id)? {
+pub(super) fn remove(
+    replica: &Replica,
+    own: NodeId,
+    id: NodeId,
+    is_lost: bool,
+) -> Result<Value, Declined> {
+    match strength::remove(replica, own, id, is_lost)? {
         // An earlier attempt got there.
         Err(ChangeError::NotMember(_)) => Ok(Value::Null),
         removed => answer(removed),
