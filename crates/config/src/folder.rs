@@ -9,7 +9,7 @@
 //! version           keeps out an executable that is too old for the cluster; see `version.rs`
 //! added-settings    those that an earlier executable may ignore; see `added.rs`
 //! remembered        a recent entry that the node has applied, which shows if data/ goes back
-//! settled           a block that the node has known of for 2 s, and its hash
+//! settled           the newest blocks that the node knows of, and since when
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
 //! archive-folders   the node's own archive, and any former one that it still needs
 //! data-mount        empty; data/ has been a mount point. So too log-mount, store-mount and genesis-mount

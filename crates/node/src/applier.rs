@@ -224,9 +224,8 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         router.gateway().applied(log.shape().id_at(ledger.position().index).term);
         crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
-        let last_break = self.replica.note_last_break();
-        let chain = (node.authority.as_str(), log.shape().id_at(last_break));
-        crate::settled::resume(path, chain, ledger.clone(), router.clone(), is_restarting)?;
+        self.replica.note_last_break();
+        crate::settled::resume(path, router.clone(), is_restarting)?;
         let began_ms = match self.head() {
             0 => Some(self.replica.timekeeper.latest_time_ms()),
             1..SHORT_CHAIN_BLOCKS => ledger.block(1).ok().flatten().map(|it| it.timestamp_ms),

@@ -11,6 +11,11 @@ use rustix::fs::{MemfdFlags, memfd_create};
 pub(crate) const MEMORY: &str = "RUNTIME_DIRECTORY";
 pub(crate) const DISK: &str = "CACHE_DIRECTORY";
 
+/// Names this boot of this machine. Empty if the kernel does not say.
+pub(crate) fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
 /// Nodes and clusters may share the folder.
 pub(crate) fn file(variable: &str, name: &str, authority: &str, id: NodeId) -> Option<PathBuf> {
     let dir = env::split_paths(&env::var_os(variable)?).next().filter(|it| it.is_absolute())?;

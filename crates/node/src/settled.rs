@@ -1,10 +1,9 @@
-//! What a node has long known, kept for its next run, outside `data/`.
+//! What a node has known, and since when, kept for its next run, outside `data/`.
 //!
-//! A repeated call gets the original answer once its node has known of the commit for 2 s. So the node
-//! notes the newest such block. That stays true however old the note is, and needs no clock. But an old
-//! one leaves more repeats undated, so each is synced. Its hash shows a note that is torn, or from a chain that
-//! a restore has since replaced. A node that has rejoined may lack that block, so a second line ties the
-//! number to the cluster and its last break: between breaks, no committed block is replaced.
+//! A repeated call gets the original answer once its node has known of the commit for 2 s. The note's first
+//! line has the newest such block, which needs no clock. Its second has later ones with their times, so their
+//! 2 s run on while the node is down. Both stay true however old the note is, but an old one leaves more
+//! repeats undated. A block's hash shows if it is torn, or from a chain that has since been replaced.
 
 use std::fs::File;
 use std::io;
@@ -14,40 +13,104 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use forewarn_ledger::Ledger;
-use forewarn_types::{LogId, Niceness};
+use alloy_primitives::B256;
+use forewarn_pipeline::gateway::REPEAT_WINDOW;
+use forewarn_types::{Moment, Niceness};
 
-use crate::note_file;
 use crate::router::Router;
+use crate::{machine, note_file};
 
-const INTERVAL: Duration = Duration::from_millis(250);
+/// A process that is killed forgets this much.
+const INTERVAL: Duration = Duration::from_millis(25);
+/// A machine that loses its power forgets this much. The note has one block for each such span.
+const STRIDE_MS: u64 = 250;
+const WINDOW_MS: u64 = REPEAT_WINDOW.as_millis() as u64;
+
+/// A block's number and hash.
+type Name = (u64, B256);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Note {
+    /// While the run still read calls. Those that it left in its socket came later, whatever they seem to have.
+    settled: Name,
+    /// Oldest first, each with when it settles, by the steady clock.
+    later: Vec<(Name, u64)>,
+}
+
+impl Note {
+    fn learn(&mut self, block: Name, now_ms: u64) {
+        if block != self.later.last().map_or(self.settled, |it| it.0) {
+            let settles = now_ms + 1 + WINDOW_MS;
+            self.later.pop_if(|(_, last)| *last / STRIDE_MS == settles / STRIDE_MS);
+            self.later.push((block, settles));
+        }
+    }
+
+    fn settle(&mut self, now_ms: u64) {
+        let due = self.later.partition_point(|(_, settles)| *settles <= now_ms);
+        self.settled = self.later.drain(..due).next_back().map_or(self.settled, |it| it.0);
+    }
+
+    fn text(&self, boot: &str, now: Moment) -> String {
+        let ((number, hash), later) =
+            (self.settled, serde_json::json!([boot, now.origin_ms(), self.later]).to_string());
+        format!("{number:020} {hash}\n{} {later}\n", blake3::hash(later.as_bytes()))
+    }
+
+    fn parse(text: &str, boot: &str, now: Moment) -> Self {
+        let line = |at| text.lines().nth(at)?.split_once(' ');
+        let settled = line(0).and_then(|(number, hash)| number.parse().ok().zip(hash.parse().ok()));
+        let sound = line(1).filter(|(sum, it)| *sum == &*blake3::hash(it.as_bytes()).to_hex());
+        let (its_boot, origin_ms, mut later): (String, i64, Vec<(Name, u64)>) =
+            sound.and_then(|(_, it)| serde_json::from_str(it).ok()).unwrap_or_default();
+        for (_, settles) in &mut later {
+            if its_boot != boot || boot.is_empty() {
+                // It was known before this boot, unless the volume has moved. Then the wall clock says so.
+                let by_wall = settles.saturating_add_signed(origin_ms - now.origin_ms());
+                *settles = by_wall.max(WINDOW_MS);
+            }
+            *settles = (*settles).min(now.steady_ms + 1 + WINDOW_MS);
+        }
+        Self { settled: settled.unwrap_or_default(), later }
+    }
+}
 
 /// For a node that has just caught up: gives its gateway the last note, and from then on writes new ones.
 pub(crate) fn resume(
     path: PathBuf,
-    (cluster, last_break): (&str, LogId),
-    ledger: Ledger,
     router: Arc<Router>,
     is_restarting: Arc<AtomicBool>,
 ) -> io::Result<()> {
-    let chain = format!("{} {} {cluster}", last_break.term, last_break.index);
-    let mut noted = recall(&path, &chain, &ledger).unwrap_or(0);
-    router.gateway().caught_up(noted);
+    let (boot, text) = (machine::boot_id(), note_file::read(&path).unwrap_or_default());
+    let mut note = Note::parse(&text, &boot, Moment::now());
+    router.gateway().caught_up(note.settled, &note.later);
     let keep = move || {
         Niceness::Upkeep.set();
-        let (mut has_warned, mut is_first) = (false, true);
+        let (mut written, mut synced, mut synced_ms) = (note.clone(), note.clone(), None);
+        let mut has_warned = false;
         loop {
             thread::sleep(INTERVAL);
-            let number = router.gateway().settled().min(ledger.head_number());
-            // Calls now wait in the socket. The next run would take them for later than they were.
-            if is_restarting.load(Ordering::Relaxed) {
-                return;
+            // In this order, so that neither the block nor the restart is taken for later than it was.
+            let (newest, now) = (router.gateway().newest(), Moment::now());
+            if !is_restarting.load(Ordering::Relaxed) {
+                note.settle(now.steady_ms);
             }
-            let Some(text) = (number > noted).then(|| note(&ledger, number)).flatten() else {
+            if newest.0 > 0 {
+                note.learn(newest, now.steady_ms);
+            }
+            let syncs =
+                note != synced && synced_ms.is_none_or(|at| now.steady_ms >= at + STRIDE_MS);
+            if note == written && !syncs {
                 continue;
-            };
-            match write(&path, &(text + &tie(&chain, number)), is_first) {
-                Ok(()) => (noted, is_first) = (number, false),
+            }
+            let file = note_file::overwrite(&path, &note.text(&boot, now));
+            match file
+                .and_then(|it| if syncs { sync(&it, &path, synced_ms.is_none()) } else { Ok(()) })
+            {
+                Ok(()) if syncs => {
+                    (written, synced, synced_ms) = (note.clone(), note.clone(), Some(now.steady_ms))
+                }
+                Ok(()) => written = note.clone(),
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", path.display()),
             }
@@ -56,29 +119,46 @@ pub(crate) fn resume(
     thread::Builder::new().name("settled".into()).spawn(keep).map(drop)
 }
 
-/// A run's first note may make the file.
-fn write(path: &Path, text: &str, is_first: bool) -> io::Result<()> {
-    note_file::overwrite(path, text)?.sync_data()?;
+/// A run's first note may have made the file.
+fn sync(file: &File, path: &Path, is_first: bool) -> io::Result<()> {
+    file.sync_data()?;
     path.parent().filter(|_| is_first).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
 }
 
-fn recall(path: &Path, chain: &str, ledger: &Ledger) -> Option<u64> {
-    let text = note_file::read(path).ok()?;
-    let number = text.split_once(' ')?.0.parse().ok()?;
-    let is_sound = match note(ledger, number) {
-        Some(note) => text.starts_with(&note),
-        None => number <= ledger.head_number() && text.contains(&tie(chain, number)),
-    };
-    is_sound.then_some(number)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// A note's second line.
-fn tie(chain: &str, number: u64) -> String {
-    format!("{}\n", blake3::hash(format!("{number} {chain}").as_bytes()))
-}
+    const fn at(wall_ms: u64, steady_ms: u64) -> Moment {
+        Moment { wall_ms, steady_ms }
+    }
 
-/// Always of one length.
-fn note(ledger: &Ledger, number: u64) -> Option<String> {
-    let hash = ledger.block_hash(number).or_else(|| Some(ledger.block(number).ok()??.hash))?;
-    Some(format!("{number:020} {hash}\n"))
+    #[test]
+    fn a_note_has_the_newest_block_and_settles_none_early_or_much_late() {
+        let mut note = Note::default();
+        for now_ms in (25..9000).step_by(25) {
+            note.settle(now_ms);
+            note.learn((now_ms, B256::ZERO), now_ms);
+            assert!(note.later.len() <= 10 && note.later.last().unwrap().0.0 == now_ms);
+            let age_ms = now_ms - note.settled.0;
+            assert!(now_ms < 3000 || (WINDOW_MS..=WINDOW_MS + STRIDE_MS).contains(&age_ms));
+        }
+    }
+
+    #[test]
+    fn a_blocks_time_outlasts_a_restart_and_no_wrong_clock_shortens_it() {
+        let mut note = Note::default();
+        note.learn((7, B256::repeat_byte(7)), 49_999);
+        let text = note.text("a", at(1_050_000, 50_000));
+        let settles = |boot, now| Note::parse(&text, boot, now).later[0].1;
+        assert_eq!(settles("a", at(9_000_000, 50_500)), 52_000);
+        // After a reboot, with a wall clock that is ahead, and one that is behind.
+        assert_eq!(settles("b", at(9_000_000, 500)), 2000);
+        assert_eq!(settles("b", at(1000, 500)), 2501);
+        // On a machine that has been up for longer.
+        assert_eq!(settles("b", at(1_050_500, 800_500)), 802_000);
+
+        let spoilt = text.replace("52000", "42000");
+        assert_eq!(Note::parse(&spoilt, "a", at(1_050_000, 50_000)), Note::default());
+    }
 }

@@ -5,6 +5,7 @@ use alloy_primitives::hex;
 
 use super::*;
 use crate::harness::Client;
+use crate::harness::socket::{read_answer, write_call};
 
 const SYNC: &str = "eth_sendRawTransactionSync";
 
@@ -27,6 +28,12 @@ fn repeat(client: &Client, method: &str, raw: &[u8]) -> Result<Value, Value> {
 /// Any other error is from a node that has not looked at the payment.
 fn is_taken(answer: &Result<Value, Value>) -> bool {
     answer.as_ref().err().is_none_or(|error| error["code"] == 4)
+}
+
+fn note_as_0_4_0_did(cluster: &Cluster, id: u8, receipt: &Value) {
+    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
+    let note = format!("{number:020} {}\n", receipt["blockHash"].as_str().unwrap());
+    fs::write(cluster.nodes.node_dir(id).join("settled"), note).unwrap();
 }
 
 #[test]
@@ -54,16 +61,14 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
     cluster.run([id]);
     assert_eq!(first_answer(), Ok(receipt.clone()));
 
-    // As 0.4.0 wrote it.
     cluster.kill([id]);
-    let path = cluster.nodes.node_dir(id).join("settled");
-    let number = u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap();
-    fs::write(&path, format!("{number:020} {}\n", receipt["blockHash"].as_str().unwrap())).unwrap();
+    note_as_0_4_0_did(&cluster, id, &receipt);
     cluster.run([id]);
     assert_eq!(first_answer(), Ok(receipt.clone()));
 
     // A note from another chain settles nothing.
     cluster.kill([id]);
+    let path = cluster.nodes.node_dir(id).join("settled");
     let note = fs::read_to_string(&path).unwrap();
     fs::write(&path, format!("{} {:064}\n", note.split_once(' ').unwrap().0, 0)).unwrap();
     let started = Instant::now();
@@ -77,10 +82,20 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_has_just_restarted() {
 
 #[test]
 fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
+    repeat_after_a_rejoin(|_, _, _| ());
+}
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_a_note_of_0_4_0() {
+    repeat_after_a_rejoin(note_as_0_4_0_did);
+}
+
+fn repeat_after_a_rejoin(while_down: fn(&Cluster, u8, &Value)) {
     let (mut cluster, id, raw, receipt) = start_and_pay_until_noted();
     let client = cluster.nodes.client(id);
     cluster.kill([id]);
     fs::remove_dir_all(cluster.data(id)).unwrap();
+    while_down(&cluster, id, &receipt);
 
     // Enough blocks and bytes that the node serves before it has copied the noted block.
     let leader = cluster.nodes.client(cluster.nodes.leader());
@@ -98,6 +113,28 @@ fn a_repeat_gets_its_original_answer_from_a_node_that_rejoined_past_its_note() {
         answer.inspect_err(|error| assert!(!error.to_string().contains("undated"), "{error}")).ok()
     });
     assert_eq!(answer, receipt);
+}
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_a_node_that_is_paused_just_after_its_restart() {
+    let mut cluster = Cluster::start(5);
+    let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::ZERO, 1));
+    let receipt = cluster.nodes.client(id).send(&raw);
+    // The 2 s end while it is down.
+    std::thread::sleep(Duration::from_millis(1500));
+    cluster.kill([id]);
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.run([id]);
+    eventually("it serves", || {
+        cluster.nodes.client(id).try_call("eth_blockNumber", json!([])).ok()
+    });
+    cluster.nodes.signal(id, Signal::STOP);
+    std::thread::sleep(Duration::from_secs(2));
+    // The kernel's time is not believed so near to the end of a pause.
+    let call = write_call(&cluster.nodes, id, &raw);
+    cluster.nodes.signal(id, Signal::CONT);
+    let answer = read_answer(call);
+    assert_eq!(answer["result"], receipt, "{answer}");
 }
 
 #[test]

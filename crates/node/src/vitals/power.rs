@@ -127,7 +127,7 @@ impl Probe {
             began: Instant::now(),
             own: process_cpu_time(),
             times: core_times(),
-            boot: fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default(),
+            boot: crate::machine::boot_id(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{B256, keccak256};
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_check::Groundwork;
@@ -14,7 +14,7 @@ use forewarn_config::Faults;
 use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
 use forewarn_state::{Errand, ErrandRunner};
-use forewarn_types::{Niceness, NodeId, Refusal, Transaction};
+use forewarn_types::{Moment, Niceness, NodeId, Refusal, Transaction};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -29,7 +29,9 @@ use super::searches::Searches;
 use super::understudy::Understudy;
 use super::waiting::{Standing, Waiting};
 use crate::cost::{Function, Tier};
-use crate::gateway::{Answer, Batch, Call, Effects, Gateway, Search, SubmitError, Verdict};
+use crate::gateway::{
+    Answer, Batch, Call, Effects, Gateway, Recalled, Search, SubmitError, Verdict,
+};
 use crate::protocol::{Cue, Downward, Hint, Message};
 use crate::room::has_room;
 use crate::stage::Stage;
@@ -176,7 +178,7 @@ impl Shared {
         standing: &Standing,
     ) -> Option<Answer> {
         self.join_history().await?;
-        let found = searches.find(&self.ledger, &search).await?;
+        let (search, found) = searches.find(&self.ledger, search).await?;
         let (client, verdict) = standing.wait();
         self.with_gateway(|gateway, now, out| gateway.searched(client, (search, found), now, out));
         match verdict.await.ok()?.0 {
@@ -212,6 +214,7 @@ pub struct GatewayDriver {
     searches: Arc<Searches>,
     head: Mutex<HeadQuestion>,
     answered: AtomicU64,
+    newest: Mutex<(u64, B256)>,
 }
 
 impl GatewayDriver {
@@ -237,8 +240,9 @@ impl GatewayDriver {
         };
         let machine = if options.stretches { Machine::quick } else { Machine::new };
         let reading = shape("reader", many, Niceness::Costly, 1, 1);
-        let gateway =
-            Gateway::new(options.id, rand::random(), ledger.head_number(), Duration::ZERO);
+        let head = ledger.head();
+        let newest = Mutex::new((head.number(), head.hash));
+        let gateway = Gateway::new(options.id, rand::random(), head.number(), Duration::ZERO);
         let shared = Arc::new(Shared {
             lessons: Lessons { machine, ..Lessons::new(programs) },
             ledger,
@@ -281,7 +285,14 @@ impl GatewayDriver {
         understudy
             .start(shared.ledger.clone(), move |to, message| _ = (sender.link)(to, message))?;
         let searches = Arc::default();
-        Ok(Self { shared, understudy, searches, head: Mutex::default(), answered: 0.into() })
+        Ok(Self {
+            shared,
+            understudy,
+            searches,
+            head: Mutex::default(),
+            answered: 0.into(),
+            newest,
+        })
     }
 
     pub fn lessons(&self) -> &Lessons {
@@ -362,13 +373,14 @@ impl GatewayDriver {
         let at = at.saturating_duration_since(shared.started);
         let search =
             shared.gateway.lock().repeat((hash, slot), through, (shared.earliest(arrival, at), at));
-        let found = self.searches.find(ledger, &search).await??;
-        Some(if is_first { Ok(found) } else { search.answer(Some(found)) })
+        let (search, found) = self.searches.find(ledger, search).await?;
+        found.map(|found| if is_first { Ok(found) } else { search.answer(Some(found)) })
     }
 
     /// Answers the calls whose transactions are in the next committed block, of whose commit this
     /// node `learnt` at that time.
     pub fn committed(&self, block: &Arc<Block>, learnt: Instant) {
+        *self.newest.lock() = (block.number(), block.hash);
         self.shared.with_gateway(|gateway, now, out| {
             gateway.committed(block, now, out);
             self.shared.delivering.add(learnt.elapsed(), out.verdicts.len());
@@ -400,9 +412,21 @@ impl GatewayDriver {
         self.shared.gateway.lock().settled(self.shared.now())
     }
 
-    /// See [`Gateway::caught_up`].
-    pub fn caught_up(&self, recalled: u64) {
-        self.shared.gateway.lock().caught_up(recalled);
+    /// The number and hash of the last block that it knows to be committed.
+    pub fn newest(&self) -> (u64, B256) {
+        *self.newest.lock()
+    }
+
+    /// See [`Gateway::caught_up`]. The last run had `settled` a block while it read calls, and knew of `later`
+    /// ones, which settle at those times of [`Moment::steady_ms`].
+    pub fn caught_up(&self, settled: (u64, B256), later: &[((u64, B256), u64)]) {
+        let (steady, now) = (Duration::from_millis(Moment::now().steady_ms), self.shared.now());
+        let own_time = |ms| (now + Duration::from_millis(ms)).saturating_sub(steady);
+        let later =
+            later.iter().map(|&(block, ms)| (block, own_time(ms) + Duration::from_nanos(1)));
+        let recalled = [(settled, Duration::ZERO)].into_iter().chain(later);
+        let recalled = recalled.map(|((number, hash), settles)| Recalled { number, hash, settles });
+        self.shared.gateway.lock().caught_up(recalled.collect());
     }
 
     /// See [`Gateway::answered`].

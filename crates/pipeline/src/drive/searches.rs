@@ -27,19 +27,34 @@ impl Default for Searches {
 }
 
 impl Searches {
-    /// `None` if the search itself failed, which proves nothing.
-    pub async fn find(&self, ledger: &Ledger, search: &Search) -> Option<Option<Committed>> {
-        let Search { hash, slot, through, .. } = *search;
+    /// Also has it [recall](Search::recall). `None` if the search itself failed, which proves nothing.
+    pub async fn find(
+        &self,
+        ledger: &Ledger,
+        mut search: Search,
+    ) -> Option<(Search, Option<Committed>)> {
+        let Search { hash, slot, through, .. } = search;
         ledger.heads().wait_for(|head| *head >= through).await.ok()?;
-        if let Some(found) = ledger.recent_transaction(hash) {
-            return Some(Some(found));
+        if let Some(found) = ledger.recent_transaction(hash)
+            && search.recall(found.0.number(), |it| ledger.block_hash(it).ok_or(())).is_ok()
+        {
+            return Some((search, Some(found)));
         }
         let read = async |turns: &Arc<Semaphore>, timeout: Option<Duration>| {
             let (turn, ledger) = (turns.clone().acquire_owned().await.ok()?, ledger.clone());
             let leave = timeout.map_or(Leave::None, |it| Leave::until(Instant::now() + it));
+            let mut search = search.clone();
+            let find = move || {
+                let found = ledger.find_resent(hash, slot)?;
+                if let Some((block, _)) = &found {
+                    search.recall(block.number(), |it| {
+                        ledger.committed_block(it).map(|it| it.hash)
+                    })?;
+                }
+                Ok((search, found))
+            };
             // The thread keeps the turn, since it runs on if the call gives up.
-            let job = move || (leave.during(|| ledger.find_resent(hash, slot)), turn).0;
-            tokio::task::spawn_blocking(job).await.ok()
+            tokio::task::spawn_blocking(move || (leave.during(find), turn).0).await.ok()
         };
         let mut found = read(&self.local, None).await?;
         if found.as_ref().is_err_and(forewarn_ledger::Error::needs_archive) {

@@ -41,6 +41,15 @@ pub enum Verdict {
     Search(Search),
 }
 
+/// A block that an earlier run of the node knew of. A restore or a forced start may have replaced it since.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recalled {
+    pub number: u64,
+    pub hash: B256,
+    /// When it had been known for [`REPEAT_WINDOW`]. Zero only if that run was still reading calls then.
+    pub settles: Duration,
+}
+
 /// A call whose nonce was used before its copy's turn, perhaps by this very transaction. To say
 /// "nonce too low" about that would invite a second payment, so the chain must be searched.
 #[derive(Clone, Debug)]
@@ -51,13 +60,30 @@ pub struct Search {
     /// The search must cover the blocks up to this one.
     pub through: u64,
     refusal: Refusal,
-    /// The newest block that this node had known of for [`REPEAT_WINDOW`] when the call came.
+    /// The newest block that this run had known of for [`REPEAT_WINDOW`] when the call came.
     settled: u64,
-    /// The newest that it may have known of for so long.
+    /// Later ones that earlier runs had known of for so long.
+    recalled: Vec<Recalled>,
+    /// The newest that the node may have known of for so long.
     doubtful: u64,
 }
 
 impl Search {
+    /// Lets earlier runs vouch for the block that it `found`. Their hashes are compared only now, since a node
+    /// that has rejoined serves before it has those blocks.
+    pub fn recall<E>(
+        &mut self,
+        found: u64,
+        hash_of: impl Fn(u64) -> Result<B256, E>,
+    ) -> Result<(), E> {
+        for block in self.recalled.iter().filter(|it| it.number >= found) {
+            if found > self.settled && hash_of(block.number)? == block.hash {
+                self.settled = block.number;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn answer(self, found: Option<Committed>) -> Answer {
         match found {
             None => Err(SubmitError::Refused(self.refusal)),
@@ -88,15 +114,19 @@ pub(super) struct Learnt {
     recent: VecDeque<(Duration, u64)>,
     /// The newest that has left that list, with its time.
     forgotten: (Duration, u64),
-    /// The newest that had been known for [`REPEAT_WINDOW`] when this run began.
-    recalled: u64,
+    recalled: Vec<Recalled>,
     /// The newest that an earlier run of the node can have known.
     inherited: u64,
 }
 
 impl Learnt {
     pub fn new(head: u64, now: Duration) -> Self {
-        Self { recent: [(now, head)].into(), forgotten: (now, 0), recalled: 0, inherited: head }
+        Self {
+            recent: [(now, head)].into(),
+            forgotten: (now, 0),
+            recalled: Vec::new(),
+            inherited: head,
+        }
     }
 
     pub fn head(&self) -> u64 {
@@ -113,15 +143,25 @@ impl Learnt {
     }
 
     /// See [`super::Gateway::caught_up`].
-    pub fn caught_up(&mut self, recalled: u64) {
+    pub fn caught_up(&mut self, mut recalled: Vec<Recalled>) {
+        recalled.retain(|it| it.number <= self.head());
         (self.recalled, self.inherited) = (recalled, self.head());
     }
 
+    /// See [`super::Gateway::settled`].
+    pub fn settled_in_any_run(&self, at: Duration) -> u64 {
+        self.recalled_at(at).map(|it| it.number).fold(self.settled_at(at), u64::max)
+    }
+
+    fn recalled_at(&self, at: Duration) -> impl Iterator<Item = Recalled> {
+        self.recalled.iter().copied().filter(move |it| it.settles <= at)
+    }
+
     /// See [`Search::settled`].
-    pub fn settled_at(&self, at: Duration) -> u64 {
+    fn settled_at(&self, at: Duration) -> u64 {
         let is_settled = |(learnt, _): &(Duration, u64)| *learnt + REPEAT_WINDOW <= at;
         let last = self.recent.partition_point(is_settled).checked_sub(1).map(|at| self.recent[at]);
-        last.or(Some(self.forgotten).filter(is_settled)).map_or(0, |it| it.1).max(self.recalled)
+        last.or(Some(self.forgotten).filter(is_settled)).map_or(0, |it| it.1)
     }
 
     /// For a call that came between `earliest` and `at`. See [`super::Call`].
@@ -134,9 +174,11 @@ impl Learnt {
     ) -> Search {
         let inherited = if planted::has(Bug::ForgetEarlierRuns) { 0 } else { self.inherited };
         let settled = earliest.map_or(0, |at| self.settled_at(at));
+        let recalled = earliest.into_iter().flat_map(|at| self.recalled_at(at));
+        let recalled = recalled.filter(|it| it.number > settled).collect();
         let forgotten = self.forgotten.1;
         let doubtful = self.settled_at(at).max(inherited).max(forgotten);
-        Search { hash, slot, through, refusal, settled, doubtful }
+        Search { hash, slot, through, refusal, settled, recalled, doubtful }
     }
 }
 

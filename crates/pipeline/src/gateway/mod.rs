@@ -34,7 +34,7 @@ use forewarn_types::{NodeId, Proof, Refusal, Transaction};
 use smallvec::SmallVec;
 
 use self::answer::Learnt;
-pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Search, SubmitError, Verdict};
+pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Recalled, Search, SubmitError, Verdict};
 pub use self::batch::Batch;
 use self::batch::Gap;
 pub use self::credit::ASK_INTERVAL;
@@ -198,14 +198,13 @@ impl<C: Client> Gateway<C> {
         self.answered
     }
 
-    /// The newest block that this node has known of for [`REPEAT_WINDOW`].
+    /// The newest block that this node has known of for [`REPEAT_WINDOW`], perhaps in a chain that is gone.
     pub fn settled(&self, now: Duration) -> u64 {
-        self.learnt.settled_at(now)
+        self.learnt.settled_in_any_run(now)
     }
 
     /// It has been told of all that was committed before this run began, and calls may now come.
-    /// `recalled` is a block of this chain that an earlier run had [settled](Self::settled), or 0.
-    pub fn caught_up(&mut self, recalled: u64) {
+    pub fn caught_up(&mut self, recalled: Vec<Recalled>) {
         self.learnt.caught_up(recalled);
     }
 

@@ -1,7 +1,7 @@
 //! Equal bytes pay once, and one call is told so.
 
 use forewarn_pipeline::SubmitError::{Duplicate, Unavailable, Undated};
-use forewarn_pipeline::gateway::{ASK_INTERVAL, Checked, Gateway};
+use forewarn_pipeline::gateway::{ASK_INTERVAL, Checked, Gateway, Recalled};
 use forewarn_types::NodeId;
 
 use crate::cluster::{Cluster, GATEWAYS, LEADER, ms, pay};
@@ -80,13 +80,17 @@ fn a_call_after_an_equal_one_that_failed_succeeds() {
 fn a_node_that_restarts_says_only_what_it_is_sure_of() {
     let mut cluster = Cluster::new(&[0], 1);
     let [old, last, new] = std::array::from_fn(|_| pay(&mut cluster.wallets[0]));
-    for (payment, pause) in [(&old, 2100), (&last, 100)] {
+    for (payment, pause) in [(&old, 2100), (&last, 1100)] {
         cluster.submit(0, payment.clone());
         cluster.run_for(ms(pause));
     }
     // Node 2 has lost its note.
-    let recalled = cluster.gateways[1].settled(cluster.now());
-    for (node, recalled) in [(1, recalled), (2, 0)] {
+    let recalled = |number, settles| Recalled { number, settles, ..Recalled::default() };
+    let note = vec![
+        recalled(cluster.gateways[1].settled(cluster.now()), ms(0)),
+        recalled(cluster.head(), cluster.now() + ms(1000)),
+    ];
+    for (node, recalled) in [(1, note), (2, Vec::new())] {
         cluster.gateways[node] =
             Gateway::new(node as NodeId, node as u64 + 100, cluster.head(), cluster.now());
         cluster.gateways[node].caught_up(recalled);
@@ -101,8 +105,11 @@ fn a_node_that_restarts_says_only_what_it_is_sure_of() {
     assert_eq!(answer(&mut cluster, 2, &old), Some(Undated));
     assert_eq!(answer(&mut cluster, 2, &new), None);
     assert_eq!(answer(&mut cluster, 1, &new), Some(Duplicate));
-    cluster.run_for(ms(2000));
-    for (node, payment) in [(1, &last), (2, &old), (1, &new)] {
+    cluster.run_for(ms(1000));
+    assert_eq!(answer(&mut cluster, 1, &last), None);
+    assert_eq!(answer(&mut cluster, 2, &last), Some(Undated));
+    cluster.run_for(ms(1000));
+    for (node, payment) in [(2, &last), (2, &old), (1, &new)] {
         assert_eq!(answer(&mut cluster, node, payment), None);
     }
 }
@@ -202,7 +209,7 @@ fn an_undated_repeat_succeeds_if_no_other_call_has() {
     let payment = abandon(&mut cluster, &[]);
     cluster.settle();
     cluster.gateways[1] = Gateway::new(1, 100, cluster.head(), cluster.now());
-    cluster.gateways[1].caught_up(0);
+    cluster.gateways[1].caught_up(Vec::new());
     let errors = [(); 2].map(|()| {
         let id = cluster.submit(1, payment.clone());
         cluster.settle();

@@ -375,8 +375,10 @@ impl Cluster {
                 for (caller, verdict) in take(&mut out.verdicts) {
                     match verdict {
                         Verdict::Answer(answer) => answers.push((caller.0, answer)),
-                        Verdict::Search(search) => {
+                        Verdict::Search(mut search) => {
                             let found = self.committed.get(&search.hash).cloned();
+                            let number = found.as_ref().map_or(0, |it| it.0.number());
+                            search.recall(number, |_| Ok::<_, ()>(Default::default())).unwrap();
                             gateway.searched(caller, (search, found), now, out);
                         }
                     }

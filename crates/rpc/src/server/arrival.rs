@@ -25,7 +25,7 @@ const LATE: Duration = Duration::from_millis(150);
 /// After so long with no late beat, it has been told of every socket that became readable meanwhile.
 /// Each of those then keeps its own date, and so does the queue of new connections.
 const CATCHING_UP: Duration = Duration::from_millis(150);
-/// A server begins as after a hold-up this long, since a restart leaves connections waiting in its socket.
+/// How long a new server's first connections may have waited, since a restart leaves them in its socket.
 const UNATTENDED: Duration = Duration::from_secs(60);
 
 /// The kernel's times are this coarse, at worst.
@@ -62,9 +62,12 @@ impl Beats {
         received.min(self.kernel_ran)
     }
 
+    fn is_catching_up(&self) -> bool {
+        self.last < self.lapse.1
+    }
+
     fn earliest(&self) -> Instant {
-        let (began, until) = self.lapse;
-        if self.last < until { began } else { self.looked }
+        if self.is_catching_up() { self.lapse.0 } else { self.looked }
     }
 
     fn beat(&mut self, now: Instant) {
@@ -81,8 +84,7 @@ impl Beats {
 impl Vigil {
     pub fn new() -> Self {
         let now = Instant::now();
-        let lapse = (now.checked_sub(UNATTENDED).unwrap_or(now), now + CATCHING_UP);
-        Self(Arc::new(Mutex::new(Beats::new(now, lapse))))
+        Self(Arc::new(Mutex::new(Beats::new(now, (now, now + CATCHING_UP)))))
     }
 
     /// Runs beside the connections, for as long as the server does.
@@ -138,6 +140,13 @@ impl Arrivals {
         Self { waker, bell, unread: Some(last), last, end: last, socket: None, was_full: false }
     }
 
+    /// Of a new server's listener.
+    pub fn of_queue(vigil: &Vigil) -> Self {
+        let mut queue = Self::new(vigil);
+        queue.backdate(queue.last.checked_sub(UNATTENDED).unwrap_or(queue.last));
+        queue
+    }
+
     /// For a new socket whose bytes have waited with it, since `earliest`.
     pub fn backdate(&mut self, earliest: Instant) {
         self.unread = self.unread.min(Some(earliest));
@@ -181,7 +190,8 @@ impl Arrivals {
         (self.last, self.end) = (earliest, end.max(earliest));
         self.was_full = !is_empty || self.was_full && is_old;
         // Just after a hold-up, what follows may be what a full socket had kept out.
-        self.unread = Some(if is_empty { before } else { self.last });
+        let is_fresh = is_empty && !(is_old && self.bell.vigil.0.lock().is_catching_up());
+        self.unread = Some(if is_fresh { before } else { self.last.min(before) });
         Poll::Ready(Ok(()))
     }
 }
@@ -229,16 +239,25 @@ mod tests {
     }
 
     #[test]
-    fn a_new_server_takes_its_first_bytes_for_older_than_itself() {
+    fn a_new_server_takes_its_first_connections_for_older_than_itself() {
         let started = Instant::now();
-        assert!(Vigil::new().earliest() + Duration::from_secs(10) < started);
+        assert!(
+            Arrivals::of_queue(&Vigil::new()).unread.unwrap() + Duration::from_secs(10) < started
+        );
+    }
+
+    #[test]
+    fn a_hold_up_just_after_the_start_reaches_no_further_back() {
+        let started = Instant::now();
+        let vigil = Vigil::new();
+        vigil.0.lock().beat(Instant::now() + 2 * LATE);
+        assert!(vigil.earliest() >= started);
     }
 
     #[test]
     fn bytes_that_a_full_socket_kept_out_are_as_old_as_the_hold_up() {
-        let vigil = Vigil::new();
-        let began = vigil.earliest();
-        let mut arrivals = Arrivals::new(&vigil);
+        let mut arrivals = Arrivals::of_queue(&Vigil::new());
+        let began = arrivals.unread.unwrap();
         for _ in 0..2 {
             let context = &mut Context::from_waker(Waker::noop());
             let _ = arrivals.poll(context, |_| Poll::Ready(Ok::<_, ()>(true)));

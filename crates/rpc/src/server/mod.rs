@@ -127,7 +127,7 @@ async fn serve_clients(
     let refusals = Arc::new(Semaphore::new(share.refusals));
     let open = gauge!("forewarn_rpc_connections");
     let accept = async {
-        let mut queue = Arrivals::new(&server.vigil);
+        let mut queue = Arrivals::of_queue(&server.vigil);
         loop {
             let (stream, came) = match queue.accept(&listener).await {
                 Ok(accepted) => accepted,

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,8 @@ use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
 use forewarn_pipeline::cost::Tier;
 use forewarn_pipeline::gateway::{
-    Batch, Call, Checked as Valid, Client, Committed, Effects, Gateway, SubmitError, Verdict,
+    Batch, Call, Checked as Valid, Client, Committed, Effects, Gateway, Recalled, SubmitError,
+    Verdict,
 };
 use forewarn_pipeline::protocol::{Downward, Hint, Upward};
 use forewarn_pipeline::warm::{Lessons, Order, Surroundings, Warmer, Warmth};
@@ -257,7 +259,7 @@ impl Station {
         self.caught_up_at =
             self.known.values().map(|((block, _), _)| block.number()).max().unwrap_or(0);
         self.recalled = memory.settled;
-        self.gateway.caught_up(memory.settled);
+        self.gateway.caught_up(vec![Recalled { number: memory.settled, ..Recalled::default() }]);
     }
 
     pub fn note_settled(&self, memory: &mut Memory, now_ms: u64) {
@@ -292,9 +294,12 @@ impl Station {
                 });
             let answer = match verdict {
                 Verdict::Answer(answer) => answer,
-                Verdict::Search(search) => {
+                Verdict::Search(mut search) => {
                     let found = known.map(|(found, _)| found.clone());
                     let found = found.filter(|(block, _)| block.number() <= search.through);
+                    // Its notes have no hashes.
+                    let Ok(()) =
+                        search.recall::<Infallible>(number.unwrap_or(0), |_| Ok(B256::ZERO));
                     let (caller, now) =
                         (Caller { submission, at, has_gone }, pipeline_time(now_ms));
                     self.gateway.searched(caller, (search, found), now, &mut self.effects);
