@@ -20,7 +20,7 @@ By function the profile is flat, as [before](leader-cost.md). By instruction it 
 | A fill fetches the way that it will take (1ea5238b) | It fetched the staging way. But that entry often stays, and the fill then wrote a cold line, under the set's lock | 1.0 by those functions' samples, in each of three pairs. By the preparers' time 0.2 ± 0.2, and 0.6 ± 0.5. The rig's cache starts empty, which may flatter it |
 | A batch's sums are fetched together (178789a5) | A lone prefetch took about 75 ns, probably for its walk of the page tables | 0.5 ± 0.1 of the preparers |
 | A window keeps a running total of its blocks' memory (82816f6c) | It visited 256 blocks, several times a block, under the lock that a check waits for | That function went from 11 µs a block to 2 on each node, in one run each of four real nodes without LTO |
-| A list is freed by setting its length to zero (350c1dc5) | Without LTO, the old way moved it onto itself: about 5% of the sealers | **None with full LTO.** It stays because it is simpler |
+| A list is freed by setting its length to zero (350c1dc5) | Without LTO, the old way moved it onto itself: about 5% of the sealers | **None with full LTO.** It needed `unsafe`, so it was reverted |
 
 Together they took the preparers from 21.4 to 20.0 for `checkout` (1.2 ± 0.4 once scaled), and from 18.1 to 17.4 for `mix` (1.0 ± 0.3). Hinters fill the same way, and their gain was not measured.
 

@@ -7,6 +7,6 @@ Status: fixed, before any release
 
 **Fix.** Each folder in `archive-folders` is read too, and is a donor. One that is away stops the command. They are numbered from 5, after all that a setting may list, so giving one up never gives up another node's present archive.
 
-**Left.** A member that is left out runs no node, so nothing reads its volume.
+**Later,** [a lost member's volume](L-forced-start-ignores-a-lost-members-volume.md) came to be read too.
 
 **Test.** `a_forced_start_keeps_what_a_former_volume_holds_and_waits_while_that_is_away`.

@@ -45,5 +45,5 @@ The simulation had excused this loss: its forced start lowered the archive's end
 ## What is left
 
 - Only what a head names is kept. A period that was recorded in the moment before the leader was lost may have none.
-- The volume of a lost member is not read, even if another node mounts it. Nor is one that `upkeep.archive` used to name.
-- Orders after the archive's last entry are given up with their blocks, though the head has the clients as they were later.
+
+Three more gaps were closed later: [former volumes](L-forced-start-ignores-a-former-volume.md), [lost members' volumes](L-forced-start-ignores-a-lost-members-volume.md), and [orders after the last entry](L-forced-start-gives-up-orders.md).

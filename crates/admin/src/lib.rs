@@ -65,11 +65,15 @@ pub enum Request {
         archived: Archived,
         /// They take the places of the lost.
         promoted: Vec<Member>,
+        /// The latest that any node has found.
+        decrees: Option<Encoded>,
     },
     /// Reads the heads of the node's archives, but for those whose ids are among the `lost`.
-    /// Answered by an [`Archived`] for each.
+    /// Answered by the furthest [`Archived`], and their latest decrees, encoded.
     Archived {
         lost: Vec<NodeId>,
+        /// The members that run no node. Their volumes are read too, if they are in reach.
+        absent: Vec<NodeId>,
     },
     /// Answered by the term of the latest forced start and the last block that it kept, if there was one.
     LastForced,

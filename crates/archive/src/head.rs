@@ -12,8 +12,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use forewarn_cluster::Access;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, CheckpointId, Holding, SealId};
+use forewarn_cluster::{Access, Decrees};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
 
@@ -78,6 +78,9 @@ pub struct Notes {
     /// cluster after it. A key that has been ended must not come back.
     #[n(5)]
     pub access: Option<(u64, Access)>,
+    /// The same for all that operators have ordered.
+    #[n(6)]
+    pub decrees: Option<Decrees>,
 }
 
 /// What a number's two files hold.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::{fmt, iter};
 
+use forewarn_cluster::Decrees;
 use forewarn_cluster::archives::{Ancestor, Archives, CheckpointId, Inheritance, SealId};
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Position};
@@ -83,6 +84,8 @@ impl Saved {
                         other.head.notes.wrong_block =
                             other.notes().wrong_block.or(one.notes().wrong_block);
                     }
+                    let both = [other.head.notes.decrees.take(), one.head.notes.decrees];
+                    other.head.notes.decrees = Decrees::latest(both.into_iter().flatten());
                     continue 'each;
                 }
             }

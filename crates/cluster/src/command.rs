@@ -7,7 +7,7 @@ use forewarn_types::{Fork, Member, NodeId, SystemCall, Version, Versions, tagged
 
 use crate::archives::{Finding, Inheritance, Job, Reach};
 use crate::{
-    AccessChange, DisabledPaths, Head, KeyHash, PathId, Progress, RuleChange, Terms, Trust,
+    AccessChange, Decrees, DisabledPaths, Head, KeyHash, PathId, Progress, RuleChange, Terms, Trust,
 };
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
@@ -79,6 +79,9 @@ pub enum Command {
     RemoveClient(#[n(0)] String),
     #[n(13)]
     SetAccess(#[n(0)] AccessChange),
+    /// Puts back what a forced start or a restore gave up with the entries after an archive's last.
+    #[n(14)]
+    Reinstate(#[n(0)] Box<Decrees>),
     /// The node that orders this is about to restart. Has a number for that leave, and the members that
     /// the leader has found able to carry the cluster.
     #[n(30)]
@@ -129,7 +132,7 @@ impl Command {
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
-            Self::ChangeTrust(_) => Versions::FIRST,
+            Self::ChangeTrust(_) | Self::Reinstate(_) => Versions::FIRST,
             // An executable that lacks a fork would read the order without it.
             Self::ChangeRules(RuleChange { fork, .. }, ..) => match fork {
                 None | Some(Fork::Cancun | Fork::Prague | Fork::Osaka) => Versions::FIRST,
@@ -166,6 +169,7 @@ impl Command {
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
+            | Self::Reinstate(_)
             | Self::SetAccess(_) => false,
         }
     }
@@ -193,6 +197,7 @@ impl Command {
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
+            | Self::Reinstate(_)
             | Self::SetAccess(_) => true,
         }
     }
@@ -252,6 +257,7 @@ impl fmt::Display for Command {
             Self::AddClient(name, _, terms) => write!(out, "add the client {name:.64}: {terms}"),
             Self::ChangeClient(name, terms) => write!(out, "change the client {name:.64}: {terms}"),
             Self::RemoveClient(name) => write!(out, "remove the client {name:.64}"),
+            Self::Reinstate(_) => write!(out, "put back the orders after an archive's last block"),
             Self::SetAccess(change) => write!(out, "set access: {change}"),
         }
     }

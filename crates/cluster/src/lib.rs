@@ -23,6 +23,7 @@
 mod access;
 pub mod archives;
 mod command;
+mod decrees;
 mod leaves;
 mod nodes;
 mod paths;
@@ -37,6 +38,7 @@ mod versions;
 
 pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
 pub use command::{Command, Order, Orderer};
+pub use decrees::Decrees;
 pub use leaves::Leaves;
 pub use nodes::Nodes;
 pub use paths::{DisabledPaths, PathId, Progress, Reason};

@@ -62,7 +62,7 @@ pub struct Revision {
 pub struct Rulebook {
     /// By number.
     #[n(0)]
-    revisions: Vec<Revision>,
+    pub(crate) revisions: Vec<Revision>,
     #[n(1)]
     system_call: Option<SystemCall>,
     /// The entry that ordered it.

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use forewarn_types::{Members, NodeId, SystemCall, Version, Versions, tagged_wire};
+use forewarn_types::{LogId, Members, NodeId, SystemCall, Version, Versions, tagged_wire};
 
 use crate::archives::Archives;
 use crate::replicas::Replicas;
 use crate::versions::Versioning;
 use crate::{
-    Access, Command, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Rulebook, Sites, Trust,
+    Access, Command, Decrees, DisabledPaths, Leaves, Nodes, Order, Orderer, Periods, Rulebook,
+    Sites, Trust,
 };
 
 /// Every save of the store carries these. The log has them all.
@@ -203,6 +204,33 @@ impl ClusterState {
         self.records.iter()
     }
 
+    /// The index of the last order that an operator gave, or a later one once its record has gone.
+    pub fn last_decree(&self) -> u64 {
+        let oldest = self.records.front().filter(|_| self.records.len() == RECORDS_MAX);
+        let last = self.records().rfind(|it| !matches!(it.stamp.by, Orderer::Node(_)));
+        last.or(oldest).map_or(0, |it| it.stamp.index)
+    }
+
+    /// `last` is the entry at [`Self::last_decree`].
+    pub fn decrees(&self, last: LogId) -> Decrees {
+        let Self { access, rulebook, trust, replicas, sites, disabled_paths, .. } = self.clone();
+        let revisions = rulebook.revisions;
+        Decrees { last, access, revisions, trust, replicas, sites, disabled_paths }
+    }
+
+    fn reinstate(&mut self, later: Decrees) {
+        (self.access, self.replicas, self.sites) = (later.access, later.replicas, later.sites);
+        self.replicas.follow(&self.nodes);
+        // These go on from its own, so every block so far still names one of them.
+        self.rulebook.revisions = later.revisions;
+        // Nodes add to these two, and may have since.
+        self.disabled_paths.add(&later.disabled_paths);
+        if !later.trust.cluster.is_empty() {
+            let own = std::mem::replace(&mut self.trust, later.trust);
+            self.trust.merge(&own);
+        }
+    }
+
     /// For each entry that changes the log's lists, and for a state that has been decoded.
     pub fn set_nodes(&mut self, nodes: Nodes) {
         self.versioning.forget_all_but(&nodes);
@@ -279,6 +307,7 @@ impl ClusterState {
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
             Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
+            Command::Reinstate(later) => next.reinstate((**later).clone()),
             Command::SetAccess(change) => next.access.change(change)?,
         }
         Ok(next)

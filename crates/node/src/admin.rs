@@ -71,6 +71,11 @@ impl Node {
                 let head = replica()?.ledger.head();
                 Ok(json!((head.number(), head.hash)))
             }
+            Request::Order(_) | Request::FinalizeUpgrade | Request::AcknowledgePrograms
+                if self.owed.is_due(replica()?) =>
+            {
+                Err(Declined::ForNow("the orders from before a forced start come first".into()))
+            }
             Request::Order(Encoded(command)) => {
                 let changed = replica()?.orders.take(orderer(who), &command.clone().into());
                 changed.map(Value::from)
@@ -114,10 +119,11 @@ impl Node {
             Request::Resume { members } => {
                 crate::forced::vouch(&replica()?.replication, members).map(Value::from)
             }
-            Request::Force { members, lost, running, archived, promoted } => {
+            Request::Force { members, lost, running, archived, promoted, decrees } => {
+                decrees.iter().try_for_each(|it| self.note_decrees(it))?;
                 self.force(members, lost, running, promoted, *archived).map(Value::from)
             }
-            Request::Archived { lost } => self.archived(lost).map(|it| json!(it)),
+            Request::Archived { lost, absent } => self.archived(lost, absent).map(|it| json!(it)),
             Request::LastForced => {
                 crate::forced::last_forced(&replica()?.log).map(|it| json!(it)).map_err(for_good)
             }

@@ -3,15 +3,21 @@
 //! The operator's command first asks every node where its archives end, and its order then names the furthest.
 //! Consensus lets no log lead that lacks that entry, and `forewarn-recovery` copies up to it.
 
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use forewarn_admin::{Archived, Declined};
+use forewarn_admin::{Archived, Declined, Encoded};
+use forewarn_archive::Objects;
+use forewarn_cluster::Decrees;
 use forewarn_cluster::archives::Archives;
 use forewarn_config::Location;
 use forewarn_log::LogReader;
-use forewarn_recovery::ARCHIVE_IDS;
+use forewarn_recovery::{ARCHIVE_IDS, archive_id};
 use forewarn_rejoin::{History, PathList, Place, Places};
 use forewarn_replication::{Force, Order, Replication};
+use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Member, NodeId, Payload, certificate_stamp};
 
 use crate::{Node, open_place};
@@ -33,10 +39,17 @@ pub(crate) fn vouch(replication: &Replication, members: &[NodeId]) -> Result<(),
 }
 
 impl Node {
+    fn open(&self, location: &Location) -> io::Result<Arc<dyn Objects>> {
+        let key_file = self.config.upkeep.archive_key_file.as_ref();
+        open_place(location, key_file.map(|it| self.folder.dir().join(it)).as_deref(), DEADLINE)
+    }
+
+    fn these_places(&self, all: Vec<Place>) -> Places {
+        Places { cluster: certificate_stamp(self.authority.as_bytes()), all }
+    }
+
     pub(crate) fn places(&self) -> Places {
-        let upkeep = &self.config.upkeep;
-        let key_file = upkeep.archive_key_file.as_ref().map(|it| self.folder.dir().join(it));
-        let open = |it: &Location| open_place(it, key_file.as_deref(), DEADLINE);
+        let (upkeep, open) = (&self.config.upkeep, |it: &Location| self.open(it));
         let opened = match &self.site.volume {
             Some(it) => vec![it.prepare().and_then(|()| open(&it.dir.clone().into()))],
             None => upkeep.archive.iter().map(open).collect(),
@@ -58,24 +71,67 @@ impl Node {
             opened,
             may_be_empty: true,
         });
-        let cluster = certificate_stamp(self.authority.as_bytes());
-        Places { cluster, all: named.chain(formers).collect() }
+        self.these_places(named.chain(formers).collect())
     }
 
-    pub(crate) fn archived(&self, lost: &[NodeId]) -> Result<Vec<Archived>, Declined> {
-        let end = |it: History| Archived {
-            term: it.last.term,
-            index: it.last.index,
-            block: it.last_block(),
-        };
-        let all = self.places().histories(lost, self.replica.get().map(|it| &it.log));
+    fn histories(&self, places: Places, lost: &[NodeId]) -> Result<Vec<History>, Declined> {
+        let all = places.histories(lost, self.replica.get().map(|it| &it.log));
         let refusal = |number, failure| {
             Declined::ForGood(format!(
                 "{failure}. It may hold later blocks than the members do, so no order was given. Repair it, \
                  or give up what only it holds with --lost-archive {number}"
             ))
         };
-        all.into_iter().map(|(number, it)| it.map(end).map_err(|it| refusal(number, it))).collect()
+        all.into_iter().map(|(number, it)| it.map_err(|it| refusal(number, it))).collect()
+    }
+
+    /// The volumes of those `absent` members that are beside this node's.
+    fn neighbours(&self, absent: &[NodeId]) -> impl Iterator<Item = (PathBuf, Places)> {
+        absent.iter().filter_map(|id| {
+            let dir = self.site.volume.as_ref()?.neighbour(*id)?;
+            let opened = self.open(&dir.clone().into());
+            let place = Place { number: ARCHIVE_IDS.into(), opened, may_be_empty: true };
+            Some((dir, self.these_places(vec![place])))
+        })
+    }
+
+    /// Whether an archive in reach has that `end`. If only the volume of an `absent` member does, it becomes a
+    /// former volume. So a start copies from it, and the node has an alarm until it holds that history itself.
+    fn reach(&self, end: Archived, absent: &[NodeId]) -> io::Result<bool> {
+        let has_it = |places: Places| {
+            let all = places.histories(&[], self.replica.get().map(|it| &it.log));
+            // The operator has given up any that fails.
+            all.into_iter().flat_map(|it| it.1).any(|it| end_of(&it) == end)
+        };
+        if has_it(self.places()) {
+            return Ok(true);
+        }
+        let found = self.neighbours(absent).find_map(|(dir, it)| has_it(it).then_some(dir));
+        let Some(dir) = found else { return Ok(false) };
+        let formers = PathList(self.folder.archive_folders_file());
+        formers.write(&self.disk, &formers.read()?.into_iter().chain([dir]).collect())?;
+        Ok(true)
+    }
+
+    pub(crate) fn archived(
+        &self,
+        lost: &[NodeId],
+        absent: &[NodeId],
+    ) -> Result<(Archived, Option<Encoded>), Declined> {
+        let mut all = self.histories(self.places(), lost)?;
+        if !lost.contains(&archive_id(1)) {
+            for (_, places) in self.neighbours(absent) {
+                all.extend(self.histories(places, lost)?);
+            }
+        }
+        let decrees = Decrees::latest(all.iter().filter_map(History::decrees));
+        let end = all.iter().map(end_of).max().unwrap_or_default();
+        Ok((end, decrees.map(|it| Encoded(it.to_bytes().into()))))
+    }
+
+    pub(crate) fn note_decrees(&self, Encoded(decrees): &Encoded) -> Result<(), Declined> {
+        let decrees = Decrees::from_bytes(&decrees.clone().into());
+        decrees.map(|it| self.owed.note(it)).map_err(|it| Declined::ForGood(it.to_string()))
     }
 
     pub(crate) fn force(
@@ -88,8 +144,9 @@ impl Node {
     ) -> Result<(), Declined> {
         let (archived, replica) = (LogId { term, index }, self.replica.get());
         let may_lack = index > 0 && replica.is_none_or(|it| !it.log.shape().covers(archived));
+        let reach = || self.reach(end, lost).map_err(|it| Declined::ForNow(it.to_string()));
         // A start sees for itself whether its archives will do.
-        let may_copy = may_lack && (replica.is_none() || self.archived(lost)?.contains(&end));
+        let may_copy = may_lack && (reach()? || replica.is_none());
         let force = Force { members: members.into(), lost: lost.into() };
         let order = Order { force, running: running.into(), archived, promoted: promoted.into() };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
@@ -109,6 +166,10 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn end_of(history: &History) -> Archived {
+    Archived { term: history.last.term, index: history.last.index, block: history.last_block() }
 }
 
 /// The term that the latest forced start began, and the last block that it kept.

@@ -24,6 +24,7 @@ mod next_version;
 mod note_file;
 mod operators;
 mod orders;
+mod owed;
 mod periods;
 #[cfg(feature = "planted-bugs")]
 mod planted;
@@ -98,6 +99,7 @@ struct Node {
     remembered: Arc<NodeRecord>,
     /// Holds the node's voter until replication takes it over.
     voting: Arc<EarlyVoting>,
+    owed: Arc<owed::Owed>,
     pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
@@ -207,6 +209,7 @@ impl Node {
         let (damaged, restart_asked) = (watch::Sender::new(false), Notify::new());
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
+            owed: owed::Owed::load(&folder),
             folder,
             config,
             disk,

@@ -89,6 +89,22 @@ impl Orders {
         if !self.ledger.cluster().would_change(&order).map_err(Declined::ForGood)? {
             return Ok(false);
         }
+        self.commit(term, &order)
+    }
+
+    /// If this node leads, it orders what `wanted` makes of the newest state, even if that changes nothing.
+    pub fn give_for_operator(&self, wanted: impl FnOnce(&ClusterState) -> Option<Command>) {
+        if self.replication.status().leader == Some(self.peers.id())
+            && let Ok((_turn, term)) = self.take_turn()
+            && let Some(command) = wanted(&self.ledger.cluster())
+        {
+            let order = Order { by: Orderer::Operator, at_ms: Moment::now().wall_ms, command };
+            // The caller asks until the state has it.
+            let _ = self.commit(term, &order);
+        }
+    }
+
+    fn commit(&self, term: u64, order: &Order) -> Result<bool, Declined> {
         let (sender, applied) = mpsc::sync_channel(1);
         self.replication.propose_command(term, order.to_bytes(), move |at| _ = sender.send(at));
         let unsure = || Declined::ForNow("the order has not committed, though it may yet".into());

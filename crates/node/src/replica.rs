@@ -140,6 +140,7 @@ impl Replica {
             }
         });
         let orders = Orders::start(peers.clone(), replication.clone(), ledger.clone())?;
+        node.owed.follow(&orders, reader.clone());
         crate::versions::follow(node, &orders);
         crate::keys::follow(node, &orders);
         crate::periods::follow(node, &orders, replication.clone());

@@ -146,7 +146,10 @@ impl Restore<'_> {
         let mut state = apply_log(data, log)?;
         if let Some(saved) = self.stays {
             let noted = saved.notes().access.iter().filter(|it| it.0 > saved.end().index);
-            let later = noted.flat_map(|it| state.access().commands_to_become(&it.1));
+            let later = noted.flat_map(|it| match saved.notes().decrees.clone() {
+                Some(all) => vec![Command::Reinstate(all.into())],
+                None => state.access().commands_to_become(&it.1),
+            });
             let bequest = Command::Bequeath(saved.inheritance(self.head, state.archives())?);
             writer.append(&entries(
                 term,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use forewarn_archive::{Checkpoint, Error, Objects, Recorded, Saved};
 use forewarn_audit::{Archived, Progress, Record};
 use forewarn_block::Genesis;
-use forewarn_cluster::ClusterState;
+use forewarn_cluster::{ClusterState, Decrees};
 use forewarn_config::Upkeep;
 use forewarn_consensus::{Force, LogShape, Piece};
 use forewarn_log::{Base, LogReader};
@@ -114,6 +114,10 @@ impl History {
 
     pub fn last_block(&self) -> u64 {
         self.saved.end().block
+    }
+
+    pub fn decrees(&self) -> Option<Decrees> {
+        self.saved.notes().decrees.clone()
     }
 
     /// Terms and indexes repeat once a cluster has gone back without a forced start, so only a block's

@@ -27,7 +27,7 @@ pub struct Volume {
 
 impl Volume {
     pub(crate) fn new(root: &Path, id: NodeId, data: &Path, disk: &Disk, far: &Arc<Far>) -> Self {
-        let dir = root.join(format!("node-{id}"));
+        let dir = folder_of(root, id);
         disk.leave_out(&dir);
         Self {
             root: root.into(),
@@ -41,6 +41,11 @@ impl Volume {
 
     pub fn is_at(&self, dir: &PathBuf) -> bool {
         self.dir == *dir || self.real_dir.get() == Some(dir)
+    }
+
+    /// Another node's, if they share the volume, or the operator has mounted or linked it there.
+    pub fn neighbour(&self, id: NodeId) -> Option<PathBuf> {
+        Some(folder_of(&self.root, id)).filter(|it| it.symlink_metadata().is_ok())
     }
 
     /// Makes the node's folder, once the volume has shown within a deadline that it is there.
@@ -92,4 +97,8 @@ impl Volume {
         let _ = self.real_dir.set(self.dir.canonicalize()?);
         Ok(())
     }
+}
+
+fn folder_of(root: &Path, id: NodeId) -> PathBuf {
+    root.join(format!("node-{id}"))
 }

@@ -7,11 +7,13 @@ use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
-use forewarn_admin::{Archived, Declined, Error, Report, Request};
+use forewarn_admin::{Archived, Declined, Encoded, Error, Report, Request};
+use forewarn_cluster::Decrees;
 use forewarn_config::Host;
 use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
+use forewarn_types::wire::Wire;
 
 use super::keys::Lifetime;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
@@ -32,8 +34,8 @@ pub struct Args {
     /// if any of their machines is silent
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
-    /// Do without these archives, numbered from 1 as upkeep.archive lists them, and from 5 for folders
-    /// that it used to name. Receipted blocks that only they hold are lost
+    /// Do without these archives, numbered from 1 as upkeep.archive lists them, from 5 for folders
+    /// that it used to name, and 8 for lost members' volumes. Receipted blocks that only they hold are lost
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "lost")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ARCHIVE_IDS)))]
     lost_archive: Vec<u8>,
@@ -72,6 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
     let lost_archives = Vec::from_iter(args.lost_archive.iter().map(|it| archive_id((*it).into())));
     // The furthest that each node has found.
     let mut ends = BTreeMap::<NodeId, Archived>::new();
+    let mut decrees = None;
     let leader = retry("resuming", LEADER_PATIENCE, || {
         let survey = cluster.survey();
         let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
@@ -111,11 +114,14 @@ pub fn run(args: &Args) -> Result<()> {
                 .into());
             }
             survey.check_replicas(&members, &args.lost)?;
-            let request = Request::Archived { lost: lost_archives.clone() };
+            let request = Request::Archived { lost: lost_archives.clone(), absent: lost.clone() };
             for (host, _) in survey.reports().filter(|it| told.contains(&it.0.id)) {
                 if let Entry::Vacant(end) = ends.entry(host.id) {
-                    let all: Vec<Archived> = cluster.ask(host, &request)?;
-                    end.insert(all.into_iter().max().unwrap_or_default());
+                    let (furthest, found): (_, Option<Encoded>) = cluster.ask(host, &request)?;
+                    let found = found.map(|it| Decrees::from_bytes(&it.0.into())).transpose();
+                    let found = found.map_err(|it| Declined::ForGood(it.to_string()))?;
+                    decrees = Decrees::latest(decrees.take().into_iter().chain(found));
+                    end.insert(furthest);
                 }
             }
             has_forced = true;
@@ -134,6 +140,7 @@ pub fn run(args: &Args) -> Result<()> {
                 lost,
                 running: kept,
                 archived,
+                decrees: decrees.as_ref().map(|it| Encoded(it.to_bytes().into())),
                 promoted: promoted.iter().map(Host::keyed_member).collect(),
             },
         };
@@ -164,7 +171,7 @@ pub fn run(args: &Args) -> Result<()> {
     match cluster.ask_leader::<Option<(u64, u64)>>("asking what is kept", &Request::LastForced)? {
         Some((term, block)) if is_new(term) => print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \
-             with their receipts. So are later orders, such as a client's removal: check `forewarn orders`"
+             with their receipts. So are later orders that no archive knew of: check `forewarn orders`"
         )),
         // An earlier run may have timed out after its order took effect.
         Some((_, block)) => print(format_args!(

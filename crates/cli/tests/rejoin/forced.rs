@@ -7,12 +7,20 @@ use super::*;
 /// Five stopped nodes. Three went on until they had trimmed all that the first two have. Returns a block
 /// that only those three and the archives hold.
 fn left_behind(archives: fn(&mut Upkeep, &Path)) -> (Chain, [u8; 5], u64) {
+    left_behind_after(archives, |_| {})
+}
+
+fn left_behind_after(
+    archives: fn(&mut Upkeep, &Path),
+    last: impl FnOnce(&mut Chain),
+) -> (Chain, [u8; 5], u64) {
     let mut chain = Chain::start(5, archives);
     let ids @ [one, other, rest @ ..] = [1, 2, 3, 4, 5].map(|it| (chain.devnet.leader() + it) % 5);
     [one, other].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     chain.outgrow(&rest);
     let archived = chain.head();
     chain.outgrow(&rest);
+    last(&mut chain);
     rest.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     (chain, ids, archived)
 }
@@ -38,6 +46,21 @@ impl Chain {
             self.receipts.pop();
         }
         kept
+    }
+
+    /// The same, while the volumes of the `lost` are out of reach.
+    fn force_without_volumes(&mut self, lost: [u8; 2], flags: &[&str]) -> u64 {
+        let paths = lost.map(|id| self.detach_volume(id));
+        let kept = self.force(lost, flags);
+        paths.into_iter().flatten().for_each(|(was, is)| fs::rename(is, was).unwrap());
+        kept
+    }
+
+    /// Returns where it was and where it is, if the node has one.
+    fn detach_volume(&self, id: u8) -> Option<(PathBuf, PathBuf)> {
+        let [was, is] =
+            ["own/node", "detached"].map(|it| self.devnet.scratch().join(format!("{it}-{id}")));
+        fs::rename(&was, &is).is_ok().then_some((was, is))
     }
 
     /// With new disks for the `lost`, all have the old receipts, and they archive and trim new blocks.
@@ -69,7 +92,7 @@ fn keeps_what_is_archived(archives: fn(&mut Upkeep, &Path)) {
     fs::remove_dir_all(chain.data(emptied)).unwrap();
     [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
     // To name members that run changes nothing.
-    let kept = chain.force(lost, &["--lost", &format!("{one},{other},{emptied}")]);
+    let kept = chain.force_without_volumes(lost, &["--lost", &format!("{one},{other},{emptied}")]);
     assert!(kept >= archived, "it kept {kept} blocks, and the archives had over {archived}");
     chain.goes_on(lost);
 }
@@ -119,7 +142,7 @@ fn a_forced_start_keeps_what_a_former_volume_holds_and_waits_while_that_is_away(
     let refusal = harness::fails(&mut chain.resume(lost));
     assert!(refusal.contains("--lost-archive 5") && refusal.contains("own/node-"), "{refusal}");
     fs::rename(&away, &former).unwrap();
-    assert!(chain.force(lost, &[]) >= archived);
+    assert!(chain.force_without_volumes(lost, &[]) >= archived);
     chain.goes_on(lost);
 }
 
@@ -138,6 +161,58 @@ fn gets_its_state_from(archives: fn(&mut Upkeep, &Path)) {
     fs::remove_dir_all(chain.data(current).join("store")).unwrap();
     [one, other, current].into_iter().for_each(|id| chain.devnet.start_node(id));
     let head = chain.head();
-    assert!(chain.force(lost, &[]) >= head);
+    assert!(chain.force_without_volumes(lost, &[]) >= head);
     chain.goes_on(lost);
+}
+
+#[test]
+fn a_forced_start_keeps_what_the_volume_of_a_lost_member_holds() {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_own_volume);
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [emptied, lost[0]].into_iter().for_each(|id| _ = chain.detach_volume(id).unwrap());
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let kept = chain.force(lost, &[]);
+    assert!(kept >= archived, "it kept {kept} blocks, and the volume had over {archived}");
+    chain.await_history(one);
+    chain.goes_on(lost);
+}
+
+#[test]
+fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
+    let run = |chain: &Chain, args: &[&str]| succeeds(&mut chain.devnet.command(args));
+    let mut clients = String::new();
+    let (mut chain, [one, other, emptied, lost @ ..], _) =
+        left_behind_after(with_two_archives, |chain| {
+            run(chain, &["add-client", "leaked", "--role", "pay"]);
+            let running = chain.devnet.ids().into_iter().filter(|id| chain.base(*id).is_some());
+            chain.outgrow(&Vec::from_iter(running));
+            run(chain, &["remove-client", "leaked"]);
+            run(chain, &["set-rules", "--gas-limit", "987654321"]);
+            run(chain, &["add-client", "newest", "--role", "read"]);
+            clients = run(chain, &["clients", "--json"]);
+            let archive = forewarn_archive::folder(
+                &chain.devnet.scratch().join("other"),
+                std::time::Duration::from_secs(20),
+            )
+            .unwrap();
+            eventually("a head has the orders", || {
+                let saved = forewarn_archive::Saved::find(&archive).ok()?.pop()?.ok()?;
+                saved.notes().access.as_ref()?.1.clients.contains_key("newest").then_some(())
+            });
+        });
+    assert!(clients.contains("newest") && !clients.contains("leaked"), "{clients}");
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    chain.force(lost, &[]);
+    assert_eq!(run(&chain, &["clients", "--json"]), clients);
+    assert!(run(&chain, &["rules", "--json"]).contains("987654321"));
+
+    // They are put back once, and never over a later order.
+    run(&chain, &["add-client", "later", "--role", "read"]);
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    chain.force(lost, &[]);
+    chain.goes_on(lost);
+    assert!(run(&chain, &["clients"]).contains("later"));
+    assert_eq!(run(&chain, &["orders"]).matches("put back").count(), 1);
 }

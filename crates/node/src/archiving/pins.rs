@@ -56,6 +56,7 @@ impl Pins {
             wrong_block,
             version,
             access,
+            decrees: Some(state.decrees(crate::owed::last_decree(&state, &archiver.own.log))),
             at_ms: Moment::now().wall_ms,
         };
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);

@@ -116,7 +116,7 @@ impl Backup<'_> {
         }
         let (version, at_ms) = (self.raise_version()?, Moment::now().wall_ms);
         Ok((
-            Notes { settings, retirements, wrong_block, version, at_ms, access: None },
+            Notes { settings, retirements, wrong_block, version, at_ms, ..Notes::default() },
             checks && wrong_block.is_none(),
         ))
     }
