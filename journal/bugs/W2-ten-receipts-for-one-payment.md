@@ -1,5 +1,5 @@
 # W2: viem gave ten receipts for ten equal payments, of which one was made
-Status: partly fixed
+Status: fixed where a node can tell; the design orders the rest
 
 **Found by** the tester of known bugs; the manual had admitted it.
 
@@ -70,3 +70,9 @@ The other rest is a payment that copies the gas and fees which were filled in fo
 | The same bytes | A proxy sends it again | The second is sent |
 
 Refusing the second fill [was tried](P-estimate-uses-up-its-payment.md), and failed payments that estimate first. For the last row, the table above holds.
+
+## The design orders the rest
+In each remaining case one call succeeds, and the design says of the others: "The others get error 4, marked as a duplicate, with the hash: fetch the receipt, and do not send again."
+viem's `sendTransactionSync` does just that. By its source it does so for any error 4, whatever the message, and with no hash in `data` it computes one. So no answer that the design allows stops it.
+
+The ten receipts have one hash. The manual's `withId` keeps such payments apart with no fill, as "viem asks for no fill if it is given every field, …" shows.

@@ -13,7 +13,7 @@ import { JsonRpcProvider, NonceManager, Wallet } from "ethers";
 import { createWalletClient, fallback, http as transport, keccak256, nonceManager, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
-import { startDevnet } from "./support/devnet.mjs";
+import { startBalancer, startDevnet } from "./support/devnet.mjs";
 import { example, exampleFile } from "./support/manual.mjs";
 import { knownFor } from "./support/repeats.mjs";
 import { rpc } from "./support/rpc.mjs";
@@ -64,9 +64,35 @@ async function assertInvitesNoSecondPayment(sending, seen) {
   }
 }
 
+/**
+ * A balancer that counts the repeats which succeeded because it handed them to a node over 2 s after
+ * their block. There are none unless this process stalls, and a slow node makes none.
+ */
+async function timing(context) {
+  const successes = new Map();
+  const { url, stop } = await startBalancer(nodes, ({ request, reply, sentAt }) => {
+    const [calls, answers] = [request, reply].map((text) => [JSON.parse(text)].flat());
+    for (const { id } of calls.filter(({ method }) => method === "eth_sendRawTransaction")) {
+      const hash = answers.find((answer) => answer.id === id).result;
+      if (hash) successes.set(hash, [...(successes.get(hash) ?? []), sentAt]);
+    }
+  });
+  context.after(stop);
+  async function lateRepeats() {
+    let count = 0;
+    for (const [hash, times] of successes) {
+      const { blockNumber } = await rpc(balancer, "eth_getTransactionReceipt", hash);
+      const madeAt = Number((await rpc(balancer, "eth_getBlockByNumber", blockNumber, false)).timestampMillis);
+      count += Math.min(times.filter((sentAt) => sentAt >= madeAt + 2_000).length, times.length - 1);
+    }
+    return BigInt(count);
+  }
+  return { url, lateRepeats };
+}
+
 test("ethers reports one success for each payment made, in turn or all at once", async (context) => {
-  const { key, to, paid } = await newPayer();
-  const wallet = ethersWallet(context, key, balancer);
+  const [{ key, to, paid }, { url, lateRepeats }] = [await newPayer(), await timing(context)];
+  const wallet = ethersWallet(context, key, url);
   const pay = (wallet) =>
     wallet
       .sendTransaction({ to, value: 1 })
@@ -77,15 +103,35 @@ test("ethers reports one success for each payment made, in turn or all at once",
       );
   let successes = 0n;
   for (let count = 0; count < 10; count++) successes += await pay(wallet);
-  assert.equal(await paid(), successes);
+  assert.equal(await paid(), successes - (await lateRepeats()));
   // Each has its own provider, so their sends reach different followers together.
-  const wallets = Array.from({ length: 8 }, () => ethersWallet(context, key, balancer));
+  const wallets = Array.from({ length: 8 }, () => ethersWallet(context, key, url));
   for (let round = 0; round < 10; round++) {
     for (const success of await Promise.all(wallets.map(pay))) successes += success;
     await sleep(300);
   }
   assert.ok(successes > 5n);
-  assert.equal(await paid(), successes);
+  assert.equal(await paid(), successes - (await lateRepeats()));
+});
+
+test("equal payments of which one is sent 2 s late are one, unless each has an id", async (context) => {
+  const { url, lateRepeats } = await timing(context);
+  /** Two programs sign with one nonce, and the second stalls. Gives what that one is told. */
+  async function race(fields) {
+    const { key, to, paid } = await newPayer();
+    const wallets = [1, 2].map(() => ethersWallet(context, key, url));
+    const sign = async (wallet) =>
+      wallet.signTransaction(await wallet.populateTransaction({ to, value: 1, ...fields() }));
+    const [first, second] = await Promise.all(wallets.map(sign));
+    const { hash } = await wallets[0].provider.broadcastTransaction(first);
+    await knownFor(nodes, hash, 2_200);
+    const outcome = await wallets[1].provider.broadcastTransaction(second).catch((error) => error);
+    assert.equal(await paid(), 1n);
+    return outcome.hash === hash ? "the first's hash" : outcome.code;
+  }
+  const { withId } = await example("api.md", "id.mjs");
+  assert.deepEqual([await race(() => withId({})), await lateRepeats()], ["NONCE_EXPIRED", 0n]);
+  assert.deepEqual([await race(() => ({})), await lateRepeats()], ["the first's hash", 1n]);
 });
 
 for (const retryMs of [0, 2_200]) {
@@ -164,6 +210,17 @@ for (const [fixed, fields] of Object.entries({
     assert.equal(await receiptsOf([...nodes, ...nodes].map(pay)), await paid());
   });
 }
+
+test("viem asks for no fill if it is given every field, and then ids keep its equal payments apart", async () => {
+  const [{ key, to, paid }, { withId }] = [await newPayer(), await example("api.md", "id.mjs")];
+  const payment = { to, value: 1n, chainId: chain.id, nonce: 0, gas: 30_000n, gasPrice: 1_000n };
+  const onFetchRequest = (_, { body }) => assert.doesNotMatch(body, /eth_fillTransaction/);
+  const account = privateKeyToAccount(key);
+  const client = createWalletClient({ account, chain, transport: transport(balancer, { onFetchRequest }) });
+  const pay = () => client.sendTransactionSync(withId(payment)).catch(({ details }) => ({ status: details }));
+  const statuses = (await Promise.all(Array.from({ length: 10 }, pay))).map(({ status }) => status.split(":")[0]);
+  assert.deepEqual([statuses.sort(), await paid()], [[...Array(9).fill("nonce too low"), "success"], 1n]);
+});
 
 test("with gas and fees fixed, viem does not sign a second payment while the first is held up", async () => {
   const { key, to, paid } = await newPayer();

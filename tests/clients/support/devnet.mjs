@@ -48,7 +48,8 @@ export async function startDevnet(binary, dir, more = []) {
   return { nodes: JSON.parse(readFileSync(manifest)).nodes, stop };
 }
 
-export async function startBalancer(nodes) {
+/** `onExchange` gets each request's body, its reply's, and the time by which the node's socket had the request. */
+export async function startBalancer(nodes, onExchange) {
   const { followers } = await roles(nodes);
   const agent = new http.Agent({ keepAlive: true });
   let turn = 0;
@@ -58,6 +59,13 @@ export async function startBalancer(nodes) {
     upstream.on("response", (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers)));
     upstream.on("error", (error) => response.destroy(error));
     request.pipe(upstream);
+    if (!onExchange) return;
+    const exchange = { request: "", reply: "" };
+    request.on("data", (chunk) => (exchange.request += chunk));
+    upstream.on("finish", () => (exchange.sentAt = Date.now()));
+    upstream.on("response", (reply) =>
+      reply.on("data", (chunk) => (exchange.reply += chunk)).on("end", () => onExchange(exchange)),
+    );
   });
   // The clients, not the balancer, decide when a connection has been idle too long.
   server.keepAliveTimeout = 0;
