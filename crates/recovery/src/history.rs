@@ -1,53 +1,87 @@
 //! Moving a log's base with a peer's help, while the log may be in use.
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_log::LogReader;
+use forewarn_consensus::LogShape;
+use forewarn_log::{Earlier, LogReader};
 use forewarn_types::{Entry, NodeId, Payload, Position};
 
 use crate::{DonorName, Peer, Result, Standing, ensure, holds};
 
 /// Gives the log one more segment before its first, from a `donor` whose log begins earlier.
 pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
-    let after = donor.segment_start(log.base()).await?;
-    write_back(donor.id(), log, after, async |lacking| donor.stretch(lacking, false).await).await
+    let mut writer = BackWriter::new(donor.id(), log);
+    fetch_back(donor, log.base(), |fetched| writer.write(fetched)).await.map(drop)
 }
 
-/// The writing half of [`copy_back`], for the segment that follows `after`. `next` gives the first of the
-/// entries that it lacks. The shape shows them to be committed, which a donor that waits for its cluster may
-/// not know.
-pub async fn write_back(
-    donor: NodeId,
-    log: &LogReader,
+/// Some entries of the segment that follows `after`.
+pub struct Fetched {
     after: Position,
-    mut next: impl AsyncFnMut(RangeInclusive<u64>) -> Result<Vec<Entry>>,
-) -> Result<()> {
-    let (name, shape) = (DonorName(donor), log.shape());
-    let mut segment = log.begin_earlier(after)?;
-    // Terms tell entries apart only within one cluster, so the blocks must lead up to this log's.
-    let mut parent: Option<(u64, Bytes)> = None;
-    let check = |parent: &Option<(u64, Bytes)>, child: &[u8]| {
-        let follows = parent.as_ref().is_none_or(|it| Block::follows(child, &it.1) != Ok(false));
-        ensure!(follows, "{name} has blocks of another chain");
-        Ok(())
-    };
-    while !segment.lacking().is_empty() {
-        let entries = next(segment.lacking()).await?;
+    entries: Vec<Entry>,
+}
+
+/// The fetching half of [`copy_back`], for the donor's segment up to `end`. Returns where that begins.
+pub async fn fetch_back(
+    donor: &mut impl Peer,
+    end: Position,
+    mut take: impl FnMut(Fetched) -> Result<()>,
+) -> Result<Position> {
+    let (name, after) = (DonorName(donor.id()), donor.segment_start(end).await?);
+    ensure!(after.index < end.index, "{name} has no earlier segment");
+    let mut next = after.index + 1;
+    while next <= end.index {
+        let entries = donor.stretch(next..=end.index, false).await?;
         ensure!(!entries.is_empty(), "{name} sent no entries");
-        for entry in entries.iter().filter(|it| !shape.has_withdrawn(it)) {
+        next += entries.len() as u64;
+        take(Fetched { after, entries })?;
+    }
+    Ok(after)
+}
+
+/// The writing half, which may have a thread of its own. The log's shape shows the entries to be committed,
+/// which a donor that waits for its cluster may not know.
+pub struct BackWriter<'a> {
+    donor: NodeId,
+    log: &'a LogReader,
+    shape: LogShape,
+    /// The unfinished one, with its last block.
+    segment: Option<(Earlier, Option<(u64, Bytes)>)>,
+}
+
+impl<'a> BackWriter<'a> {
+    pub fn new(donor: NodeId, log: &'a LogReader) -> Self {
+        Self { donor, log, shape: log.shape(), segment: None }
+    }
+
+    /// The base moves with a segment's last entries.
+    pub fn write(&mut self, Fetched { after, entries }: Fetched) -> Result<()> {
+        let (name, log) = (DonorName(self.donor), self.log);
+        let begin = || log.begin_earlier(after).map(|it| (it, None));
+        let (mut segment, mut parent) = self.segment.take().map_or_else(begin, Ok)?;
+        // Terms tell entries apart only within one cluster, so the blocks must lead up to this log's.
+        let check = |parent: &Option<(u64, Bytes)>, child: &[u8]| {
+            let follows =
+                parent.as_ref().is_none_or(|it| Block::follows(child, &it.1) != Ok(false));
+            ensure!(follows, "{name} has blocks of another chain");
+            Ok(())
+        };
+        for entry in entries.iter().filter(|it| !self.shape.has_withdrawn(it)) {
             if let Payload::Block { number, bytes } = &entry.payload {
                 check(&parent, bytes)?;
                 parent = Some((*number, bytes.clone()));
             }
         }
         segment.append(&entries)?;
+        if !segment.lacking().is_empty() {
+            self.segment = Some((segment, parent));
+            return Ok(());
+        }
+        if let Some(child) = parent.as_ref().map(|it| it.0 + 1).filter(|it| *it <= log.end().block)
+        {
+            check(&parent, &log.block(child)?)?;
+        }
+        Ok(segment.finish()?)
     }
-    if let Some(child) = parent.as_ref().map(|it| it.0 + 1).filter(|it| *it <= log.end().block) {
-        check(&parent, &log.block(child)?)?;
-    }
-    Ok(segment.finish()?)
 }
 
 /// For a sealed segment, which holds `index`, that could not be repaired. If the `peers` have all left its

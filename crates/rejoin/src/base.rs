@@ -12,11 +12,11 @@ use forewarn_cluster::archives::Cover;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
-use forewarn_recovery::{Needs, Peer, Reach, Standing, holds, write_back};
+use forewarn_recovery::{BackWriter, Failure, Needs, Reach, Standing, fetch_back, holds};
 use forewarn_store::Checkpoint;
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
-use forewarn_types::{Entry, Position, start_thread};
+use forewarn_types::{Position, start_thread};
 use metrics::gauge;
 
 use crate::donor::{self, Donor, blocking};
@@ -160,49 +160,30 @@ impl Site {
         log: &LogReader,
         mut moved: impl FnMut(u64) + Send,
     ) -> Result<()> {
-        let (id, end) = (donor.id, log.base());
-        let (sender, fetched) = mpsc::sync_channel::<(_, _)>(STRETCHES_AHEAD);
+        let (mut writer, mut end) = (BackWriter::new(donor.id, log), log.base());
+        let (sender, fetched) = mpsc::sync_channel(STRETCHES_AHEAD);
         let write = move || {
-            let mut fetched = fetched.into_iter().peekable();
-            while let Some(&(after, _)) = fetched.peek() {
-                let next = async |_| Ok(fetched.next().map(|it| it.1).unwrap_or_default());
-                blocking(write_back(id, log, after, next))?;
-                gauge!("forewarn_log_base_block").set(after.block as f64);
-                moved(after.block);
+            fetched.into_iter().try_for_each(|fetched| {
+                writer.write(fetched)?;
+                gauge!("forewarn_log_base_block").set(log.base().block as f64);
+                moved(log.base().block);
+                anyhow::Ok(())
+            })
+        };
+        let mut fetch = |sender: mpsc::SyncSender<_>| {
+            while donor.description.base.index < end.index && !holds(end, self.cover().stored) {
+                if self.upkeep.own_archive().is_some() {
+                    self.ensure_room()?;
+                }
+                end =
+                    blocking(fetch_back(donor, end, |it| sender.send(it).map_err(Failure::other)))?;
             }
             Ok(())
         };
         thread::scope(|scope| {
-            let writer = start_thread(scope, "copy-write", write);
-            self.fetch_before(end, donor, sender)
-                .and(writer.join().expect("a write does not panic"))
+            let (writer, fetched) = (start_thread(scope, "copy-write", write), fetch(sender));
+            writer.join().expect("a write does not panic").and(fetched)
         })
-    }
-
-    /// Sends each stretch with the start of its segment. The `writer` judges them, and ends this by failing.
-    fn fetch_before(
-        &self,
-        mut end: Position,
-        donor: &mut Donor,
-        writer: mpsc::SyncSender<(Position, Vec<Entry>)>,
-    ) -> Result<()> {
-        while donor.description.base.index < end.index && !holds(end, self.cover().stored) {
-            if self.upkeep.own_archive().is_some() {
-                self.ensure_room()?;
-            }
-            let after = blocking(donor.segment_start(end))?;
-            ensure!(after.index < end.index, "node {} has no earlier segment", donor.id);
-            let mut next = after.index + 1;
-            while next <= end.index {
-                let entries = blocking(donor.stretch(next..=end.index, false))?;
-                next += entries.len() as u64;
-                if writer.send((after, entries)).is_err() {
-                    return Ok(());
-                }
-            }
-            end = after;
-        }
-        Ok(())
     }
 
     /// A node with no archive keeps all history in its log, though the others may have it only in their volumes.
