@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_disk::Priority;
 
-use crate::cover::Family;
+use crate::cover::{Family, next_hashes};
 use crate::merge::{Input, Merge};
 use crate::pieces::foreign;
 use crate::table::{Role, Table};
@@ -59,12 +59,15 @@ impl Index {
                         && stale.is_some_and(|stale| stale * STALE_SHARE <= view.periods - first)
                 })
             };
-            let wanted = family.cover(first, view.periods).into_iter();
+            let mut wanted = family.cover(first, view.periods);
+            if family == Family::Hashes {
+                wanted = next_hashes(&wanted, &Vec::from_iter(held.iter().map(periods)));
+            }
             let is_ready = |it: &Range<u64>| {
                 let pieces = self.pieces.lock();
                 pieces.lost.range(it.clone()).all(|&lost| view.summary(family, lost).is_some())
             };
-            let wanted = wanted.filter(|it| !is_rush && !is_held(it) && is_ready(it));
+            let wanted = wanted.into_iter().filter(|it| !is_rush && !is_held(it) && is_ready(it));
             let wanted = wanted.map(|periods| Job { family, periods });
             jobs.extend(wanted.filter(|job| !repairs.iter().any(|it| it.overlaps(job))));
         }
