@@ -239,6 +239,9 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         if sizes_cache {
             config.cache = suited;
         }
+        // A node that was away applies the log until that is more than the state, so its peers keep as much.
+        config.upkeep.archive_after =
+            config.upkeep.archive_after.max(ByteSize::gib(state_bytes >> 30));
         if let Some(inherited) = &inherited {
             config = config.with_settings_of(inherited.clone());
         }
