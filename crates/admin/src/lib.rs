@@ -112,6 +112,8 @@ pub enum Request {
     /// a receipt before this request.
     Head,
     Backup,
+    /// Answered by an [`Oldest`]. Declined for good if the node has, or reaches, the first blocks.
+    Oldest,
     /// Answered by [`BackupNotes`].
     BackupNotes,
     /// To the leader: an encoded command of `forewarn-cluster`. Answered, once it has committed, by
@@ -131,6 +133,15 @@ pub enum Request {
     MakeKey,
     /// A certificate for that key, as PEM. Answered once the node has saved both, and uses them.
     Install(Encoded),
+}
+
+/// The start of the first period that a node's log has from its start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Oldest {
+    /// A `Beginning` of `forewarn-cluster`.
+    pub beginning: Encoded,
+    /// The node cannot know where periods begin, so this is the start of its log, under a new number.
+    pub is_invented: bool,
 }
 
 /// Bytes that stay out of a node's log.

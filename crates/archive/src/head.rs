@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{Ancestor, ArchiveId, CheckpointId, Holding, SealId};
+use forewarn_cluster::archives::{Ancestor, ArchiveId, Beginning, CheckpointId, Holding, SealId};
 use forewarn_cluster::{Access, Decrees};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
@@ -54,6 +54,8 @@ pub(crate) struct Head {
     /// In a backup: the bytes of the entries that it has gained since its last checkpoint.
     #[n(10)]
     pub grown: u64,
+    #[n(11)]
+    pub beginning: Option<Beginning>,
 }
 
 /// What is kept beside the chain.
@@ -168,7 +170,7 @@ pub(crate) fn delete(archive: &Archive, number: u64) -> Result<()> {
 pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Notes) -> Result<()> {
     // First, so that a head which is written meanwhile is not taken for an older one.
     let found = list(&*archive.objects, &archive.home)?;
-    let mut saved = Saved::periods_of(archive, holding.tip);
+    let mut saved = Saved::periods_of(archive, holding);
     let sealed = saved.sealed()?;
     for id in holding.checkpoints.kept().filter(|it| it.needs_block <= sealed.block) {
         let Checkpoint { tail, .. } = match Checkpoint::open(archive, id) {
@@ -195,7 +197,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
             let number = found.keys().next_back().map_or(1, |last| last + 1);
             saved.mark_end()?;
             saved.head.write(archive, number)?;
-            archive.tidy(holding.scrub_next)?;
+            archive.tidy(holding.next_to_scrub())?;
             (number, saved.head.clone())
         }
     };
@@ -205,6 +207,8 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
         let is_behind = |it: &Head| {
             (it.end().index, newest(it), ordered(it), other)
                 < (own.end().index, newest(&own), ordered(&own), number)
+                // A lost archive may turn up again, with blocks that were given up.
+                && (it.beginning == own.beginning || it.tip.is_none())
                 && (newest(it).is_none() || newest(&own).is_some())
         };
         match head {

@@ -146,7 +146,8 @@ impl History {
         archives: &[Archive],
         number: u64,
     ) -> Result<Arc<Seal>> {
-        let has_it = |it: &SealId| (1..=it.last_block).contains(&number);
+        let first = state.beginning().unwrap_or_default().after.block + 1;
+        let has_it = |it: &SealId| (first..=it.last_block).contains(&number);
         let holds = |it: &Holding| it.tip.as_ref().is_some_and(has_it);
         self.holders(state, archives, format_args!("block {number}"), holds)?.seal(has_it)
     }
@@ -199,7 +200,7 @@ impl History {
         archives: &'a [Archive],
         period: u64,
     ) -> Result<Holders<'a>> {
-        self.holders(state, archives, format_args!("period {period}"), |it| period < it.periods())
+        self.holders(state, archives, format_args!("period {period}"), |it| it.has(period))
     }
 
     /// At least one.

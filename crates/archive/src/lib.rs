@@ -91,6 +91,13 @@ pub enum Error {
         "the write sets of period {0} were dropped. A backup that lacks them is restored with --as-archive"
     )]
     Thinned(u64),
+    #[error("blocks 1 to {0} were lost. A backup that lacks them is restored with --as-archive")]
+    GivenUp(u64),
+    #[error(
+        "the cluster has given up blocks 1 to {0}, and this backup may have the only copy of some. It is \
+         unchanged: keep it, and choose a new folder"
+    )]
+    BeginsLater(u64),
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,

@@ -119,7 +119,7 @@ impl Retention {
         let is_news = |it: &u64| {
             !holding.suspects.contains_key(it) && !view.state.archives().lost().contains(it)
         };
-        doubts.retain(|it| is_news(it) && *it < holding.periods() && holding.may_scrub());
+        doubts.retain(|it| is_news(it) && holding.has(*it) && holding.may_scrub());
         if lanes[lane].report.is_some() || lanes[lane].rest_until_ms > view.now_ms {
             return None;
         } else if let Some(&period) = doubts.first().filter(|_| lane == Task::Repair.lane()) {
@@ -348,7 +348,7 @@ fn next_job(
     // Either clock may be wrong, and one that was ahead must not put the scrub off.
     let wait_ms = if holding.scrub_next == 0 { timing.scrub } else { timing.scrub_gap };
     let is_scrubbing = holding.may_scrub() && view.wall_ms.abs_diff(holding.scrubbed_ms) >= wait_ms;
-    let scrub = is_scrubbing.then(|| job(Task::Scrub, holding.scrub_next));
+    let scrub = is_scrubbing.then(|| job(Task::Scrub, holding.next_to_scrub()));
     let repairs = holding.suspects.keys().map(|&period| job(Task::Repair, period));
     // By lot, so that damage which cannot be repaired holds up nothing else for good.
     let lot = digest(&holding.lane(Task::Repair).step.to_le_bytes())[0];

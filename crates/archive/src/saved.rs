@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::{fmt, iter};
 
 use forewarn_cluster::Decrees;
-use forewarn_cluster::archives::{Ancestor, Archives, CheckpointId, Inheritance, SealId};
+use forewarn_cluster::archives::{
+    Ancestor, Archives, Beginning, CheckpointId, Holding, Inheritance, SealId,
+};
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Position};
 
@@ -15,7 +17,7 @@ use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
 
 const GAP: DecodeError = DecodeError("its entries are not those that its head says");
 
-/// One history in an archive or a backup: every entry from the first, and checkpoints among them.
+/// One history in an archive or a backup: every entry from its beginning, and checkpoints among them.
 #[derive(Clone)]
 pub struct Saved {
     pub(crate) archive: Archive,
@@ -100,10 +102,10 @@ impl Saved {
     }
 
     /// What a running cluster's log says that an archive holds.
-    pub fn periods_of(archive: &Archive, tip: Option<SealId>) -> Self {
+    pub fn periods_of(archive: &Archive, &Holding { tip, beginning, .. }: &Holding) -> Self {
         Self {
             archive: archive.clone(),
-            head: Head { tip, ..Head::empty(archive) },
+            head: Head { tip, beginning, ..Head::empty(archive) },
             number: 0,
             damaged: None,
         }
@@ -140,8 +142,13 @@ impl Saved {
         &self.head.checkpoints
     }
 
+    pub(crate) fn beginning(&self) -> Beginning {
+        self.head.beginning.unwrap_or_default()
+    }
+
+    /// The number of its next.
     pub fn periods(&self) -> u64 {
-        self.head.tip.map_or(0, |it| it.period + 1)
+        self.head.tip.map_or(self.beginning().period, |it| it.period + 1)
     }
 
     pub fn last_sealed_block(&self) -> u64 {
@@ -153,9 +160,10 @@ impl Saved {
         Ok(self.first_seal(|it| it.last_block > block)?.map_or(self.periods(), |it| it.period))
     }
 
-    /// Where the log stood when `period` began.
+    /// Where the log stood when `period` began, or its first if that is later.
     pub fn start_of(&self, period: u64) -> Result<Position> {
-        period.checked_sub(1).map_or(Ok(Position::default()), |it| Ok(self.seal(it)?.end()))
+        let first = self.beginning();
+        if period <= first.period { Ok(first.after) } else { Ok(self.seal(period - 1)?.end()) }
     }
 
     /// What a cluster that is restored to `block` finds in this place, and in the archives that it had then.
@@ -164,10 +172,12 @@ impl Saved {
         let own = Ancestor { cluster: self.head.cluster.clone(), periods };
         let cut = |it: &Ancestor| Ancestor { periods: it.periods.min(periods), ..it.clone() };
         left.ancestors = self.head.ancestors.iter().map(cut).chain([own]).collect();
+        left.beginning = self.head.beginning;
         left.ancestors.dedup_by_key(|it| it.periods);
         let shared = state.iter().filter(|it| !it.1.is_volume);
         let others = shared.map(|(id, it)| (*id, it.sound_periods().min(periods)));
-        for (id, held) in others.chain([(self.head.id, periods)]).filter(|it| it.1 > 0) {
+        let first = self.beginning().period;
+        for (id, held) in others.chain([(self.head.id, periods)]).filter(|it| it.1 > first) {
             left.tips.insert(id, self.seal(held - 1)?.id());
         }
         Ok(left)
@@ -175,8 +185,11 @@ impl Saved {
 
     /// The entries that follow `block`'s, an object at a time. Those before any damage come before its error.
     pub fn entries_after(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
-        let mut is_past = block == 0;
-        self.entries_around(block).map(move |entries| {
+        let lost = self.beginning().after.block;
+        let mut is_past = block == lost;
+        let refusal = (block < lost).then_some(Err(Error::GivenUp(lost)));
+        let held = refusal.is_none().then(|| self.entries_around(block)).into_iter().flatten();
+        held.chain(refusal).map(move |entries| {
             let is_early = |it: &Recorded| {
                 let was_past = is_past;
                 is_past |= it.block() == Some(block);
@@ -212,7 +225,7 @@ impl Saved {
     }
 
     pub(crate) fn seal(&self, period: u64) -> Result<Seal> {
-        let seal = self.first_seal(|it| it.period >= period)?;
+        let seal = self.first_seal(|it| it.period >= period)?.filter(|it| it.period == period);
         seal.ok_or_else(|| Error::NotHeld(format!("period {period}")))
     }
 

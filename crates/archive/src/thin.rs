@@ -90,6 +90,7 @@ pub(crate) fn work(
     let stays = |period| {
         visit.state.ancestors().iter().any(|it| period < it.periods)
             || visit.state.lost().contains(&period)
+            || period < holding.first_period()
     };
     if let Some(before) = period.checked_sub(1).filter(|&it| !stays(it)) {
         for (full, thin) in seal(before)?.names().filter_map(|it| Some((it, it.thin()?))) {

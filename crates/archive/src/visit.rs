@@ -123,7 +123,7 @@ impl Visitor<'_> {
             })
         });
         let seal = match made {
-            Err(Error::Io(_)) if self.holders().next().is_some() => {
+            Err(Error::Io(_)) if self.later_tips().next().is_some() => {
                 return self.copy().map(Ok);
             }
             made => made?.after(previous.as_ref()),
@@ -196,10 +196,14 @@ impl Visitor<'_> {
     /// that is stored is tried, going back until the result has the right digest.
     fn remake(&self, id: SealId) -> Result<Bytes> {
         let (mut unlinked, mut guesses) = (Vec::new(), 0);
-        for period in (id.period.saturating_sub(REMADE_MAX)..=id.period).rev() {
+        let first = self.visit.state.beginning().unwrap_or_default().period;
+        for period in (id.period.saturating_sub(REMADE_MAX).max(first)..=id.period).rev() {
             let pace = |_, bytes: Bytes| (self.visit.pace)(bytes.len() as u64);
             unlinked.push(period::make(self.visit.source, period, pace)?);
-            let stored = period.checked_sub(1).map(|it| self.stored_seals(it).map(Some).collect());
+            let stored = period
+                .checked_sub(1)
+                .filter(|it| *it >= first)
+                .map(|it| self.stored_seals(it).map(Some).collect());
             for previous in stored.unwrap_or(vec![None]) {
                 let link = |last: Option<Seal>, it: &Seal| Some(it.clone().after(last.as_ref()));
                 match unlinked.iter().rfold(previous, link) {
@@ -229,22 +233,24 @@ impl Visitor<'_> {
         self.visit.archives.iter().filter(|it| !std::ptr::eq(*it, self.target))
     }
 
-    /// The others that hold the job's period.
-    fn holders(&self) -> impl Iterator<Item = &Archive> {
-        self.others().filter(|it| self.tip(it).is_some_and(|it| it.period >= self.visit.job.period))
+    /// The newest seals of the archives that hold the job's period. A shared one that is lost comes last: an
+    /// operator may have put its objects into the target, from a backup.
+    fn later_tips(&self) -> impl Iterator<Item = SealId> {
+        let lost = self.visit.state.iter().filter(|(_, it)| it.nodes.is_empty() && !it.is_volume);
+        let tips = self.others().map(|it| self.tip(it)).chain(lost.map(|(_, it)| it.tip));
+        tips.flatten().filter(|it| it.period >= self.visit.job.period)
     }
 
     /// A later seal names it, even if it cannot be read itself.
     fn seal_from_holders(&self) -> Result<(SealId, Result<Seal>)> {
         let period = self.visit.job.period;
-        from_any(self.holders(), format_args!("period {period}"), |holder| {
-            let mut last = self.tip(holder).expect("it holds a period");
+        let from = |mut last: SealId| {
             let seal = walk(
                 last,
                 |it| it.period >= period,
                 |id| {
                     last = id;
-                    from_any(self.others(), Name::from(id), |it| it.seal(id))
+                    from_any(self.others().chain([self.target]), Name::from(id), |it| it.seal(id))
                 },
             );
             match seal {
@@ -254,7 +260,10 @@ impl Visitor<'_> {
                 }
                 seal => Ok((last, seal)),
             }
-        })
+        };
+        let mut tips = self.later_tips();
+        let first = from(tips.next().ok_or_else(|| Error::NotHeld(format!("period {period}")))?);
+        tips.fold(first, |found, tip| found.or_else(|why| from(tip).or(Err(why))))
     }
 
     fn borrow(&self, name: &Name) -> Result<(Name, Bytes)> {

@@ -46,9 +46,10 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a block was needed whose write set has been dropped.
+    /// Whether a block was needed whose write set has been dropped, or lost with it.
     pub fn is_thinned(&self) -> bool {
-        matches!(self, Self::Archive(forewarn_archive::Error::Thinned(_)))
+        use forewarn_archive::Error::{GivenUp, Thinned};
+        matches!(self, Self::Archive(Thinned(_) | GivenUp(_)))
     }
 
     pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {

@@ -18,8 +18,8 @@ use serde_json::json;
 
 const NODES: u8 = 4;
 const WALLETS: u64 = 20;
-/// About 40 periods, which is more than the index keeps.
-const PAYMENTS: usize = 30_000;
+/// More periods than the index keeps, and than the 32 that each run of `backup` scrubs.
+const PAYMENTS: usize = 60_000;
 /// Segments and pieces come and go, so each figure is the mean of so many.
 const SAMPLES: usize = 6;
 /// Where `/proc/PID/stat` has user and system time, in fields after the program's name.

@@ -54,7 +54,7 @@ enum Command {
     FinalizeUpgrade(operate::ClusterDir),
     /// Shrink the archives by two thirds, by giving up old state and traces for good.
     DropWriteSets(operate::history::DropArgs),
-    /// End the alarm about a period of history that no archive can repair.
+    /// Give up a period that no archive can repair, or old blocks that are lost everywhere.
     AcceptLoss(operate::history::LossArgs),
     /// List the latest changes to what the cluster agrees on, and who ordered each.
     Orders(operate::ClusterDir),

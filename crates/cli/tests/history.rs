@@ -151,6 +151,12 @@ impl Cluster {
     /// It comes to give each answer, and meanwhile only errors that say nothing of the chain.
     #[track_caller]
     fn await_answers(&self, id: u8) {
+        self.await_known_answers(id);
+        assert_eq!(eventually("it has its span", || self.unknown_hash(id).ok()), Value::Null);
+    }
+
+    #[track_caller]
+    fn await_known_answers(&self, id: u8) {
         for (question, expected) in &self.answers {
             let mut last = Value::Null;
             eventually(question.0, || match self.ask(id, question) {
@@ -164,7 +170,6 @@ impl Cluster {
                 answer => panic!("{}: {answer:?}", question.0),
             });
         }
-        assert_eq!(eventually("it has its span", || self.unknown_hash(id).ok()), Value::Null);
     }
 
     fn assert_only_old_history_fails(&mut self) {
@@ -384,18 +389,160 @@ fn an_operator_gives_up_write_sets_and_a_lost_period_and_all_else_stays() {
     }
     assert_eq!(objects(&backup, 0, "thin").len(), 2);
 
+    let _old = restore_with_gaps(&mut cluster, &backup);
+    cluster.await_answers(0);
+    cluster.await_metric(0, r#"forewarn_archive_summarised_periods{archive="1"}"#, 32);
+    cluster.await_calm();
+}
+
+/// Returns the old cluster, in whose folder the backup is.
+fn restore_with_gaps(cluster: &mut Cluster, backup: &Path) -> Devnet {
     cluster.devnet.stop();
-    let _old = std::mem::replace(&mut cluster.devnet, Devnet::unstarted());
+    let old = std::mem::replace(&mut cluster.devnet, Devnet::unstarted());
     let hosts = Vec::from_iter((0..NODES).map(|id| cluster.devnet.host(id))).join(",");
     let mut restore =
         cluster.devnet.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
-    let refusal = fails(restore.arg("--from").arg(&backup));
+    let refusal = fails(restore.arg("--from").arg(backup));
     assert!(refusal.contains("is restored with --as-archive"), "{refusal}");
     succeeds(restore.arg("--as-archive"));
     (0..NODES).for_each(|id| cluster.devnet.start_node(id));
     succeeds(&mut cluster.devnet.command(&["resume"]));
     cluster.devnet.wait_until_serving(0);
+    old
+}
+
+fn back_up(cluster: &Cluster, name: &str) -> std::process::Command {
+    let mut command = cluster.devnet.command(&["backup"]);
+    command.arg("--to").arg(cluster.devnet.scratch().join(name));
+    command
+}
+
+/// Puts an empty folder in its place.
+fn lose(cluster: &Cluster, archive: &Path) {
+    fs::rename(archive, archive.with_extension("lost")).unwrap();
+    fs::create_dir(archive).unwrap();
+    let fails = || cluster.devnet.problems().matches("work on archive 1 fails").count();
+    eventually("the new one gets no period", || (fails() > 0).then_some(()));
+}
+
+/// Returns the last block that is lost.
+fn give_up(cluster: &Cluster) -> u64 {
+    let accept = |through: &str| cluster.devnet.command(&["accept-loss", "--through", through]);
+    let last = eventually("it says what would go", || {
+        let refusal = fails(&mut accept("0"));
+        println!("{refusal}");
+        Some(refusal.split_once("again with --through ")?.1.trim().to_owned())
+    });
+    eventually("all have missed it", || {
+        accept(&last).output().ok().filter(|it| it.status.success())
+    });
+    last.parse().unwrap()
+}
+
+impl Cluster {
+    /// From now on `answers` is about a new payment. Returns the old questions.
+    fn ask_afresh(&mut self) -> Vec<Question> {
+        self.fill(1);
+        let (nth, mut questions) = (self.sent.len() - 1, Vec::new());
+        for mut question in self.questions(nth) {
+            if question.1[0].is_object() {
+                question.1[0]["fromBlock"] = self.sent[nth - 7].1["blockNumber"].clone();
+            }
+            questions.push((question.clone(), self.ask(0, &question)));
+        }
+        assert_eq!(questions.iter().filter(|it| it.1.is_err()).count(), 1, "{questions:?}");
+        std::mem::replace(&mut self.answers, questions).into_iter().map(|it| it.0).collect()
+    }
+
+    #[track_caller]
+    fn assert_errors(&self, questions: &[Question]) {
+        for question in questions {
+            assert_ne!(self.ask(0, question).expect_err(question.0), "nonce too low");
+        }
+    }
+
+    /// It says `null` only once its span has none of the `lost` blocks.
+    fn check_a_new_node_after_a_loss(&mut self, lost: &[Question]) {
+        self.restart(|_, data| fs::remove_dir_all(data).unwrap());
+        self.await_calm();
+        self.await_known_answers(0);
+        self.assert_errors(lost);
+        self.unknown_hash(0).unwrap_err();
+        self.ask_afresh();
+        self.restart(|it, _| it.configure(0, |it| it.hash_span = Duration::ZERO));
+        self.await_answers(0);
+        self.assert_errors(&lost[4..13]);
+        self.await_calm();
+    }
+}
+
+#[test]
+fn a_backups_periods_take_the_place_of_the_only_archive() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    succeeds(&mut back_up(&cluster, "backup"));
+    lose(&cluster, &archive);
+    let backup = cluster.devnet.scratch().join("backup");
+    let home = objects(&backup, 0, "seal")[0].ancestors().nth(4).unwrap().to_owned();
+    succeeds(std::process::Command::new("cp").arg("-r").arg(home).arg(&archive));
+    let base = cluster.metric(1, "forewarn_log_base_block");
+    cluster.pay(300);
+    cluster.fill(4);
+    cluster.await_metric(1, "forewarn_log_base_block", base + 300);
+    cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
     cluster.await_answers(0);
-    cluster.await_metric(0, r#"forewarn_archive_summarised_periods{archive="1"}"#, 32);
     cluster.await_calm();
+}
+
+#[test]
+fn once_the_only_archives_loss_is_accepted_a_new_one_fills_and_nodes_trim_again() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let refusal = fails(&mut cluster.devnet.command(&["accept-loss", "--through", "999999"]));
+    assert!(refusal.contains("reaches an archive"), "{refusal}");
+    succeeds(&mut back_up(&cluster, "old"));
+    lose(&cluster, &archive);
+    cluster.pay(300);
+    let last = give_up(&cluster);
+    let lost = cluster.ask_afresh();
+    cluster.fill(28);
+    cluster.pay(300);
+    cluster.fill(2);
+    cluster.await_metric(0, "forewarn_log_base_block", last + 400);
+    cluster.await_metric(0, "forewarn_index_first_period", 44);
+    cluster.await_metric(0, r#"forewarn_archive_summarised_periods{archive="1"}"#, 56);
+    cluster.await_calm();
+    cluster.await_answers(0);
+    cluster.check_a_new_node_after_a_loss(&lost);
+
+    let refusal = fails(&mut back_up(&cluster, "old"));
+    assert!(refusal.contains("may have the only copy"), "{refusal}");
+    (0..2).for_each(|_| drop(succeeds(back_up(&cluster, "new").args(["--node", "0"]))));
+    let backup = cluster.devnet.scratch().join("new");
+    let _old = restore_with_gaps(&mut cluster, &backup);
+    succeeds(harness::forewarn(["verify", "--dir"]).arg(&archive));
+    cluster.await_answers(0);
+    cluster.assert_errors(&lost[4..13]);
+    cluster.await_calm();
+}
+
+#[test]
+fn with_no_archive_the_loss_of_every_nodes_old_blocks_can_be_accepted() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    cluster.devnet.stop();
+    fs::remove_dir_all(archive).unwrap();
+    for id in 0..NODES {
+        cluster.configure(id, |it| (it.archive, it.archive_is_durable) = Default::default());
+        fs::remove_dir_all(cluster.devnet.node_dir(id).join("data/index")).unwrap();
+    }
+    cluster.devnet.open(&[]);
+    eventually("it is missed", || cluster.devnet.problems().find("lacks blocks up to"));
+    cluster.pay(10);
+    give_up(&cluster);
+    cluster.await_calm();
+    let lost = cluster.ask_afresh();
+    cluster.fill(20);
+    cluster.await_metric(0, "forewarn_index_periods", 20);
+    cluster.check_a_new_node_after_a_loss(&lost);
+    succeeds(&mut back_up(&cluster, "backup"));
+    cluster.devnet.stop();
+    succeeds(&mut cluster.devnet.node_command(0, &["verify"]));
 }

@@ -21,7 +21,7 @@ pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
 pub use inheritance::{Ancestor, Inheritance};
-pub use losses::{Limit, Thinning};
+pub use losses::{Beginning, Limit, Thinning};
 pub use safe::Cover;
 pub use summaries::{Batch, Shards, Summaries, Summary, Work, binomial_cover};
 
@@ -172,7 +172,7 @@ pub struct Holding {
     /// The nodes that reach the archive.
     #[n(0)]
     pub nodes: BTreeMap<NodeId, Keeping>,
-    /// The newest period that it holds. It holds all before that too.
+    /// The newest period that it holds. It holds all before that too, from its beginning.
     #[n(1)]
     pub tip: Option<SealId>,
     /// The seal that each node has made for the next period, and has stored or found there.
@@ -201,6 +201,9 @@ pub struct Holding {
     pub summaries: Summaries,
     #[cbor(n(13), default)]
     pub thinning: Thinning,
+    /// The cluster's.
+    #[n(14)]
+    pub beginning: Option<Beginning>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -222,6 +225,8 @@ pub struct Archives {
     thinned: Option<SealId>,
     #[cbor(n(14), default)]
     lost: Vec<u64>,
+    #[n(15)]
+    beginning: Option<Beginning>,
 }
 
 impl Task {
@@ -237,8 +242,27 @@ impl Task {
 }
 
 impl Holding {
+    fn new(beginning: Option<Beginning>) -> Self {
+        let first = beginning.unwrap_or_default().period;
+        let thinning = Thinning { periods: first, ..Thinning::default() };
+        Self { beginning, thinning, summaries: Summaries::starting_at(first), ..Self::default() }
+    }
+
+    pub fn first_period(&self) -> u64 {
+        self.beginning.unwrap_or_default().period
+    }
+
+    /// The number of its next.
     pub fn periods(&self) -> u64 {
-        self.tip.map_or(0, |tip| tip.period + 1)
+        self.tip.map_or(self.first_period(), |tip| tip.period + 1)
+    }
+
+    pub fn has(&self, period: u64) -> bool {
+        (self.first_period()..self.periods()).contains(&period)
+    }
+
+    pub fn next_to_scrub(&self) -> u64 {
+        self.scrub_next.max(self.first_period())
     }
 
     /// How many of the first periods it holds beyond doubt.
@@ -280,10 +304,9 @@ impl Holding {
     fn expects(&self, job: &Job, finding: Finding) -> bool {
         let is_due = match job.task {
             Task::Add => job.period == self.periods(),
-            Task::Scrub => job.period == self.scrub_next && self.may_scrub(),
+            Task::Scrub => job.period == self.next_to_scrub() && self.may_scrub(),
             Task::Repair => {
-                self.suspects.contains_key(&job.period)
-                    || job.period < self.periods() && self.may_scrub()
+                self.suspects.contains_key(&job.period) || self.has(job.period) && self.may_scrub()
             }
             Task::Make | Task::Review => self.checkpoints.offer.is_none(),
             Task::Check => self.checkpoints.offer.is_some(),
@@ -341,7 +364,7 @@ impl Holding {
     }
 
     fn suspect(&mut self, period: u64) {
-        if period < self.periods() && self.suspects.len() < SUSPECTS_MAX {
+        if self.has(period) && self.suspects.len() < SUSPECTS_MAX {
             self.suspects.entry(period).or_default();
         }
     }
@@ -376,7 +399,7 @@ impl Archives {
         let Orderer::Node(by) = stamp.by else { return };
         self.holdings.values_mut().for_each(|it| _ = it.nodes.remove(&by));
         for (id, &keeping) in reach.iter().take(Self::PER_NODE_MAX) {
-            let holding = self.holdings.entry(*id).or_default();
+            let holding = self.holdings.entry(*id).or_insert_with(|| Holding::new(self.beginning));
             holding.nodes.insert(by, keeping);
             holding.is_volume = keeping == Keeping::Own;
         }

@@ -71,6 +71,9 @@ pub enum Command {
     /// No archive can be repaired for this period.
     #[n(28)]
     AcceptLoss(#[n(0)] u64),
+    /// No node and no archive has the blocks before this.
+    #[n(29)]
+    BeginHistory(#[n(0)] crate::archives::Beginning),
     #[n(10)]
     AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
     #[n(11)]
@@ -142,7 +145,7 @@ impl Command {
             Self::SetLabel(_) => Versions::NEXT,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
-            Self::Bequeath(_) | Self::NoteBackup(..) => Versions::FIRST,
+            Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => Versions::FIRST,
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
@@ -165,7 +168,7 @@ impl Command {
             Self::SetLabel(_) => true,
             Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
-            Self::Bequeath(_) | Self::NoteBackup(..) => false,
+            Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => false,
             Self::AddClient(..)
             | Self::ChangeClient(..)
             | Self::RemoveClient(_)
@@ -192,7 +195,7 @@ impl Command {
             Self::SetLabel(_) => false,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => false,
-            Self::Bequeath(_) | Self::NoteBackup(..) => false,
+            Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => false,
             // A key that has been ended stays so, and those in use go on working.
             Self::AddClient(..)
             | Self::ChangeClient(..)
@@ -250,6 +253,9 @@ impl fmt::Display for Command {
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
             Self::DropWriteSets(block) => write!(out, "drop the write sets up to block {block}"),
             Self::AcceptLoss(period) => write!(out, "accept the loss of period {period}"),
+            Self::BeginHistory(it) => {
+                write!(out, "accept the loss of blocks 1 to {}", it.after.block)
+            }
             Self::ReachArchives(_) => write!(out, "note which archives a node reaches"),
             Self::NotePeriod(job, _) => write!(out, "note period {} of an archive", job.period),
             Self::Bequeath(_) => write!(out, "leave the restored history in its archives"),

@@ -292,6 +292,7 @@ impl ClusterState {
             Command::NotePeriod(job, finding) => next.archives.note(job, *finding, stamp),
             Command::DropWriteSets(through) => next.archives.drop_write_sets(*through),
             Command::AcceptLoss(period) => next.archives.accept_loss(*period, nodes)?,
+            Command::BeginHistory(beginning) => next.archives.begin_at(*beginning)?,
             Command::Bequeath(inheritance) => next.archives.bequeath(inheritance),
             &Command::NoteBackup(block, took_ms) => {
                 let began_ms = stamp.at_ms.saturating_sub(took_ms);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{SealId, Shards, Summary};
+use forewarn_cluster::archives::{Beginning, SealId, Shards, Summary};
 
 /// A call that can fail may wait, if its thread has [`Leave`](crate::Leave). The others do no I/O.
 pub trait Archive: Send + Sync {
@@ -17,6 +17,11 @@ pub trait Archive: Send + Sync {
 
     /// The periods that are lost for good, which summaries leave out. Ascending.
     fn lost(&self) -> Vec<u64>;
+
+    /// Nothing before it is in any archive.
+    fn beginning(&self) -> Beginning {
+        Beginning::default()
+    }
 
     fn period_of(&self, block: u64) -> io::Result<u64>;
 

@@ -145,6 +145,15 @@ impl Index {
         self.archive.get().map(Arc::as_ref).ok_or_else(|| Error::Archive(none()))
     }
 
+    pub(crate) fn beginning(&self) -> forewarn_cluster::archives::Beginning {
+        self.archive.get().map(|it| it.beginning()).unwrap_or_default()
+    }
+
+    /// Whether it lacks blocks that a log with this `base` cannot give, and so freezes no more periods.
+    pub fn is_cut_off(&self, base: u64) -> bool {
+        self.view().gaps().any(|gap| gap.after.block < base)
+    }
+
     /// The first period whose piece is on the node.
     pub fn first_period(&self) -> u64 {
         self.view().floor.0

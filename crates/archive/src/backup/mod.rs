@@ -16,7 +16,7 @@ mod scrub;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{ArchiveId, CheckpointId};
+use forewarn_cluster::archives::{ArchiveId, CheckpointId, Holding};
 pub use protocol::{Description, Donor, Line, Replies, give};
 use protocol::{Gift, Question, failed};
 
@@ -73,8 +73,9 @@ impl<'a> Run<'a> {
         }
         let mut head =
             old.unwrap_or(Head { cluster: self.cluster.into(), id: self.fresh, ..Head::default() });
-        let Description { ancestors, has_genesis, has_gaps, .. } = self.describe(&head)?;
-        head.ancestors = ancestors;
+        let Description { ancestors, has_genesis, has_gaps, beginning, .. } =
+            self.describe(&head)?;
+        (head.ancestors, head.beginning) = (ancestors, beginning);
         head.notes.wrong_block = wrong_block.into_iter().chain(head.notes.wrong_block).min();
         let saved = Saved::new(self.objects.clone(), BACKUP_HOME, head);
         let update = Update { run: self, step, saved, has_genesis, has_gaps };
@@ -86,6 +87,11 @@ impl<'a> Run<'a> {
             .donor
             .ask(&Question::Describe(head.marks.clone(), self.is_leaderless), |_| Ok(()))?
         {
+            Some(Gift::Description(Description { beginning: Some(later), .. }, _))
+                if Some(later) != head.beginning && !head.marks.is_empty() =>
+            {
+                Err(Error::BeginsLater(later.after.block))
+            }
             Some(Gift::Description(description, true)) => Ok(description),
             _ => Err(Error::GoneBack(head.end().block)),
         }
@@ -246,7 +252,11 @@ impl Update<'_> {
     fn left_over(&self, period: u64, previous: Option<&Seal>) -> Result<Option<Seal>> {
         let follows = |it: &Seal| it.earlier.last().copied() == previous.map(Seal::id);
         Ok(self.stored_seals(period)?.into_iter().filter(follows).find(|seal| {
-            let mut longer = Saved::periods_of(&self.saved.archive, Some(seal.id()));
+            let (tip, beginning) = (Some(seal.id()), self.saved.head.beginning);
+            let mut longer = Saved::periods_of(
+                &self.saved.archive,
+                &Holding { tip, beginning, ..Holding::default() },
+            );
             longer.mark_end().and_then(|()| self.run.describe(&longer.head)).is_ok()
         }))
     }

@@ -4,7 +4,7 @@
 use std::io;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::Ancestor;
+use forewarn_cluster::archives::{Ancestor, Beginning};
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Position, Value, tagged_wire};
@@ -69,6 +69,8 @@ pub struct Description {
     /// Some old periods are thin or lost.
     #[cbor(n(9), default)]
     pub has_gaps: bool,
+    #[n(10)]
+    pub beginning: Option<Beginning>,
 }
 
 pub trait Donor {
@@ -108,8 +110,11 @@ fn answer(
     let source = donor.source();
     match Question::from_bytes(question)? {
         Question::Describe(marks, is_leaderless) => {
-            let has = tail::has(source, &donor.archives(), &marks)?;
-            send(Gift::Description(donor.describe(is_leaderless)?, has))
+            let description = donor.describe(is_leaderless)?;
+            let is_lost =
+                |it: &Mark| description.beginning.is_some_and(|first| it.at <= first.after);
+            let has = !marks.iter().any(is_lost) && tail::has(source, &donor.archives(), &marks)?;
+            send(Gift::Description(description, has))
         }
         Question::Hash(block) => donor.hash(block)?.map_or(Ok(()), |it| send(Gift::Hash(Raw(it)))),
         Question::Period(period) => {

@@ -65,11 +65,16 @@ impl Update<'_> {
         let mut budget = self.run.scrub_bytes / 2 + added;
         let mut next = self.saved.head.scrub_next[0];
         // One more than a pass, for the start of the period in which it began.
-        for _ in 0..=tip.period + u64::from(next.1 > 0) {
+        let first = self.saved.beginning().period;
+        for _ in first..=tip.period + u64::from(next.1 > 0) {
             if budget == 0 {
                 break;
             }
-            next = self.scrub_period(tip, (next.0 % (tip.period + 1), next.1), &mut budget)?;
+            next = self.scrub_period(
+                tip,
+                (first.max(next.0 % (tip.period + 1)), next.1),
+                &mut budget,
+            )?;
         }
         self.saved.head.scrub_next[0] = next;
         Ok(())
@@ -102,8 +107,9 @@ impl Update<'_> {
         if let Ok(seal) = self.saved.archive.seal(id) {
             return Ok(seal);
         }
-        for first in (0..=id.period).rev() {
-            let stored = match first.checked_sub(1) {
+        let oldest = self.saved.beginning().period;
+        for first in (oldest..=id.period).rev() {
+            let stored = match first.checked_sub(1).filter(|it| *it >= oldest) {
                 Some(before) => self.stored_seals(before)?.into_iter().map(Some).collect(),
                 None => vec![None],
             };

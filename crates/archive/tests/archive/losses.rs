@@ -64,7 +64,7 @@ fn a_restored_cluster_reads_the_summaries_that_it_inherits_and_deletes_none() {
     let id = *world.state.archives().iter().next().unwrap().0;
     let ancestors = vec![Ancestor { cluster: "00000000000000ab".into(), periods: 75 }];
     let tips = [(id, world.truth[74].0)].into();
-    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips })).unwrap();
+    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, beginning: None })).unwrap();
     world.log_members(9);
     let summaries = &world.state.archives().get(&id).unwrap().summaries;
     assert!(summaries.periods() == 72 && summaries.whole().all(|it| it.maker == Some(0xab)));

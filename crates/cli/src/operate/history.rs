@@ -1,8 +1,9 @@
 //! `forewarn drop-write-sets` and `forewarn accept-loss`, which give up parts of history for good.
 
-use anyhow::{Result, ensure};
-use forewarn_admin::{Encoded, Request};
+use anyhow::{Context, Result, bail, ensure};
+use forewarn_admin::{Declined, Encoded, Error, Oldest, Report, Request, Role};
 use forewarn_cluster::Command;
+use forewarn_cluster::archives::Beginning;
 use forewarn_types::wire::Wire;
 
 use super::{Cluster, ClusterDir};
@@ -22,8 +23,11 @@ pub struct LossArgs {
     #[command(flatten)]
     dir: ClusterDir,
     /// As the alarm archive-damaged names it
-    #[arg(long, value_name = "NUMBER")]
-    period: u64,
+    #[arg(long, value_name = "NUMBER", required_unless_present = "through")]
+    period: Option<u64>,
+    /// Instead, give up all history before the nodes' logs, unless it reaches past this block
+    #[arg(long, value_name = "BLOCK", conflicts_with = "period")]
+    through: Option<u64>,
 }
 
 pub fn drop_write_sets(&DropArgs { ref dir, through }: &DropArgs) -> Result<()> {
@@ -43,12 +47,54 @@ pub fn drop_write_sets(&DropArgs { ref dir, through }: &DropArgs) -> Result<()> 
     Ok(())
 }
 
-pub fn accept_loss(&LossArgs { ref dir, period }: &LossArgs) -> Result<()> {
-    give(&Cluster::open(dir)?, &Command::AcceptLoss(period))?;
+pub fn accept_loss(&LossArgs { ref dir, period, through }: &LossArgs) -> Result<()> {
+    let mut cluster = Cluster::open(dir)?;
+    let Some(period) = period else { return begin_anew(&mut cluster, through.unwrap_or(0)) };
+    give(&cluster, &Command::AcceptLoss(period))?;
     print(format_args!(
         "period {period} raises no more alarms. Reads of what it has lost give errors"
     ));
     Ok(())
+}
+
+/// Every member is asked, since any one may have the blocks.
+fn begin_anew(cluster: &mut Cluster, through: u64) -> Result<()> {
+    let (members, mut all, mut excuse) =
+        (cluster.follow_leader(None)?.1.members, Vec::new(), String::new());
+    for id in members.ids() {
+        let host = cluster.host(id)?;
+        let report = cluster.ask::<Report>(host, &Request::Status);
+        ensure!(
+            report.is_ok_and(|it| it.role != Role::Recovering),
+            "node {id} does not serve, and may have the old blocks. Start it, or remove it"
+        );
+        match cluster.ask(host, &Request::Oldest) {
+            Ok(Oldest { beginning, is_invented }) => {
+                all.push((is_invented, Beginning::from_bytes(&beginning.0.into())?));
+            }
+            Err(Error::Declined(Declined::ForNow(why))) => excuse = format!("node {id}: {why}"),
+            Err(error) => bail!("nothing is given up, because of node {id}: {error}"),
+        }
+    }
+    let beginning =
+        choose(all, excuse.is_empty()).with_context(|| format!("try again later; {excuse}"))?;
+    let last = beginning.after.block;
+    ensure!(
+        last <= through,
+        "blocks 1 to {last} would be given up for good. If no archive and no backup has them, run again with \
+         --through {last}"
+    );
+    give(cluster, &Command::BeginHistory(beginning))?;
+    print(format_args!("history now begins after block {last}. Reads of what is lost give errors"));
+    Ok(())
+}
+
+/// The oldest period that two nodes can make, as an archive needs. Bounds are invented only if no node knows any.
+fn choose(mut all: Vec<(bool, Beginning)>, have_all_said: bool) -> Option<Beginning> {
+    all.sort();
+    let known = all.iter().filter(|(is_invented, _)| !is_invented).take(2).last();
+    let (period, after) = (all.last()?.1.period, all.iter().map(|it| it.1.after).min()?);
+    known.map(|it| it.1).or(have_all_said.then_some(Beginning { period, after }))
 }
 
 fn give(cluster: &Cluster, command: &Command) -> Result<bool> {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ArchiveId, Archives, Holding, SealId};
+use super::{ArchiveId, Archives, Beginning, Holding, SealId};
 
 /// An earlier cluster of the same chain.
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -24,6 +24,8 @@ pub struct Inheritance {
     /// The newest period of the restored chain that each archive holds.
     #[n(1)]
     pub tips: BTreeMap<ArchiveId, SealId>,
+    #[n(2)]
+    pub beginning: Option<Beginning>,
 }
 
 impl Archives {
@@ -36,15 +38,16 @@ impl Archives {
     }
 
     pub(super) fn refound(&mut self) {
-        let Inheritance { ancestors, tips } = self.bequest.take().unwrap_or_default();
+        let Inheritance { ancestors, tips, beginning } = self.bequest.take().unwrap_or_default();
         let held = |(id, tip): (ArchiveId, SealId)| {
+            let new = Holding::new(beginning);
             let old = self.holdings.get(&id).zip(ancestors.last());
             let summaries =
                 old.map(|(it, maker)| it.summaries.inherited(&maker.cluster, tip.period));
-            let summaries = summaries.unwrap_or_default();
-            (id, Holding { tip: Some(tip), is_inherited: true, summaries, ..Holding::default() })
+            let summaries = summaries.unwrap_or(new.summaries);
+            (id, Holding { tip: Some(tip), is_inherited: true, summaries, ..new })
         };
         self.holdings = tips.into_iter().map(held).collect();
-        self.ancestors = ancestors;
+        (self.ancestors, self.beginning) = (ancestors, beginning);
     }
 }

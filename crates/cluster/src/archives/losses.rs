@@ -1,14 +1,30 @@
-//! What an operator has given up of history: the write sets of old blocks, and periods that no archive can repair.
+//! What an operator has given up of history: the write sets of old blocks, periods that no archive can repair, or
+//! all that came before the nodes' logs.
 //!
 //! An archive *thins* a period by storing its objects again without write sets and postings of keys. The full
 //! ones are deleted once a second node has made the same, and has read them back.
 
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Position, tagged_wire};
 
 use super::{Archives, Finding, Holding, Reporter, SealId, Task};
 use crate::{Nodes, Outcome};
 
 const LOST_MAX: usize = 1024;
+
+/// Where history begins, once an operator has given up all before. The default is the genesis.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
+)]
+pub struct Beginning {
+    /// The first.
+    #[n(0)]
+    pub period: u64,
+    /// The last block that is lost, and its entry.
+    #[n(1)]
+    pub after: Position,
+}
+
+tagged_wire!(Beginning);
 
 /// How far an archive may be thinned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -53,7 +69,32 @@ impl Archives {
 
     /// Whether the chain can still be replayed from its genesis.
     pub fn is_whole(&self) -> bool {
-        self.thin_through == 0 && self.lost.is_empty()
+        self.thin_through == 0 && self.lost.is_empty() && self.beginning.is_none()
+    }
+
+    pub fn beginning(&self) -> Option<Beginning> {
+        self.beginning
+    }
+
+    /// Forgets every archive that is out of reach. The others have no period, and start from there.
+    pub(crate) fn begin_at(&mut self, beginning: Beginning) -> Outcome {
+        if self.beginning == Some(beginning) {
+            return Ok(());
+        } else if self.holdings.values().any(|it| it.tip.is_some() && !it.nodes.is_empty()) {
+            return Err("a node reaches an archive that holds the first periods".into());
+        } else if beginning.period <= self.beginning.unwrap_or_default().period {
+            return Err(format!("there is nothing to give up before period {}", beginning.period));
+        }
+        self.beginning = Some(beginning);
+        // The periods' numbers may be used again.
+        (self.lost, self.thinned, self.ancestors) = Default::default();
+        self.holdings.retain(|_, it| !it.nodes.is_empty());
+        for holding in self.holdings.values_mut() {
+            let Holding { nodes, mut lanes, is_volume, .. } = std::mem::take(holding);
+            lanes.iter_mut().for_each(|it| it.step += 1);
+            *holding = Holding { nodes, lanes, is_volume, ..Holding::new(self.beginning) };
+        }
+        Ok(())
     }
 
     pub(crate) fn drop_write_sets(&mut self, through: u64) {
@@ -66,7 +107,7 @@ impl Archives {
 
     pub(crate) fn accept_loss(&mut self, period: u64, nodes: &Nodes) -> Outcome {
         let Err(place) = self.lost.binary_search(&period) else { return Ok(()) };
-        let holds = |it: &&Holding| it.counts(nodes) && period < it.periods();
+        let holds = |it: &&Holding| it.counts(nodes) && it.has(period);
         let holders = Vec::from_iter(self.holdings.values().filter(holds));
         if holders.is_empty() {
             return Err(format!("no archive has stored period {period}"));

@@ -5,7 +5,8 @@ use forewarn_types::NodeId;
 use super::{Archives, Holding, Keeping};
 use crate::Nodes;
 
-/// How far archives stand in for one node's log. Each is a last block, or 0.
+/// How far archives stand in for one node's log. Each is a last block, or 0. Blocks whose loss is
+/// accepted count as stored and held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cover {
     /// Its log may drop these.
@@ -69,7 +70,8 @@ impl Archives {
             }
             _ => (self.safe_block(nodes), offered, last_block(false)),
         };
-        Cover { safe, stored: stored.max(safe), held: held.max(former) }
+        let lost = self.beginning.unwrap_or_default().after.block;
+        Cover { safe, stored: stored.max(safe).max(lost), held: held.max(former).max(lost) }
     }
 
     /// The most that two shared archives reach by that measure, or one that is durable.

@@ -74,6 +74,9 @@ pub struct Summaries {
     /// Counts the batches that were made or deleted.
     #[n(3)]
     pub batches: u64,
+    /// Where the first begins, unless that is period 0.
+    #[n(4)]
+    start: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,13 +136,22 @@ impl Shards {
 }
 
 impl Summaries {
+    /// The periods before `first` that its summary covers too, so that all keep their usual bounds.
+    pub fn lead_in(first: u64) -> Range<u64> {
+        first - first % STEP..first
+    }
+
+    pub(super) fn starting_at(first: u64) -> Self {
+        Self { start: Some(Self::lead_in(first).start).filter(|it| *it > 0), ..Self::default() }
+    }
+
     /// They overlap nowhere, and cover the first periods.
     pub fn whole(&self) -> impl Iterator<Item = Summary> {
         self.all.iter().filter(|it| it.is_whole()).map(|it| it.summary)
     }
 
     pub fn periods(&self) -> u64 {
-        self.whole().map(|it| it.range().end).max().unwrap_or(0)
+        self.whole().map(|it| it.range().end).max().or(self.start).unwrap_or(0)
     }
 
     /// What a summary of `periods` is merged from, oldest first.
@@ -220,7 +232,7 @@ impl Summaries {
             let maker = Some(it.summary.maker.or(u64::from_str_radix(cluster, 16).ok())?);
             Some(Shards { summary: Summary { maker, ..it.summary }, ..*it })
         };
-        Self { all: kept.filter_map(inherit).collect(), ..Self::default() }
+        Self { all: kept.filter_map(inherit).collect(), start: self.start, ..Self::default() }
     }
 
     /// A report of other work than the next is ignored. That may change during a job, as periods are added.

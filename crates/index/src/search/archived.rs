@@ -1,10 +1,10 @@
 //! The part of a search that is in periods which have left the node.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::ControlFlow::{self, Continue};
 use std::ops::{Range, RangeInclusive};
 
-use forewarn_cluster::archives::Summary;
+use forewarn_cluster::archives::{Beginning, Summary};
 
 use super::{PERIODS_AT_ONCE, Walk};
 use crate::shards::shard_of;
@@ -12,6 +12,10 @@ use crate::{Error, Index, Kind, Order, Posting, Result};
 
 /// In one search, of periods that no summary covers. Each takes up to three requests.
 const PIECES_ASKED_MAX: u64 = 64;
+
+fn given_up(last: u64) -> Error {
+    Error::Archive(io::Error::new(ErrorKind::NotFound, format!("blocks 1 to {last} were lost")))
+}
 
 impl Index {
     /// The widest of the archives' summaries that has `period`, and the shard of `tag`. None has hashes.
@@ -30,6 +34,8 @@ impl Index {
         time_ms: u64,
     ) -> Result<Range<u64>> {
         let later = Kind::Time.from(time_ms);
+        let oldest = self.beginning().period;
+        periods.start = periods.start.max(oldest.min(periods.end));
         while !periods.is_empty()
             && let Some(summary) = self.summary_of(periods.start, later.start().tag, &[])
         {
@@ -42,10 +48,14 @@ impl Index {
             }
         }
         let lost = self.archive()?.lost();
-        while periods.start.checked_sub(1).is_some_and(|it| lost.contains(&it)) {
+        while periods.start.checked_sub(1).is_some_and(|it| lost.contains(&it) || it + 1 == oldest)
+        {
             periods.start -= 1;
         }
-        Ok(periods)
+        match periods.start < oldest {
+            true => Err(given_up(self.beginning().after.block)),
+            false => Ok(periods),
+        }
     }
 }
 
@@ -55,9 +65,24 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         periods: Range<u64>,
         blocks: &RangeInclusive<u64>,
     ) -> ControlFlow<()> {
+        let Beginning { period: oldest, after } = self.index.beginning();
+        let (first, last) = blocks.clone().into_inner();
         let outcome = match self.is_bare() {
             true if self.view.is_before_span(&periods) => return Continue(()),
             true => Err(Error::Lacking(blocks.clone())),
+            false if periods.start < oldest && first <= after.block => {
+                let is_any_left = oldest < periods.end && after.block < last;
+                return self.order.arrange(vec![true, false]).into_iter().try_for_each(|is_lost| {
+                    match is_lost {
+                        true => (self.visit)(Err(given_up(after.block))),
+                        false if is_any_left => {
+                            self.archived(oldest..periods.end, &(after.block + 1..=last))
+                        }
+                        false => Continue(()),
+                    }
+                });
+            }
+            false if after.block > 0 && last <= after.block => return Continue(()),
             false => self.search_archive(periods, blocks),
         };
         outcome.unwrap_or_else(|error| (self.visit)(Err(error)))
@@ -71,7 +96,8 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         let archive = self.index.archive()?;
         let period_of = |block| archive.period_of(block).map_err(Error::Archive);
         if *blocks.start() > 1 {
-            periods.start = periods.start.max(period_of(*blocks.start())?);
+            let first = (*blocks.start()).max(archive.beginning().after.block + 1);
+            periods.start = periods.start.max(period_of(first)?);
         }
         let mut summaries = self.view.summaries.iter().flatten();
         let ends_with_them = *blocks.end() >= self.view.floor.1.block

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use forewarn_cluster::archives::Beginning;
 use forewarn_disk::Priority::Background;
 
 use super::remake::first_success;
@@ -25,7 +26,7 @@ impl Index {
         let tip = self.archive().ok().and_then(|it| it.tip());
         let now = (chain.base(), self.periods(), tip.map_or(0, |it| it.period + 1));
         let mut follow = || {
-            if self.adopt(chain)? {
+            if self.adopt(chain)? || self.begin_anew(chain)? {
                 return Ok(true);
             } else if *settled == Some(now) {
                 return Ok(false);
@@ -46,8 +47,8 @@ impl Index {
     /// Takes the archive's periods for frozen, if the log cannot give the blocks that would lead to them.
     fn adopt(&self, chain: &dyn Chain) -> Result<bool> {
         let (view, base) = (self.view(), chain.base());
-        let is_cut_off = view.gaps().any(|gap| gap.after.block < base);
-        let archive = self.archive().ok().filter(|_| is_cut_off);
+        let is_archived = base >= self.beginning().after.block;
+        let archive = self.archive().ok().filter(|_| is_archived && self.is_cut_off(base));
         let Some((archive, tip)) = archive.and_then(|it| Some((it, it.tip()?))) else {
             return Ok(false);
         };
@@ -82,11 +83,33 @@ impl Index {
         Ok(true)
     }
 
+    /// Takes all that was given up for frozen, once the log has the rest.
+    fn begin_anew(&self, chain: &dyn Chain) -> Result<bool> {
+        let Beginning { period, after } = self.beginning();
+        let (base, first) = (chain.base(), after.block + 1);
+        if self.periods() >= period || base >= after.block || self.head() < first {
+            return Ok(false);
+        }
+        let edge = chain.read(first..=first)?[0].parent;
+        self.flush_through(after.block)?;
+        let _turn = self.freezing.lock();
+        self.pieces.lock().forget_before(period);
+        self.edit(|view| {
+            (view.periods, view.floor, view.span_start) = (period - 1, (period, edge), None);
+            view.freeze(edge);
+        });
+        self.folder.remove_pieces_before(period)?;
+        Ok(true)
+    }
+
     /// The first period whose piece the node should keep.
     fn floor_for(&self, (base, frozen, archived): (u64, u64, u64)) -> Result<u64> {
         let most = archived.max(self.first_period()).min(frozen.saturating_sub(KEPT_MIN));
-        if base == 0 || most == 0 {
+        let Beginning { period: oldest, after } = self.beginning();
+        if base == 0 {
             return Ok(0);
+        } else if most <= oldest || base <= after.block {
+            return Ok(oldest.min(self.first_period()));
         }
         let (view, archive) = (self.view(), self.archive()?);
         let own =
@@ -156,6 +179,12 @@ impl Index {
                     Ok([older]) => unsure.start = older.at,
                     _ => {}
                 }
+            }
+            // Nothing says when the periods that were given up ended, but that it was before the first that is left.
+            let oldest = self.beginning().period;
+            if unsure.start < oldest && !unsure.is_empty() {
+                let is_past = oldest < view.periods && end_ms(oldest)? < start_ms;
+                unsure = if is_past { oldest..unsure.end } else { unsure.start..unsure.start };
             }
             // From the floor back by doubling, since most often it is near. Both ends are included.
             let mut reach = 0;

@@ -70,7 +70,8 @@ impl Index {
             _ => matches!(stretch, Stretch::Gap),
         };
         let gaps = view.stretches(Family::Hashes).into_iter().filter(is_lacking);
-        let lengths = gaps.map(|(it, _)| it.length());
+        let given_up = self.beginning().after.block;
+        let lengths = gaps.map(|(it, _)| it.length().min(it.last.block.saturating_sub(given_up)));
         let in_gaps: u64 = lengths.sum();
         let lost = self.pieces.lock().lost.len() as u64;
         in_gaps + lost * view.frozen.block / view.periods.max(1)

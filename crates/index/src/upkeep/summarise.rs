@@ -46,10 +46,13 @@ impl Index {
             let damaged = held.iter().filter(|it| it.is_damaged.load(Relaxed));
             let repairs = Vec::from_iter(damaged.map(|it| Job { family, periods: periods(it) }));
             jobs.extend(repairs.clone());
+            let oldest = held.iter().map(|it| periods(it).start).fold(view.floor.0, u64::min);
             let first = match family {
-                Family::Hashes => view.hashes_from(),
+                Family::Hashes => {
+                    view.hashes_from().map(|it| it.max(oldest.min(self.beginning().period)))
+                }
                 // One that reaches before the floor is merged whole.
-                Family::Tags => held.iter().map(|it| periods(it).start).chain([view.floor.0]).min(),
+                Family::Tags => Some(oldest),
             };
             let Some(first) = first else { continue };
             let is_held = |it: &Range<u64>| {

@@ -54,6 +54,7 @@ impl Donor for Giver<'_> {
         let has_gaps = !ledger.cluster().archives().is_whole();
         Ok(Description {
             has_gaps,
+            beginning: ledger.cluster().archives().beginning(),
             last_index: released.transpose().map_err(Error::other)?.unwrap_or(0).max(applied),
             periods,
             has_genesis: !has_gaps

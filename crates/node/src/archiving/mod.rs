@@ -3,6 +3,7 @@
 //! Each place has a thread for each lane, one that looks at which archive is there, and one for its head.
 //! Nothing else waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod beginning;
 mod formers;
 mod giving;
 mod leaving;
@@ -313,7 +314,7 @@ impl Archived for Archiver {
     fn saved(&self) -> Vec<Saved> {
         let state = self.own.ledger.cluster();
         let held = |Reached { for_jobs, .. }| {
-            Some(Saved::periods_of(&for_jobs, state.archives().get(&for_jobs.id())?.tip))
+            Some(Saved::periods_of(&for_jobs, state.archives().get(&for_jobs.id())?))
         };
         self.readable(&state).filter_map(held).collect()
     }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_archive::{Archive, Error, History, Summariser, Table};
-use forewarn_cluster::archives::{ArchiveId, Archives, SealId, Shards, Summary};
+use forewarn_cluster::archives::{
+    ArchiveId, Archives, Beginning, SealId, Shards, Summaries, Summary,
+};
 use forewarn_ledger::{IndexArchive, Leave, Pages};
 use metrics::counter;
 
@@ -69,7 +71,14 @@ impl IndexArchive for Reads {
     }
 
     fn lost(&self) -> Vec<u64> {
-        self.0.own.ledger.cluster().archives().lost().into()
+        let state = self.0.own.ledger.cluster();
+        Summaries::lead_in(self.beginning().period)
+            .chain(state.archives().lost().iter().copied())
+            .collect()
+    }
+
+    fn beginning(&self) -> Beginning {
+        self.0.own.ledger.cluster().archives().beginning().unwrap_or_default()
     }
 
     fn period_of(&self, block: u64) -> io::Result<u64> {
