@@ -89,7 +89,8 @@ impl Backend for Node {
             is_away,
             is_starved: replica.vitals.is_relieved(),
             is_behind: replica.router.gateway().is_behind(),
-            is_copying_history: self.site.is_copying_history(),
+            is_copying_history: self.site.is_copying_history()
+                || alarms.is_indexing() && replica.vitals.have_most_an_index(),
             is_unlinked: self.tree.uplink.get().is_some_and(|it| it.is_late())
                 || is_member
                     && consensus.leader.is_some_and(|it| {

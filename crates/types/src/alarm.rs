@@ -248,6 +248,19 @@ pub struct Condition {
 pub struct Conditions(Vec<Condition>);
 
 impl Conditions {
+    /// Whether the node lacks some of its index, and nothing is known to keep it from getting that.
+    pub fn is_indexing(&self) -> bool {
+        let hindrances = [
+            Code::IndexingFailing,
+            Code::ArchiveFailing,
+            Code::ArchiveDamaged,
+            Code::RepairFailing,
+            Code::HistoryIncomplete,
+        ];
+        self.get(Code::IndexIncomplete).is_some()
+            && hindrances.into_iter().all(|it| self.get(it).is_none())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Condition> {
         self.0.iter()
     }

@@ -114,6 +114,7 @@ pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
         return Ok(());
     }
     await_history(&cluster, &host, *id)?;
+    await_index(&cluster, &host, *id)?;
     dismiss(&mut cluster, *id, drain, false)
 }
 
@@ -139,6 +140,20 @@ fn await_history(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
             _ => return Ok(()),
         };
         Err(Declined::ForNow(format!("it serves, and is copying history{advice}")).into())
+    })
+}
+
+/// For as long as the `old` node answers for hashes that the `new` one cannot yet.
+fn await_index(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
+    let alarms = |host| Some(cluster.ask::<Report>(host, &Request::Status).ok()?.alarms);
+    let has_index = |host| alarms(host).is_some_and(|it| it.get(Code::IndexIncomplete).is_none());
+    retry(&format!("waiting for node {}", new.id), Duration::MAX, || {
+        match alarms(new).is_some_and(|it| it.is_indexing())
+            && cluster.host(old).is_ok_and(has_index)
+        {
+            true => Err(Declined::ForNow("it serves, and is making its index".into()).into()),
+            false => Ok(()),
+        }
     })
 }
 

@@ -153,6 +153,29 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
 }
 
 #[test]
+fn a_new_node_gets_no_clients_and_replaces_nobody_until_it_has_made_its_index() {
+    let mut chain = Chain::start(4, |_, _| {});
+    let (faults, host) = (ReadFaults::new(&mut chain.devnet), chain.devnet.host(4));
+    let replace = ["replace-node", "0", "--host", &host, "--drain", "0s"];
+    succeeds(chain.devnet.command(&replace).arg("--create-only"));
+    configure(&chain.devnet, 4, |it| it.copy_rate = ByteSize::mib(3));
+    chain.devnet.start_node(4);
+    let mut replacing = chain.devnet.command(&replace).spawn().unwrap();
+    chain.devnet.wait_until_serving(4);
+    faults.freeze(&chain.data(4).join("index"));
+    eventually("it has every block", || chain.base(4).filter(|it| *it == 0));
+    std::thread::sleep(Duration::from_secs(3));
+    let (client, first) = (chain.devnet.client(4), &chain.receipts[0]);
+    let ask = || client.try_call("eth_getTransactionReceipt", json!([first["transactionHash"]]));
+    let seen = (ask().is_ok(), client.health_problem(), replacing.try_wait().unwrap());
+    faults.end();
+    assert!(replacing.wait().unwrap().success());
+    assert_eq!(seen, (false, Some("copying history".into()), None));
+    assert_eq!(ask().as_ref(), Ok(first));
+    eventually("it is healthy", || client.health_problem().is_none().then_some(()));
+}
+
+#[test]
 fn a_node_whose_history_is_needed_is_not_removed_during_a_pause() {
     let mut chain = Chain::start(5, |_, _| {});
     let leader = chain.devnet.leader();

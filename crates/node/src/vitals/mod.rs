@@ -77,6 +77,7 @@ pub(crate) struct Vitals {
     store: PathBuf,
     pub has_time: AtomicBool,
     pub has_history: AtomicBool,
+    pub has_index: AtomicBool,
     /// An operator has asked for a restart. Whoever leads must then not count on this node.
     pub is_leaving: AtomicBool,
 }
@@ -107,6 +108,7 @@ impl Vitals {
             store: store.clone(),
             has_time: false.into(),
             has_history: false.into(),
+            has_index: false.into(),
             is_leaving: false.into(),
         });
         // So that the first scrape already has them.
@@ -172,6 +174,12 @@ impl Vitals {
     /// Whether a load balancer should send this node's clients elsewhere.
     pub fn is_relieved(&self) -> bool {
         self.ranking.lock().is_relieved(Moment::now().steady_ms)
+    }
+
+    /// Whether a majority could answer what this node cannot yet. After a restore or an upgrade, none can.
+    pub fn have_most_an_index(&self) -> bool {
+        let others = self.ranking.lock().others_with_index(Moment::now().steady_ms);
+        others >= self.peers.members().majority()
     }
 
     /// A send call that `arrived` then has just succeeded, in that block.
@@ -288,6 +296,7 @@ impl Vitals {
             leader: status.leader,
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.ledger.state().bucket_bits().is_some(),
+            has_index: self.has_index.load(Relaxed),
             means: Means {
                 is_able: self.has_time.load(Relaxed)
                     && !self.is_leaving.load(Relaxed)

@@ -47,6 +47,7 @@ pub(super) struct Period<'a> {
     pub leader: Option<NodeId>,
     pub has_caught_up: bool,
     pub has_sums: bool,
+    pub has_index: bool,
     pub means: Means,
     /// The members that would hand over at once if they led.
     pub ill: &'a [NodeId],
@@ -129,6 +130,10 @@ impl Ranking {
         self.own.is_strained && leader.is_some_and(|(_, it)| it.orders.relieved.contains(&self.id))
     }
 
+    pub fn others_with_index(&self, now_ms: u64) -> usize {
+        self.fresh(now_ms).filter(|(_, it)| it.has_index).count()
+    }
+
     /// Returns the member to hand over to.
     pub fn step(&mut self, period: &Period) -> Option<(NodeId, Reason)> {
         let Period { now_ms, members, leader, .. } = *period;
@@ -200,7 +205,7 @@ impl Ranking {
     }
 
     fn measure(&mut self, period: &Period) {
-        let Period { now_ms, place, has_sums, .. } = *period;
+        let Period { now_ms, place, has_sums, has_index, .. } = *period;
         self.periods += 1;
         self.spells.push_front(period.spell);
         self.spells.truncate(PERIODS);
@@ -215,6 +220,7 @@ impl Ranking {
             lately,
             is_ready: period.has_caught_up && self.spells.len() == PERIODS,
             has_sums,
+            has_index,
             means: period.means,
             handovers: self.handovers_ms.len() as u8,
             has_just_left: self.handovers_ms.front().is_some_and(|at| now_ms < at + CONTAGION_MS),

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! standing   power over ten seconds; power lately; byte handovers; byte of flags, from the lowest:
-//!            ready, has sums, just left, strained, able, has room; byte count, and the heir if any;
+//!            ready, has sums, just left, strained, able, has room, has history, has index;
+//!            byte count, and the heir if any;
 //!            byte count, and the relieved
 //! power      varint place; varint nanoseconds; varint thousandths awake
 //! ```
@@ -21,6 +22,8 @@ pub(crate) struct Standing {
     pub is_ready: bool,
     /// It could check witnesses.
     pub has_sums: bool,
+    /// It is not making or fetching any of its index.
+    pub has_index: bool,
     pub means: Means,
     /// Its own, for want of power, that still count against the cluster's limit.
     pub handovers: u8,
@@ -69,6 +72,7 @@ impl Wire for Standing {
             means.is_able,
             means.has_room,
             means.has_history,
+            self.has_index,
         ];
         out.extend([self.handovers, flags.iter().rfold(0, |all, it| all << 1 | u8::from(*it))]);
         for ids in [self.orders.heir.as_slice(), &self.orders.relieved] {
@@ -80,8 +84,16 @@ impl Wire for Standing {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (power, lately) = (Power::decode(reader)?, Power::decode(reader)?);
         let (handovers, flags) = (reader.byte()?, reader.byte()?);
-        let [is_ready, has_sums, has_just_left, is_strained, is_able, has_room, has_history] =
-            [0, 1, 2, 3, 4, 5, 6].map(|bit| flags >> bit & 1 == 1);
+        let [
+            is_ready,
+            has_sums,
+            has_just_left,
+            is_strained,
+            is_able,
+            has_room,
+            has_history,
+            has_index,
+        ] = [0, 1, 2, 3, 4, 5, 6, 7].map(|bit| flags >> bit & 1 == 1);
         let mut ids = || (0..reader.byte()?).map(|_| reader.read()).collect::<Result<Vec<_>, _>>();
         let orders = Orders { heir: ids()?.pop(), relieved: ids()? };
         Ok(Self {
@@ -89,6 +101,7 @@ impl Wire for Standing {
             lately,
             is_ready,
             has_sums,
+            has_index,
             means: Means { is_able, has_room, has_history },
             handovers,
             has_just_left,

@@ -86,6 +86,7 @@ impl Cluster {
                     leader: Some(leader),
                     has_caught_up: true,
                     has_sums: !self.without_sums.contains(&id),
+                    has_index: true,
                     means: Means {
                         is_able: !self.without_time.contains(&id),
                         has_history: true,
