@@ -207,3 +207,14 @@ An eighth set, in fat LTO. The long run had f9224ac9; the replacements, rates an
 - [The unseen workloads](unseen-workloads-of-0.5.0.md) peaked at 1.18 or more and at 0.99 times 0.4.0's rate. Each version had another leader, which matters as much.
   On `vouchers` the new build's p99 was over 100 from 26,000 a second, and 0.4.0's from 62,000.
 - [The closing check](closing-check-of-0.5.0.md#nine-machines-with-power-cuts) has the power cuts. The leader's cut after a calm part at 60,000, `flood` and `bank` were not run, for lack of time.
+
+## The ninth question
+
+Four misses have no known cause, and one machine cannot carry their loads. With the eighth answer's code, and profiles of whole machines:
+
+1. Why does the leader's CPU for `mix` at 60,000 grow from 65 to 106 µs within minutes?
+2. Are the nodes or the generators the limit with one call a request and five look-ups, and in the storm?
+3. What does the leader's power cut refuse, after a calm part?
+4. Which moments of a replacement make payments slow?
+
+That takes nine machines, and four for the load, of which one is also the spare.
