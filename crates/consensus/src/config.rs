@@ -19,6 +19,8 @@ pub struct Config {
     pub patience_ms: u64,
     /// The same for a forced one.
     pub forced_patience_ms: u64,
+    /// No muster is held for this long after the start, or until [`end_canvass`](crate::Core::end_canvass).
+    pub canvass_ms: u64,
     /// A node being added is given up after this much silence.
     pub learner_silence_ms: u64,
     /// Bytes sent to one follower and not yet durable there. One message may overshoot it.
@@ -79,6 +81,7 @@ impl Default for Config {
             apply_stall_ms: 3_000,
             patience_ms: 120,
             forced_patience_ms: 3_000,
+            canvass_ms: 0,
             learner_silence_ms: 10_000,
             window_bytes: 16 << 20,
             message_bytes: 1 << 20,

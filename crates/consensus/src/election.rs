@@ -37,6 +37,8 @@ pub(crate) struct Campaign {
     pub word: Option<Vec<NodeId>>,
     /// Nodes that are not asked, but have held a pre-vote with a better log: its end, and when that lapses.
     strangers: BTreeMap<NodeId, (LogId, u64)>,
+    /// The latest entry that such a node was found to have committed. Only a forced start goes on without it.
+    elsewhere: Option<(LogId, NodeId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -154,19 +156,37 @@ impl Core {
     }
 
     pub(crate) fn on_pre_vote(&mut self, from: NodeId, last: LogId) {
-        if self.is_stranger(from, last) {
-            self.campaign.strangers.insert(from, (last, self.now_ms + STRANGER_MS));
-        }
+        self.note_stranger(from, last);
         self.send(from, Body::Answer(self.answer()));
+    }
+
+    /// What a member that has no link with this node says has committed.
+    pub fn hear_of(&mut self, now_ms: u64, from: NodeId, committed: LogId) {
+        self.now_ms = now_ms;
+        self.note_stranger(from, committed);
+        self.campaign.elsewhere = self.campaign.elsewhere.max(Some((committed, from)));
+    }
+
+    /// All that can be [heard of](Self::hear_of) at the start has been.
+    pub fn end_canvass(&mut self) {
+        self.config.canvass_ms = 0;
+    }
+
+    fn note_stranger(&mut self, id: NodeId, last: LogId) {
+        if self.is_stranger(id, last) {
+            self.campaign.strangers.insert(id, (last, self.now_ms + STRANGER_MS));
+        }
     }
 
     fn is_stranger(&self, id: NodeId, last: LogId) -> bool {
         last > self.log.last() && !self.electorate().contains(&id)
     }
 
-    pub(crate) fn stranger(&self) -> Option<NodeId> {
-        let mut heard = self.campaign.strangers.iter().filter(|(_, it)| self.now_ms < it.1);
-        heard.find(|(id, (last, _))| self.is_stranger(**id, *last)).map(|(id, _)| *id)
+    pub(crate) fn stranger(&self, forced: bool) -> Option<NodeId> {
+        let heard = self.campaign.strangers.iter().filter(|(_, it)| self.now_ms < it.1);
+        let elsewhere = self.campaign.elsewhere.filter(|_| !forced);
+        let mut heard = heard.map(|(id, (last, _))| (*last, *id)).chain(elsewhere);
+        heard.find(|(last, id)| self.is_stranger(*id, *last)).map(|(_, id)| id)
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, term: u64, answer: Answer) {
@@ -203,7 +223,7 @@ impl Core {
         }
         let Ok(Some(muster)) = self.possible_muster(pre_vote) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
-        if self.now_ms >= since_ms + muster.patience_ms {
+        if self.now_ms >= self.config.canvass_ms.max(since_ms + muster.patience_ms) {
             let leap =
                 if muster.forced { Force::TERM_LEAP + self.draw(Force::TERM_LEAP) } else { 0 };
             self.request_votes(term + leap, Some(muster));

@@ -287,7 +287,9 @@ impl Core {
             return Err(Wait::Rival { newest: self.id, rival });
         }
         // Every disk on this log's list may be old, and so may the operator's list.
-        if let Some(node) = self.stranger().filter(|_| !planted!(self.config, MusterPastStranger)) {
+        if let Some(node) =
+            self.stranger(forced).filter(|_| !planted!(self.config, MusterPastStranger))
+        {
             return Err(Wait::Stranger(node));
         }
         let patience_ms = if forced {

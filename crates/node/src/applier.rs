@@ -40,6 +40,9 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
     node.tree.start(node, replica)?;
+    if !node.peers.is_replica() {
+        crate::canvass::start(node.clone())?;
+    }
     let standby = Standby::start(replica.ledger.state().clone())?;
     let herald = Arc::new(Herald::new(replica.ledger.position().index));
     let (news, early, listener) = (events.news(), herald.clone(), replica.clone());

@@ -10,6 +10,7 @@ mod archiving;
 mod audit;
 mod backend;
 mod borrow;
+mod canvass;
 mod clock;
 mod correction;
 mod filters;
@@ -257,6 +258,7 @@ async fn serve(
     lock: &FolderLock,
 ) -> anyhow::Result<Exit> {
     admin::start(&node)?;
+    canvass::serve(&node);
     alarms::watch(node.clone())?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;

@@ -95,8 +95,11 @@ impl Replica {
         let router = Router::start(peers.clone(), ledger.clone(), |link| {
             GatewayDriver::start(options, ledger.clone(), link)
         })?;
-        let config =
-            forewarn_replication::Config { is_learner: peers.is_replica(), ..Default::default() };
+        let config = forewarn_replication::Config {
+            is_learner: peers.is_replica(),
+            canvass_ms: crate::canvass::PATIENCE_MS,
+            ..Default::default()
+        };
         let options = forewarn_replication::Options { copied, config };
         #[cfg(feature = "planted-bugs")]
         let (options, writer) = (

@@ -86,8 +86,10 @@ impl Visitor {
                 "node {id} has a replica's certificate, and takes no part in consensus"
             ));
         }
-        // Consensus tells it of its removal there, and heeds nothing that it says.
-        if register.removed.contains(&id) && purpose != Purpose::Link(Channel::Control) {
+        // It is told of its removal there, and nothing that it says is heeded.
+        let tells =
+            matches!(purpose, Purpose::Link(Channel::Control) | Purpose::Call(Service::News));
+        if register.removed.contains(&id) && !tells {
             return Err(format!("node {id} has been removed from the cluster"));
         }
         match register.members.get(id) {

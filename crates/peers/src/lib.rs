@@ -41,7 +41,7 @@ use bytes::Bytes;
 pub use certificate::{Subject, Validity};
 pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Roots};
-use forewarn_types::{Members, Niceness, NodeId, Register};
+use forewarn_types::{Member, Members, Niceness, NodeId, Register};
 use gate::Gate;
 pub use handshake::Profile;
 #[cfg(feature = "fuzzing")]
@@ -105,6 +105,9 @@ pub enum Service {
     /// Reads of the archive that is a node's own.
     #[n(9)]
     Volume,
+    /// A member's question whether the cluster has gone on without it.
+    #[n(12)]
+    News,
 }
 
 impl Service {
@@ -113,6 +116,7 @@ impl Service {
     pub fn is_for_replicas(self) -> bool {
         match self {
             Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink | Self::Volume => true,
+            Self::News => true,
             Self::Orders => false,
         }
     }
@@ -334,6 +338,11 @@ impl Peers {
         self.0.dial(to, Purpose::Call(service))
     }
 
+    /// The same to a node that need not be known.
+    pub fn call_at(&self, service: Service, to: &Member) -> io::Result<Connection> {
+        self.0.dial_at(to.id, &to.address, Purpose::Call(service))
+    }
+
     /// [`Self::serve_for`] copies.
     pub fn serve(
         &self,
@@ -381,16 +390,13 @@ impl Shared {
         let (members, advertised) =
             (registry.members.clone(), registry.advertised.get(&to).or(replica).cloned());
         drop(registry);
-        let own = self.identity.id;
-        let own_address = address(&self.seeds, own).or(address(&members, own)).unwrap_or_default();
         let known = [advertised.as_deref(), address(&members, to), address(&self.seeds, to)];
         let mut failure = io::Error::other(format!("node {to} has no known address"));
         for (nth, candidate) in known.iter().enumerate() {
             if let Some(address) = candidate.filter(|it| !it.is_empty())
                 && !known[..nth].contains(candidate)
             {
-                let admit = |it: &Connection| self.registry.write().gate.admit(to, purpose, it);
-                match self.identity.dial(to, address, purpose, own_address.into(), admit) {
+                match self.dial_at(to, address, purpose) {
                     Ok(connection) => return Ok(connection),
                     Err(error) => {
                         failure = io::Error::new(error.kind(), format!("{address}: {error}"))
@@ -399,6 +405,15 @@ impl Shared {
             }
         }
         Err(failure)
+    }
+
+    fn dial_at(&self, to: NodeId, at: &str, purpose: Purpose) -> io::Result<Connection> {
+        let (own, registry) = (self.identity.id, self.registry.read());
+        let own_address = address(&self.seeds, own).or(address(&registry.members, own));
+        let own_address = own_address.unwrap_or_default().into();
+        drop(registry);
+        let admit = |it: &Connection| self.registry.write().gate.admit(to, purpose, it);
+        self.identity.dial(to, at, purpose, own_address, admit)
     }
 
     fn retire_unless_member(&self, link: &Link) {

@@ -278,6 +278,17 @@ impl Replication {
         self.driver.state.lock().core.hear_disk(node, told);
     }
 
+    /// See [`Core::hear_of`].
+    pub fn hear_of(&self, node: NodeId, committed: LogId) {
+        let core = &mut self.driver.state.lock().core;
+        core.hear_of(self.driver.now_ms(), node, committed);
+    }
+
+    /// See [`Core::end_canvass`].
+    pub fn end_canvass(&self) {
+        self.driver.state.lock().core.end_canvass();
+    }
+
     /// Passes on the operator's word that the cluster has no members but these.
     pub fn vouch(&self, members: Vec<NodeId>) {
         self.driver.state.lock().core.vouch(members);

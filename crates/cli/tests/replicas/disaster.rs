@@ -6,7 +6,7 @@ use alloy_primitives::{Address, U256};
 use serde_json::json;
 
 use crate::harness::{Devnet, Signal, Wallet, eventually, fails};
-use crate::{cluster, run};
+use crate::{cluster, run, try_send};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
 
@@ -83,4 +83,78 @@ fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
     (4..8).chain([9]).for_each(|id| devnet.end_node(id, Signal::KILL));
     (4..8).chain([9]).for_each(|id| devnet.start_node(id));
     assert_paid(&devnet, &[4, 5, 6, 7, 9], 2);
+}
+
+/// The members 0 to 4 are stopped, and have paid 1 wei. The members 5 to 8 have paid another, and 9 follows them.
+fn superseded() -> Devnet {
+    let (mut devnet, mut wallet) = (cluster(5, 5, &[]), Wallet::new(0));
+    devnet.client(0).send(&wallet.pay(PAYEE, 1));
+    assert_paid(&devnet, &Vec::from_iter(0..10), 1);
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    // The command would mark folders that are on its own machine.
+    let away = |id| devnet.scratch().join(format!("away{id}"));
+    (0..5).for_each(|id| fs::rename(devnet.node_dir(id), away(id)).unwrap());
+    run(&devnet, "resume --lost 0,1,2,3,4 --promote 5,6,7,8");
+    (0..5).for_each(|id| fs::rename(away(id), devnet.node_dir(id)).unwrap());
+    devnet.client(5).send(&wallet.pay(PAYEE, 1));
+    assert_paid(&devnet, &[5, 6, 7, 8, 9], 2);
+    devnet
+}
+
+fn await_dismissals(devnet: &Devnet, mut meanwhile: impl FnMut()) {
+    eventually("all the lost know", || {
+        meanwhile();
+        (0..5).all(|id| devnet.node_dir(id).join("keys/removed").exists()).then_some(())
+    });
+}
+
+fn assert_no_second_chain(devnet: &Devnet) {
+    for id in 0..5 {
+        let role = devnet.client(id).role();
+        assert!(role.as_ref().is_none_or(|it| it == "recovering"), "node {id} is {role:?}");
+    }
+}
+
+#[test]
+fn lost_members_that_all_return_wait_for_new_ones_that_have_no_leader_and_are_then_dismissed() {
+    let mut devnet = superseded();
+    (5..10).for_each(|id| devnet.end_node(id, Signal::TERM));
+    devnet.start_node(8);
+    eventually("it runs", || devnet.client(8).role());
+    (0..5).for_each(|id| devnet.start_node(id));
+    eventually("they say whom they wait for", || {
+        assert_no_second_chain(&devnet);
+        let status = |id| devnet.client(id).try_call("forewarn_status", json!([])).ok();
+        (0..5).filter_map(status).find(|it| it.to_string().contains("stranger-ahead"))
+    });
+    (5..8).for_each(|id| devnet.start_node(id));
+    run(&devnet, "resume");
+    await_dismissals(&devnet, || assert_no_second_chain(&devnet));
+    assert_paid(&devnet, &[5, 6, 7, 8], 2);
+}
+
+#[test]
+fn lost_members_that_all_return_find_the_present_ones_through_a_replica() {
+    let mut devnet = superseded();
+    (10..12).for_each(|id| devnet.add_node(id));
+    assert_paid(&devnet, &[9, 10, 11], 2);
+    (5..9).for_each(|id| devnet.end_node(id, Signal::KILL));
+    (0..5).for_each(|id| devnet.start_node(id));
+    await_dismissals(&devnet, || assert_no_second_chain(&devnet));
+}
+
+#[test]
+fn a_second_chain_ends_once_it_reaches_a_promoted_replica() {
+    let mut devnet = superseded();
+    (5..10).for_each(|id| devnet.signal(id, Signal::STOP));
+    (0..5).for_each(|id| devnet.start_node(id));
+    // Silent replicas must not keep a cluster down.
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    (5..10).for_each(|id| devnet.signal(id, Signal::CONT));
+    await_dismissals(&devnet, || {});
+    for id in 0..5 {
+        assert!(devnet.client(id).health_problem().is_some());
+        try_send(&devnet.client(id), &Wallet::new(1).pay(PAYEE, 1)).unwrap_err();
+    }
+    assert_paid(&devnet, &[5, 6, 7, 8, 9], 2);
 }

@@ -1,0 +1,20 @@
+# After `resume --promote`, the lost members could start a second chain
+Status: fixed, unless they can reach no node of the new cluster
+
+**Found by** reasoning, when the command was written. A lost member is dismissed by the members that it knew. If all were lost, it knew none of the new ones.
+
+**Fix.** Members ask their replicas (`node/src/canvass.rs`). One that now shows a member's certificate is believed. If it has caught up, it dismisses the asker. If it is starting too, its later commit holds the cold start back, as a stranger's does.
+A node that is still a replica only says where its members are, and two of those must agree. Followers go on asking, one replica a second, so a second chain that did start ends when the network heals.
+
+| Also considered | Why not |
+|---|---|
+| The new members dial the lost addresses | A cold start listens for 0.4 s, so they would have to dial dead machines several times a second for ever |
+| A cold start waits for every replica | Any replica could then keep the cluster down |
+| Believe a replica's word | Its keys could then dismiss every member |
+
+**What went wrong.** The first tests found the lost already dismissed, since the command marks folders on its own machine. With the folders moved away, the fix failed: a node applies nothing before it has a leader,
+and its store had last been saved before any replica was added. So the list now has a file of its own.
+
+**Tests.** The last three in `crates/cli/tests/replicas/disaster.rs`. All failed while the members had no list to ask, one of them also for a wrong assertion.
+
+**What remains.** Lost members that reach none of the new cluster's members see just what they would after a power cut with those replicas down. No node can tell the two apart.
