@@ -426,6 +426,22 @@ impl Client {
         self.send_despite(&[OUTCOME_UNKNOWN], raw)
     }
 
+    /// The same, unless the node turns it away so long after `since` that it may have been held up. It then
+    /// rightly takes its disk for hung, or itself for cut off.
+    #[track_caller]
+    pub fn send_unless_paused(&self, raw: &[u8], since: Instant) -> Value {
+        const PAUSE: Duration = Duration::from_millis(1_500);
+        match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
+            Ok(receipt) => return receipt,
+            Err(error) if error["code"] == OUTCOME_UNKNOWN => {}
+            Err(error) if error["code"] == NOT_TAKEN && since.elapsed() >= PAUSE => {
+                return self.send(raw);
+            }
+            Err(error) => panic!("refused by {}: {error}", self.url),
+        }
+        self.send_unrefused(raw)
+    }
+
     #[track_caller]
     fn send_despite(&self, codes: &[i64], raw: &[u8]) -> Value {
         eventually("a receipt comes", || {

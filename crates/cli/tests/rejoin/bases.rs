@@ -1,7 +1,7 @@
 //! Logs that begin after entry 1: new nodes that copy history behind their work, and nodes that trim.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, TxKind};
 
@@ -37,9 +37,12 @@ impl Chain {
         let client = self.devnet.client(self.devnet.leader());
         let noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
         let noise = Vec::from_iter(noise.flatten().take(bytes));
+        // A pause may delay one payment, and have the next turned away.
+        let mut last_began = Instant::now();
         for _ in 0..blocks {
             let raw = self.wallet.sign(TxKind::Call(PAYEE), U256::ONE, &noise);
-            self.receipts.push(client.send_unrefused(&raw));
+            let since = std::mem::replace(&mut last_began, Instant::now());
+            self.receipts.push(client.send_unless_paused(&raw, since));
         }
     }
 
@@ -127,7 +130,7 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
     for id in [one, other] {
         chain.empty(id, ByteSize::kib(100));
         let client = chain.devnet.client(id);
-        client.send_unrefused(&chain.wallet.pay(PAYEE, 1));
+        client.send_unless_paused(&chain.wallet.pay(PAYEE, 1), Instant::now());
         let first = json!([chain.receipts[0]["transactionHash"]]);
         client.try_call("eth_getTransactionReceipt", first).unwrap_err();
         assert!(client.health_problem().is_some());
