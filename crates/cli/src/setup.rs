@@ -181,13 +181,14 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
 
     let scratch = Scratch::new(lock.dir.join(".creating"))?;
     let draft = OperatorFolder::new(&scratch.0);
-    let data: Vec<_> = members.ids().map(|id| draft.node(id).data()).collect();
+    let nodes = Vec::from_iter(members.ids().map(|id| draft.node(id)));
+    let data = Vec::from_iter(nodes.iter().map(NodeFolder::data));
     let is_new_chain = matches!(plan.origin, Origin::Genesis { .. });
     let (mut inherited, made_ms) = (None, Moment::now().wall_ms);
     let genesis = match plan.origin {
         Origin::Backup(backup) => {
             inherited.clone_from(&backup.settings);
-            backup.fill(&members.ids().map(|id| draft.node(id)).collect::<Vec<_>>(), &members)?
+            backup.fill(&nodes, &members)?
         }
         Origin::Genesis { args, is_closed, sites } => {
             let commands = sites.commands(&members)?;
@@ -202,16 +203,13 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             if args.genesis_from.is_some() && !plan.for_testing {
                 ensure!(!funds_public_keys(&imported, scratch.0.join("look"))?, PUBLIC_KEYS);
             }
-            for data in &data {
-                Checkpoint::link(&imported, &Folders::new(data).genesis)?;
-                forewarn_ledger::create(data, &genesis, &members)?;
-            }
-            for id in members.ids() {
-                give_first_orders(&draft.node(id), &members, is_closed, &commands, made_ms)?;
-            }
+            Checkpoint::link(&imported, &Folders::new(&data[0]).genesis)?;
+            forewarn_ledger::create(&data[0], &genesis, &members)?;
+            give_first_orders(&nodes, &members, is_closed, &commands, made_ms)?;
             genesis
         }
     };
+    data[1..].iter().try_for_each(|other| forewarn_rejoin::share(&data[0], other))?;
     ensure!(!signals.arrives_within(Duration::ZERO), INTERRUPTED);
 
     let Plan { hosts, for_testing, is_shipped, settings, .. } = plan;
@@ -271,10 +269,10 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     Ok(roster)
 }
 
-/// Puts orders in a new log, so that the cluster is never at an older version than this executable's newest,
+/// Puts orders in the first node's log, so that the cluster is never at an older version than this executable's newest,
 /// nor open if it is to be closed. The operator's `commands` follow.
 fn give_first_orders(
-    node: &NodeFolder,
+    nodes: &[NodeFolder],
     members: &Members,
     is_closed: bool,
     commands: &[Command],
@@ -284,18 +282,19 @@ fn give_first_orders(
     if own.newest > Versions::FIRST {
         orders.extend(members.ids().map(|id| (Orderer::Node(id), Command::Announce(own))));
         orders.push((Orderer::Operator, Command::RaiseVersion(own.newest)));
-        node.raise_version(own.newest)?;
+        nodes.iter().try_for_each(|it| it.raise_version(own.newest))?;
     }
     if is_closed {
         let change = AccessChange { is_closed: Some(true), ..AccessChange::default() };
         orders.push((Orderer::Operator, Command::SetAccess(change)));
-        forewarn_node::access::save(node, &Access { is_closed, ..Access::default() })?;
+        let closed = Access { is_closed, ..Access::default() };
+        nodes.iter().try_for_each(|it| forewarn_node::access::save(it, &closed))?;
     }
     orders.extend(commands.iter().map(|it| (Orderer::Operator, it.clone())));
     if orders.is_empty() {
         return Ok(());
     }
-    let (mut log, reader) = Log::open(&Folders::new(&node.data()).log, Disk::cached()?)?;
+    let (mut log, reader) = Log::open(&Folders::new(&nodes[0].data()).log, Disk::cached()?)?;
     let entry = |(index, (by, command))| Entry {
         id: LogId { term: 0, index },
         payload: Payload::Command(Order { by, at_ms, command }.to_bytes()),

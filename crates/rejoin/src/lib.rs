@@ -70,7 +70,7 @@ pub use paths::PathList;
 pub use pins::Pins;
 #[cfg(feature = "fuzzing")]
 pub use protocol::decode_each;
-pub use restore::Restore;
+pub use restore::{Restore, share};
 pub use saved::{History, Place, Places};
 pub use volume::Volume;
 

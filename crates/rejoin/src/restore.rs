@@ -11,20 +11,18 @@ use forewarn_audit::{Progress, Record, Start};
 use forewarn_block::Escrow;
 use forewarn_cluster::{Access, ClusterState, Command};
 use forewarn_config::Upkeep;
-use forewarn_consensus::LogShape;
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, Ledger};
-use forewarn_log::{Log, LogReader, LogWriter};
+use forewarn_log::{Base, Log, LogReader, LogWriter};
 use forewarn_store::Checkpoint;
-use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Entry, LogId, Members, Payload, Position, tagged};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Entry, LogId, Members, Payload};
 
+use crate::saved::base_before;
 use crate::{Report, folder};
 
 /// Of the log at a time.
 const READ_BYTES: usize = 16 << 20;
-/// A start reads this many before its store's at most.
-const BLOCKS_BEFORE: u64 = 512;
 
 pub struct Restore<'a> {
     pub record: &'a dyn Record,
@@ -42,10 +40,8 @@ pub struct Restore<'a> {
 }
 
 impl Restore<'_> {
-    /// Makes each of `targets` a node's `data/`. They share what never changes by hard links. Returns who
-    /// may use the new cluster.
-    pub fn into_folders(self, targets: &[PathBuf]) -> Result<Access> {
-        let (first, others) = targets.split_first().context("a cluster needs nodes")?;
+    /// Makes the `first` node's `data/`. Returns who may use the new cluster.
+    pub fn into_folder(self, first: &Path) -> Result<Access> {
         let (to, mut made) = (Folders::new(first), Err(anyhow!("the backup has no sound state")));
         for (nth, start) in self.record.starts(self.head, 0).into_iter().enumerate() {
             let Err(error) = &made else { break };
@@ -60,29 +56,24 @@ impl Restore<'_> {
             });
             made = if nth == 0 { checked } else { checked.or(made) };
         }
-        let access = made?;
-        others.iter().try_for_each(|other| share(&to, &Folders::new(other))).map(|()| access)
+        made
     }
 
     /// Where the new log begins: at the start of a period, so that the nodes hold the last one whole.
-    fn base(&self, start: Start) -> Result<(Position, LogShape)> {
-        let Some(saved) = self.stays else { return Ok(Default::default()) };
+    fn base(&self, start: Start) -> Result<Base> {
+        let Some(saved) = self.stays else { return Ok(Base::default()) };
         let last = saved.periods_through(self.head)?.saturating_sub(1);
-        let base = saved.start_of(
-            saved.periods_through(start.block.saturating_sub(BLOCKS_BEFORE))?.min(last),
-        )?;
-        let later = saved.checkpoints().iter().filter(|it| it.block > base.block);
+        let later = saved.checkpoints().iter().filter(|it| it.block >= start.block);
         let opened =
             later.flat_map(|id| forewarn_archive::Checkpoint::open(saved.archive(), *id)).next();
-        let Some(checkpoint) = opened else { return Ok(Default::default()) };
-        let mut shape: LogShape = tagged::read(&mut Reader::new(&checkpoint.logged.shape))?;
-        shape.truncate_after(base.index);
-        Ok((base, shape))
+        Ok(opened
+            .map_or(Ok(Base::default()), |it| base_before(saved, start.block, last, &it.logged))?)
     }
 
     /// Makes a log of the entries before block `head + 1`.
     fn copy_log(&self, to: &Path, start: Start) -> Result<(LogWriter, LogReader)> {
-        let (disk, (base, shape), head) = (Disk::cached()?, self.base(start)?, self.head);
+        let (disk, Base { after: base, shape }, head) =
+            (Disk::cached()?, self.base(start)?, self.head);
         Log::create_after(to, &disk, shape, base.block)?;
         let (mut writer, log) = Log::open(to, disk)?;
         writer.set_segment_bytes(Upkeep::default().segment.as_u64());
@@ -186,7 +177,9 @@ fn apply_log(data: &Path, log: &LogReader) -> Result<ClusterState> {
     Ok(ClusterState::clone(&ledger.cluster()))
 }
 
-fn share(from: &Folders, to: &Folders) -> Result<()> {
+/// Gives a new cluster's node the `data/` of another. They share what never changes by hard links.
+pub fn share(from: &Path, to: &Path) -> Result<()> {
+    let (from, to) = (Folders::new(from), Folders::new(to));
     Checkpoint::link(&from.genesis, &to.genesis)?;
     copy(&from.genesis_record(), &to.genesis, false)?;
     Checkpoint::link(&from.store, &to.store)?;

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use forewarn_archive::{Checkpoint, Error, Objects, Recorded, Saved};
+use forewarn_archive::{Checkpoint, Error, Logged, Objects, Recorded, Saved};
 use forewarn_audit::{Archived, Progress, Record};
 use forewarn_block::Genesis;
 use forewarn_cluster::{ClusterState, Decrees};
@@ -164,8 +164,19 @@ fn base_for(saved: &Saved, nth: usize) -> Result<Base, Error> {
     }
     let state = ClusterState::from_bytes(&stored.cluster)?;
     let recorded = state.archives().get(&saved.archive().id()).and_then(|it| it.tip);
-    let period = saved.periods_through(id.block.saturating_sub(BLOCKS_BEFORE))?;
-    let after = saved.start_of(period.min(recorded.map_or(0, |it| it.period)))?;
+    base_before(saved, id.block, recorded.map_or(0, |it| it.period), &logged)
+}
+
+/// The base for a store at `block`: the start of a period, and no later than that of `period`. `logged` is
+/// of a checkpoint after it.
+pub(crate) fn base_before(
+    saved: &Saved,
+    block: u64,
+    period: u64,
+    logged: &Logged,
+) -> Result<Base, Error> {
+    let needed = saved.periods_through(block.saturating_sub(BLOCKS_BEFORE))?;
+    let after = saved.start_of(period.min(needed))?;
     let mut shape: LogShape = tagged::read(&mut Reader::new(&logged.shape))?;
     shape.truncate_after(after.index);
     Ok(Base { after, shape })

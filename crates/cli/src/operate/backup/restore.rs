@@ -182,9 +182,8 @@ pub struct Restoration<'a> {
 }
 
 impl Restoration<'_> {
-    /// Makes each node's `data/`.
+    /// Makes the first node's `data/`, and what each keeps beside its own.
     pub fn fill(&self, nodes: &[NodeFolder], members: &Members) -> Result<Genesis> {
-        let data: Vec<_> = nodes.iter().map(NodeFolder::data).collect();
         // The copy reports its progress to the log.
         start_logging(&Logging::default());
         let noted = self.retirements.map_or(Ok(None), forewarn_audit::inherit_retirements)?;
@@ -193,7 +192,7 @@ impl Restoration<'_> {
             &|| check::run(|progress| forewarn_audit::verify(nodes[0].dir(), progress)).map(say);
         let restore =
             Restore { record, stays, head, members, commands: noted.as_slice(), verifies, check };
-        let access = restore.into_folders(&data)?;
+        let access = restore.into_folder(&nodes[0].data())?;
         nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
         for (node, volume) in nodes.iter().zip(self.former_volume.iter().cycle()) {
             PathList(node.archive_folders_file())
