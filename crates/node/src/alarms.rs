@@ -52,6 +52,7 @@ impl Node {
             let has_history = all.get(Code::HistoryIncomplete).is_none();
             replica.vitals.has_history.store(has_history, Relaxed);
             replica.vitals.has_index.store(all.get(Code::IndexIncomplete).is_none(), Relaxed);
+            replica.vitals.is_being_removed.store(self.restarting.is_being_removed(), Relaxed);
             replica.replication.set_fit(!all.any(Effect::is_unfit_to_lead));
         }
         all

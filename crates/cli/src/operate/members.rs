@@ -14,7 +14,7 @@ use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
-use super::restart::Drain;
+use super::restart::{Drain, HEIR_PATIENCE};
 use super::sites::{Absence, parse_name};
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
@@ -309,19 +309,23 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
     } else if !cluster.roster.retired.contains(&id) {
         cluster.host(id)?;
     }
-    if leader.id == id {
-        cluster.await_heir(&leader);
-        cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
-    }
     // A removed node refuses payments at once. One that does not answer has none to refuse.
+    // A leader chooses its heir meanwhile.
     let drain_for = |time| cluster.ask::<()>(cluster.host(id).ok()?, &Request::Drain(time)).ok();
+    let handover = if leader.id == id { HEIR_PATIENCE } else { Duration::ZERO };
     let is_heard = !report.unheard.contains(&id);
-    let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
+    let drained =
+        is_heard.then(|| drain_for(drain.time + handover + 2 * LEADER_PATIENCE)).flatten();
     drained.inspect(|()| std::thread::sleep(drain.time));
     let request = if is_lost { Request::RemoveLost(id) } else { Request::RemoveMember(id) };
-    cluster
-        .ask_leader::<()>(&format!("removing node {id}"), &request)
-        .inspect_err(|_| _ = drained.and_then(|()| drain_for(Duration::ZERO)))?;
+    let remove = || {
+        if leader.id == id && cluster.leader()?.0.id == id {
+            cluster.await_heir(&leader);
+            cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+        }
+        cluster.ask_leader::<()>(&format!("removing node {id}"), &request)
+    };
+    remove().inspect_err(|_| _ = drained.and_then(|()| drain_for(Duration::ZERO)))?;
     if report.replicas.contains(id) {
         cluster.order(&Command::RemoveReplica(id))?;
     }

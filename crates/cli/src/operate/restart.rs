@@ -15,7 +15,7 @@ use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::print;
 
 /// A node can be named to lead next 10 s after its start, and has the hot keys 5 s later.
-const HEIR_PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const HEIR_PATIENCE: Duration = Duration::from_secs(20);
 /// A node that is further behind still takes more than its part of the leader's time.
 const LAG_BLOCKS_MAX: u64 = 16;
 

@@ -78,6 +78,7 @@ pub(crate) struct Vitals {
     pub has_time: AtomicBool,
     pub has_history: AtomicBool,
     pub has_index: AtomicBool,
+    pub is_being_removed: AtomicBool,
     /// An operator has asked for a restart. Whoever leads must then not count on this node.
     pub is_leaving: AtomicBool,
 }
@@ -109,6 +110,7 @@ impl Vitals {
             has_time: false.into(),
             has_history: false.into(),
             has_index: false.into(),
+            is_being_removed: false.into(),
             is_leaving: false.into(),
         });
         // So that the first scrape already has them.
@@ -297,6 +299,7 @@ impl Vitals {
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.ledger.state().bucket_bits().is_some(),
             has_index: self.has_index.load(Relaxed),
+            is_being_removed: self.is_being_removed.load(Relaxed),
             means: Means {
                 is_able: self.has_time.load(Relaxed)
                     && !self.is_leaving.load(Relaxed)

@@ -48,6 +48,7 @@ pub(super) struct Period<'a> {
     pub has_caught_up: bool,
     pub has_sums: bool,
     pub has_index: bool,
+    pub is_being_removed: bool,
     pub means: Means,
     /// The members that would hand over at once if they led.
     pub ill: &'a [NodeId],
@@ -175,6 +176,10 @@ impl Ranking {
             fit.retain(|(_, times)| times * HEIR_TIMES_SLOWER > best);
             // Among equals, the one that would be heir if none were named.
             fit.sort_by_key(|(id, _)| members.turn(*id, self.id));
+            if period.is_being_removed {
+                // Members are replaced in turn, and the next by id would hand over again at once.
+                fit = Vec::from_iter(fit.into_iter().max_by_key(|(id, _)| *id));
+            }
             let (heir, _) = self.keep_heir_among(&fit, now_ms)?;
             let is_due = has_host && !is_home && self.homing.is_due(now_ms, self.heir_since_ms);
             return is_due.then_some((heir, Reason::PreferredSite));

@@ -46,6 +46,7 @@ struct Cluster {
     without_sums: Vec<NodeId>,
     without_time: Vec<NodeId>,
     without_room: Vec<NodeId>,
+    removing: Option<NodeId>,
     /// The most that have failed `/health` at once.
     relieved_max: usize,
 }
@@ -87,6 +88,7 @@ impl Cluster {
                     has_caught_up: true,
                     has_sums: !self.without_sums.contains(&id),
                     has_index: true,
+                    is_being_removed: self.removing == Some(id),
                     means: Means {
                         is_able: !self.without_time.contains(&id),
                         has_history: true,
@@ -179,6 +181,19 @@ fn a_slow_member_that_is_ready_first_is_not_the_heir() {
         cluster.run(PERIOD_MS, |it| it.slower_if(it.id == 1, 2.5));
     }
     assert_eq!(cluster.nodes[0].standing().orders.heir, Some(2));
+}
+
+#[test]
+fn a_leader_that_is_being_removed_warms_the_newest_member_that_is_fit() {
+    let mut cluster = Cluster::new();
+    cluster.run(MINUTE_MS, |it| it.slower(1.0));
+    assert_eq!(cluster.heir(), Some(1));
+    (cluster.removing, cluster.without_sums) = (Some(0), vec![8]);
+    for is_warm in [false, true] {
+        cluster.run(3000, |it| it.slower(1.0));
+        assert_eq!(cluster.heir(), Some(7));
+        assert_eq!(cluster.nodes[0].has_warm_heir(cluster.now_ms), is_warm);
+    }
 }
 
 #[test]
