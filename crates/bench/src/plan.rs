@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::args::Options;
 use crate::check::ask;
 use crate::client::{Client, Endpoint, RpcError};
-use crate::load::{Confirm, Pace, Quirks, Settings, Shard, Stream};
+use crate::load::{Confirm, LookupMix, Pace, Quirks, Settings, Shard, Stream};
 use crate::model::Saved;
 use crate::wallets::CHAIN_ID;
 use crate::workload::{Kind, Senders};
@@ -77,6 +77,15 @@ pub(crate) fn settings(
         threads * options.shard.count <= world.wallets.count(),
         "too few wallets for so many generators"
     );
+    let lookups @ LookupMix { all, old, unknown } = LookupMix {
+        all: options.lookups,
+        old: options.old_lookups,
+        unknown: options.unknown_lookups,
+    };
+    ensure!(
+        old.checked_add(unknown).is_some_and(|others| others <= all.saturating_sub(1)),
+        "--lookups must be more than --old-lookups and --unknown-lookups together"
+    );
     let tomorrow_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64 + 86_400_000;
     let settings = Settings {
         endpoints,
@@ -90,7 +99,7 @@ pub(crate) fn settings(
         websocket: options.websocket,
         is_balanced: options.balanced,
         queued_max: options.queue.unwrap_or(usize::MAX),
-        lookups: options.lookups,
+        lookups,
         timeout: Duration::from_secs(options.timeout),
         threads,
         shard: options.shard,

@@ -13,6 +13,7 @@ use crate::check::Checked;
 use crate::costs::Costs;
 use crate::hardship::Response;
 use crate::latency::{Failover, Outcomes};
+use crate::load::LookedUp;
 use crate::reads::Tally;
 use crate::transfers::{Heard, Pages};
 use crate::workload::Kind;
@@ -74,6 +75,8 @@ pub(crate) struct Span {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub beside: Option<Outcomes>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub lookups: Option<LookedUp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Tally>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statements: Option<Pages>,
@@ -128,6 +131,9 @@ impl fmt::Display for Span {
         }
         if let Some(beside) = &self.beside {
             writeln!(out, "    beside it: {beside}")?;
+        }
+        if let Some(lookups) = &self.lookups {
+            writeln!(out, "    look-ups: {lookups}")?;
         }
         if let Some(Tally { answered, refused, bytes }) = self.reads {
             let bytes = ByteSize(bytes);

@@ -522,6 +522,7 @@ impl<'a> Run<'a> {
             main,
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
+            lookups: self.load.looked_up(span_us.clone()),
             reads: None,
             statements: self.customers.statements.as_ref().map(|it| it.pages(start..end)),
             heard: None,

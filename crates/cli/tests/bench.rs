@@ -37,6 +37,15 @@ fn pay_is_right_in_every_mode_and_replays() {
 }
 
 #[test]
+fn look_ups_of_new_old_and_unknown_hashes_are_all_answered() {
+    let report =
+        report("--workload checkout --batch 1 --lookups 4 --old-lookups 1 --unknown-lookups 1");
+    assert_checked(&report);
+    let lookups = &report["phases"][0]["lookups"];
+    assert!(lookups["due"].as_u64() > Some(0) && lookups["due"] == lookups["answered"], "{report}");
+}
+
+#[test]
 fn statements_of_ether_and_tokens_agree_with_the_receipts() {
     let report = report(
         "--workload transfer --beside checkout:200 --statements 50 --reads-at all --seconds 3",

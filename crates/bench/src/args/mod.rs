@@ -115,6 +115,12 @@ pub(crate) struct Options {
     /// Receipt look-ups for each payment: one as it is sent, the rest once it is receipted.
     #[arg(long, default_value_t = 0, help_heading = "Load")]
     pub lookups: u8,
+    /// So many of the rest ask instead for any earlier payment of the run.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", help_heading = "Load")]
+    pub old_lookups: u8,
+    /// And so many for a hash that no transaction has.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", help_heading = "Load")]
+    pub unknown_lookups: u8,
     /// Follow the steady phase with one as long for each of these heavy reads, sent back to back.
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set, conflicts_with_all = ["search", "sweep", "burst", "endpoints", "kill_at", "rejoin_at"], value_name = "KINDS", help_heading = "Load")]
     pub reads: Vec<Read>,

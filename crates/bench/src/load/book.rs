@@ -388,7 +388,7 @@ fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
         websocket: false,
         is_balanced: false,
         queued_max: usize::MAX,
-        lookups: 0,
+        lookups: Default::default(),
         timeout: Duration::from_secs(15),
         threads: 1,
         shard: Shard { index: 0, count: 1 },

@@ -11,10 +11,10 @@ use crate::client::{LIMIT_EXCEEDED, Response, RpcError, replies};
 pub(super) const IDS_EACH: usize = 100_000;
 
 /// Hands over the result of each call that [`put_calls`] made for `ids`.
-pub(super) fn each_result<T: DeserializeOwned>(
+pub(super) fn each_result<T: DeserializeOwned, I: Copy>(
     response: &Response,
-    ids: &[usize],
-    mut take: impl FnMut(usize, Result<Option<&T>, &RpcError>),
+    ids: &[I],
+    mut take: impl FnMut(I, Result<Option<&T>, &RpcError>),
 ) {
     let mut fail_all = |error: &RpcError| ids.iter().for_each(|&id| take(id, Err(error)));
     match replies::<T>(&response.body) {
@@ -37,12 +37,12 @@ pub(super) fn each_result<T: DeserializeOwned>(
 }
 
 /// Replaces `body` with one call for each of `ids`, as a batch unless there is only one.
-pub(super) fn put_calls(
+pub(super) fn put_calls<I: Copy>(
     body: &mut Vec<u8>,
     method: &str,
     first_id: usize,
-    ids: &[usize],
-    mut put_params: impl FnMut(&mut Vec<u8>, usize),
+    ids: &[I],
+    mut put_params: impl FnMut(&mut Vec<u8>, I),
 ) {
     body.clear();
     for (at, &id) in ids.iter().enumerate() {

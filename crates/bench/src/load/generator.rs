@@ -17,6 +17,7 @@ use serde::de::IgnoredAny;
 use super::balancer::Balancer;
 use super::book::{Book, Fate, Record};
 use super::calls::{each_result, put_calls, put_hex};
+use super::lookups::{Lookup, Lookups};
 use super::pool::{Answer, Connections, Pool};
 use super::sockets::Sockets;
 use super::traffic::Traffic;
@@ -26,15 +27,13 @@ use crate::client::{Receipt, RpcError};
 
 /// The wait for the next tick counts as latency, like any other.
 const TICK_US: u64 = 1_000;
-/// Past this, look-ups are dropped and counted as errors.
-const LOOKUPS_QUEUED_MAX: usize = 1 << 18;
 /// Blocks asked for at once, so that polling keeps up with a ledger that makes one each millisecond.
 const POLLS: u64 = 4;
 
 enum Request {
     /// Records of one stream.
     Payments(Vec<usize>),
-    Lookups(Vec<usize>),
+    Lookups(Vec<Lookup>),
     /// The receipts of payments that were answered as duplicates.
     Fetches(Vec<usize>),
     Block(u64),
@@ -60,7 +59,7 @@ struct Work {
     /// The first nonces of turns, each after its time to be sent.
     withheld: VecDeque<(u64, usize)>,
     fetches: VecDeque<usize>,
-    lookups: VecDeque<usize>,
+    lookups: Lookups,
     /// For [`Confirm::Poll`]: the payments not yet seen in a block, the blocks to ask for, and
     /// the first that is neither among those nor asked for.
     awaited: HashMap<B256, usize>,
@@ -85,17 +84,18 @@ impl Generator {
         let settings = &shared.settings;
         let lane = settings.shard.index + settings.shard.count * thread;
         let book = Book::new(shared.clone(), lane);
+        let seed = settings.seed ^ u64::from(lane) << 32;
         let work = Work {
             payments: vec![VecDeque::new(); 2 * settings.streams.len() + 1],
             withheld: VecDeque::new(),
             fetches: VecDeque::new(),
-            lookups: VecDeque::new(),
+            lookups: Lookups::new(settings.lookups, SmallRng::seed_from_u64(!seed)),
             awaited: HashMap::default(),
             next_block: 0,
             blocks: VecDeque::new(),
         };
         let pool = connections(settings, thread, &settings.endpoints)?;
-        let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(lane) << 32);
+        let mut random = SmallRng::seed_from_u64(seed);
         let traffic = Traffic::new(shared.clone(), lane, SmallRng::from_rng(&mut random));
         Ok(Self {
             shared,
@@ -191,11 +191,11 @@ impl Generator {
         self.balancer.iter().flat_map(Balancer::out).for_each(|at| self.pool.rest(at));
         // First, or under overload payments would take its connection and receipts go unseen.
         while self.poll_block().is_some() {}
-        while self.ask_receipts(true).is_some() {}
+        while self.send_fetches().is_some() {}
         for queue in 0..self.work.payments.len() {
             while self.send_payments(queue).is_some() {}
         }
-        while self.ask_receipts(false).is_some() {}
+        while self.send_lookups().is_some() {}
 
         let Self { shared, pool, book, work, .. } = self;
         let mut take = |request, answer: Answer<'_>| work.take(shared, book, request, answer);
@@ -236,30 +236,41 @@ impl Generator {
             if settings.confirm == Confirm::Poll {
                 self.work.awaited.insert(hash, id);
             }
-            self.work.look_up(&mut self.book, id, settings.lookups.min(1));
+            self.work.lookups.after_sending(&mut self.book, id, sent.0);
         });
         self.pool.send(connection, &self.body, Request::Payments(ids));
         Some(())
     }
 
-    fn ask_receipts(&mut self, of_duplicates: bool) -> Option<()> {
-        let queue = if of_duplicates { &mut self.work.fetches } else { &mut self.work.lookups };
+    fn send_fetches(&mut self) -> Option<()> {
+        let hash = |id: usize, book: &Book| book.records[id].hash;
+        self.ask_receipts(|work| &mut work.fetches, hash, Request::Fetches)
+    }
+
+    fn send_lookups(&mut self) -> Option<()> {
+        self.ask_receipts(|work| &mut work.lookups.queue, Lookup::hash, Request::Lookups)
+    }
+
+    fn ask_receipts<T: Copy>(
+        &mut self,
+        queue: impl FnOnce(&mut Work) -> &mut VecDeque<T>,
+        hash: impl Fn(T, &Book) -> B256,
+        request: impl FnOnce(Vec<T>) -> Request,
+    ) -> Option<()> {
+        let queue = queue(&mut self.work);
         queue.front()?;
-        let connection = self.pool.next_free()?;
+        let (connection, first_id) = (self.pool.next_free()?, self.pool.first_id());
         let count = queue.len().min(self.shared.settings.batch_calls_max);
-        let ids: Vec<_> = queue.drain(..count).collect();
-        put_calls(
-            &mut self.body,
-            "eth_getTransactionReceipt",
-            self.pool.first_id(),
-            &ids,
-            |body, id| {
-                put_hex(body, self.book.records[id].hash.as_slice());
-            },
-        );
-        let request = if of_duplicates { Request::Fetches(ids) } else { Request::Lookups(ids) };
-        self.pool.send(connection, &self.body, request);
+        let calls: Vec<_> = queue.drain(..count).collect();
+        put_calls(&mut self.body, "eth_getTransactionReceipt", first_id, &calls, |body, call| {
+            put_hex(body, hash(call, &self.book).as_slice());
+        });
+        self.pool.send(connection, &self.body, request(calls));
         Some(())
+    }
+
+    pub fn lookups(&self) -> &Lookups {
+        &self.work.lookups
     }
 
     fn poll_block(&mut self) -> Option<()> {
@@ -307,18 +318,9 @@ impl Work {
         self.fetches.extend((book.records[id].fate == Fate::Pending).then_some(id));
     }
 
-    fn look_up(&mut self, book: &mut Book, id: usize, times: u8) {
-        for _ in 0..times {
-            match self.lookups.len() < LOOKUPS_QUEUED_MAX {
-                true => self.lookups.push_back(id),
-                false => book.count_error("look-up not sent"),
-            }
-        }
-    }
-
-    fn receipted(&mut self, shared: &Shared, book: &mut Book, id: usize, now_us: u64) {
+    fn receipted(&mut self, book: &mut Book, id: usize, now_us: u64) {
         book.decide(id, Fate::Receipted, now_us);
-        self.look_up(book, id, shared.settings.lookups.saturating_sub(1));
+        self.lookups.after_receipt(book, id, now_us);
     }
 
     fn take(&mut self, shared: &Shared, book: &mut Book, request: Request, answer: Answer) {
@@ -334,13 +336,13 @@ impl Work {
             (Request::Payments(ids), Answer::Response(response)) => match shared.settings.confirm {
                 Confirm::Sync => each_result(&response, &ids, |id, result| match result {
                     Ok(Some(receipt)) if book.include(id, receipt) => {
-                        self.receipted(shared, book, id, now_us)
+                        self.receipted(book, id, now_us)
                     }
                     Ok(_) => book.decide(id, Fate::Lost, now_us),
                     Err(error) => self.fail(shared, book, id, error, now_us),
                 }),
                 Confirm::Poll => {
-                    each_result::<IgnoredAny>(&response, &ids, |id, result| match result {
+                    each_result::<IgnoredAny, _>(&response, &ids, |id, result| match result {
                         Ok(_) => book.records[id].succeeded = true,
                         Err(_) if book.records[id].resent => {}
                         Err(error) => self.fail(shared, book, id, error, now_us),
@@ -353,7 +355,7 @@ impl Work {
             (Request::Fetches(ids), Answer::Response(response)) => {
                 each_result(&response, &ids, |id, result| match result {
                     Ok(Some(receipt)) if book.include(id, receipt) => {
-                        self.receipted(shared, book, id, now_us)
+                        self.receipted(book, id, now_us)
                     }
                     Ok(Some(_)) => book.decide(id, Fate::Lost, now_us),
                     Ok(None) | Err(_) => self.fetch(book, id),
@@ -362,22 +364,21 @@ impl Work {
             (Request::Lookups(_), Answer::Broken { .. }) => {
                 book.count_error("look-up not answered")
             }
-            (Request::Lookups(ids), Answer::Response(response)) => {
-                each_result::<Receipt>(&response, &ids, |id, result| match result {
-                    Ok(Some(receipt)) => drop(book.include(id, receipt)),
-                    Ok(None) => {}
+            (Request::Lookups(lookups), Answer::Response(response)) => {
+                each_result::<Receipt, _>(&response, &lookups, |lookup, result| match result {
+                    Ok(answer) => self.lookups.take(book, lookup, answer, now_us),
                     Err(error) => book.count_error(&format!("look-up failed, {}", error.message)),
                 })
             }
             (Request::Block(number), Answer::Broken { .. }) => self.blocks.push_back(number),
             (Request::Block(number), Answer::Response(response)) => {
                 let mut next = number;
-                each_result::<Block>(&response, &[0], |_, result| {
+                each_result::<Block, _>(&response, &[0], |_, result| {
                     let Ok(Some(block)) = result else { return };
                     (next, self.next_block) = (self.next_block, self.next_block + 1);
                     for hash in &block.transactions {
                         if let Some(id) = self.awaited.remove(hash) {
-                            self.receipted(shared, book, id, now_us);
+                            self.receipted(book, id, now_us);
                         }
                     }
                 });

@@ -9,6 +9,7 @@ mod balancer;
 mod book;
 mod calls;
 mod generator;
+mod lookups;
 mod pool;
 mod senders;
 mod sockets;
@@ -24,6 +25,7 @@ use anyhow::Result;
 use self::balancer::Balancer;
 pub use self::book::{Fate, Inclusion, Record};
 use self::generator::Generator;
+pub use self::lookups::{LookedUp, LookupMix};
 use crate::check::Wrong;
 use crate::client::{Client, Endpoint};
 use crate::wallets::Signer;
@@ -144,8 +146,7 @@ pub struct Settings {
     pub is_balanced: bool,
     /// Payments that may wait for a connection, in each thread. More are unsent, and take no nonce.
     pub queued_max: usize,
-    /// `eth_getTransactionReceipt` calls for each payment: one as it is sent, the rest afterwards.
-    pub lookups: u8,
+    pub lookups: LookupMix,
     /// A payment undecided this long after it fell due is lost.
     pub timeout: Duration,
     pub threads: u32,
@@ -277,6 +278,12 @@ impl Load {
             let first_at = |time_us| records.partition_point(|record| record.due_us < time_us);
             &records[first_at(due_us.start)..first_at(due_us.end)]
         })
+    }
+
+    /// `None` if the load has no look-ups.
+    pub fn looked_up(&self, due_us: Range<u64>) -> Option<LookedUp> {
+        let threads = self.generators.iter().map(Generator::lookups);
+        (self.settings().lookups.all > 0).then(|| LookedUp::of(threads, due_us))
     }
 
     pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
