@@ -10,4 +10,8 @@ The tracing library's words proved to be geth's already, but for a full stack an
 
 Calls and the two tracers still had a list each, and none gave the opcode or the stack's depth, as geth does. They now share `sandbox/halt.rs`, which reads the last step. `each_inner_frame_has_the_words_of_its_own_halt` tests the frames.
 
-**Left.** geth has its own words for each precompile's failure. web3j reads a filter's whole past in one call, and by its source ends at any error.
+A precompile that fails is run again for its cause, which revm drops. The words are from reading geth's source, or from memory for those of its curve library. No geth was run. `a_precompile_fails_in_geths_words_…` failed first.
+
+A simulated call that named no gas and aborted used up `call_gas_max`, so the next failed the request. By its source geth fails it too. Here the gas that an abort forfeits no longer counts against that limit, which is for work. `calls_that_name_no_gas_and_abort_…` failed first.
+
+**Left.** A BN254 point outside its subgroup gets the words for one off its curve, and a KZG proof's lack their second half. web3j reads a filter's whole past in one call, and by its source ends at any error.

@@ -8,8 +8,9 @@ use revm::Inspector;
 use revm::bytecode::opcode::CREATE;
 use revm::interpreter::interpreter_types::{Jumps, MemoryTr, ReturnData};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
+use revm::precompile::{PrecompileSpecId, Precompiles};
 
-use super::halt::LastStep;
+use super::halt::{LastStep, precompile_words};
 use super::{CallError, Context, Result};
 use crate::modexp;
 
@@ -143,7 +144,7 @@ impl Inspector<Context<'_, '_>> for Watch {
     #[inline]
     fn step(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
         let (opcode, stack_len) = (interpreter.bytecode.opcode(), interpreter.stack.len());
-        meter(context).last_step = LastStep { opcode, stack_len };
+        meter(context).last_step = LastStep { opcode, stack_len, precompile: None };
         // From `CREATE` up are the instructions that leave a frame.
         if self.steps_left == 0 || opcode >= CREATE {
             self.check(interpreter, context);
@@ -163,6 +164,18 @@ impl Inspector<Context<'_, '_>> for Watch {
             call.gas_limit = 0;
         }
         None
+    }
+
+    /// revm keeps no cause for a precompile's failure, so that runs again.
+    fn call_end(&mut self, context: &mut Context, call: &CallInputs, end: &mut CallOutcome) {
+        if end.result.result == InstructionResult::PrecompileError {
+            let all = Precompiles::new(PrecompileSpecId::from_spec_id(context.cfg.spec));
+            let ran = all.get(&call.bytecode_address).and_then(|it| {
+                it.execute(&call.input.as_bytes(context), call.gas_limit, call.reservoir).ok()
+            });
+            let words = ran.and_then(|ran| precompile_words(ran.halt_reason()?));
+            meter(context).last_step.precompile = words;
+        }
     }
 
     fn log(&mut self, _: &mut Context, log: Log) {

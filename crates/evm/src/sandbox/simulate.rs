@@ -6,8 +6,10 @@ use alloy_rpc_types_eth::TransactionRequest;
 use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX, Value};
 use revm::Inspector;
 use revm::context::TxEnv;
-use revm::context::result::InvalidTransaction as Invalid;
-use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
+use revm::context::result::{HaltReason, InvalidTransaction as Invalid};
+use revm::interpreter::{
+    CallInputs, CallOutcome, CreateInputs, CreateOutcome, InterpreterResult, SuccessOrHalt,
+};
 
 use super::meter::meter;
 use super::{CallError, Context, Result, Sandbox, output};
@@ -26,6 +28,8 @@ pub struct Simulated {
     pub gas_used: u64,
     /// Before refunds.
     pub gas_spent: u64,
+    /// The same, without what aborted frames had left. That bought no work.
+    pub gas_worked: u64,
     pub logs: Vec<Log>,
     /// What it returned, or why it reverted or halted.
     pub output: Result<Bytes>,
@@ -69,11 +73,13 @@ impl Sandbox<'_> {
         self.state.meter.traced += 2 * ran.result.output().map_or(0, |output| output.len());
         self.state.meter.check()?;
         let gas_used = ran.result.tx_gas_used();
+        let gas_spent = ran.result.gas().total_gas_spent().max(gas_used);
         Ok(Simulated {
             sender: tx.caller,
             transaction: unsigned(tx),
             gas_used,
-            gas_spent: ran.result.gas().total_gas_spent().max(gas_used),
+            gas_spent,
+            gas_worked: gas_spent.saturating_sub(logger.forfeited),
             logs: logger.logs,
             output: output(ran.result, self.state.meter.last_step),
         })
@@ -126,6 +132,8 @@ struct Logger {
     logs: Vec<Log>,
     /// For each open frame, how many came before it.
     marks: Vec<usize>,
+    /// The gas left to frames that aborted, other than for lack of it.
+    forfeited: u64,
 }
 
 impl Logger {
@@ -140,10 +148,21 @@ impl Logger {
         }
     }
 
-    /// `payee` is `None` if the frame has failed.
-    fn close(&mut self, payer: Address, payee: Option<Address>, value: U256) {
+    fn close(
+        &mut self,
+        end: &InterpreterResult,
+        payer: Address,
+        payee: Option<Address>,
+        value: U256,
+    ) {
+        self.forfeited += match SuccessOrHalt::from(end.result).to_halt() {
+            None | Some(HaltReason::OutOfGas(_)) => 0,
+            // Its price is not known, so only the time limit bounds its work.
+            Some(HaltReason::PrecompileError) => end.gas.limit(),
+            Some(_) => end.gas.remaining(),
+        };
         let mark = self.marks.pop().unwrap_or_default();
-        match payee {
+        match payee.filter(|_| end.is_ok()) {
             Some(payee) => self.transfer(mark, payer, payee, value),
             None => self.logs.truncate(mark),
         }
@@ -157,8 +176,8 @@ impl Inspector<Context<'_, '_>> for Logger {
     }
 
     fn call_end(&mut self, _: &mut Context, call: &CallInputs, end: &mut CallOutcome) {
-        let payee = end.result.is_ok().then_some(call.target_address);
-        self.close(call.caller, payee, call.transfer_value().unwrap_or_default());
+        let value = call.transfer_value().unwrap_or_default();
+        self.close(&end.result, call.caller, Some(call.target_address), value);
     }
 
     fn create(&mut self, _: &mut Context, _: &mut CreateInputs) -> Option<CreateOutcome> {
@@ -167,7 +186,7 @@ impl Inspector<Context<'_, '_>> for Logger {
     }
 
     fn create_end(&mut self, _: &mut Context, create: &CreateInputs, end: &mut CreateOutcome) {
-        self.close(create.caller(), end.address.filter(|_| end.result.is_ok()), create.value());
+        self.close(&end.result, create.caller(), end.address, create.value());
     }
 
     fn log(&mut self, context: &mut Context, log: Log) {

@@ -180,7 +180,7 @@ impl Chain {
             }
             let call = ran?;
             header.gas_used += call.gas_used;
-            self.gas_left -= call.gas_spent;
+            self.gas_left -= call.gas_worked;
             calls.push(call);
         }
         let receipts = Vec::from_iter(calls.iter().scan(0, |gas, call| {
@@ -201,14 +201,14 @@ impl Chain {
     /// Whether a call has failed with all the gas that was left. Its failure may then be the limit's, and not its own.
     fn has_starved(&self, ran: &std::result::Result<Simulated, CallError>) -> bool {
         match ran {
-            // Any halt takes all the gas, and more would not help these.
+            // More gas would not help these.
             Ok(Simulated { output: Err(CallError::Failed(halt)), .. })
                 if !halt.starts_with("out of gas") =>
             {
                 false
             }
             // Each frame keeps back a 64th.
-            Ok(call) => call.output.is_err() && call.gas_spent >= self.gas_left / 8 * 7,
+            Ok(call) => call.output.is_err() && call.gas_worked >= self.gas_left / 8 * 7,
             Err(error) => matches!(error.clone().into(), Stop::Refused(Error { code: -38013, .. })),
         }
     }

@@ -127,3 +127,20 @@ async fn what_cannot_be_a_chain_or_is_past_a_limit_has_its_own_code() {
         assert_error(&cluster.nodes[0].error("eth_simulateV1", payload).await, code, words);
     }
 }
+
+#[tokio::test]
+async fn calls_that_name_no_gas_and_abort_leave_gas_for_the_next() {
+    let cluster = Cluster::start(1).await;
+    let (node, wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let call = |to| json!({"from": wallet.address, "to": to, "maxFeePerGas": "0x10"});
+    let calls = json!([call(PROBE), call(PROBE), call(PROBE), call(wallet.address)]);
+    for validation in [false, true] {
+        let payload = |code| json!([{"blockStateCalls": [block(code, calls.clone())], "validation": validation}]);
+        let ran = node.ask("eth_simulateV1", payload("0xfe")).await[0]["calls"].take();
+        assert_error(&ran[2]["error"], -32015, "invalid opcode");
+        assert_eq!(ran[3]["status"], "0x1");
+        // Work that is done before an abort still counts: this buys 19 million gas of memory.
+        let error = node.error("eth_simulateV1", payload("0x6230000051fe")).await;
+        assert_error(&error, -38026, "call_gas_max");
+    }
+}

@@ -226,3 +226,46 @@ async fn each_inner_frame_has_the_words_of_its_own_halt() {
     let halts = ["stack underflow (0 <=> 1)", "invalid opcode: opcode 0xc not defined"];
     assert_eq!(errors, ["", "", halts[0], "", halts[1], ""]);
 }
+
+#[tokio::test]
+async fn a_precompile_fails_in_geths_words_in_a_call_and_in_any_frame_of_a_trace() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let (zeros, ones) = (|bytes| "00".repeat(bytes), |bytes| "ff".repeat(bytes));
+    let one = |bytes: usize| zeros(bytes - 1) + "01";
+    let infinity = format!("c0{}", zeros(47));
+    let its_hash = "010657f37554c781402a22917dee2f75def7ab966d7b770905398eba3c444014";
+    let opening = [its_hash, &zeros(32), &one(32), &infinity, &infinity].concat();
+    for (address, input, words) in [
+        (5, zeros(30) + "0401", "one or more of base/exponent/modulus length exceeded 1024 bytes"),
+        (6, one(32), "point is not on curve"),
+        (7, ones(32), "invalid fp.Element encoding"),
+        (8, one(1), "bad elliptic curve pairing size"),
+        (9, one(1), "invalid input length"),
+        (9, zeros(212) + "02", "invalid final flag"),
+        (10, one(1), "invalid input length"),
+        (10, zeros(192), "mismatched versioned hash"),
+        (10, opening, "error verifying kzg proof"),
+        (11, one(1), "invalid input length"),
+        (11, one(256), "invalid point: not on curve"),
+        (12, zeros(127) + "02" + &one(32), "g1 point is not on correct subgroup"),
+        (13, one(512), "invalid point: not on curve"),
+        (14, one(1), "invalid input length"),
+        (15, one(1), "invalid input length"),
+        (16, ones(64), "invalid field element top bytes"),
+        (16, zeros(16) + &ones(48), "invalid fp.Element encoding"),
+        (17, one(1), "invalid input length"),
+    ] {
+        let call = |to: String| json!({"to": to, "input": format!("0x{input}")});
+        let direct = json!([call(format!("0x{address:040x}"))]);
+        for method in ["eth_call", "eth_estimateGas"] {
+            assert_eq!(node.error(method, direct.clone()).await["message"], words, "{address}");
+        }
+        // Passes its input on.
+        let code = format!("0x365f5f375f5f365f60{address:02x}5afa");
+        let options =
+            json!({"tracer": "callTracer", "stateOverrides": {PROBE.to_string(): {"code": code}}});
+        let traced = json!([call(PROBE.to_string()), "latest", options]);
+        assert_eq!(node.ask("debug_traceCall", traced).await["calls"][0]["error"], words);
+    }
+}
