@@ -21,7 +21,8 @@ Other verdicts wait for any later entry, and on an idle chain that is a blank on
 It could then apply what was refused for good. So the leader cuts an empty block, unless its last is already past the deadline.
 
 The check comes after that of a used nonce, so a resent payment gets its receipt. It comes before that of an early one, and held jobs are looked at twice a second.
-A job that is parked, over 256 nonces behind a gap, is not: it is refused with the gap after 5 s. Its status is final on time all the same.
+So are parked jobs, which are still bytes. Each is searched for the deadline's address once, at its first review, and decoded only if it has that. At first they were left out, and were refused with the gap after 5 s.
+Sending the deadline with every forward was rejected by reasoning: all payments would pay for what few need.
 
 ## The status
 

@@ -5,13 +5,21 @@
 //! 0.4.0 made none, and cannot run after one, so their blocks replay unchanged.
 
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{Address, U256, address};
+use alloy_primitives::{Address, B256, U256, address};
+use bytes::Bytes;
 
 use crate::{Refusal, Transaction};
 
 pub const DEADLINE_ADDRESS: Address = address!("0000000000000000000000000000000000004657");
 
 impl Transaction {
+    /// That of signed bytes, if they have a sound one. Few others are decoded.
+    pub fn deadline_of(raw: &Bytes) -> Option<u64> {
+        let mut ends = memchr::memchr_iter(DEADLINE_ADDRESS[Address::len_bytes() - 1], raw);
+        ends.find(|&end| raw[..=end].ends_with(DEADLINE_ADDRESS.as_slice()))?;
+        Self::decode_hashed(B256::ZERO, raw.clone()).ok()?.deadline_ms().ok()?
+    }
+
     /// Fails if it is malformed.
     #[inline]
     pub fn deadline_ms(&self) -> Result<Option<u64>, Refusal> {

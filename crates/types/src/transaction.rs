@@ -48,7 +48,7 @@ impl Transaction {
         Self::decode_hashed(keccak256(&raw), raw)
     }
 
-    fn decode_hashed(hash: B256, raw: Bytes) -> Result<Self, Refusal> {
+    pub(crate) fn decode_hashed(hash: B256, raw: Bytes) -> Result<Self, Refusal> {
         let decoded = match raw.first() {
             None => return Err(invalid("rlp: the transaction is empty")),
             Some(&kind) if kind == TxType::Eip4844 as u8 => {

@@ -75,13 +75,13 @@ impl Leader {
         // would only lengthen the queue that it is in.
         let is_overdue = gap.is_some() && stood_for >= waits;
         let drops_packs = keeps_packs.is_zero() || gap.is_some() && stood_for >= keeps_packs;
-        while is_overdue && let Some(parked) = window.take_parked(u64::MAX) {
+        // A refusal for lateness needs no earlier nonce.
+        for parked in window.take_parked_if(|it| is_overdue || it.is_late(self.unix_ms)) {
             let mut parcel = parked.parcel;
-            (parcel.label.overdue_for, parcel.label.since) = (gap, self.now);
+            (parcel.label.overdue_for, parcel.label.since) = (gap.filter(|_| is_overdue), self.now);
             let turn = self.intake.queue.turn_after(0, parcel.label.cost);
             self.intake.queue.push(parcel, turn, false);
         }
-        // Its refusal needs no earlier nonce.
         let is_late = |job: &mut Box<Job>| job.transaction.check_deadline(self.unix_ms).is_err();
         let late = window.held(NONCES_MAX).filter_map(|held| held.take_if(is_late));
         late.for_each(|job| self.ready.push(job));

@@ -201,7 +201,7 @@ impl Leader {
             Box::new(Parcel { label, function, raw, proof, hint: Hint::default(), checked: None })
         });
         if self.must_park(seat, cost) {
-            return self.park(Parked { parcel, expects_hint });
+            return self.park(Parked::new(parcel, expects_hint));
         } else if hinting == Hinting::IfAdmitted {
             self.origins.reply(source, Reply::Admitted);
         }

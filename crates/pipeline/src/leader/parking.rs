@@ -2,9 +2,10 @@
 //! their hints and packs would be stale by then. So they are *parked* in their windows as they came, and
 //! cost only memory until the gap is near. So are those that a run has beyond its [pace](super::pace).
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
-use forewarn_types::{Key, KeyHash};
+use forewarn_types::{Key, KeyHash, Transaction};
 
 use super::job::Parcel;
 use super::windows::Seat;
@@ -17,7 +18,21 @@ const REORDERING: Duration = Duration::from_micros(6400);
 
 pub(super) struct Parked {
     pub parcel: Box<Parcel>,
-    pub expects_hint: bool,
+    expects_hint: bool,
+    /// Looked for at its first review, which few stay to see.
+    deadline_ms: OnceCell<Option<u64>>,
+}
+
+impl Parked {
+    pub fn new(parcel: Box<Parcel>, expects_hint: bool) -> Self {
+        Self { parcel, expects_hint, deadline_ms: OnceCell::new() }
+    }
+
+    pub fn is_late(&self, unix_ms: u64) -> bool {
+        let deadline_ms =
+            self.deadline_ms.get_or_init(|| Transaction::deadline_of(&self.parcel.raw));
+        deadline_ms.is_some_and(|deadline_ms| unix_ms > deadline_ms)
+    }
 }
 
 impl Leader {
@@ -57,7 +72,7 @@ impl Leader {
     pub(super) fn unpark(&mut self) {
         let pace = self.meter.pace();
         while let Some(parked) = self.windows.unpark(self.reach(), pace) {
-            let Parked { mut parcel, expects_hint } = *parked;
+            let Parked { mut parcel, expects_hint, .. } = *parked;
             if expects_hint {
                 self.origins.reply(parcel.label.source, Reply::Admitted);
             }

@@ -144,11 +144,22 @@ impl Window {
     }
 
     /// Takes the parked one with the lowest nonce, if that is at most `last`.
-    pub fn take_parked(&mut self, last: u64) -> Option<Box<Parked>> {
+    fn take_parked(&mut self, last: u64) -> Option<Box<Parked>> {
         let from = self.first_from(self.parked_from?);
         let place = self.places.range_mut(from..).find(|place| place.parked.is_some());
         self.parked_from = place.as_ref().map(|place| place.nonce);
         place.filter(|place| place.nonce <= last)?.parked.take()
+    }
+
+    /// Takes the parked ones that are `wanted`, lowest nonce first.
+    pub fn take_parked_if(&mut self, wanted: impl Fn(&Parked) -> bool) -> Vec<Parked> {
+        let Some(from) = self.parked_from.map(|it| self.first_from(it)) else { return Vec::new() };
+        let places = self.places.range_mut(from..);
+        let taken =
+            places.filter_map(|place| Some(*place.parked.take_if(|it| wanted(it))?)).collect();
+        self.parked_from =
+            self.places.range(from..).find(|it| it.parked.is_some()).map(|it| it.nonce);
+        taken
     }
 
     /// The next nonce, if the leader has no job with it.

@@ -49,3 +49,18 @@ fn one_that_waits_for_an_earlier_nonce_is_refused_at_its_deadline_and_leaves_its
     cluster.settle();
     assert!(cluster.fates[patient].receipt().is_some());
 }
+
+#[test]
+fn one_that_is_parked_far_behind_a_gap_is_refused_at_its_deadline_and_its_neighbours_wait() {
+    let mut cluster = Cluster::new(&[0], 1).mature();
+    let [_, (before, _), (hurried, deadline_ms), (after, _)] =
+        [(1, 60_000), (300, 60_000), (301, 700), (302, 60_000)]
+            .map(|(nonce, in_ms)| send(&mut cluster, 0, nonce, in_ms));
+    cluster.run_for(ms(690));
+    assert!(cluster.fates[hurried].end.is_none());
+    cluster.run_for(ms(600));
+    assert_eq!(cluster.fates[hurried].refusal(), Some(&Refusal::Expired { deadline_ms }));
+    (2..300).chain([301, 0]).for_each(|nonce| _ = send(&mut cluster, 0, nonce, 60_000));
+    cluster.settle();
+    assert!([before, after].iter().all(|id| cluster.fates[*id].receipt().is_some()));
+}
