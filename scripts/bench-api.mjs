@@ -6,10 +6,11 @@
 // open, keys, deadlines: a payment's CPU on all nodes together. `keys` closes the cluster and gives the
 //   client quotas, and `deadlines` also gives each payment one. Alternate them, at least three times.
 // export, export-logs: how soon `export --follow` reaches the head from ten seconds behind, under load.
-// small, large: each reading method's time through each interface, on a closed cluster that has restarted.
+// small, large: each reading method's time through each interface, and then those of keys, deadlines and
+//   feeds, on a closed cluster that has restarted.
 
 import { execFileSync, spawn } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -18,6 +19,10 @@ import { fileURLToPath } from "node:url";
 import { startDevnet } from "../tests/clients/support/devnet.mjs";
 import { roles, rpc, until } from "../tests/clients/support/rpc.mjs";
 import { run } from "../tests/clients/support/run.mjs";
+
+/** The first account of the built-in genesis, and its key. */
+const PAYER = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";
+const SECRET = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
 const BUSY = { size: "400MB", wallets: 100_000, cache: "64MiB", rate: 20_000, seconds: 25, beside: cpuEach };
 const RUNS = {
@@ -34,6 +39,8 @@ const [forewarn, ...names] = process.argv.slice(2);
 const chosen = names.map((name) => name.split(":"));
 if (!names.length || chosen.some(([name]) => !RUNS[name])) throw new Error(`name runs from: ${Object.keys(RUNS)}`);
 const TICK_US = 1e6 / Number(execFileSync("getconf", ["CLK_TCK"]));
+
+const script = (name, ...args) => run(process.execPath, [fileURLToPath(new URL(name, import.meta.url)), ...args]);
 
 function cpuMicros({ pid }) {
   const fields = readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" ");
@@ -85,6 +92,8 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
   const [dir, state] = [join(scratch, "cluster"), ["--workload", "checkout", "--size", size, "--wallets", wallets]];
   await run(forewarn, ["bench", ...state, "--write-genesis", scratch]);
   const genesis = ["--genesis", join(scratch, "genesis.json"), "--state", join(scratch, "state.jsonl")];
+  const alloc = { [PAYER]: { balance: "0xffffffffffffffffff" } };
+  writeFileSync(genesis[1], JSON.stringify({ ...JSON.parse(readFileSync(genesis[1], "utf8")), alloc }));
   const settings = ["--cache", cache, "--disk", "io2"];
   let cluster = await startDevnet(forewarn, dir, [...settings, ...genesis]);
   try {
@@ -103,8 +112,9 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
     const payments = await reach(urls[0], 0);
     await cluster.stop();
     cluster = await startDevnet(forewarn, dir, settings);
-    const timer = fileURLToPath(new URL("time-api.mjs", import.meta.url));
-    return `${payments} payments in ${await run(process.execPath, [timer, (await followers())[0], 320])}`;
+    const [url] = await followers();
+    const methods = await script("time-api.mjs", url, 320);
+    return `${payments} payments in ${methods}\n\n${await script("time-features.mjs", forewarn, dir, url, SECRET)}`;
   } finally {
     await cluster.stop();
   }

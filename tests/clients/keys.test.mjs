@@ -206,6 +206,29 @@ test("a quota holds for the whole cluster", async (t) => {
   assert.ok(seconds > 5, `${seconds} s`);
 });
 
+test("a quota, a role and a removal hold through a rolling restart", async (t) => {
+  const limited = connect(`${url}/${await addClient("slow", "read", "--reads-per-second", 20)}`);
+  const removed = connect(`${url}/${await addClient("removed", "read")}`);
+  await operate("remove-client", "removed");
+  const [began, price] = [performance.now(), { method: "eth_gasPrice" }];
+  let answered = 0;
+  const storm = () =>
+    limited.request(price, { retryCount: 0 }).then(
+      () => answered++,
+      ({ details }) => assert.match(details, /^quota exceeded/),
+    );
+  await cluster.duringRestart(
+    ...Array(4).fill(storm),
+    () => assert.rejects(removed.request(price), /key/),
+    () => assert.rejects(connect(url).request(price), /a client's key is needed/),
+    () => assert.rejects(connect(byPath).getLogs(), /needs the role read/),
+  );
+  const seconds = (performance.now() - began) / 1000;
+  t.diagnostic(`${answered} reads in ${seconds.toFixed(2)} s`);
+  // Each of five nodes may spend a bucket at first, and one when it is back.
+  assert.ok(answered >= 20 && answered <= 20 * (seconds + 10), `${answered} in ${seconds} s`);
+});
+
 test("removing a client closes its WebSocket, and no other", async (t) => {
   const ended = await addClient("ended", "read");
   const [own, other] = [ended, key].map((key) => new ethers.WebSocketProvider(socketUrl(key)));

@@ -66,7 +66,16 @@ test("no page fails, and each statement has every receipted payment once", { tim
     // The first is the mint.
     statements.push([known, hashes(logs.slice(1)), ofToken]);
   };
-  await cluster.duringRestart(() => pay(10), withViem, withEthers);
+  const byNonceAndTime = async () => {
+    // The token's deployment had nonce 0.
+    const nonce = paid.length;
+    const found = await provider.send("eth_getTransactionBySenderAndNonce", [client.account.address, toHex(nonce)]);
+    assert.equal(found.hash, paid[nonce - 1]);
+    const { timestampMillis } = await provider.send("eth_getBlockByNumber", [found.blockNumber, false]);
+    const last = await client.request({ method: "forewarn_getBlockByTime", params: [Number(timestampMillis)] });
+    assert.equal(last.timestampMillis, timestampMillis);
+  };
+  await cluster.duringRestart(() => pay(10), withViem, withEthers, byNonceAndTime);
   context.diagnostic(`${statements.length} statements of up to ${paid.length} payments`);
   for (const [known, found, wanted] of statements) {
     assert.ok(found.length >= wanted(paid.slice(0, known)).length);

@@ -192,6 +192,7 @@ test("viem simulates and hears geth's words, and the page looks a payment up", L
       assert.match(results[2].error.message, /ERC20InsufficientBalance/);
     },
     () => assert.rejects(client.call({ data: "0x50" }), /stack underflow \(0 <=> 1\)/),
+    () => assert.rejects(client.call({ to: `0x${"9".padStart(40, "0")}`, data: "0x01" }), /invalid input length/),
     async () => assert.match(await lookUp(page, hash), /^Paid/),
   );
   const payer = connect(`${cluster.url}/${await addClient("payer", "pay")}`);
