@@ -38,7 +38,9 @@ Thirty days at 20,000 a second are 52 billion hashes in 26,000 periods. At 2 byt
 | **Three tables, sized by the count's sum of binomials** | 3 | At most 26 times: 117 bytes, or 2.4 MB/s |
 
 The aim was one read, and it is missed: that would cost a node more writing than all its payments do. The three tables need no span: after a year it is still three reads, and about 60 rewrites.
-While the largest is merged, which takes about half an hour at 30 days, its three inputs and up to two newer tables are all read.
+While the largest is merged, which takes about half an hour at 30 days, its three inputs and up to two newer tables were all read.
+So now the two smaller inputs are joined first, and newer periods share one table until the large merge ends. A model of merges that take time (`cover.rs`) gives three reads at every moment of 30 days and of a year,
+if the newest 30 periods have filters, as with a cache of 4 GB. Each hash is written at most 27 times in 30 days. Two tables at rest would have cost 76.
 
 A table takes one read because a hash's page follows from its tag. A B-tree's fences for 235 GB would take 1.1 GB of memory.
 Tags are keyed with the salt, so no client can aim at a page. Buckets are nine tenths full, and one that overflows goes on in the next page, which the same read brings.

@@ -45,7 +45,10 @@ The samples' own payments make that 8.9 times the history, and not ten. The must
 A later run, with 10.55 times the history, gave 1.00 for the disk; 1.11, 1.11 and 1.16 for a start's CPU, memory and bytes; and 0.90, 1.00 and 0.99 for a rejoin's.
 Its times, which the machine's load decides, gave 1.46 for a start and 0.78 for a rejoin.
 A third, of a release build with one to three runnable threads for each core, had 9.8 times the history. A start took 0.81 times the time, 0.97 the memory and 1.02 the bytes. A rejoin took 0.64, 1.05, and 1.12 from peers. The disk gave 1.01.
-A backup of nothing new took 0.84 times the time, but **1.28 times the CPU and 1.58 times the bytes read**: 7.3 and 11.6 MB. What it reads was not found out.
+A backup of nothing new took 0.84 times the time, but **1.28 times the CPU and 1.58 times the bytes read**: 7.3 and 11.6 MB. The cause was found later: each run scrubs up to 128 objects, or 32 periods, and the short chain had fewer.
+So the cost had a ceiling, which only the long chain reached. With 13 and 135 MB of archive, in a test build, a backup of nothing new gave 1.01 times the time, 0.92 the CPU, and 1.08 the bytes: 10.9 and 11.8 MB.
+Doubling the long chain had added 2%. Scrubbing less would have improved the ratio, and found damage later, so the product was not changed. A smaller backup than 32 periods, or 32 MiB, is cheaper still.
+That run gave 1.01 for the disk; 1.07, 1.01 and 0.86 for a start's time, memory and bytes; and **1.29** for a rejoin's time, 239 and 308 ms on a busy machine, with 1.01 for its CPU, 1.09 its memory and 1.04 its bytes.
 The log's shape still grows, by about ten bytes for each election.
 
 ### Copying

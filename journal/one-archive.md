@@ -40,3 +40,7 @@ A node looks at the period before it tells the log, since a read may miss an obj
 - A new volume in a cluster where no other node has one is filled by way of the node's own disk.
 
 **The packing stays.** It is how `init` and `restore` hand over a folder so that copying it a second time cannot overwrite a running node's log. That has nothing to do with history, and deleting it would bring a loss of data back.
+A folder that 0.4.0 packed must open too, so the unpacking could not go in any case.
+
+**`init`, `restore` and a rejoin** were later brought closer. The first two make one node's data, and share it by one function. A restore and a rejoin from an archive import a checkpoint, and choose the base, by the same code.
+They stay apart in who copies the log: a rejoin's machine asks a donor, while a restore must stop at a block, read earlier releases' backups, and add a founding entry.

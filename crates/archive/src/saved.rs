@@ -78,6 +78,7 @@ impl Saved {
         'each: for one in sound {
             for other in &mut longest {
                 if other.cluster() == one.cluster()
+                    && other.beginning() == one.beginning()
                     && !other.checkpoints().is_empty()
                     && other.has(&one.head.marks).unwrap_or(false)
                 {
@@ -142,7 +143,7 @@ impl Saved {
         &self.head.checkpoints
     }
 
-    pub(crate) fn beginning(&self) -> Beginning {
+    pub fn beginning(&self) -> Beginning {
         self.head.beginning.unwrap_or_default()
     }
 

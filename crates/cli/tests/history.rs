@@ -546,3 +546,25 @@ fn with_no_archive_the_loss_of_every_nodes_old_blocks_can_be_accepted() {
     cluster.devnet.stop();
     succeeds(&mut cluster.devnet.node_command(0, &["verify"]));
 }
+
+#[test]
+fn an_archive_that_turns_up_after_its_loss_was_accepted_keeps_its_old_history() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    lose(&cluster, &archive);
+    cluster.pay(300);
+    let last = give_up(&cluster);
+    cluster.devnet.stop();
+    let found = archive.with_extension("lost");
+    (0..NODES).for_each(|id| cluster.configure(id, |it| it.archive.push(found.clone().into())));
+    cluster.devnet.open(&[]);
+    cluster.fill(20);
+    cluster.await_metric(0, r#"forewarn_archive_checkpoint_block{archive="2"}"#, last + 400);
+    cluster.await_calm();
+    cluster.devnet.stop();
+    let verify = || harness::forewarn(["verify".as_ref(), "--dir".as_ref(), found.as_os_str()]);
+    let listing = fails(&mut verify());
+    let names =
+        Vec::from_iter(listing.lines().skip(1).filter_map(|it| it.split_whitespace().next()));
+    assert_eq!(names.len(), 2, "{listing}");
+    names.iter().for_each(|name| drop(succeeds(verify().args(["--history", name]))));
+}

@@ -98,7 +98,11 @@ impl History {
         let mut all: Vec<Self> = all.map_err(Failure::other)?;
         all.sort_by_key(|it| it.last);
         let Some(newest) = all.pop() else { return Ok(None) };
-        for other in all {
+        // One that begins earlier is only what a lost archive had, before its blocks were given up.
+        for other in all
+            .into_iter()
+            .filter(|it| it.saved.beginning().after >= newest.saved.beginning().after)
+        {
             ensure!(
                 Force::came_between(other.last.term, newest.last.term),
                 "it holds two histories, as when every node has gone back to a snapshot. Move aside the \
