@@ -5,6 +5,7 @@ use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{BlockEnv, ChainSpec, Key, Rules, Value, Write, free_unread};
 
+use crate::checksums::{self, Checksums, damaged};
 use crate::contents::Contents;
 use crate::frame::Frame;
 use crate::gateways::Parties;
@@ -17,6 +18,20 @@ pub struct Preceding {
     pub logs: usize,
 }
 
+impl Preceding {
+    pub(crate) fn each(transactions: &[Included]) -> impl Iterator<Item = Self> {
+        let mut total = Self::default();
+        transactions.iter().map(move |Included { outcome, .. }| {
+            let before = total;
+            total.gas_used += outcome.gas_used;
+            total.logs += outcome.logs.len();
+            before
+        })
+    }
+}
+
+/// What a client will see must come from the methods named `sound_…`, or from [`Self::write`]. They compare it
+/// with a checksum, and panic if a bit has flipped since the block was made or decoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub header: Header,
@@ -42,6 +57,8 @@ pub struct Block {
     /// If it is empty, it only marks the time.
     is_idle: bool,
     preceding: Vec<Preceding>,
+    checksums: Checksums,
+    head_checksum: u32,
     memory_bytes: usize,
 }
 
@@ -54,8 +71,16 @@ impl Block {
         let header = header::build(spec, &contents, frame.digest(), &frame.link);
         let parties =
             gateways::decode(frame.gateways, contents.transactions.len(), frame.has_shares)?;
-        let block =
-            Self::assemble(header, contents, parties, frame.is_idle, frame.lattice, bytes.len());
+        let sums = Checksums::new(&contents.transactions, &parties.gateways, &contents.writes);
+        let block = Self::assemble(
+            header,
+            contents,
+            sums,
+            parties,
+            frame.is_idle,
+            frame.lattice,
+            bytes.len(),
+        );
         if !block.hash.starts_with(&frame.hash_prefix) {
             return Err(DecodeError("a block does not match its hash"));
         }
@@ -78,20 +103,14 @@ impl Block {
     pub(crate) fn assemble(
         header: Header,
         contents: Contents,
+        checksums: Checksums,
         Parties { gateways, shares }: Parties,
         is_idle: bool,
         lattice: Option<Box<Lattice>>,
         encoded_bytes: usize,
     ) -> Self {
         let Contents { env, timestamp_ms, transactions, writes, trail, held_bytes, .. } = contents;
-        let mut total = Preceding::default();
-        let preceding = transactions.iter().map(|Included { outcome, .. }| {
-            let before = total;
-            total.gas_used += outcome.gas_used;
-            total.logs += outcome.logs.len();
-            before
-        });
-        let preceding: Vec<_> = preceding.collect();
+        let (hash, preceding) = (header.hash_slow(), Preceding::each(&transactions).collect());
         // Code sorts last.
         let codes = writes.iter().rev().take_while(|write| matches!(write.key, Key::Code(_)));
         let code_bytes =
@@ -106,10 +125,13 @@ impl Block {
             + size_of_val(&*gateways)
             + shares.as_ref().map_or(0, |shares| shares.checkers.len())
             + trail.len()
+            + checksums.memory_bytes()
             + writes.capacity() * size_of::<Write>()
             + code_bytes.sum::<usize>();
         Self {
-            hash: header.hash_slow(),
+            head_checksum: checksums::of_head(&header, &hash, timestamp_ms, env.rules),
+            checksums,
+            hash,
             header,
             timestamp_ms,
             rules: env.rules,
@@ -143,8 +165,59 @@ impl Block {
 
     /// What this block did to `key`, if anything.
     pub fn write(&self, key: &Key) -> Option<&Write> {
-        let index = self.writes.binary_search_by(|write| write.key.cmp(key)).ok()?;
-        Some(&self.writes[index])
+        match self.writes.binary_search_by(|write| write.key.cmp(key)) {
+            Ok(index) => Some(self.sound_write(index)),
+            Err(gap) => {
+                // A search that a damaged key misled ends beside that key.
+                let beside = gap.saturating_sub(1)..self.writes.len().min(gap + 1);
+                beside.for_each(|index| _ = self.sound_write(index));
+                None
+            }
+        }
+    }
+
+    /// For its header, hash, time and rules.
+    pub fn sound_head(&self) -> &Self {
+        let Self { header, hash, timestamp_ms, rules, .. } = self;
+        self.compare(checksums::of_head(header, hash, *timestamp_ms, *rules), self.head_checksum);
+        self
+    }
+
+    /// Covers its gateway and what is [`Self::preceding`] too.
+    #[inline]
+    pub fn sound_transaction(&self, index: usize) -> &Included {
+        let it = &self.transactions[index];
+        let now = checksums::of_transaction(it, self.preceding[index], self.gateways.get(index));
+        self.compare(now, self.checksums.transactions[index]);
+        it
+    }
+
+    pub fn sound_transactions(&self) -> impl ExactSizeIterator<Item = &Included> + Clone {
+        (0..self.checksums.transactions.len()).map(|index| self.sound_transaction(index))
+    }
+
+    pub fn sound_writes(&self) -> impl Iterator<Item = &Write> {
+        (0..self.checksums.writes.len()).map(|index| self.sound_write(index))
+    }
+
+    /// All that a client can see of it.
+    pub fn assert_sound(&self) {
+        self.sound_head().sound_transactions().for_each(drop);
+        self.sound_writes().for_each(drop);
+    }
+
+    #[inline]
+    fn sound_write(&self, index: usize) -> &Write {
+        let write = &self.writes[index];
+        self.compare(checksums::of_write(write), self.checksums.writes[index]);
+        write
+    }
+
+    #[inline]
+    fn compare(&self, now: u32, at_first: u32) {
+        if now != at_first {
+            damaged(self.number())
+        }
     }
 
     /// A block with nothing in it but a lattice sets the state root to that, which a scan gave,

@@ -60,7 +60,8 @@ impl Genesis {
             held_bytes: 0,
         };
         let lattice = Some(Box::new(self.lattice.clone()));
-        Block::assemble(header, contents, Default::default(), false, lattice, self.to_bytes().len())
+        let (checksums, parties) = Default::default();
+        Block::assemble(header, contents, checksums, parties, false, lattice, self.to_bytes().len())
     }
 
     pub fn tip(&self) -> Tip {

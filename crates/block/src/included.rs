@@ -40,7 +40,7 @@ impl Included {
 }
 
 /// One transaction's logs.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Logs {
     count: usize,
     bytes: Bytes,

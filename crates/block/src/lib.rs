@@ -5,6 +5,7 @@
 
 mod block;
 mod changes;
+mod checksums;
 mod contents;
 mod escrow;
 mod frame;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use forewarn_types::{BlockEnv, ChainSpec, Write};
 
 use crate::changes::History;
+use crate::checksums::Checksums;
 use crate::contents::Contents;
 use crate::frame::{Link, Packed};
 use crate::gateways::Parties;
@@ -26,6 +27,7 @@ const LATTICE_GAP_BLOCKS: u64 = 128;
 /// A block but for its place in the chain.
 pub struct Body {
     contents: Contents,
+    checksums: Checksums,
     parties: Parties,
     packed: Packed,
     change: Box<Lattice>,
@@ -94,9 +96,10 @@ impl Body {
             (transactions, held_bytes, roots, Packed::new(&plain, env.rules, &parties, is_idle))
         };
         let (change, (transactions, held_bytes, roots, packed)) = hands.both(hash_writes, pack);
+        let checksums = Checksums::new(&transactions, &parties.gateways, &writes);
         let contents =
             Contents { env, timestamp_ms, roots, transactions, writes, trail, held_bytes };
-        Self { contents, parties, packed, change }
+        Self { contents, checksums, parties, packed, change }
     }
 
     pub fn number(&self) -> u64 {
@@ -165,7 +168,7 @@ impl Tip {
     /// Makes `body` the next block, and returns it with its encoding.
     pub fn seal(&mut self, body: Body) -> (Arc<Block>, Bytes) {
         assert_eq!(body.number(), self.header.number + 1, "bodies are sealed in order");
-        let Body { contents, parties, packed, change } = body;
+        let Body { contents, checksums, parties, packed, change } = body;
         self.lattice.merge(&change);
         self.gap_writes += contents.writes.len();
         self.gap_blocks += 1;
@@ -181,6 +184,7 @@ impl Tip {
         let block = Block::assemble(
             self.header.clone(),
             contents,
+            checksums,
             parties,
             packed.is_idle,
             carried,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use forewarn_types::ChainSpec;
 use forewarn_types::wire::{DecodeError, Reader, put_bytes, put_varint};
 
+use crate::checksums::Checksums;
 use crate::contents::Contents;
 use crate::frame::{self, Frame};
 use crate::gateways::Parties;
@@ -48,8 +49,9 @@ impl Block {
         let frame = Frame::parse(reader.take(reader.remaining())?)?;
         let contents = Contents::decode(&frame)?;
         let header = header::build(spec, &contents, digest, &frame.link);
+        let sums = Checksums::new(&contents.transactions, &[], &contents.writes);
         let mut block =
-            Self::assemble(header, contents, Parties::default(), true, None, full_bytes);
+            Self::assemble(header, contents, sums, Parties::default(), true, None, full_bytes);
         block.is_thin = true;
         let is_sound = block.hash.starts_with(&frame.hash_prefix);
         is_sound.then_some(block).ok_or(DecodeError("a block does not match its hash"))

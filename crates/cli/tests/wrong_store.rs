@@ -87,16 +87,37 @@ fn a_node_without_sums_gives_no_wrong_read() {
 }
 
 #[test]
+fn stores_that_are_wrong_alike_do_not_confirm_each_other() {
+    let mut devnet = without_sums(&[PAYEE]);
+    // The first peer that it asks is one of these, whichever leads.
+    for id in [FAULTY + 1, FAULTY + 2] {
+        devnet.rot(id, &[PAYEE]);
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    }
+    first_balance(&devnet, Wallet::new(0).address);
+    assert_gives_no_wrong_read(&devnet);
+}
+
+#[test]
+fn a_node_without_usable_sums_asks_a_peer_that_has_some_once_for_a_key() {
+    let devnet = with_sums_of_a_wrong_store(&[PAYEE]);
+    let funds = first_balance(&devnet, Wallet::new(0).address);
+    assert_eq!(first_balance(&devnet, Wallet::new(0).address), funds);
+    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 1.0);
+}
+
+#[test]
 fn a_leader_without_sums_refuses_no_sound_payment() {
     assert_refuses_no_sound_payment(without_sums);
 }
 
 #[test]
-fn a_node_without_sums_asks_a_peer_once_for_a_key_and_its_log_if_no_peer_answers() {
+fn a_node_without_sums_asks_its_log_if_no_peer_has_sums_or_none_answers() {
     let mut devnet = without_sums(&[PAYEE]);
     let funds = first_balance(&devnet, Wallet::new(0).address);
     assert_eq!(first_balance(&devnet, Wallet::new(0).address), funds);
-    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 1.0);
+    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 0.0);
 
     [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
     assert_eq!(devnet.client(FAULTY).balance(Wallet::new(1).address, &json!("0x0")), funds);

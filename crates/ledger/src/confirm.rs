@@ -1,7 +1,8 @@
 //! The newest values, for those who get no second machine's check of them: clients, and a leader's refusals.
 //!
-//! The state compares its own records ([`forewarn_state::Confirmation`]). If it has only one, a peer gives
-//! the second. If that disputes the store's value, or no peer answers, the log decides.
+//! The state compares its own records ([`forewarn_state::Confirmation`]). If it has only one, a peer that
+//! has two gives the second. If that disputes the store's value, or no such peer answers, the log decides.
+//! Only if the log cannot either do bare stores count, and it then takes a majority of them.
 //! So a store is given up only for a value that the chain itself contradicts. Sums that are
 //! wrong on every node, as after a block with a wrong old value, cost reads of the log and no node.
 
@@ -17,9 +18,25 @@ use metrics::counter;
 use crate::readers::Readers;
 use crate::{Error, Ledger, Result};
 
-/// Waits for a peer's answer, and says whether that is this value. `None` if no peer answers.
+/// Waits for a peer's answer, and says whether that is this value. `None` if no answer counts.
 pub type Opinion = Box<dyn FnOnce(&Value) -> Option<bool>>;
-type AskPeer = Box<dyn Fn(u64, Key) -> Opinion + Send + Sync>;
+type AskPeer = Box<dyn Fn(u64, Key, Poll) -> Opinion + Send + Sync>;
+
+/// Whose answers make an [`Opinion`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Poll {
+    /// The first, if it rests on two records.
+    Quick,
+    /// Any that rests on two records or that differs, or else those of a majority.
+    All,
+}
+
+/// This node's word on a value, for a peer.
+pub struct Testimony {
+    pub value: Value,
+    /// Only its store says so.
+    pub is_bare: bool,
+}
 
 /// Whose records a value needs.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +64,7 @@ impl Ledger {
     }
 
     /// `ask` starts to get a peer's record of a key after a block. It must not block.
-    pub fn consult_peers(&self, ask: impl Fn(u64, Key) -> Opinion + Send + Sync + 'static) {
+    pub fn consult_peers(&self, ask: impl Fn(u64, Key, Poll) -> Opinion + Send + Sync + 'static) {
         self.0.confirming.ask_peer.get_or_init(|| Box::new(ask));
     }
 
@@ -83,12 +100,14 @@ impl Ledger {
 
     /// Starts to read and confirm the key's value after a recent block. The result waits for the disk, or a peer.
     pub fn confirm_at(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Value> {
-        self.read_at(number, key, Priority::Guess, Records::Two)
+        let read = self.read_at(number, key, Priority::Guess, Records::Two);
+        move || Ok(read()?.0)
     }
 
     /// The same for a peer, which has the other record itself.
-    pub fn testify(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Value> {
-        self.read_at(number, key, Priority::Query, Records::Own)
+    pub fn testify(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Testimony> {
+        let read = self.read_at(number, key, Priority::Query, Records::Own);
+        move || read().map(|(value, is_bare)| Testimony { value, is_bare })
     }
 
     fn read_at(
@@ -97,13 +116,13 @@ impl Ledger {
         key: Key,
         priority: Priority,
         records: Records,
-    ) -> impl FnOnce() -> Result<Value> {
+    ) -> impl FnOnce() -> Result<(Value, bool)> {
         let read =
             self.resident_at(number, &key).ok_or_else(|| self.confirm(key, priority, records));
         move || {
-            read.or_else(|read| {
+            read.map(|it| (it, false)).or_else(|read| {
                 let (newest, view) = (read()?, self.at(number)?);
-                if view.is_overwritten(&key)? { view.value(&key) } else { Ok(newest) }
+                if view.is_overwritten(&key)? { Ok((view.value(&key)?, false)) } else { Ok(newest) }
             })
         }
     }
@@ -134,24 +153,24 @@ impl Ledger {
             None if priority == Priority::Query && self.confirms_reads() => {
                 let (done, value) = sync_channel(1);
                 self.read_soon(*key, move |value| _ = done.send(value));
-                value.recv().or_else(|_| self.confirm(*key, priority, Records::Two)())
+                value.recv().or_else(|_| Ok(self.confirm(*key, priority, Records::Two)()?.0))
             }
             None => Ok(self.store().get_blocking(key, priority)?),
         }
     }
 
-    /// The value at some block from the present head on.
+    /// The value at some block from the present head on, and whether only the store gave it.
     fn confirm(
         &self,
         key: Key,
         priority: Priority,
         records: Records,
-    ) -> impl FnOnce() -> Result<Value> {
+    ) -> impl FnOnce() -> Result<(Value, bool)> {
         let (head, confirmation) = (self.head_number(), self.state().confirm(key, priority));
         // The peer reads while this node does.
         let asked = (records == Records::Two && !self.state().has_second_record(&key))
-            .then(|| self.ask_peer(head, key));
-        move || match confirmation()? {
+            .then(|| self.ask_peer(head, key, Poll::Quick));
+        let judge = move |confirmation| match confirmation {
             Confirmation::Agreed(value) => Ok(value),
             Confirmation::StaleCache(value) => {
                 count("cache");
@@ -162,9 +181,9 @@ impl Ledger {
                 Ok(value)
             }
             Confirmation::Disputed(stored) => self.settle(head, key, &stored, priority),
-            Confirmation::Alone(stored, _) if records == Records::Own => Ok(stored),
             Confirmation::Alone(stored, lease) => {
-                let agrees = asked.unwrap_or_else(|| self.ask_peer(head, key))(&stored);
+                let agrees =
+                    asked.unwrap_or_else(|| self.ask_peer(head, key, Poll::Quick))(&stored);
                 let view = self.at(head)?.with_priority(priority);
                 if view.is_overwritten(&key)? {
                     return view.value(&key);
@@ -172,23 +191,30 @@ impl Ledger {
                 let value = match agrees {
                     Some(true) => stored.clone(),
                     Some(false) => self.settle(head, key, &stored, priority)?,
-                    None => {
-                        let logged = self.written_before(&key, head + 1, priority);
-                        let logged = logged.map_err(|it| Error::Alone { key, cause: it.into() })?;
-                        self.judge_store(head, key, &stored, logged)?
-                    }
+                    None => match self.written_before(&key, head + 1, priority) {
+                        Ok(logged) => self.judge_store(head, key, &stored, logged)?,
+                        Err(cause) => match self.ask_peer(head, key, Poll::All)(&stored) {
+                            Some(true) => stored.clone(),
+                            Some(false) => self.settle(head, key, &stored, priority)?,
+                            None => return Err(Error::Alone { key, cause: cause.into() }),
+                        },
+                    },
                 };
                 if value == stored {
                     self.state().note_confirmed(lease, &value);
                 }
                 Ok(value)
             }
+        };
+        move || match confirmation()? {
+            Confirmation::Alone(stored, _) if records == Records::Own => Ok((stored, true)),
+            confirmation => Ok((judge(confirmation)?, false)),
         }
     }
 
-    fn ask_peer(&self, number: u64, key: Key) -> Opinion {
+    fn ask_peer(&self, number: u64, key: Key, poll: Poll) -> Opinion {
         match self.0.confirming.ask_peer.get() {
-            Some(ask) => ask(number, key),
+            Some(ask) => ask(number, key, poll),
             None => Box::new(|_| None),
         }
     }

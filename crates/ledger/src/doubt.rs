@@ -76,8 +76,8 @@ impl Ledger {
 
     /// What the keys that `block` wrote held just before it: none, if its word is in doubt.
     pub fn old_values<'a>(&self, block: &'a Block) -> impl Iterator<Item = (Key, Value)> + use<'a> {
-        let writes = if self.0.doubt.covers(block.number()) { &[][..] } else { &block.writes };
-        writes.iter().map(|write| (write.key, write.old.clone()))
+        let writes = (!self.0.doubt.covers(block.number())).then(|| block.sound_writes());
+        writes.into_iter().flatten().map(|write| (write.key, write.old.clone()))
     }
 
     /// The value just before block `number`, from the last write of it or the genesis. That takes

@@ -166,7 +166,7 @@ pub fn for_each_event(
     mut visit: impl FnMut(&EventRef),
 ) {
     for transaction_index in transactions {
-        let Included { raw, hash, sender, outcome } = &block.transactions[transaction_index];
+        let Included { raw, hash, sender, outcome } = block.sound_transaction(transaction_index);
         let logs_before = block.preceding(transaction_index).logs;
         let mut visit = |offset, log: LogRef| {
             visit(&Event { offset, transaction_index, transaction_hash: *hash, log });

@@ -63,7 +63,7 @@ impl Ledger {
             return Ok(Some(found));
         }
         let user = self.transaction_by_nonce(sender, nonce)?;
-        Ok(user.filter(|(block, index)| block.transactions[*index].hash == hash))
+        Ok(user.filter(|(block, index)| block.sound_transaction(*index).hash == hash))
     }
 
     fn find_included(
@@ -73,7 +73,9 @@ impl Ledger {
     ) -> Result<Option<(Arc<Block>, usize)>> {
         self.index().find_any(self.0.tagger.tag(subject), 1..=self.head_number(), |number| {
             let block = self.committed_block(number)?;
-            Ok(block.transactions.iter().position(&is_it).map(|index| (block, index)))
+            let quickly = block.transactions.iter().position(&is_it);
+            let index = quickly.or_else(|| block.sound_transactions().position(&is_it));
+            Ok(index.map(|index| (block, index)))
         })
     }
 

@@ -224,6 +224,7 @@ impl Ledger {
             return Ok(None);
         };
         let block = decoded.map_or_else(|| self.decode(*number, bytes), Ok)?;
+        block.assert_sound();
         check_parent(&self.head(), &block)?;
         if block.correction().is_some() {
             shared.state.condemn_sums();
@@ -283,7 +284,9 @@ impl Ledger {
     }
 
     pub fn head(&self) -> Arc<Block> {
-        self.0.recent.read().head().clone()
+        let head = self.0.recent.read().head().clone();
+        head.sound_head();
+        head
     }
 
     pub fn head_number(&self) -> u64 {
@@ -322,7 +325,8 @@ impl Ledger {
 
     /// The block, if it is among the newest, which are kept in memory.
     pub fn recent_block(&self, number: u64) -> Option<Arc<Block>> {
-        self.0.recent.read().block(number).cloned()
+        let block = self.0.recent.read().block(number).cloned();
+        block.inspect(|it| _ = it.sound_head())
     }
 
     /// `None` past the head.

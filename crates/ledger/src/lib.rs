@@ -36,7 +36,7 @@ mod tags;
 pub mod testing;
 mod tie;
 
-pub use confirm::Opinion;
+pub use confirm::{Opinion, Poll, Testimony};
 pub use error::{Error, Result};
 pub use events::{Event, EventRef, Offset, Selection, Stamp, for_each_event, log_matches};
 #[cfg(feature = "testing")]

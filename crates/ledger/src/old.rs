@@ -19,7 +19,7 @@ impl OldBlocks {
     }
 
     pub fn get(&self, number: u64) -> Option<Arc<Block>> {
-        self.blocks.get(&number).cloned()
+        self.blocks.get(&number).cloned().inspect(|it| _ = it.sound_head())
     }
 
     pub fn insert(&mut self, block: &Arc<Block>) {

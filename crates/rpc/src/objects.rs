@@ -48,7 +48,7 @@ pub(crate) const EVENT_BYTES: usize = 700;
 
 impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
-        let Included { raw, hash, sender, outcome } = &block.transactions[index];
+        let Included { raw, hash, sender, outcome } = block.sound_head().sound_transaction(index);
         let tx = Outline::of(raw).expect("a committed transaction decodes");
         let (created, before) =
             (tx.to.is_none().then(|| sender.create(tx.nonce)), block.preceding(index));
@@ -125,7 +125,7 @@ impl Json {
     }
 
     pub fn transaction(&mut self, block: &Block, index: usize) -> &mut Self {
-        let included = &block.transactions[index];
+        let included = block.sound_transaction(index);
         let tx = envelope(included);
         self.value(alloy_rpc_types_eth::Transaction {
             block_hash: Some(block.hash),
@@ -144,7 +144,7 @@ impl Json {
     /// With whole transactions if `full`, else with their hashes.
     pub fn block(&mut self, block: &Block, full: bool) -> &mut Self {
         self.open_block(block).array(
-            block.transactions.iter().enumerate(),
+            block.sound_transactions().enumerate(),
             |json, (index, included)| {
                 if full { json.transaction(block, index) } else { json.data(included.hash) }
             },

@@ -2,14 +2,15 @@
 //!
 //! A question names a key and a block, and its answer is a digest of the value after that block. Either may be
 //! lost. The peer that answered last is asked first, and one more after each [`HEDGE`].
+//! An answer is *bare* if only that peer's store gave it. Two stores may be wrong alike, so it confirms nothing by itself.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, keccak256};
 use crossbeam_channel::{Receiver, Sender, after, bounded, never, select};
-use forewarn_ledger::{Ledger, Opinion};
+use forewarn_ledger::{Ledger, Opinion, Poll, Testimony};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, NodeId, Value};
 use metrics::{Counter, counter};
@@ -24,6 +25,8 @@ const HEDGE: Duration = Duration::from_millis(40);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Of one asker, and at one peer. They take a fraction of the link's queue, which votes share.
 pub(super) const OPEN_MAX: usize = 4096;
+/// A majority of stores is no fewer than this, though a replica knows only one peer.
+const STORES_MIN: usize = 3;
 const LOOK_FOR_BLOCK_EVERY: Duration = Duration::from_millis(1);
 
 pub(super) struct Asker {
@@ -36,11 +39,17 @@ pub(super) struct Asker {
 #[derive(Default)]
 struct Book {
     last_ticket: u64,
-    open: HashMap<u64, Sender<(NodeId, B256)>>,
+    open: HashMap<u64, Sender<Answer>>,
     /// The peer to ask first, or the next after it.
     first: NodeId,
     /// The last question got no answer, and none has come since.
     is_cut_off: bool,
+}
+
+struct Answer {
+    from: NodeId,
+    digest: B256,
+    is_bare: bool,
 }
 
 /// A question that has been sent.
@@ -49,7 +58,7 @@ struct Open {
     inquiry: Inquiry,
     began: Instant,
     unasked: std::vec::IntoIter<NodeId>,
-    answers: Receiver<(NodeId, B256)>,
+    answers: Receiver<Answer>,
 }
 
 impl Asker {
@@ -61,29 +70,37 @@ impl Asker {
     }
 
     /// Never blocks.
-    pub fn ask(self: &Arc<Self>, block: u64, key: Key) -> Opinion {
+    pub fn ask(self: &Arc<Self>, block: u64, key: Key, poll: Poll) -> Opinion {
         let (mut peers, leader) = (self.cluster.members(), self.cluster.leader());
-        let ((answer, answers), mut book) = (bounded(1), self.book.lock());
+        let ((answer, answers), mut book) = (bounded(peers.len()), self.book.lock());
         if book.open.len() >= OPEN_MAX {
             return Box::new(|_| None);
         }
         book.last_ticket += 1;
         let inquiry = Inquiry { ticket: book.last_ticket, block, key };
         book.open.insert(inquiry.ticket, answer);
+        let majority = STORES_MIN.max(peers.len() / 2 + 1);
         peers.retain(|id| *id != self.id);
         peers.sort_by_key(|id| (Some(*id) == leader, id.wrapping_sub(book.first)));
         drop(book);
         let (began, unasked) = (Instant::now(), peers.into_iter());
         let mut open = Open { asker: self.clone(), inquiry, began, unasked, answers };
         open.ask_next();
-        Box::new(move |value| open.agrees_with(value))
+        Box::new(move |value| {
+            let (asker, ours) = (open.asker.clone(), digest(value));
+            let agrees = match poll {
+                Poll::Quick => open.first_agrees(ours),
+                Poll::All => open.all_agree(ours, majority),
+            };
+            agrees.inspect(|agrees| asker.confirmed.increment((*agrees).into()))
+        })
     }
 
-    pub fn hear(&self, from: NodeId, ticket: u64, digest: B256) {
+    pub fn hear(&self, from: NodeId, ticket: u64, digest: B256, is_bare: bool) {
         let mut book = self.book.lock();
         book.is_cut_off = false;
-        if let Some(answer) = book.open.remove(&ticket) {
-            let _ = answer.try_send((from, digest));
+        if let Some(answer) = book.open.get(&ticket) {
+            let _ = answer.try_send(Answer { from, digest, is_bare });
         }
     }
 }
@@ -95,19 +112,34 @@ impl Open {
         self.unasked.next().map(send).is_some()
     }
 
-    fn agrees_with(mut self, value: &Value) -> Option<bool> {
-        let Some((from, theirs)) = self.await_answer() else {
+    fn first_agrees(mut self, ours: B256) -> Option<bool> {
+        let Some(Answer { from, digest, is_bare }) = self.await_answer() else {
             self.asker.book.lock().is_cut_off = true;
             return None;
         };
-        let agrees = theirs == digest(value);
-        self.asker.confirmed.increment(agrees.into());
-        // One that differs may be the wrong one, so the next try goes to another.
-        self.asker.book.lock().first = from.wrapping_add((!agrees).into());
-        Some(agrees)
+        let agrees = digest == ours;
+        // One that differs may be the wrong one, and another may have sums. So the next try goes there.
+        self.asker.book.lock().first = from.wrapping_add((!agrees || is_bare).into());
+        (!agrees || !is_bare).then_some(agrees)
     }
 
-    fn await_answer(&mut self) -> Option<(NodeId, B256)> {
+    fn all_agree(mut self, ours: B256, majority: usize) -> Option<bool> {
+        let peers = self.unasked.len() + 1;
+        while self.ask_next() {}
+        let patience = if self.asker.book.lock().is_cut_off { HEDGE } else { PATIENCE };
+        let mut stores = HashSet::from([self.asker.id]);
+        for _ in 0..peers {
+            let Answer { from, digest, is_bare } =
+                self.answers.recv_deadline(self.began + patience).ok()?;
+            stores.insert(from);
+            if digest != ours || !is_bare || stores.len() >= majority {
+                return Some(digest == ours);
+            }
+        }
+        None
+    }
+
+    fn await_answer(&mut self) -> Option<Answer> {
         if self.asker.book.lock().is_cut_off {
             while self.ask_next() {}
             return self.answers.recv_deadline(self.began + HEDGE).ok();
@@ -154,8 +186,11 @@ pub(super) fn answer(
         let due = waiting.extract_if(.., |(_, it, _)| it.block <= head);
         let reads = due.map(|(to, it, _)| (to, it.ticket, ledger.testify(it.block, it.key)));
         for (to, ticket, read) in Vec::from_iter(reads) {
-            if let Ok(value) = read() {
-                cluster.send(to, Message::Value { ticket, digest: digest(&value) }.to_bytes());
+            if let Ok(Testimony { value, is_bare }) = read() {
+                cluster.send(
+                    to,
+                    Message::Value { ticket, digest: digest(&value), is_bare }.to_bytes(),
+                );
             }
         }
         waiting.truncate(OPEN_MAX);

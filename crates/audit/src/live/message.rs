@@ -11,7 +11,7 @@
 //!           vote's three varint µs and a byte, for metrics
 //! 9 stand in  list of tasks, likewise
 //! 10 inquiry  varint ticket, varint block, key
-//! 11 value    varint ticket, 32 Keccak-256 of the key's value after that block
+//! 11 value    varint ticket, 32 Keccak-256 of the key's value after that block, flag bare
 //! ```
 
 use alloy_primitives::B256;
@@ -46,6 +46,7 @@ pub enum Message {
     Value {
         ticket: u64,
         digest: B256,
+        is_bare: bool,
     },
 }
 
@@ -122,10 +123,11 @@ impl Wire for Message {
                 put_varint(out, *block);
                 key.encode(out);
             }
-            Self::Value { ticket, digest } => {
+            Self::Value { ticket, digest, is_bare } => {
                 out.push(11);
                 put_varint(out, *ticket);
                 out.extend_from_slice(digest.as_slice());
+                out.push((*is_bare).into());
             }
             Self::Orders(Orders { schedule, checked, tasks }) => {
                 out.push(7);
@@ -168,7 +170,11 @@ impl Wire for Message {
                 block: reader.varint()?,
                 key: reader.read()?,
             }),
-            11 => Self::Value { ticket: reader.varint()?, digest: reader.array()?.into() },
+            11 => Self::Value {
+                ticket: reader.varint()?,
+                digest: reader.array()?.into(),
+                is_bare: reader.flag()?,
+            },
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

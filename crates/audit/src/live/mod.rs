@@ -159,7 +159,7 @@ impl Auditor {
         let (inquiries, asked) = bounded(inquiries::OPEN_MAX);
         let asker = Asker::new(id, cluster.clone());
         let for_ledger = asker.clone();
-        ledger.consult_peers(move |block, key| for_ledger.ask(block, key));
+        ledger.consult_peers(move |block, key, poll| for_ledger.ask(block, key, poll));
         let (courier, letters) = Courier::new(
             desk.clone(),
             (data_dir, disk.clone()),
@@ -339,7 +339,9 @@ impl Auditor {
                 drop(self.votes.try_send((from, message)))
             }
             Ok(Message::Inquiry(it)) => drop(self.inquiries.try_send((from, it, Instant::now()))),
-            Ok(Message::Value { ticket, digest }) => self.asker.hear(from, ticket, digest),
+            Ok(Message::Value { ticket, digest, is_bare }) => {
+                self.asker.hear(from, ticket, digest, is_bare)
+            }
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),

@@ -381,6 +381,7 @@ impl<C: Client> Gateway<C> {
         for (index, included) in block.transactions.iter().enumerate() {
             let mut has_credit = block.gateways.get(index) == Some(&self.round.boot);
             if let Some(tickets) = self.tickets.get(&included.hash).cloned() {
+                block.sound_transaction(index);
                 self.answered = block.number();
                 if has_credit || planted::has(Bug::CreditAnyCopy) {
                     let calls = tickets.into_iter().map(|it| self.forget_committed(it));

@@ -96,7 +96,7 @@ pub(super) async fn receipt(request: &Request<'_>, params: &Params<'_>) -> Resul
 
 pub(super) async fn raw_transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let Some((block, index)) = by_hash(request, params).await? else { return Ok(Json::null()) };
-    let raw = block.transactions[index].raw.clone();
+    let raw = block.sound_transaction(index).raw.clone();
     request.render(4 + 2 * raw.len(), |json| json.data(raw)).await
 }
 

@@ -106,8 +106,9 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
     let (block, index) = found.ok_or_else(|| Error::failed("transaction not found"))?;
     let block = block.counted(&request.client.budget)?;
     let setting = Setting::replaying(block.clone(), index, index + 1);
-    let trace =
-        move |sandbox: &mut Sandbox| trace(sandbox, &block.transactions[index], &options).map(Json);
+    let trace = move |sandbox: &mut Sandbox| {
+        trace(sandbox, block.sound_transaction(index), &options).map(Json)
+    };
     run(request, &request.api.pools.scans, setting, trace).await
 }
 
@@ -122,7 +123,7 @@ pub(super) async fn trace_block(
     let trace = move |sandbox: &mut Sandbox| {
         let mut json = Json::default();
         json.raw("[");
-        for traced in &block.transactions {
+        for traced in block.sound_transactions() {
             json.element().raw(r#"{"txHash":"#).data(traced.hash).raw(r#","result":"#);
             json.raw(trace(sandbox, traced, &options)?).raw("}");
         }
@@ -225,7 +226,7 @@ async fn run<T: Send + 'static>(
         let run = || {
             if let Some(Replay { block, before, through }) = replay {
                 sandbox.preload(prefetch(&ledger, &block, through, deadline, budget.hold()));
-                for earlier in &block.transactions[..before] {
+                for earlier in block.sound_transactions().take(before) {
                     sandbox.replay(&decode(earlier), earlier.sender)?;
                 }
             }

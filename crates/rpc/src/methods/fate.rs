@@ -72,7 +72,7 @@ fn fate(ledger: &Ledger, transaction: &Transaction, sender: Address) -> Result<(
     let is_used = is_used_by(head.number())?;
     let user =
         if is_used { ledger.transaction_by_nonce(sender, transaction.nonce())? } else { None };
-    let user = user.as_ref().map(|(block, index)| (block, &block.transactions[*index]));
+    let user = user.as_ref().map(|(block, index)| (block, block.sound_transaction(*index)));
     if let Some((block, own)) = user.filter(|(_, it)| it.hash == transaction.hash) {
         let applied = Fate::Applied {
             block_number: U64::from(block.number()),

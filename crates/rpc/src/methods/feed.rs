@@ -319,7 +319,7 @@ impl Feed {
                 {
                     batch.add(|json| match whole {
                         true => json.transaction(block, index),
-                        false => json.data(block.transactions[index].hash),
+                        false => json.data(block.sound_transaction(index).hash),
                     });
                 }
             }

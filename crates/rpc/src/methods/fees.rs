@@ -78,7 +78,7 @@ pub(super) async fn history(request: &Request<'_>, params: &Params<'_>) -> Resul
 /// The tip at each percentile of the block's gas.
 fn tips(block: &Block, percentiles: &[f64]) -> Vec<u128> {
     let base_fee = block.header.base_fee_per_gas.unwrap_or(0);
-    let tips = block.transactions.iter().map(|included| {
+    let tips = block.sound_transactions().map(|included| {
         (envelope(included).effective_tip_per_gas(base_fee).unwrap_or(0), included.outcome.gas_used)
     });
     let mut tips: Vec<_> = tips.collect();

@@ -251,7 +251,7 @@ fn list(
     for number in range {
         let block = read_block(ledger, number)?;
         if let Topic::Transactions { whole } = *topic {
-            for (index, included) in block.transactions.iter().enumerate().skip(take(&mut given)) {
+            for (index, included) in block.sound_transactions().enumerate().skip(take(&mut given)) {
                 if json.len() > 1 && json.len() + transaction_bytes(included) > bytes_max {
                     json.raw("]");
                     return Ok((json, Place { block: number, given: index }));

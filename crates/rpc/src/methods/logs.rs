@@ -169,7 +169,7 @@ pub(super) fn matching<'a>(
     block: &'a Block,
     filter: &'a Filter,
 ) -> impl Iterator<Item = (usize, usize, LogRef<'a>)> {
-    let transactions = block.transactions.iter().enumerate();
+    let transactions = block.sound_transactions().enumerate();
     let logs =
         transactions.flat_map(|(index, tx)| tx.outcome.logs.iter().map(move |log| (index, log)));
     logs.enumerate()

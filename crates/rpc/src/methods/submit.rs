@@ -39,7 +39,7 @@ enum Method {
 pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let raw = raw_transaction(params.at_most(1)?)?;
     let (block, index) = submit(request, raw, Method::Plain, SUBMIT_TIMEOUT).await?;
-    let hash = block.transactions[index].hash;
+    let hash = block.sound_transaction(index).hash;
     if let Ok(ledger) = request.ledger() {
         request.api.unapplied.note((block, index), ledger.head_number(), &request.api.budget);
     }
@@ -109,7 +109,7 @@ pub(super) async fn send_and_wait(request: &Request<'_>, params: &Params<'_>) ->
     receipt.ok_or_else(|| {
         let message = "the transaction is committed, but there is no room for its receipt; \
                        ask for the receipt, and do not sign again";
-        Error::new(UNSETTLED, message).with_data(block.transactions[index].hash)
+        Error::new(UNSETTLED, message).with_data(block.sound_transaction(index).hash)
     })
 }
 

@@ -59,7 +59,8 @@ impl Unapplied {
     /// Among the blocks after `head`.
     pub fn find(&self, hash: B256, head: u64) -> Option<Committed> {
         self.0.lock().range(head + 1..).rev().find_map(|(_, Kept { block, places, .. })| {
-            let index = places.iter().find(|&&index| block.transactions[index].hash == hash)?;
+            let index =
+                places.iter().find(|&&index| block.sound_transaction(index).hash == hash)?;
             Some((block.clone(), *index))
         })
     }
