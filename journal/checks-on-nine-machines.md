@@ -218,3 +218,13 @@ Four misses have no known cause, and one machine cannot carry their loads. With 
 4. Which moments of a replacement make payments slow?
 
 That takes nine machines, and four for the load, of which one is also the spare.
+
+## The ninth answer
+
+A ninth set, with f971db55 on 4 GB. **Other tenants stole 2-60% of each machine,** so it gave causes and no rates, and was given back after ten minutes. The fourth question was not run, and the third had no calm part again.
+
+- **The allocator's eager mode is a cause of the growth.** In overload the leader took 136,000 page faults and 20,000 TLB interrupts a second, against 45,000 and 6,000 at the start of `mix` at 60,000. Sealers and links faulted most.
+- The executor's thread binds `mix`: it ran for 81% of the time, and waited for a core for 17%.
+- The leader's preparers, sealers and links waited for a core 1.4 to 2.6 times as long as they ran, while 15% of its machine was idle.
+- **Look-ups decoded whole blocks** for receipts that were seconds old. They took 21% of a follower's machine, where the API took 8% and the tunnel 7%. One of the four generators was also a second late.
+- In overload the rate fell, from 53,000 to 42,000 for `mix`. Two or three followers failed `/health` in every step, and up to 38% of checks had no hints.
