@@ -188,7 +188,7 @@ impl fmt::Display for RpcError {
 impl std::error::Error for RpcError {}
 
 /// The answer to one call. A `null` result is `None`.
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 pub struct Reply<T> {
     pub id: Option<usize>,
     pub result: Option<T>,

@@ -58,8 +58,9 @@ pub(crate) fn settings(
         saved = Some(Saved::empty(dir, world));
     }
 
-    // A call in a request of its own costs about three times as much to send.
-    let weight = if options.batch == 1 { 3 * (1 + u32::from(options.lookups)) } else { 1 };
+    // In quarters of a batched payment. A call in a request of its own costs far more to send.
+    let (payment, lookup) = if options.batch == 1 { (12, 6) } else { (4, 1) };
+    let quarters = payment + lookup * u32::from(options.lookups);
     let streams = streams(options, world);
     let is_of_batches = |kind: &Kind| matches!(kind, Kind::Bundles | Kind::Clearing);
     let rate_per_thread = match streams.iter().all(|stream| stream.senders == Senders::Waiting) {
@@ -67,7 +68,7 @@ pub(crate) fn settings(
         false if options.main_workloads().iter().any(is_of_batches) => OPERATIONS_PER_THREAD,
         false => REALISTIC_RATE_PER_THREAD,
     };
-    let threads = 1 + options.rate_max().saturating_mul(weight) / rate_per_thread;
+    let threads = 1 + options.rate_max().saturating_mul(quarters) / 4 / rate_per_thread;
     let threads = options.threads.unwrap_or(threads.min(64));
     let threads = threads + u32::from(streams.iter().any(|stream| stream.quirks.apart));
     // Each thread has a connection to each endpoint, at least.

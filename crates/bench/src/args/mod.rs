@@ -164,7 +164,7 @@ pub(crate) struct Options {
     /// Give each payment a deadline of its own, about a day ahead.
     #[arg(long, help_heading = "Load")]
     pub deadlines: bool,
-    /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1]
+    /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1 or --lookups]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,
     /// Seconds until an unanswered payment counts as lost.

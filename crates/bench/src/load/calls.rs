@@ -5,7 +5,8 @@ use std::io::Write;
 use alloy_primitives::hex;
 use serde::de::DeserializeOwned;
 
-use crate::client::{LIMIT_EXCEEDED, Response, RpcError, replies};
+use super::receipts;
+use crate::client::{LIMIT_EXCEEDED, Receipt, Reply, Response, RpcError, replies};
 
 /// More than a batch has calls. A call's id, less a multiple of this, is its place in its request.
 pub(super) const IDS_EACH: usize = 100_000;
@@ -14,10 +15,29 @@ pub(super) const IDS_EACH: usize = 100_000;
 pub(super) fn each_result<T: DeserializeOwned, I: Copy>(
     response: &Response,
     ids: &[I],
+    take: impl FnMut(I, Result<Option<&T>, &RpcError>),
+) {
+    hand_over(replies(&response.body), response, ids, take);
+}
+
+/// The same for receipts, at less cost.
+pub(super) fn each_receipt<I: Copy>(
+    response: &Response,
+    ids: &[I],
+    take: impl FnMut(I, Result<Option<&Receipt>, &RpcError>),
+) {
+    let replies = receipts::scan(&response.body).map_or_else(|| replies(&response.body), Ok);
+    hand_over(replies, response, ids, take);
+}
+
+fn hand_over<T, I: Copy>(
+    replies: anyhow::Result<Vec<Reply<T>>>,
+    response: &Response,
+    ids: &[I],
     mut take: impl FnMut(I, Result<Option<&T>, &RpcError>),
 ) {
     let mut fail_all = |error: &RpcError| ids.iter().for_each(|&id| take(id, Err(error)));
-    match replies::<T>(&response.body) {
+    match replies {
         Ok(replies)
             if replies.iter().all(|reply| reply.id.is_some_and(|id| id % IDS_EACH < ids.len())) =>
         {

@@ -16,14 +16,13 @@ use serde::de::IgnoredAny;
 
 use super::balancer::Balancer;
 use super::book::{Book, Fate, Record};
-use super::calls::{each_result, put_calls, put_hex};
+use super::calls::{each_receipt, each_result, put_calls, put_hex};
 use super::lookups::{Lookup, Lookups};
 use super::pool::{Answer, Connections, Pool};
 use super::sockets::Sockets;
 use super::traffic::Traffic;
 use super::{Confirm, Phase, SECOND_US, Settings, Shared};
-use crate::client::Endpoint;
-use crate::client::{Receipt, RpcError};
+use crate::client::{Endpoint, RpcError};
 
 /// The wait for the next tick counts as latency, like any other.
 const TICK_US: u64 = 1_000;
@@ -60,6 +59,8 @@ struct Work {
     withheld: VecDeque<(u64, usize)>,
     fetches: VecDeque<usize>,
     lookups: Lookups,
+    /// Their requests that await an answer.
+    lookups_out: usize,
     /// For [`Confirm::Poll`]: the payments not yet seen in a block, the blocks to ask for, and
     /// the first that is neither among those nor asked for.
     awaited: HashMap<B256, usize>,
@@ -90,6 +91,7 @@ impl Generator {
             withheld: VecDeque::new(),
             fetches: VecDeque::new(),
             lookups: Lookups::new(settings.lookups, SmallRng::seed_from_u64(!seed)),
+            lookups_out: 0,
             awaited: HashMap::default(),
             next_block: 0,
             blocks: VecDeque::new(),
@@ -140,7 +142,7 @@ impl Generator {
         endpoints: &[Endpoint],
         balancer: Option<Balancer>,
     ) -> Result<()> {
-        self.balancer = balancer;
+        (self.balancer, self.work.lookups_out) = (balancer, 0);
         self.pool = connections(&self.shared.settings, thread, endpoints)?;
         Ok(())
     }
@@ -248,7 +250,14 @@ impl Generator {
     }
 
     fn send_lookups(&mut self) -> Option<()> {
-        self.ask_receipts(|work| &mut work.lookups.queue, Lookup::hash, Request::Lookups)
+        let Settings { connections_max, threads, websocket, .. } = self.shared.settings;
+        // Slow ones must leave connections for the payments.
+        if !websocket && self.work.lookups_out > connections_max / threads as usize / 2 {
+            return None;
+        }
+        self.ask_receipts(|work| &mut work.lookups.queue, Lookup::hash, Request::Lookups)?;
+        self.work.lookups_out += 1;
+        Some(())
     }
 
     fn ask_receipts<T: Copy>(
@@ -325,6 +334,7 @@ impl Work {
 
     fn take(&mut self, shared: &Shared, book: &mut Book, request: Request, answer: Answer) {
         let now_us = shared.now_us();
+        self.lookups_out -= usize::from(matches!(request, Request::Lookups(_)));
         match (request, answer) {
             (Request::Payments(ids), Answer::Broken { sent }) => {
                 for id in ids.into_iter().rev() {
@@ -334,7 +344,7 @@ impl Work {
                 }
             }
             (Request::Payments(ids), Answer::Response(response)) => match shared.settings.confirm {
-                Confirm::Sync => each_result(&response, &ids, |id, result| match result {
+                Confirm::Sync => each_receipt(&response, &ids, |id, result| match result {
                     Ok(Some(receipt)) if book.include(id, receipt) => {
                         self.receipted(book, id, now_us)
                     }
@@ -353,7 +363,7 @@ impl Work {
                 ids.into_iter().for_each(|id| self.fetch(book, id))
             }
             (Request::Fetches(ids), Answer::Response(response)) => {
-                each_result(&response, &ids, |id, result| match result {
+                each_receipt(&response, &ids, |id, result| match result {
                     Ok(Some(receipt)) if book.include(id, receipt) => {
                         self.receipted(book, id, now_us)
                     }
@@ -365,7 +375,7 @@ impl Work {
                 book.count_error("look-up not answered")
             }
             (Request::Lookups(lookups), Answer::Response(response)) => {
-                each_result::<Receipt, _>(&response, &lookups, |lookup, result| match result {
+                each_receipt(&response, &lookups, |lookup, result| match result {
                     Ok(answer) => self.lookups.take(book, lookup, answer, now_us),
                     Err(error) => book.count_error(&format!("look-up failed, {}", error.message)),
                 })

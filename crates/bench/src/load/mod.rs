@@ -11,6 +11,7 @@ mod calls;
 mod generator;
 mod lookups;
 mod pool;
+mod receipts;
 mod senders;
 mod sockets;
 mod traffic;
