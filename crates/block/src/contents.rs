@@ -70,6 +70,11 @@ impl Contents {
     }
 
     pub fn decode(frame: &Frame) -> Result<Self, DecodeError> {
+        Self::decode_as(frame, false)
+    }
+
+    /// With `is_thin`, it stops after the transactions.
+    pub fn decode_as(frame: &Frame, is_thin: bool) -> Result<Self, DecodeError> {
         let (bytes, has_trail, rules) = (frame.unpack()?, frame.has_shares, frame.rules);
         let mut reader = Reader::new(&bytes);
         let env = BlockEnv { number: reader.varint()?, timestamp: reader.varint()?, rules };
@@ -91,9 +96,12 @@ impl Contents {
         }
         let (mut transactions, held_bytes) = gatherer.finish();
         forewarn_keccak::hash_each(transactions.iter_mut().map(|it| (&it.raw[..], &mut it.hash)));
-        let writes = writes::decode(&mut reader, &mut addresses)?;
-        let trail = reader.take(if has_trail { reader.remaining() } else { 0 })?.into();
-        reader.finish()?;
+        let (mut writes, mut trail) = Default::default();
+        if !is_thin {
+            writes = writes::decode(&mut reader, &mut addresses)?;
+            trail = reader.take(if has_trail { reader.remaining() } else { 0 })?.into();
+            reader.finish()?;
+        }
         Ok(Self { env, timestamp_ms, roots, transactions, writes, trail, held_bytes })
     }
 }

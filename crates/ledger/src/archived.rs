@@ -31,7 +31,9 @@ impl Ledger {
         let none = || Err(io::Error::new(ErrorKind::NotFound, "this node has no archive"));
         let is_dropped = matches!(error, Error::Log(forewarn_log::Error::BeforeBase(_)));
         match self.0.archive.get().map_or_else(none, |read| read(number)) {
-            Ok(bytes) if Block::plain_bytes(&bytes).is_ok() => self.decode_in_turn(number, &bytes),
+            Ok(bytes) if Block::plain_bytes(&bytes).is_ok() => {
+                self.decode_in_turn(number, &bytes, Block::decode)
+            }
             Ok(thin) => Block::decode_archived(self.spec(), &thin)
                 .map(Arc::new)
                 .map_err(|cause| Error::Block { number, cause }),

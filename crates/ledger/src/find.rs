@@ -36,8 +36,19 @@ impl Ledger {
 
     /// The transaction's block and its index there.
     pub fn find_transaction(&self, hash: B256) -> Result<Option<(Arc<Block>, usize)>> {
+        self.find_transaction_as(hash, false)
+    }
+
+    /// With `may_be_thin`, it costs less, and the block may [lack its write set](Block::is_thin).
+    pub fn find_transaction_as(
+        &self,
+        hash: B256,
+        may_be_thin: bool,
+    ) -> Result<Option<(Arc<Block>, usize)>> {
         match self.recent_transaction(hash) {
-            None => self.find_included(Subject::Transaction(&hash), |it| it.hash == hash),
+            None => {
+                self.find_included(Subject::Transaction(&hash), may_be_thin, |it| it.hash == hash)
+            }
             found => Ok(found),
         }
     }
@@ -48,7 +59,7 @@ impl Ledger {
         sender: Address,
         nonce: u64,
     ) -> Result<Option<(Arc<Block>, usize)>> {
-        self.find_included(Subject::Nonce(&sender, nonce), |it| {
+        self.find_included(Subject::Nonce(&sender, nonce), false, |it| {
             it.sender == sender && Outline::of(&it.raw).is_some_and(|it| it.nonce == nonce)
         })
     }
@@ -69,10 +80,11 @@ impl Ledger {
     fn find_included(
         &self,
         subject: Subject,
+        may_be_thin: bool,
         is_it: impl Fn(&Included) -> bool,
     ) -> Result<Option<(Arc<Block>, usize)>> {
         self.index().find_any(self.0.tagger.tag(subject), 1..=self.head_number(), |number| {
-            let block = self.committed_block(number)?;
+            let block = self.committed_block_as(number, may_be_thin)?;
             let quickly = block.transactions.iter().position(&is_it);
             let index = quickly.or_else(|| block.sound_transactions().position(&is_it));
             Ok(index.map(|index| (block, index)))

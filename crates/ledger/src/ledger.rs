@@ -3,6 +3,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -31,6 +33,10 @@ use crate::{Error, Folders, Result, Tagger, check_tie, read_genesis};
 const BLOCKS_PRELOADED: u64 = 256;
 /// Old blocks get one part in this many of the blocks' memory.
 const OLD_BLOCKS_SHARE: usize = 8;
+/// And thin ones one in this many of that.
+const THIN_BLOCKS_SHARE: usize = 6;
+/// A block's link is kept for so much of the blocks' memory. By default that is ten busy minutes, in 1.5 MiB.
+const BYTES_PER_LINK: usize = 1024;
 /// A decoded block may take ten times the size of its contents, and dozens of threads read old ones.
 /// So only a few that are larger than this are decoded at once.
 const LARGE_BLOCK_BYTES: usize = 128 << 10;
@@ -79,12 +85,16 @@ pub(crate) struct Shared {
     pub tagger: Tagger,
     pub history_blocks: Option<u64>,
     /// The last block whose write set an archive has dropped. A copy, since every read asks.
-    pub thinned: std::sync::atomic::AtomicU64,
+    pub thinned: AtomicU64,
     pub doubt: Doubt,
     pub confirming: crate::confirm::Confirming,
     pub extracts: Extracts,
     pub recent: RwLock<Recent>,
     old: Mutex<OldBlocks>,
+    /// The same for those that were decoded thin.
+    old_thin: Mutex<OldBlocks>,
+    /// The index's links of the blocks that were applied lately, in a ring. They spare a read of the index.
+    links: Box<[AtomicU64]>,
     pub archive: std::sync::OnceLock<crate::archived::ArchiveReader>,
     decoding: [Mutex<()>; LARGE_DECODES_MAX],
     pub cluster: watch::Sender<Arc<ClusterState>>,
@@ -174,7 +184,9 @@ impl Ledger {
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),
             archive: Default::default(),
-            old: Mutex::new(OldBlocks::new(old_bytes)),
+            old: Mutex::new(OldBlocks::new(old_bytes - old_bytes / THIN_BLOCKS_SHARE)),
+            old_thin: Mutex::new(OldBlocks::new(old_bytes / THIN_BLOCKS_SHARE)),
+            links: (0..=options.blocks_bytes / BYTES_PER_LINK).map(|_| u64::MAX.into()).collect(),
             cluster,
             heads: watch::Sender::new(position.block),
             head_gauge: metrics::gauge!("forewarn_head"),
@@ -197,7 +209,7 @@ impl Ledger {
         let mut recent = self.0.recent.write();
         let first = Self::first_to_open(position);
         for number in first..=position.block {
-            let block = self.read_block(number)?;
+            let block = self.read_block(number, Block::decode)?;
             if number > first {
                 check_parent(recent.head(), &block)?;
             }
@@ -243,6 +255,8 @@ impl Ledger {
         let evicted = shared.recent.write().publish(index);
         shared.heads.send_replace(block.number());
         evicted.into_iter().for_each(Kept::discard);
+        let link = shared.tagger.edge(block.number(), &block.hash).link;
+        self.link_of(block.number()).store(link, SeqCst);
 
         shared.head_gauge.set(block.number() as f64);
         shared.transactions_applied.increment(block.transactions.len() as u64);
@@ -336,13 +350,29 @@ impl Ledger {
 
     /// An error past the head.
     pub fn committed_block(&self, number: u64) -> Result<Arc<Block>> {
+        self.committed_block_as(number, false)
+    }
+
+    /// With `may_be_thin`, it may lack its write set.
+    pub(crate) fn committed_block_as(&self, number: u64, may_be_thin: bool) -> Result<Arc<Block>> {
         self.check_committed(number)?;
-        if let Some(block) = self.recent_block(number).or_else(|| self.0.old.lock().get(number)) {
+        let (old, decode): (_, Decode) = match may_be_thin {
+            true => (&self.0.old_thin, Block::decode_thin),
+            false => (&self.0.old, Block::decode),
+        };
+        let kept = || [&self.0.old, old].into_iter().find_map(|it| it.lock().get(number));
+        if let Some(block) = self.recent_block(number).or_else(kept) {
             return Ok(block);
         }
-        let block = self.read_old_block(number).or_else(|it| self.archived_block(number, it))?;
-        self.0.old.lock().insert(&block);
+        let block =
+            self.read_old_block(number, decode).or_else(|it| self.archived_block(number, it))?;
+        let evicted = old.lock().insert(&block);
+        evicted.into_iter().filter_map(Arc::into_inner).for_each(Block::discard);
         Ok(block)
+    }
+
+    fn link_of(&self, number: u64) -> &AtomicU64 {
+        &self.0.links[number as usize % self.0.links.len()]
     }
 
     /// The term in which a committed block, other than 0, was made. It reads the log.
@@ -358,20 +388,21 @@ impl Ledger {
         if number <= head { Ok(()) } else { Err(Error::Future { number, head }) }
     }
 
-    fn read_block(&self, number: u64) -> Result<Arc<Block>> {
+    fn read_block(&self, number: u64, decode: Decode) -> Result<Arc<Block>> {
         if number == 0 {
             return Ok(self.0.genesis_block.clone());
         }
-        self.decode_in_turn(number, &self.0.log.block(number)?)
+        self.decode_in_turn(number, &self.0.log.block(number)?, decode)
     }
 
     /// The same as [`Self::read_block`], for one that no later block in memory vouches for.
-    fn read_old_block(&self, number: u64) -> Result<Arc<Block>> {
-        let is_own = |block: &Block| match self.block_hash(number) {
-            Some(hash) => Ok(hash == block.hash),
-            None => self.index().holds(self.0.tagger.edge(number, &block.hash)),
+    fn read_old_block(&self, number: u64, decode: Decode) -> Result<Arc<Block>> {
+        let is_own = |block: &Block| match self.0.tagger.edge(number, &block.hash) {
+            edge if edge.link == self.link_of(number).load(SeqCst) => Ok(true),
+            _ if let Some(hash) = self.block_hash(number) => Ok(hash == block.hash),
+            edge => self.index().holds(edge),
         };
-        match self.read_block(number) {
+        match self.read_block(number, decode) {
             Ok(block) if number == 0 || is_own(&block)? => Ok(block),
             // Under another genesis, a block does not give its own hash.
             Ok(_) | Err(Error::Block { .. }) => {
@@ -382,10 +413,15 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn decode_in_turn(&self, number: u64, bytes: &[u8]) -> Result<Arc<Block>> {
+    pub(crate) fn decode_in_turn(
+        &self,
+        number: u64,
+        bytes: &[u8],
+        decode: Decode,
+    ) -> Result<Arc<Block>> {
         let is_large = Block::plain_bytes(bytes).is_ok_and(|plain| plain > LARGE_BLOCK_BYTES);
         let _turn = is_large.then(|| self.0.decoding[number as usize % LARGE_DECODES_MAX].lock());
-        self.decode(number, bytes)
+        numbered(number, decode(self.spec(), bytes)).map(Arc::new)
     }
 
     /// Knows at least the head and the 256 blocks before it.
@@ -396,8 +432,14 @@ impl Ledger {
 
 /// Decodes the payload of block `number`'s entry.
 pub fn decode_block(spec: &ChainSpec, number: u64, bytes: &[u8]) -> Result<Block> {
+    numbered(number, Block::decode(spec, bytes))
+}
+
+type Decode = fn(&ChainSpec, &[u8]) -> Result<Block, DecodeError>;
+
+fn numbered(number: u64, decoded: Result<Block, DecodeError>) -> Result<Block> {
     let damaged = |cause| Error::Block { number, cause };
-    let block = Block::decode(spec, bytes).map_err(damaged)?;
+    let block = decoded.map_err(damaged)?;
     if block.number() != number {
         return Err(damaged(DecodeError("the entry holds a block of another number")));
     }

@@ -22,14 +22,19 @@ impl OldBlocks {
         self.blocks.get(&number).cloned().inspect(|it| _ = it.sound_head())
     }
 
-    pub fn insert(&mut self, block: &Arc<Block>) {
+    /// Returns the blocks that no longer fit, for the caller to drop once it has let go of the lock.
+    #[must_use]
+    pub fn insert(&mut self, block: &Arc<Block>) -> Vec<Arc<Block>> {
         if self.blocks.insert(block.number(), block.clone()).is_none() {
             self.arrivals.push_back(block.number());
             self.bytes += block.memory_bytes();
         }
+        let mut evicted = Vec::new();
         while self.bytes > self.bytes_max {
             let oldest = self.arrivals.pop_front().and_then(|number| self.blocks.remove(&number));
-            self.bytes -= oldest.expect("the bytes are some block's").memory_bytes();
+            self.bytes -=
+                evicted.push_mut(oldest.expect("the bytes are some block's")).memory_bytes();
         }
+        evicted
     }
 }

@@ -129,7 +129,7 @@ async fn by_hash(request: &Request<'_>, params: &Params<'_>) -> Result<Place> {
         return Ok(Some((Pinned::recent(block), index)));
     }
     // The caller may have just paid, and be shown nothing but this.
-    request.find_transaction(hash).await.map_err(|error| {
+    request.find_transaction_as(hash, true).await.map_err(|error| {
         let message = format!("{}. {hash} may be applied, so do not sign again", error.message);
         Error { message, ..error }
     })

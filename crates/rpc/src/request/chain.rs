@@ -202,6 +202,15 @@ impl Request<'_> {
 
     /// A committed transaction's block and index.
     pub async fn find_transaction(&self, hash: B256) -> Result<Option<(Pinned, usize)>> {
+        self.find_transaction_as(hash, false).await
+    }
+
+    /// See [`Ledger::find_transaction_as`].
+    pub async fn find_transaction_as(
+        &self,
+        hash: B256,
+        may_be_thin: bool,
+    ) -> Result<Option<(Pinned, usize)>> {
         let ledger = self.ledger()?;
         let search = || async move {
             if let Some((block, index)) = ledger.recent_transaction(hash) {
@@ -214,7 +223,7 @@ impl Request<'_> {
             }
             let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
             let find = move || {
-                let found = ledger.find_transaction(hash)?;
+                let found = ledger.find_transaction_as(hash, may_be_thin)?;
                 found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
             };
             self.api.pools.lookups.run(self.client.id, find).await
