@@ -26,7 +26,13 @@ impl Ledger {
 
     /// The transaction's block and its index there, if the block is kept in memory.
     pub fn recent_transaction(&self, hash: B256) -> Option<(Arc<Block>, usize)> {
-        self.0.recent.read().transaction(&hash)
+        self.0.recent.read().transaction(&hash, 0)
+    }
+
+    /// False if memory alone shows that no block after `number` holds the transaction.
+    pub fn may_have_transaction_after(&self, number: u64, hash: B256) -> bool {
+        let recent = self.0.recent.read();
+        number + 1 < recent.first() || recent.transaction(&hash, number + 1).is_some()
     }
 
     /// False if memory alone shows that no block holds the transaction.

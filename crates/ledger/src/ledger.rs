@@ -90,6 +90,8 @@ pub(crate) struct Shared {
     pub confirming: crate::confirm::Confirming,
     pub extracts: Extracts,
     pub recent: RwLock<Recent>,
+    /// As `recent` has it. A reader of low priority that took that lock could hold up the applier.
+    head_number: AtomicU64,
     old: Mutex<OldBlocks>,
     /// The same for those that were decoded thin.
     old_thin: Mutex<OldBlocks>,
@@ -184,6 +186,7 @@ impl Ledger {
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),
             archive: Default::default(),
+            head_number: 0.into(),
             old: Mutex::new(OldBlocks::new(old_bytes - old_bytes / THIN_BLOCKS_SHARE)),
             old_thin: Mutex::new(OldBlocks::new(old_bytes / THIN_BLOCKS_SHARE)),
             links: (0..=options.blocks_bytes / BYTES_PER_LINK).map(|_| u64::MAX.into()).collect(),
@@ -215,7 +218,7 @@ impl Ledger {
             }
             let posted = self.0.tagger.posted(&block);
             recent.stage(Kept::new(block, &posted.tags));
-            drop(recent.publish(position.index));
+            drop(self.publish(&mut recent, position.index));
         }
         Ok(())
     }
@@ -252,7 +255,7 @@ impl Ledger {
         let kept = Kept::new(block.clone(), &posted.tags);
         shared.recent.write().stage(kept);
         shared.state.apply(Position { index, block: block.number() }, &block.writes)?;
-        let evicted = shared.recent.write().publish(index);
+        let evicted = self.publish(&mut shared.recent.write(), index);
         shared.heads.send_replace(block.number());
         evicted.into_iter().for_each(Kept::discard);
         let link = shared.tagger.edge(block.number(), &block.hash).link;
@@ -304,7 +307,7 @@ impl Ledger {
     }
 
     pub fn head_number(&self) -> u64 {
-        self.position().block
+        self.0.head_number.load(SeqCst)
     }
 
     /// The log's last block, which may not be committed.
@@ -369,6 +372,12 @@ impl Ledger {
         let evicted = old.lock().insert(&block);
         evicted.into_iter().filter_map(Arc::into_inner).for_each(Block::discard);
         Ok(block)
+    }
+
+    fn publish(&self, recent: &mut Recent, index: u64) -> Vec<Kept> {
+        let evicted = recent.publish(index);
+        self.0.head_number.store(recent.position().block, SeqCst);
+        evicted
     }
 
     fn link_of(&self, number: u64) -> &AtomicU64 {

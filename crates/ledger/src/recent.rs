@@ -28,7 +28,9 @@ const BYTES_PER_CHAIN: usize = 2048;
 #[derive(Clone, Copy, Default)]
 struct Place {
     block: u64,
-    index: usize,
+    index: u32,
+    /// The start of its hash, so that a search passes it without a look into its block.
+    mark: [u8; 4],
 }
 
 pub(crate) struct Kept {
@@ -64,6 +66,10 @@ impl Kept {
 
 fn chain_of(hasher: &DefaultHashBuilder, hash: &B256, chains: usize) -> usize {
     word_of(hasher.hash_one(hash), chains)
+}
+
+fn mark_of(hash: &B256) -> [u8; 4] {
+    std::array::from_fn(|at| hash[at])
 }
 
 fn word_of(tag: u64, words: usize) -> usize {
@@ -135,8 +141,9 @@ impl Recent {
         let count = chains.len();
         let own = block.transactions.iter().map(|it| chain_of(hasher, &it.hash, count));
         own.clone().for_each(|chain| prefetch(&chains[chain]));
-        for (index, chain) in own.enumerate() {
-            links.push(mem::replace(&mut chains[chain], Place { block: block.number(), index }));
+        for ((index, chain), included) in (0..).zip(own).zip(&block.transactions) {
+            let place = Place { block: block.number(), index, mark: mark_of(&included.hash) };
+            links.push(mem::replace(&mut chains[chain], place));
         }
         if self.hashes.len() == HASHES_MAX {
             self.hashes.pop_front();
@@ -185,15 +192,19 @@ impl Recent {
         Some(self.position.block - age as u64)
     }
 
-    pub fn transaction(&self, hash: &B256) -> Option<(Arc<Block>, usize)> {
-        let mut place = self.chains[chain_of(&self.hasher, hash, self.chains.len())];
-        loop {
-            let kept = &self.blocks[place.block.checked_sub(self.first())? as usize];
-            if kept.block.transactions.get(place.index)?.hash == *hash {
-                return Some((kept.block.clone(), place.index));
+    /// In the blocks from `from` on.
+    pub fn transaction(&self, hash: &B256, from: u64) -> Option<(Arc<Block>, usize)> {
+        let (mut place, first) =
+            (self.chains[chain_of(&self.hasher, hash, self.chains.len())], self.first());
+        while place.block >= first.max(from).max(1) {
+            let (kept, index) =
+                (&self.blocks[(place.block - first) as usize], place.index as usize);
+            if place.mark == mark_of(hash) && kept.block.transactions[index].hash == *hash {
+                return Some((kept.block.clone(), index));
             }
-            place = kept.links[place.index];
+            place = kept.links[index];
         }
+        None
     }
 
     /// Searches the blocks from `from` on, a staged one included. If that is too far back, fails

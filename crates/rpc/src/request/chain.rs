@@ -181,7 +181,7 @@ impl Request<'_> {
         let ledger = self.ledger()?;
         match id {
             BlockId::Hash(RpcBlockHash { block_hash, .. }) => {
-                let search = || {
+                let search = |_| {
                     let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
                     self.api.pools.lookups.run(self.client.id, move || {
                         let found = ledger.block_by_hash(block_hash)?;
@@ -212,7 +212,10 @@ impl Request<'_> {
         may_be_thin: bool,
     ) -> Result<Option<(Pinned, usize)>> {
         let ledger = self.ledger()?;
-        let search = || async move {
+        let search = |searched: Option<u64>| async move {
+            if searched.is_some_and(|it| !ledger.may_have_transaction_after(it, hash)) {
+                return Ok(None);
+            }
             if let Some((block, index)) = ledger.recent_transaction(hash) {
                 return Ok(Some((Pinned::recent(block), index)));
             }
@@ -239,7 +242,7 @@ impl Request<'_> {
         nonce: u64,
     ) -> Result<Option<(Pinned, usize)>> {
         let ledger = self.ledger()?;
-        let search = || {
+        let search = |_| {
             let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
             self.api.pools.lookups.run(self.client.id, move || {
                 // One read of the state spares a search of all history.
@@ -256,15 +259,16 @@ impl Request<'_> {
         self.api.vouch(basis).map(|()| found)
     }
 
-    /// What is found is final, so only "none" has to wait for the leader.
+    /// What is found is final, so only "none" has to wait for the leader. A second `search` is told the
+    /// last block that the first one covered.
     async fn find<T, F: Future<Output = Result<Option<T>>>>(
         &self,
-        search: impl Fn() -> F,
+        search: impl Fn(Option<u64>) -> F,
         what: impl Display,
     ) -> Result<Option<T>> {
         let searched = self.ledger()?.head_number();
-        match search().await? {
-            None if self.has_more_than(searched, what).await? => search().await,
+        match search(None).await? {
+            None if self.has_more_than(searched, what).await? => search(Some(searched)).await,
             found => Ok(found),
         }
     }
