@@ -19,6 +19,7 @@ use crate::limits::WORK_TIMEOUT;
 use crate::methods::handover::Arbiter;
 use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
+use crate::read_queue::ReadQueue;
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
 use crate::{Backend, Limits};
@@ -29,6 +30,7 @@ pub(crate) struct Api {
     pub started: Instant,
     pub limits: Limits,
     pub pools: Pools,
+    pub read_queue: ReadQueue,
     /// For jobs that wait for an archive, which would keep their client's other jobs out of its lanes.
     archive_lanes: Arc<Lanes>,
     pub relay: Relay,
@@ -62,6 +64,7 @@ impl Api {
             started: Instant::now(),
             limits,
             pools,
+            read_queue: ReadQueue::start(),
             archive_lanes: Arc::default(),
             relay: Relay::start(backend.clone(), api.clone()),
             filters,

@@ -35,6 +35,7 @@ mod pool;
 mod process;
 mod prometheus;
 mod protocol;
+mod read_queue;
 mod relay;
 mod reply;
 mod request;

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::{Origin, Request};
 use crate::clients::{Kind, Verdict};
 use crate::error::{Error, Result};
+use crate::limits::INLINE_READS_MAX;
 use crate::methods::table::{Class, Method};
 use crate::methods::{self, FILL};
 use crate::protocol::Call;
@@ -70,13 +71,20 @@ impl Request<'_> {
         Ok(())
     }
 
-    /// Waits for the client's [turn](crate::clients::pace). With a payment among the `calls`, its later reads do.
+    /// Waits for the client's [turn](crate::clients::pace), and then [behind payments](crate::read_queue).
+    /// With a payment among the `calls`, only its later reads wait.
     pub(super) async fn take_turn(&mut self, calls: &[Call<'_>]) {
         let reads = calls.iter().filter(|call| !call.pays()).count();
         let wait = self.client.pace.turn(reads as u32, self.api.clients.level.load(Relaxed));
-        if !wait.is_zero() && reads == calls.len() && !matches!(self.origin, Origin::Peer) {
+        if reads < calls.len() || matches!(self.origin, Origin::Peer) {
+            return;
+        }
+        if !wait.is_zero() {
             Box::pin(sleep(wait)).await;
             self.deadline += wait;
+        }
+        if let Some(turn) = self.api.read_queue.join(reads.min(INLINE_READS_MAX)) {
+            let _ = turn.await;
         }
     }
 
