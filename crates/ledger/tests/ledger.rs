@@ -159,6 +159,13 @@ fn old_blocks_and_transactions_are_found_by_hash() {
     let ledger = &chain.ledger;
     assert!(ledger.block_hash(305 - 256).is_some());
     for block in &blocks {
+        let hash = block.transactions[1].hash;
+        let (thin, _) = ledger.find_transaction_as(hash, true).unwrap().unwrap();
+        assert!(thin.is_thin && thin.writes.is_empty());
+        assert_eq!((&thin.header, &thin.transactions), (&block.header, &block.transactions));
+        assert_eq!(ledger.find_transaction(hash).unwrap().unwrap().0.writes, block.writes);
+        assert!(ledger.may_have_transaction_after(block.number() - 1, hash));
+        assert!(!ledger.may_have_transaction_after(304, hash));
         assert_eq!(ledger.block_by_hash(block.hash).unwrap().unwrap().header, block.header);
         assert_eq!(ledger.at(9).unwrap().block_hash(block.number()), Ok(block.hash));
         let (found, index) = ledger.find_transaction(block.transactions[1].hash).unwrap().unwrap();
