@@ -41,6 +41,8 @@ use crate::warm::Lessons;
 const UNCHECKED_BYTES_MAX: usize = 48 << 20;
 /// Of a slow function's calls, one in so many is still hinted, which shows if it has become cheap.
 const SLOW_HINTED_ONE_IN: u64 = 16;
+/// About a disk read. A hinter that wakes for one or two values finds its code and tables cold each time.
+const HINTS_GATHERING: Duration = Duration::from_micros(500);
 
 /// Sends to a node's leader, this node's own included. False if the message was dropped.
 pub type Link = Box<dyn Fn(NodeId, Message) -> bool + Send + Sync>;
@@ -231,7 +233,7 @@ impl GatewayDriver {
         // As many as the API can keep busy, so that a refusal never waits for a checker.
         let checking = shape("checker", many, Niceness::Pipeline, 128, 48);
         let hinting = [
-            shape("hinter", many, Niceness::Ordinary, 6, 4),
+            shape("hinter", many, Niceness::Ordinary, 48, 48),
             shape("large-hinter", many, Niceness::Costly, 4, 1),
         ];
         let programs = match options.faults.no_programs {
@@ -249,7 +251,7 @@ impl GatewayDriver {
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(gateway),
             checkers: Pool::new(&checking),
-            hinters: hinting.each_ref().map(Pool::new),
+            hinters: hinting.each_ref().map(|it| Pool::gathering(it, HINTS_GATHERING)),
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             line_ms: AtomicU16::new(0),

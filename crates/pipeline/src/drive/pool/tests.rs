@@ -1,6 +1,7 @@
 //! The pool under shuttle, whose locks are given `parking_lot`'s shape here.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use shuttle::sync;
 pub use shuttle::thread;
@@ -10,11 +11,12 @@ use super::{Niceness, Pool, Shape};
 /// A lost wake-up leaves every thread blocked, which shuttle reports.
 #[test]
 fn no_wake_up_is_lost() {
-    for (threads, batch_max, wake_at) in [(1, 2, 3), (2, 1, 1), (3, 2, 2), (3, 1, 4)] {
+    for (threads, batch_max, wake_at) in [(1, 2, 3), (2, 1, 1), (3, 2, 2), (3, 1, 4), (3, 16, 16)] {
         let check = move || {
             let shape =
                 Shape { name: "", threads, niceness: Niceness::Ordinary, batch_max, wake_at };
-            let (pool, (done, finished)) = (Pool::new(&shape), sync::mpsc::channel());
+            let pool = Pool::gathering(&shape, Duration::from_micros(20));
+            let (done, finished) = sync::mpsc::channel();
             // An odd item needs one more turn, as one does that waits for the disk.
             let worker = move || {
                 let (done, mut in_hand) = (done.clone(), Vec::new());
@@ -26,7 +28,12 @@ fn no_wake_up_is_lost() {
                 }
             };
             pool.start(&shape, worker).unwrap();
-            for pushes in [&[0..1, 1..2][..], &[2..7, 7..8, 8..10]] {
+            for pushes in [
+                &[0..1, 1..2][..],
+                &[2..7, 7..8, 8..10],
+                &[10..23, 23..24, 24..40],
+                &[40..41, 42..43],
+            ] {
                 pushes.iter().for_each(|items| pool.push(items.clone()));
                 let pushed = Vec::from_iter(pushes.iter().cloned().flatten());
                 let mut items = Vec::from_iter(finished.iter().take(pushed.len()));
