@@ -17,6 +17,8 @@ use crate::{Chain, Edge, Error, Index, Posted, Result};
 /// Of a long gap that ends near the head, these are filled first: a minute or two at full load. Clients
 /// ask about them most, and may still be sending their payments again.
 const NEWEST_BLOCKS: u64 = if cfg!(test) { 100 } else { 1 << 14 };
+/// However small the cache is. Each run costs syncs and a merge, and the blocks that were decoded past its end.
+const RUN_POSTINGS_MIN: usize = if cfg!(test) { 1 } else { 1 << 20 };
 
 impl Index {
     /// Adds a run to the shortest gap whose blocks can be read. Runs are added from a gap's start on, so
@@ -104,7 +106,7 @@ impl Index {
             self.check_open()?;
             for block in chain.read(edge.block + 1..=last)? {
                 let postings = block.all_tags().size_hint().0;
-                let capacity = self.options.buffer_postings().max(postings);
+                let capacity = self.options.buffer_postings().max(RUN_POSTINGS_MIN).max(postings);
                 let buffer = buffer.get_or_insert_with(|| Buffer::new(after.block, capacity));
                 if block.parent != edge {
                     return Err(Error::Seam(edge.block + 1));
