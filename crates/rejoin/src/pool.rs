@@ -25,6 +25,8 @@ use crate::protocol::{Offer, Part};
 
 /// More unsynced writes than this would hold back every other sync on the device.
 const SYNC_BYTES: u64 = 4 << 20;
+/// For each donor: one that arrives, one that is synced, and one that is checked.
+const PARTS_AT_ONCE: usize = 3;
 
 /// At the default rate, these fill most of a 10 Gbit/s network.
 const DONORS_MAX: usize = 4;
@@ -112,22 +114,13 @@ impl<'a> Pool<'a> {
             let start = |other| start_thread(scope, "copy", move || assist(other));
             let others: Vec<_> = others.into_iter().map(start).collect();
             // The small parts are the recent ones, which no other donor has.
-            let (id, mut checking) = (donor.id, None::<ScopedJoinHandle<Result<()>>>);
             let mut lead = || loop {
                 let is_alone = others.iter().all(|other| other.is_finished());
-                let next = work.lock().lacking.pop_front();
-                // Each part is checked while the next arrives.
-                let fetched = next.map_or(Ok(()), |part| self.fetch(donor, part, &work));
-                if let Some(check) = checking.take() {
-                    donor.while_busy(|| check.join()).expect("a check does not panic")?;
+                self.fetch_each(donor, &work, VecDeque::pop_front)?;
+                if is_alone {
+                    return Result::<()>::Ok(());
                 }
-                match fetched.map(|()| next)? {
-                    Some(part) => {
-                        checking = Some(start_thread(scope, "check", move || self.accept(id, part)))
-                    }
-                    None if is_alone => return Result::<()>::Ok(()),
-                    None => donor.idle()?,
-                }
+                donor.idle()?;
             };
             // The next attempt has another checkpoint, so the others must not go on with this one.
             lead().inspect_err(|_| work.lock().lacking.clear())
@@ -139,54 +132,92 @@ impl<'a> Pool<'a> {
     fn assist(&self, donor: &mut Donor, work: &Mutex<Work>) -> Result<()> {
         let Offer { genesis, store, .. } = donor.offer()?;
         let offered: BTreeSet<Part> = genesis.parts.into_iter().chain(store.parts).collect();
-        let take = || {
-            let lacking = &mut work.lock().lacking;
+        self.fetch_each(donor, work, |lacking| {
             lacking.remove(lacking.iter().rposition(|&part| offered.contains(part))?)
-        };
-        while let Some(part) = take() {
-            let (id, fetched) = (donor.id, self.fetch(donor, part, work));
-            let accepted = fetched.and_then(|()| donor.while_busy(|| self.accept(id, part)));
-            accepted.inspect_err(|_| work.lock().lacking.push_front(part))?;
-        }
-        Ok(())
+        })
     }
 
-    fn fetch(&self, donor: &mut Donor, part: &Part, work: &Mutex<Work>) -> Result<()> {
-        let (disk, path) = (self.disk, self.dir.join(&part.name));
-        let partial = path.with_added_extension("partial");
-        let (file, start) = match fs::metadata(&partial) {
-            Ok(found) => (disk.open_for_write(&partial, Priority::Background)?, found.len()),
-            Err(_) => (disk.create(&partial, Priority::Background)?, 0),
-        };
-        let write = |(offset, chunk): (u64, Bytes)| {
-            if offset % SYNC_BYTES < chunk.len() as u64 && offset > start {
+    /// Fetches the parts that `take` chooses. Each is written, synced and checked while later ones arrive.
+    /// After a failure, those that were not accepted are lacking again.
+    fn fetch_each<'p>(
+        &self,
+        donor: &mut Donor,
+        work: &Mutex<Work<'p>>,
+        take: impl Fn(&mut VecDeque<&'p Part>) -> Option<&'p Part>,
+    ) -> Result<()> {
+        let (id, next) = (donor.id, || take(&mut work.lock().lacking));
+        thread::scope(|scope| {
+            let (mut storing, mut stored, mut read) = (VecDeque::new(), Ok(()), Ok(()));
+            let finish =
+                |donor: &mut Donor, (part, thread): (_, ScopedJoinHandle<Result<bool>>)| {
+                    let ended = if thread.is_finished() {
+                        thread.join()
+                    } else {
+                        donor.while_busy(|| thread.join())
+                    };
+                    let accepted = ended.expect("a write does not panic");
+                    if !matches!(accepted, Ok(true)) {
+                        work.lock().lacking.push_front(part);
+                    }
+                    accepted.map(drop)
+                };
+            while stored.is_ok()
+                && read.is_ok()
+                && let Some(part) = next()
+            {
+                let start = self.partial(part).metadata().map_or(0, |it| it.len());
+                // Chunks go on arriving while a sync is waited for.
+                let (sender, chunks) = mpsc::sync_channel(SYNC_BYTES as usize / CHUNK_BYTES);
+                let store = move || match self.write(part, start, chunks, work)? >= part.bytes {
+                    true => self.accept(id, part).map(|()| true),
+                    false => Ok(false),
+                };
+                storing.push_back((part, start_thread(scope, "copy-write", store)));
+                read = donor
+                    .read(part, start, move |_, chunk| sender.send(chunk).map_err(Failure::other));
+                if storing.len() == PARTS_AT_ONCE {
+                    stored = storing.pop_front().map_or(Ok(()), |it| finish(donor, it));
+                }
+            }
+            for last in storing {
+                stored = stored.and(finish(donor, last));
+            }
+            stored.and(read)
+        })
+    }
+
+    fn partial(&self, part: &Part) -> PathBuf {
+        self.dir.join(&part.name).with_added_extension("partial")
+    }
+
+    /// Durably adds the `chunks` to what there is of `part`, which ends at `start`. Returns its new end.
+    fn write(
+        &self,
+        part: &Part,
+        start: u64,
+        chunks: mpsc::Receiver<Bytes>,
+        work: &Mutex<Work>,
+    ) -> Result<u64> {
+        let (file, mut end) =
+            (self.disk.overwrite(self.partial(part), Priority::Background)?, start);
+        for chunk in chunks {
+            if end % SYNC_BYTES < chunk.len() as u64 && end > start {
                 file.sync()?;
             }
-            file.write_all_at(&chunk, offset)?;
+            file.write_all_at(&chunk, end)?;
+            end += chunk.len() as u64;
             // This starts the write to the disk, which the next sync then hardly waits for.
-            file.uncache_before(offset + chunk.len() as u64);
+            file.uncache_before(end);
             let Work { copied, report, .. } = &mut *work.lock();
             *copied += chunk.len() as u64;
             report.show(*copied >> 20);
-            Result::<()>::Ok(())
-        };
-        // Chunks go on arriving while a sync is waited for.
-        let (sender, chunks) = mpsc::sync_channel(SYNC_BYTES as usize / CHUNK_BYTES);
-        thread::scope(|scope| {
-            let writer =
-                start_thread(scope, "copy-write", || chunks.into_iter().try_for_each(write));
-            let read = donor.read(part, start, move |offset, chunk| {
-                sender.send((offset, chunk)).map_err(Failure::other)
-            });
-            writer.join().expect("a write does not panic").and(read)
-        })?;
-        Ok(file.sync()?)
+        }
+        Ok(file.sync().map(|()| end)?)
     }
 
     /// Checks a part that has been fetched from node `id`, and gives it its name.
     fn accept(&self, id: NodeId, part: &Part) -> Result<()> {
-        let path = self.dir.join(&part.name);
-        let partial = path.with_added_extension("partial");
+        let (path, partial) = (self.dir.join(&part.name), self.partial(part));
         if let Err(error) = forewarn_store::check_part(self.disk, &partial, drop) {
             folder::remove(self.disk, &partial)?;
             return Err(of_store(error))

@@ -58,7 +58,7 @@ impl Drop for Offered {
 }
 
 /// Replies that a thread makes while earlier ones are sent, so that the disk and the network overlap.
-/// It is two ahead at most, and ends once this is dropped.
+/// It is one read of the log ahead, and ends once this is dropped.
 struct Ahead(Result<mpsc::Receiver<Bytes>, String>);
 
 impl Ahead {
@@ -66,7 +66,7 @@ impl Ahead {
         scope: &'scope Scope<'scope, '_>,
         answers: Result<impl Iterator<Item = Result<T>> + Send + 'scope>,
     ) -> Self {
-        let (sender, replies) = mpsc::sync_channel(1);
+        let (sender, replies) = mpsc::sync_channel(STRETCH_READ_BYTES / CHUNK_BYTES);
         let started = answers.and_then(|mut answers| {
             let work = move || {
                 Niceness::Upkeep.set();
