@@ -68,8 +68,7 @@ impl Witnesses {
         if self.len() < Self::COUNT_MAX && self.labelled(witness.label).is_none() {
             let Parts { headings, bodies, index } = self.0.get_or_insert_default();
             *index = None;
-            let heading = u64::from(witness.label) | (witness.body.len() as u64) << 32;
-            append(headings, &heading.to_le_bytes()[..HEADING_BYTES], ROOM * HEADING_BYTES);
+            append(headings, &witness.heading(), ROOM * HEADING_BYTES);
             append(bodies, &witness.body, ROOM * 256);
         }
     }
@@ -119,6 +118,36 @@ impl Witnesses {
     }
 }
 
+/// As by [`Witnesses::push`], but with one allocation.
+impl From<&[Witness]> for Witnesses {
+    fn from(all: &[Witness]) -> Self {
+        let mut kept = Vec::from_iter(all.iter().take(Self::COUNT_MAX));
+        kept.sort_by_key(|it| it.label);
+        kept.dedup_by_key(|it| it.label);
+        // The leader reads them in the order in which they were made.
+        kept.sort_unstable_by_key(|it| std::ptr::from_ref(*it));
+        let mut bytes = Vec::with_capacity(kept.iter().map(|it| it.bytes()).sum());
+        kept.iter().for_each(|it| bytes.extend_from_slice(&it.heading()));
+        kept.iter().for_each(|it| bytes.extend_from_slice(&it.body));
+        let mut bodies = Bytes::from(bytes);
+        let headings = bodies.split_to(kept.len() * HEADING_BYTES);
+        Self((!kept.is_empty()).then_some(Parts { headings, bodies, index: None }))
+    }
+}
+
+impl Witness {
+    /// What it adds to a message.
+    pub fn bytes(&self) -> usize {
+        HEADING_BYTES + self.body.len()
+    }
+
+    fn heading(&self) -> [u8; HEADING_BYTES] {
+        let [heading @ .., _, _] =
+            (u64::from(self.label) | (self.body.len() as u64) << 32).to_le_bytes();
+        heading
+    }
+}
+
 impl Wire for Witnesses {
     fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.len() as u64);
@@ -159,6 +188,8 @@ fn each_is_found_by_its_place_in_a_slice_of_the_message() {
     let earlier = all.clone();
     (10..800).for_each(|number| all.push(witness(number)));
     assert_eq!((earlier.len(), all.len()), (10, 700));
+    assert_eq!(all, Witnesses::from(&Vec::from_iter((0..800).map(witness))[..]));
+    assert!(Witnesses::from(&[][..]).is_empty());
     let message = all.to_bytes();
     let decoded = Witnesses::from_bytes(&message).unwrap();
     assert_eq!(decoded.bytes() + 2, message.len());

@@ -187,12 +187,12 @@ impl<T> Warmed<T> {
         self.keys.truncate(HINT_KEYS_MAX);
         let (unfunded, keys) = (self.warmth == Warmth::Unfunded, take(&mut self.keys));
         let inputs = self.digests.inputs(input_bytes_max(&self.transaction, keys.len()));
-        let mut hint = Hint { unfunded, cost: self.cost, keys, inputs, ..Hint::default() };
-        for witness in self.witnesses.drain(..) {
-            if hint.witnesses.bytes() < HINT_WITNESS_BYTES_MAX {
-                hint.witnesses.push(witness);
-            }
-        }
-        hint
+        let (made, mut bytes) = (take(&mut self.witnesses), 0);
+        let fit = made.iter().take_while(|it| {
+            bytes += it.bytes();
+            bytes <= HINT_WITNESS_BYTES_MAX
+        });
+        let witnesses = made[..fit.count()].into();
+        Hint { unfunded, cost: self.cost, keys, inputs, witnesses, maker: None }
     }
 }
