@@ -71,7 +71,7 @@ pub struct Settings {
     /// How the leader gets cold state into its cache [default: hints]
     #[arg(long)]
     warming: Option<Warming>,
-    /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0.28]
+    /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0.36]
     #[arg(long, value_name = "SHARE", value_parser = parse_witness_share)]
     witness_share: Option<f64>,
     #[arg(long, value_name = "SHARE", value_parser = parse_share, help = format!(

@@ -239,7 +239,7 @@ fn default_cache() -> ByteSize {
 
 /// Leaves room for 128 MiB of sums in a cache of 1 GB, as well as in one of 1 GiB.
 fn default_witness_share() -> f64 {
-    0.28
+    0.36
 }
 
 fn default_stretches() -> bool {

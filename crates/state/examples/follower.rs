@@ -238,7 +238,7 @@ fn open(
     (0..entries).try_for_each(|number| writer.put(&key(number), &value))?;
     drop(writer);
     importer.finish(|_, _, _| None, |(): &mut (), _, _| {})?;
-    let bytes_max = cache_bytes / 100 * 28;
+    let bytes_max = cache_bytes / 100 * 36;
     save_first_sums(&store, B256::ZERO, None, bytes_max, std::slice::from_ref(&file))?;
     let history = Box::new(|_| Ok((B256::ZERO, Vec::new())));
     let witnessing = Witnessing {

@@ -74,10 +74,10 @@ struct Applied {
     unwritten: Unwritten,
 }
 
-/// Half of what the sums leave of `room_bytes`, or four times their own size if that is less.
+/// Large sums take their room from the entries first, which miss it least: journal/smaller-buckets.md.
 fn prints_bytes(bits: u8, room_bytes: usize) -> usize {
     let sums_bytes = size_of::<u64>() << bits;
-    (room_bytes.saturating_sub(sums_bytes) / 2).min(4 * sums_bytes)
+    (room_bytes / 10 * 3).min(room_bytes.saturating_sub(sums_bytes) / 3 * 2).min(4 * sums_bytes)
 }
 
 impl Sums {

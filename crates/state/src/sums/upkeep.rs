@@ -22,8 +22,8 @@ use super::scan::scan;
 use super::{Sums, refill};
 use crate::{Inner, Result};
 
-/// Four to eight entries. Smaller buckets would cost memory, and save little of a witness.
-const BUCKET_BYTES_WANTED: u64 = 256;
+/// Two to four entries. With twice as many, their tokens are three quarters of all that a leader receives.
+const BUCKET_BYTES_WANTED: u64 = 128;
 /// Past this a witness has over a hundred tokens, and costs the leader several times a read.
 const BUCKET_BYTES_MAX: u64 = 6 << 10;
 const THREADS: usize = 4;
