@@ -11,11 +11,14 @@ use super::{Niceness, Pool, Shape};
 /// A lost wake-up leaves every thread blocked, which shuttle reports.
 #[test]
 fn no_wake_up_is_lost() {
-    for (threads, batch_max, wake_at) in [(1, 2, 3), (2, 1, 1), (3, 2, 2), (3, 1, 4), (3, 16, 16)] {
+    let shapes = [(1, 2, 3), (2, 1, 1), (3, 2, 2), (3, 1, 4), (3, 16, 16)];
+    for ((threads, batch_max, wake_at), gather) in
+        shapes.into_iter().flat_map(|it| [(it, 0), (it, 20)])
+    {
         let check = move || {
             let shape =
                 Shape { name: "", threads, niceness: Niceness::Ordinary, batch_max, wake_at };
-            let pool = Pool::gathering(&shape, Duration::from_micros(20));
+            let pool = Pool::gathering(&shape, Duration::from_micros(gather));
             let (done, finished) = sync::mpsc::channel();
             // An odd item needs one more turn, as one does that waits for the disk.
             let worker = move || {
