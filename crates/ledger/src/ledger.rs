@@ -21,6 +21,7 @@ use metrics::{Counter, Gauge};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use crate::accounts::Accounts;
 use crate::doubt::Doubt;
 use crate::extracts::Extracts;
 use crate::indexing::{self, Logged, logged_edge};
@@ -88,6 +89,7 @@ pub(crate) struct Shared {
     pub thinned: AtomicU64,
     pub doubt: Doubt,
     pub confirming: crate::confirm::Confirming,
+    pub accounts: Accounts,
     pub extracts: Extracts,
     pub recent: RwLock<Recent>,
     /// As `recent` has it. A reader of low priority that took that lock could hold up the applier.
@@ -145,6 +147,7 @@ impl Ledger {
             (store.position(), Tagger(store.salt()), Arc::new(genesis.block()));
         let tie = store.tie().unwrap_or(Tie { hash: genesis_block.hash, corrected: 0 });
         doubt.note_correction(tie.corrected);
+        let accounts = Accounts::new(disk.clone(), data_dir);
         let extracts = Extracts::new(disk.clone(), data_dir, options.cache_bytes, tagger);
 
         let sizes = (options.cache_bytes / INDEX_SHARE, options.hash_span);
@@ -182,6 +185,7 @@ impl Ledger {
             thinned: thinned.into(),
             doubt,
             confirming: Default::default(),
+            accounts,
             extracts,
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
             decoding: Default::default(),

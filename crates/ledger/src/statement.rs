@@ -1,11 +1,12 @@
 //! Reads a selection's events from any stretch of the chain, in either order, at about the cost of those events.
 //!
-//! The index names the blocks. Each is then found in memory, or else in its [extract](crate::extracts), or else
-//! is decoded whole. Blocks are read in waves, each as long as should give the events that are still wanted.
+//! An account's transfers come from [its tables](crate::accounts), as far as the node has those. Elsewhere the index
+//! names the blocks. Each is then found in memory, or else in its [extract](crate::extracts), or else is decoded whole.
+//! Blocks are read in waves, each as long as should give the events that are still wanted.
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -15,6 +16,7 @@ use forewarn_block::Block;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::accounts::Search;
 use crate::{Candidates, Event, Leave, Ledger, Order, Result, Selection, Stamp};
 
 /// The first wave is short, since one block may hold a busy account's whole page.
@@ -37,6 +39,17 @@ pub struct Statement<'a> {
     ledger: &'a Ledger,
     selection: &'a Selection,
     order: Order,
+    /// The blocks after the present stretch.
+    unread: Range<u64>,
+    wanted: usize,
+    search: Search<'a>,
+    indexed: Option<Indexed<'a>>,
+}
+
+/// A stretch whose blocks the index names.
+struct Indexed<'a> {
+    ledger: &'a Ledger,
+    selection: &'a Selection,
     candidates: Peekable<Candidates>,
     /// Those taken from the candidates, of which the first have been read.
     blocks: VecDeque<u64>,
@@ -63,23 +76,81 @@ impl Ledger {
         order: Order,
         wanted: usize,
     ) -> Result<Statement<'a>> {
-        let candidates = self.candidates(selection, range, order, wanted)?.peekable();
+        self.check_committed(*range.end())?;
+        let (search, unread) =
+            (Search::new(self, selection, order), *range.start()..range.end() + 1);
+        Ok(Statement { ledger: self, selection, order, unread, wanted, search, indexed: None })
+    }
+}
+
+impl Statement<'_> {
+    /// Takes the next stretch of blocks, which the tables have all of or none of.
+    fn begin_stretch(&mut self) -> Result<()> {
+        let Self { ledger, selection, order, wanted, .. } = *self;
+        let (first, last) = (self.unread.start, self.unread.end - 1);
+        let filed = self.search.blocks().map(|it| first.max(*it.start())..=last.min(*it.end()));
+        let blocks = match filed.filter(|it| !it.is_empty()) {
+            None => first..=last,
+            Some(filed) if order == Order::Ascending && first < *filed.start() => {
+                first..=filed.start() - 1
+            }
+            Some(filed) if order == Order::Descending && last > *filed.end() => {
+                filed.end() + 1..=last
+            }
+            Some(filed) => {
+                self.search.read(filed).inspect(|read| self.pass(read));
+                return Ok(());
+            }
+        };
+        self.pass(&blocks);
+        let candidates = ledger.candidates(selection, blocks, order, wanted)?.peekable();
         let (blocks, ready, blocks_given, events_given) = Default::default();
-        Ok(Statement {
-            ledger: self,
+        self.indexed = Some(Indexed {
+            ledger,
             selection,
-            order,
             candidates,
             blocks,
             ready,
             wanted,
             blocks_given,
             events_given,
-        })
+        });
+        Ok(())
+    }
+
+    fn pass(&mut self, blocks: &RangeInclusive<u64>) {
+        match self.order {
+            Order::Ascending => self.unread.start = blocks.end() + 1,
+            Order::Descending => self.unread.end = *blocks.start(),
+        }
     }
 }
 
-impl Statement<'_> {
+impl Iterator for Statement<'_> {
+    type Item = Result<Found>;
+
+    fn next(&mut self) -> Option<Result<Found>> {
+        let found = loop {
+            match self.indexed.as_mut().map_or_else(|| self.search.next(), Indexed::next) {
+                Some(found) => break found,
+                None if self.unread.is_empty() => return None,
+                None => self.indexed = None,
+            }
+            if let Err(error) = self.begin_stretch() {
+                break Err(error);
+            }
+        };
+        Some(found.map(|mut found| {
+            self.wanted = self.wanted.saturating_sub(found.events.len());
+            if self.order == Order::Descending {
+                found.events.reverse();
+            }
+            found
+        }))
+    }
+}
+
+impl Indexed<'_> {
     fn pick(&self, block: &Block) -> Found {
         Found {
             stamp: block.into(),
@@ -136,7 +207,7 @@ impl Statement<'_> {
     }
 }
 
-impl Iterator for Statement<'_> {
+impl Iterator for Indexed<'_> {
     type Item = Result<Found>;
 
     fn next(&mut self) -> Option<Result<Found>> {
@@ -150,13 +221,9 @@ impl Iterator for Statement<'_> {
             self.read_wave();
         }
         self.blocks.pop_front();
-        Some(self.ready.pop_front().expect("a wave has a block").map(|mut found| {
+        Some(self.ready.pop_front().expect("a wave has a block").inspect(|found| {
             self.blocks_given += 1;
             self.events_given += found.events.len();
-            if self.order == Order::Descending {
-                found.events.reverse();
-            }
-            found
         }))
     }
 }

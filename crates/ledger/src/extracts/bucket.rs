@@ -68,11 +68,11 @@ impl Filing {
 }
 
 /// Makes a log's offset small.
-fn fold(offset: u64) -> u64 {
+pub(crate) fn fold(offset: u64) -> u64 {
     (offset ^ u64::from(u32::MAX)).rotate_left(32)
 }
 
-fn unfold(folded: u64) -> u64 {
+pub(crate) fn unfold(folded: u64) -> u64 {
     folded.rotate_left(32) ^ u64::from(u32::MAX)
 }
 
