@@ -5,11 +5,12 @@ use std::fmt::Display;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use forewarn_cluster::{ClientRole, KeyHash, Terms};
 use metrics::{Counter, counter};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::pace::Pace;
@@ -43,6 +44,8 @@ pub(crate) struct Client {
     pub lanes: Arc<Lanes>,
     /// Room for its filters and subscriptions.
     pub watches: Arc<Semaphore>,
+    /// Held by the one of its feeds that renders: how long they have done so since others had a turn.
+    pub rendering: Mutex<Duration>,
     /// Room among the reads that are made together. Any more wait in its own queue of a pool.
     pub cold_reads: Arc<Semaphore>,
     /// By the method's row, and last for any other name. A series begins with its first call.
@@ -67,6 +70,7 @@ impl Client {
             budget: if id == ClientId::default() { budget.clone() } else { budget.share() },
             lanes: Arc::default(),
             watches: Arc::new(Semaphore::new(WATCHES_MAX)),
+            rendering: Mutex::default(),
             cold_reads: Arc::new(Semaphore::new(COLD_READS_MAX)),
             calls: [const { OnceLock::new() }; _],
             refusals: Default::default(),

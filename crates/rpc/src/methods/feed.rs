@@ -2,7 +2,7 @@
 //!
 //! A feed is a cursor into the chain, not a queue, so a slow client costs no memory and
 //! misses nothing. All of them are rendered by one low-priority thread, which the applier wakes
-//! once for each block however many there are.
+//! once for each block however many there are. Clients take turns on it, by time.
 
 use std::io;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use alloy_primitives::U128;
 use forewarn_block::Block;
 use forewarn_ledger::{Ledger, Offset, Order, Selection, for_each_event};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{MutexGuard, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::cursors::WatchRoom;
@@ -30,6 +30,8 @@ use crate::pool::Background;
 
 /// Messages are handed to a socket once they come to this much.
 const NOTICE_BYTES: usize = 16 << 10;
+/// One client's turn on the thread.
+const TURN: Duration = Duration::from_micros(500);
 /// How often a feed looks for room in a full budget.
 const BUDGET_POLL: Duration = Duration::from_millis(100);
 /// For a client that answers no pings.
@@ -279,12 +281,19 @@ impl Feed {
             // A feed that waits does not keep its block in memory.
             let room = self.outbox.reserve().await.map_err(|_| GONE)?;
             api.vouch(number).map_err(|_| "commits are halted, because a block is wrong")?;
-            let block = match waiting.upgrade() {
-                Some(block) => Pinned::recent(block),
-                None => fetch().await?,
+            let turn = take_turn(&client.rendering).await;
+            let (block, mut turn) = match waiting.upgrade() {
+                Some(block) => (Pinned::recent(block), turn),
+                None => {
+                    drop(turn);
+                    (fetch().await?, take_turn(&client.rendering).await)
+                }
             };
+            let began = Instant::now();
             let ((messages, after, later), mut hold) =
                 (self.messages(&block, rest.clone()), api.budget.hold());
+            *turn += began.elapsed();
+            drop(turn);
             waiting = block.downgrade();
             if hold.grow(messages.iter().map(|message| message.0.capacity()).sum(), Claim::Read) {
                 (self.after, rest) = (after, later);
@@ -364,6 +373,16 @@ impl Batch {
     }
 }
 
+/// A client's feeds wait here, so that only one of them is ever in the thread's queue with work to do.
+async fn take_turn(rendering: &tokio::sync::Mutex<Duration>) -> MutexGuard<'_, Duration> {
+    let mut used = rendering.lock().await;
+    if *used >= TURN {
+        *used = Duration::ZERO;
+        tokio::task::yield_now().await;
+    }
+    used
+}
+
 /// Waits out the limits that `read` meets.
 async fn patiently<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Fed<T> {
     loop {
@@ -372,4 +391,19 @@ async fn patiently<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Fe
             result => return result.map_err(|_| GONE),
         }
     }
+}
+
+#[tokio::test]
+async fn a_thousand_feeds_of_one_client_take_one_turn_before_anothers() {
+    let (clients, order) =
+        (Arc::new([(); 2].map(|()| Default::default())), Arc::new(Mutex::new(Vec::new())));
+    let feeds = [0; 1000].into_iter().chain([1]).map(|client| {
+        let (clients, order) = (clients.clone(), order.clone());
+        async move {
+            *take_turn(&clients[client]).await += TURN / 4;
+            order.lock().push(client);
+        }
+    });
+    tokio::task::JoinSet::from_iter(feeds).join_all().await;
+    assert_eq!(order.lock().iter().position(|&client| client == 1), Some(4));
 }

@@ -83,14 +83,18 @@ impl Matcher {
         let State { seen, shapes, by_key } = &mut *self.state.lock();
         let number = *seen.insert(block.number());
         let count = if shapes.is_empty() { 0 } else { block.transactions.len() };
+        // Thousands may be filed under a key that most events have. Each is told once, and picks for itself.
+        let mut spans = HashMap::<u64, Range<usize>>::default();
         for_each_event(block, 0..count, true, |event| {
             let (address, at) = (event.log.address.into_word(), event.transaction_index);
             let key = |&shape| self.key(shape, [&address].into_iter().chain(event.log.topics));
-            let filed = shapes.keys().filter_map(|shape| by_key.get(&key(shape)));
-            for inbox in filed.flat_map(HashMap::values).filter(|it| it.selection.wants(event)) {
-                inbox.add(number..=number, at..at + 1);
+            for key in shapes.keys().map(key).filter(|key| by_key.contains_key(key)) {
+                spans.entry(key).or_insert(at..at).end = at + 1;
             }
         });
+        for (key, span) in spans {
+            by_key[&key].values().for_each(|inbox| inbox.add(number..=number, span.clone()));
+        }
     }
 
     /// In place of [`Self::look`], for blocks that have left memory.
@@ -164,7 +168,10 @@ impl Inbox {
         let (leads, _) = &mut *self.leads.lock();
         let is_full = leads.len() == LEADS_MAX;
         match leads.back_mut() {
-            Some(last) if last.blocks == blocks => last.transactions.end = transactions.end,
+            Some(last) if last.blocks == blocks => {
+                let Range { start, end } = last.transactions;
+                last.transactions = start.min(transactions.start)..end.max(transactions.end);
+            }
             Some(last) if is_full || last.blocks.end() == blocks.end() => {
                 *last = Lead {
                     blocks: *last.blocks.start()..=*blocks.end(),
