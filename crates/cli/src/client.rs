@@ -14,7 +14,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 /// Far above the largest block with its receipts.
 const REPLY_BYTES_MAX: u64 = 1 << 30;
-pub const CONNECTIONS_KEPT: usize = 8;
+pub const CONNECTIONS_KEPT: usize = 128;
 const QUOTA_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -55,7 +55,9 @@ impl Client {
     pub fn new(address: &str, timeout: Duration) -> Result<Self> {
         let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build();
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let config = config.max_idle_connections_per_host(CONNECTIONS_KEPT);
+        let config = config
+            .max_idle_connections(CONNECTIONS_KEPT)
+            .max_idle_connections_per_host(CONNECTIONS_KEPT);
         let agent = config.tls_config(tls).timeout_global(Some(timeout)).build().new_agent();
         Ok(Self { url: address.parse()?, agent })
     }

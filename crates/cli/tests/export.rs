@@ -5,6 +5,9 @@ mod harness;
 mod stand_in;
 
 use std::fs::{self, File};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use harness::{fails, forewarn, succeeds};
@@ -60,6 +63,22 @@ fn an_export_ends_at_the_chains_newest_block_or_fails() {
     assert_eq!(lines(&cut_off, &["--to", "9"]), 10);
     let error = fails(&mut forewarn(["export", "--rpc", &cut_off]));
     assert!(error.contains("cannot tell which block is the newest"), "{error}");
+}
+
+#[test]
+fn an_export_from_a_distant_node_has_enough_calls_under_way_to_outrun_a_busy_chain() {
+    static OPEN: AtomicUsize = AtomicUsize::new(0);
+    static MOST: AtomicUsize = AtomicUsize::new(0);
+    let address = stand_in::serve(|_| {
+        MOST.fetch_max(OPEN.fetch_add(1, Relaxed) + 1, Relaxed);
+        std::thread::sleep(Duration::from_millis(100));
+        OPEN.fetch_sub(1, Relaxed);
+        Some(json!({"result": U64::from(1000)}))
+    });
+    let lines = succeeds(&mut forewarn(["export", "--rpc", &address, "--to", "1000"]));
+    assert_eq!(lines.lines().count(), 1001);
+    // That is what 250 blocks a second need, at two round trips each.
+    assert!((51..=128).contains(&MOST.load(Relaxed)), "{MOST:?}");
 }
 
 #[test]

@@ -1,7 +1,10 @@
-//! A line for each block. Fetchers take the blocks in turn, and each keeps a few ahead of the writer.
+//! A line for each block. The next ones are fetched at once, each on a thread, to hide the round trips.
 
-use std::sync::{Arc, mpsc};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use anyhow::{Context, Result, ensure};
@@ -14,8 +17,9 @@ use super::{Args, RETRY_PAUSE, Source, output};
 use crate::client::{CONNECTIONS_KEPT, CallError, Client};
 use crate::progress::ProgressLine;
 
-const FETCHERS: usize = CONNECTIONS_KEPT;
-const BLOCKS_AHEAD_EACH: usize = 4;
+/// As many blocks are asked for as were written in this time. So an idle chain, a small quota or huge blocks have few.
+const AHEAD: Duration = Duration::from_secs(1);
+const FETCHERS: RangeInclusive<usize> = 8..=CONNECTIONS_KEPT;
 const UNAUTHORIZED: i64 = 4100;
 
 #[derive(Deserialize)]
@@ -39,21 +43,28 @@ pub(super) fn export(args: &Args, source: Source) -> Result<()> {
     let numbers = written.map_or(args.from, |it| it + 1)..=last.unwrap_or(u64::MAX);
     // An export that lasts may see a forced start, or another cluster at the same address.
     let (source, is_linked) = (Arc::new(source), args.follow || args.output.is_some());
-    let fetchers = Vec::from_iter((0..FETCHERS).map(|turn| {
-        let (source, own) = (source.clone(), numbers.clone().skip(turn).step_by(FETCHERS));
-        let (sender, lines) = mpsc::sync_channel(BLOCKS_AHEAD_EACH);
-        thread::spawn(move || {
-            own.map(|it| fetch(&source, it, is_linked)).all(|it| sender.send(it).is_ok())
-        });
-        lines
-    }));
-
+    let (mut unasked, mut fetchers, mut times) =
+        (numbers.clone(), VecDeque::new(), VecDeque::new());
     let mut progress = ProgressLine::new();
-    for (number, fetcher) in numbers.zip(fetchers.iter().cycle()) {
+    for number in numbers {
+        let now = *times.push_back_mut(Instant::now());
+        while times.len() > *FETCHERS.end() || now - times[0] > AHEAD {
+            times.pop_front();
+        }
+        let wanted = times.len().max(*FETCHERS.start());
+        for ahead in unasked.by_ref().take(wanted.saturating_sub(fetchers.len())) {
+            let source = source.clone();
+            let fetcher = thread::Builder::new().spawn(move || fetch(&source, ahead, is_linked));
+            fetchers.push_back(fetcher.ok());
+        }
         // Every block before this one has been written, and none after it.
         let stopped =
             || format!("the export stops before block {number}; go on with --from {number}");
-        let (line, link) = fetcher.recv()?.with_context(stopped)?;
+        let fetched = match fetchers.pop_front().flatten() {
+            Some(fetcher) => fetcher.join().expect("a fetcher does not panic"),
+            None => fetch(&source, number, is_linked),
+        };
+        let (line, link) = fetched.with_context(stopped)?;
         ensure!(
             parent.zip(link.as_ref()).is_none_or(|(parent, it)| it.parent_hash == parent.hash),
             "block {number} does not follow the last one exported: this is another cluster, or a \
