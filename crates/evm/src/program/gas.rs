@@ -82,10 +82,14 @@ pub fn memory_price(words: usize) -> u32 {
     (3 * words + words * words / 512) as u32
 }
 
+#[inline]
 pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -> bool {
-    let address = to_address(address);
+    // Most lists are only a deadline, which one limb rules out.
+    let end = address.as_limbs()[0].to_be_bytes();
     list.iter()
-        .filter(|item| item.address == address)
+        .filter(|item| {
+            item.address.last_chunk() == Some(&end) && item.address == to_address(address)
+        })
         .any(|item| slot.is_none_or(|slot| item.storage_keys.contains(&B256::from(*slot))))
 }
 
