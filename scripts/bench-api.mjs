@@ -6,12 +6,18 @@
 // open, keys, deadlines: a payment's CPU on all nodes together. `keys` closes the cluster and gives the
 //   client quotas, and `deadlines` also gives each payment one. Alternate them, at least three times.
 // export, export-logs: how soon `export --follow` reaches the head from ten seconds behind, under load.
+// pages, many-pages: 2,000 and 10,000 pages of statements a second at one node, under load, with a 50 MB cache.
+// wallets: 16,000 subscriptions at one node, under load.
+// alone, statuses, scans, subscriptions: one client's payments, statements and feeds, while another
+//   does nothing, or floods the same node so.
 // small, large: each reading method's time through each interface, and then those of keys, deadlines and
 //   feeds, on a closed cluster that has restarted.
+//
+// With CORES_EACH set, each node is kept to so many cores of its own, and the clients to the rest.
 
 import { execFileSync, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { cpus, tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -19,18 +25,28 @@ import { fileURLToPath } from "node:url";
 import { startDevnet } from "../tests/clients/support/devnet.mjs";
 import { roles, rpc, until } from "../tests/clients/support/rpc.mjs";
 import { run } from "../tests/clients/support/run.mjs";
+import * as neighbours from "./neighbours.mjs";
 
 /** The first account of the built-in genesis, and its key. */
 const PAYER = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";
 const SECRET = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
 const BUSY = { size: "400MB", wallets: 100_000, cache: "64MiB", rate: 20_000, seconds: 25, beside: cpuEach };
+const READ = { ...BUSY, cache: "50MB", beside: undefined, isReported: true };
+const SHARED = { ...READ, seconds: 12, flags: ["--statements", 2000, "--subscribers", 2000, "--warm-up", 8] };
 const RUNS = {
   open: { ...BUSY, isOpen: true },
   keys: BUSY,
   deadlines: { ...BUSY, flags: ["--deadlines"] },
   export: { ...BUSY, seconds: 40, beside: catchUp([], /"number":"(0x\w+)"/) },
   "export-logs": { ...BUSY, seconds: 40, beside: catchUp(["--logs"], /"blockNumber":"(0x\w+)"/) },
+  pages: { ...READ, seconds: 60, flags: ["--statements", 2000] },
+  "many-pages": { ...READ, seconds: 60, flags: ["--statements", 10_000] },
+  wallets: { ...READ, flags: ["--subscribers", 16_000] },
+  alone: SHARED,
+  ...Object.fromEntries(
+    Object.entries(neighbours).map(([name, flood]) => [name, { ...SHARED, beside: asOther(flood) }]),
+  ),
   small: { size: "200MB", wallets: 50_000, cache: "16MiB", rate: 200, seconds: 5 },
   large: { size: "2GB", wallets: 500_000, cache: "100MiB", rate: 20_000, seconds: 48 },
 };
@@ -88,7 +104,23 @@ function catchUp(flags, number) {
   };
 }
 
-async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [], isOpen, beside }) {
+function asOther(flood) {
+  return async ({ dir, url, rate, seconds }) => {
+    const key = await run(forewarn, ["add-client", "other", "--dir", dir, "--role", "read"]);
+    await reach(url, 4 * rate);
+    const end = Date.now() + 1000 * (seconds + 4);
+    return `beside ${await flood(new URL(`/${key}`, url).href, () => Date.now() < end)}`;
+  };
+}
+
+function pin(nodes, each) {
+  const keep = (pid, first, end) => execFileSync("taskset", ["-apc", `${first}-${end - 1}`, String(pid)]);
+  for (const [at, { pid }] of nodes.entries()) keep(pid, at * each, (at + 1) * each);
+  keep(process.pid, nodes.length * each, cpus().length);
+  return () => keep(process.pid, 0, cpus().length);
+}
+
+async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [], isOpen, isReported, beside }) {
   const [dir, state] = [join(scratch, "cluster"), ["--workload", "checkout", "--size", size, "--wallets", wallets]];
   await run(forewarn, ["bench", ...state, "--write-genesis", scratch]);
   const genesis = ["--genesis", join(scratch, "genesis.json"), "--state", join(scratch, "state.jsonl")];
@@ -96,6 +128,7 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
   writeFileSync(genesis[1], JSON.stringify({ ...JSON.parse(readFileSync(genesis[1], "utf8")), alloc }));
   const settings = ["--cache", cache, "--disk", "io2"];
   let cluster = await startDevnet(forewarn, dir, [...settings, ...genesis]);
+  const unpin = process.env.CORES_EACH ? pin(cluster.nodes, Number(process.env.CORES_EACH)) : undefined;
   try {
     rmSync(join(scratch, "state.jsonl"));
     let path = "";
@@ -107,7 +140,11 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
     const followers = async () => (await roles(cluster.nodes, path)).followers.map((node) => node.rpc + path);
     const [urls, pace] = [await followers(), ["--rate", rate, "--seconds", seconds]];
     const load = run(forewarn, ["bench", ...state, ...pace, "--endpoints", urls, ...flags]);
-    const [found] = await Promise.all([beside?.({ nodes: cluster.nodes, url: urls[0], rate, seconds }), load]);
+    const [found, report] = await Promise.all([
+      beside?.({ dir, nodes: cluster.nodes, url: urls[0], rate, seconds }),
+      load,
+    ]);
+    if (isReported) return [found, ...report.match(/^ +(steady|statements|subscribers|CPU|checked).*/gm)].join("\n");
     if (found) return found;
     const payments = await reach(urls[0], 0);
     await cluster.stop();
@@ -116,6 +153,7 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
     const methods = await script("time-api.mjs", url, 320);
     return `${payments} payments in ${methods}\n\n${await script("time-features.mjs", forewarn, dir, url, SECRET)}`;
   } finally {
+    unpin?.();
     await cluster.stop();
   }
 }
