@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // What the API costs, on a new five-node cluster with the io2 disk. `forewarn bench` checks every payment.
 //
-//   node scripts/bench-api.mjs FOREWARN RUN[:RATE]...
+//   node scripts/bench-api.mjs FOREWARN RUN[:RATE[:SECONDS]]...
 //
 // open, keys, deadlines: a payment's CPU on all nodes together. `keys` closes the cluster and gives the
 //   client quotas, and `deadlines` also gives each payment one. Alternate them, at least three times.
@@ -158,8 +158,8 @@ async function measure(scratch, { size, wallets, cache, rate, seconds, flags = [
   }
 }
 
-for (const [name, rate = RUNS[name].rate] of chosen) {
+for (const [name, rate = RUNS[name].rate, seconds = RUNS[name].seconds] of chosen) {
   const scratch = mkdtempSync(join(tmpdir(), "forewarn-bench-api-"));
-  const found = measure(scratch, { ...RUNS[name], rate: Number(rate) });
+  const found = measure(scratch, { ...RUNS[name], rate: Number(rate), seconds: Number(seconds) });
   console.log(`${name}: ${await found.finally(() => rmSync(scratch, { recursive: true }))}`);
 }

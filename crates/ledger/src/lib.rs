@@ -37,6 +37,8 @@ mod tags;
 pub mod testing;
 mod tie;
 
+#[cfg(feature = "testing")]
+pub use accounts::read_rows;
 pub use confirm::{Opinion, Poll, Testimony};
 pub use error::{Error, Result};
 pub use events::{Event, EventRef, Offset, Selection, Stamp, for_each_event, log_matches};

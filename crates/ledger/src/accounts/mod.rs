@@ -25,6 +25,8 @@ use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 
 use self::filer::Filer;
+#[cfg(feature = "testing")]
+pub use self::row::read_rows;
 pub(crate) use self::search::Search;
 use self::table::Table;
 use crate::Ledger;

@@ -114,7 +114,8 @@ impl Row {
     }
 
     /// Becomes the next row.
-    pub fn advance(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+    #[inline]
+    fn advance(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
         let flags = reader.byte()?;
         self.flags = flags % NEW_ADDRESS;
         for at in (0..3).filter(|at| flags & NEW_ADDRESS << at != 0) {
@@ -125,4 +126,13 @@ impl Row {
         (self.transaction_hash, self.value) = (reader.array()?.into(), reader.word()?);
         Ok(())
     }
+}
+
+pub fn read_rows(bytes: &[u8], mut visit: impl FnMut(&Row)) -> Result<(), DecodeError> {
+    let (mut reader, mut row) = (Reader::new(bytes), Row::default());
+    while reader.remaining() > 0 {
+        row.advance(&mut reader)?;
+        visit(&row);
+    }
+    Ok(())
 }

@@ -10,9 +10,8 @@ use std::path::Path;
 
 use forewarn_disk::Priority::Background;
 use forewarn_disk::{Disk, ReadFile, WriteFile};
-use forewarn_types::wire::Reader;
 
-use super::row::{Place, ROW_BYTES_MAX, Row};
+use super::row::{Place, ROW_BYTES_MAX, Row, read_rows};
 use crate::Stamp;
 
 /// About 110 rows.
@@ -70,13 +69,8 @@ impl Table {
                 return Err(io::Error::other("a chunk has a wrong checksum"));
             }
             let (rows, length) = body.split_last_chunk().expect("a chunk is longer");
-            let mut reader =
-                Reader::new(&rows[..ROWS_BYTES.min(u16::from_le_bytes(*length).into())]);
-            let mut row = Row::default();
-            while reader.remaining() > 0 {
-                row.advance(&mut reader).map_err(io::Error::other)?;
-                visit(&row);
-            }
+            let length = ROWS_BYTES.min(u16::from_le_bytes(*length).into());
+            read_rows(&rows[..length], &mut visit).map_err(io::Error::other)?;
         }
         Ok(())
     }

@@ -48,7 +48,7 @@ impl Chain {
         let (payee, count) = (self.account(), [0, 3, 40, 40, 40, 3000][self.blocks.len() % 23 % 6]);
         let (mut transactions, writes) = self.chain.execute([self.wallet.pay(payee, 1)]);
         let logs = Vec::from_iter((0..count).map(|_| self.log()));
-        transactions[0].outcome.logs = logs.into();
+        transactions[0].outcome.logs = logs;
         self.blocks.push(self.chain.commit_results(transactions, writes));
     }
 
