@@ -84,6 +84,8 @@ impl Archives {
             return Err("a node reaches an archive that holds the first periods".into());
         } else if beginning.period <= self.beginning.unwrap_or_default().period {
             return Err(format!("there is nothing to give up before period {}", beginning.period));
+        } else if beginning.period > beginning.after.block.min(u32::MAX.into()) {
+            return Err(format!("period {} cannot begin there", beginning.period));
         }
         self.beginning = Some(beginning);
         // The periods' numbers may be used again.
