@@ -15,6 +15,9 @@ A node that is still a replica only says where its members are, and two of those
 **What went wrong.** The first tests found the lost already dismissed, since the command marks folders on its own machine. With the folders moved away, the fix failed: a node applies nothing before it has a leader,
 and its store had last been saved before any replica was added. So the list now has a file of its own.
 
-**Tests.** The last three in `crates/cli/tests/replicas/disaster.rs`. All failed while the members had no list to ask, one of them also for a wrong assertion.
+**The first fix let the second chain end the first.** The checker of the promises had the lost members remove the promoted replicas, which seemed dead. A stale replica then named the lost to the true members, who believed them, and all stopped.
+Now a node asks nobody whom it has removed, believes only a log that is ahead of its own, and dismisses only a node that was once its fellow member.
+
+**Tests.** `a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them`, and the three before it in `crates/cli/tests/replicas/disaster.rs`. Those three failed while the members had no list to ask, one of them also for a wrong assertion.
 
 **What remains.** Lost members that reach none of the new cluster's members see just what they would after a power cut with those replicas down. No node can tell the two apart.

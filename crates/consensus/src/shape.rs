@@ -52,6 +52,11 @@ impl LogShape {
         self.last_index = self.last_index.min(index);
     }
 
+    /// Whether node `id` has ever been among the members.
+    pub fn has_listed(&self, id: NodeId) -> bool {
+        self.rosters().iter().any(|(_, members)| members.contains(id))
+    }
+
     pub fn last(&self) -> LogId {
         self.id_at(self.last_index)
     }

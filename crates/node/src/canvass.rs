@@ -42,7 +42,7 @@ struct News {
     /// The term and index of an entry that has committed.
     committed: (u64, u64),
     members: Members,
-    /// The node has caught up, and has seen the caller's removal commit.
+    /// The node has caught up, and has seen the caller's removal from the members commit.
     has_removed: bool,
 }
 
@@ -111,7 +111,9 @@ impl Node {
             teller: self.peers.id(),
             committed: (term, index),
             members: replica.replication.status().members,
-            has_removed: self.serving().is_some() && self.peers.is_removed(caller),
+            has_removed: self.serving().is_some()
+                && self.peers.is_removed(caller)
+                && replica.log.shape().has_listed(caller),
         }
     }
 
@@ -149,13 +151,18 @@ impl Node {
 
     /// Consensus hears of a member's log.
     fn ask(&self, node: &Member) -> io::Result<News> {
+        // The lost may be that second chain, and have removed this node in their turn.
+        if self.peers.is_removed(node.id) {
+            return Ok(News::default());
+        }
         let mut call = self.peers.call_at(Service::News, node)?;
         let news: News = serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?;
         if call.peer()?.is_replica {
             return Ok(News { members: news.members, ..News::default() });
         }
-        let (term, index) = news.committed;
-        self.replica.wait().replication.hear_of(node.id, LogId { term, index });
-        Ok(News { teller: node.id, ..news })
+        let (replication, (term, index)) = (&self.replica.wait().replication, news.committed);
+        replication.hear_of(node.id, LogId { term, index });
+        let is_ahead = LogId { term, index } > replication.status().last;
+        Ok(News { teller: node.id, has_removed: news.has_removed && is_ahead, ..news })
     }
 }

@@ -1,11 +1,13 @@
 //! Forced starts with replicas.
 
 use std::fs;
+use std::process::Command;
+use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
 use serde_json::json;
 
-use crate::harness::{Devnet, Signal, Wallet, eventually, fails};
+use crate::harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
 use crate::{cluster, run, try_send};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
@@ -87,17 +89,27 @@ fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
 
 /// The members 0 to 4 are stopped, and have paid 1 wei. The members 5 to 8 have paid another, and 9 follows them.
 fn superseded() -> Devnet {
+    superseded_but(&[])
+}
+
+/// The `stopped` replicas miss that. The operator's folder from before it is in `earlier`.
+fn superseded_but(stopped: &[u8]) -> Devnet {
     let (mut devnet, mut wallet) = (cluster(5, 5, &[]), Wallet::new(0));
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
     assert_paid(&devnet, &Vec::from_iter(0..10), 1);
     (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    stopped.iter().for_each(|id| devnet.end_node(*id, Signal::KILL));
+    let earlier = devnet.scratch().join("earlier");
+    fs::create_dir(&earlier).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([devnet.dir().join("operator"), earlier]));
     // The command would mark folders that are on its own machine.
     let away = |id| devnet.scratch().join(format!("away{id}"));
     (0..5).for_each(|id| fs::rename(devnet.node_dir(id), away(id)).unwrap());
-    run(&devnet, "resume --lost 0,1,2,3,4 --promote 5,6,7,8");
+    let more = String::from_iter(stopped.iter().map(|id| format!(",{id}")));
+    run(&devnet, &format!("resume --lost 0,1,2,3,4{more} --promote 5,6,7,8"));
     (0..5).for_each(|id| fs::rename(away(id), devnet.node_dir(id)).unwrap());
     devnet.client(5).send(&wallet.pay(PAYEE, 1));
-    assert_paid(&devnet, &[5, 6, 7, 8, 9], 2);
+    assert_paid(&devnet, &Vec::from_iter((5..10).filter(|id| !stopped.contains(id))), 2);
     devnet
 }
 
@@ -157,4 +169,21 @@ fn a_second_chain_ends_once_it_reaches_a_promoted_replica() {
         try_send(&devnet.client(id), &Wallet::new(1).pay(PAYEE, 1)).unwrap_err();
     }
     assert_paid(&devnet, &[5, 6, 7, 8, 9], 2);
+}
+
+#[test]
+fn a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them() {
+    let mut devnet = superseded_but(&[9]);
+    (5..9).for_each(|id| devnet.signal(id, Signal::STOP));
+    (0..5).chain([9]).for_each(|id| devnet.start_node(id));
+    (0..5).chain([9]).for_each(|id| devnet.wait_until_serving(id));
+    for id in 5..9 {
+        let mut remove = forewarn(["remove-node", &id.to_string(), "--dir"]);
+        succeeds(remove.arg(devnet.scratch().join("earlier")));
+    }
+    (5..9).for_each(|id| devnet.signal(id, Signal::CONT));
+    // Replica 9 is the only one left to ask, once a second.
+    std::thread::sleep(Duration::from_secs(5));
+    assert!((5..9).all(|id| !devnet.node_dir(id).join("keys/removed").exists()));
+    assert_paid(&devnet, &[5, 6, 7, 8], 2);
 }
