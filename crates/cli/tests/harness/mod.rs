@@ -2,6 +2,7 @@
 //! other test has. Everything here panics on failure, and every process ends with its [`Devnet`].
 #![allow(dead_code, reason = "each test executable uses a part")]
 
+mod pauses;
 mod ports;
 mod process;
 pub mod socket;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{Address, U256, hex};
 use forewarn_bench::FakeClock;
 pub use forewarn_ledger::testing::Wallet;
+pub use pauses::Pauses;
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
@@ -426,15 +428,14 @@ impl Client {
         self.send_despite(&[OUTCOME_UNKNOWN], raw)
     }
 
-    /// The same, unless the node turns it away so long after `since` that it may have been held up. It then
-    /// rightly takes its disk for hung, or itself for cut off.
+    /// The same, unless the test itself has just been held up. So has the node, which then rightly takes its
+    /// disk for hung, or itself for cut off.
     #[track_caller]
-    pub fn send_unless_paused(&self, raw: &[u8], since: Instant) -> Value {
-        const PAUSE: Duration = Duration::from_millis(1_500);
+    pub fn send_unless_paused(&self, raw: &[u8], pauses: &Pauses) -> Value {
         match self.try_call("eth_sendRawTransactionSync", json!([hex::encode_prefixed(raw)])) {
             Ok(receipt) => return receipt,
             Err(error) if error["code"] == OUTCOME_UNKNOWN => {}
-            Err(error) if error["code"] == NOT_TAKEN && since.elapsed() >= PAUSE => {
+            Err(error) if error["code"] == NOT_TAKEN && pauses.has_just_seen_one() => {
                 return self.send(raw);
             }
             Err(error) => panic!("refused by {}: {error}", self.url),

@@ -1,7 +1,7 @@
 //! Logs that begin after entry 1: new nodes that copy history behind their work, and nodes that trim.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_primitives::{B256, TxKind};
 
@@ -11,6 +11,7 @@ use super::*;
 pub struct Chain {
     pub devnet: Devnet,
     pub wallet: Wallet,
+    pauses: harness::Pauses,
     pub receipts: Vec<serde_json::Value>,
 }
 
@@ -26,7 +27,8 @@ impl Chain {
             });
         }
         devnet.open(&[]);
-        let mut chain = Self { devnet, wallet: Wallet::new(0), receipts: Vec::new() };
+        let pauses = harness::Pauses::watch(devnet.scratch());
+        let mut chain = Self { devnet, pauses, wallet: Wallet::new(0), receipts: Vec::new() };
         chain.grow(560, 32 << 10);
         chain.grow(300, 0);
         chain
@@ -37,12 +39,9 @@ impl Chain {
         let client = self.devnet.client(self.devnet.leader());
         let noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
         let noise = Vec::from_iter(noise.flatten().take(bytes));
-        // A pause may delay one payment, and have the next turned away.
-        let mut last_began = Instant::now();
         for _ in 0..blocks {
             let raw = self.wallet.sign(TxKind::Call(PAYEE), U256::ONE, &noise);
-            let since = std::mem::replace(&mut last_began, Instant::now());
-            self.receipts.push(client.send_unless_paused(&raw, since));
+            self.receipts.push(client.send_unless_paused(&raw, &self.pauses));
         }
     }
 
@@ -130,7 +129,7 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
     for id in [one, other] {
         chain.empty(id, ByteSize::kib(100));
         let client = chain.devnet.client(id);
-        client.send_unless_paused(&chain.wallet.pay(PAYEE, 1), Instant::now());
+        client.send_unless_paused(&chain.wallet.pay(PAYEE, 1), &chain.pauses);
         let first = json!([chain.receipts[0]["transactionHash"]]);
         client.try_call("eth_getTransactionReceipt", first).unwrap_err();
         assert!(client.health_problem().is_some());
