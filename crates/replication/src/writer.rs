@@ -2,8 +2,8 @@
 //! share the next.
 //!
 //! A block's own commit shows nobody anything: all wait for its pass, which follows within milliseconds. So
-//! the core hears of both writes at once. That saves an acknowledgement and a commit notice for each follower
-//! and block. To the core it is only a slower disk.
+//! both are written at once. That saves a sync, an acknowledgement and a commit notice for each node and
+//! block. To the core it is only a slower disk.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,8 +26,10 @@ const QUEUE_BYTES_MAX: usize = 64 << 20;
 /// Far longer than a leader waits before it resigns, because a stalled node turns clients away.
 pub const HUNG_MS: u64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// How long a durable block waits for its pass, before the core hears of it alone. Half a heartbeat.
-const UNREPORTED_MAX: Duration = Duration::from_millis(25);
+/// How long a block waits for a pass, before it is written alone. Half a heartbeat.
+const HELD_MAX: Duration = Duration::from_millis(25);
+/// More would make the pass's write longer by more than a sync takes.
+const HELD_BYTES_MAX: usize = 512 << 10;
 const IDLE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -41,6 +43,8 @@ struct Group {
     ticket: u64,
     write: LogWrite,
     bytes: usize,
+    /// When the first came.
+    since: Instant,
 }
 
 impl Group {
@@ -67,8 +71,15 @@ impl WriteQueue {
             earlier.extend_from_slice(entries);
             (last.ticket, last.bytes) = (ticket, last.bytes + bytes);
         } else {
-            self.groups.push_back(Group { ticket, write, bytes });
+            self.groups.push_back(Group { ticket, write, bytes, since: Instant::now() });
         }
+    }
+
+    /// `None` unless all that waits is blocks, and they may go on waiting for a pass.
+    fn held_until(&self, now: Instant) -> Option<Instant> {
+        let only = self.groups.front().filter(|_| self.groups.len() == 1)?;
+        let due = only.since + HELD_MAX;
+        (only.awaits_pass() && only.bytes <= HELD_BYTES_MAX && now < due).then_some(due)
     }
 
     pub fn is_full(&self) -> bool {
@@ -99,16 +110,13 @@ impl Driver {
         let durations = histogram!("forewarn_log_write_seconds");
         let failures = counter!("forewarn_log_write_failures_total");
         let mut state = self.state.lock();
-        // The last durable write that the core has not heard of, and when it must.
-        let mut unreported: Option<(u64, Instant)> = None;
         while !state.stopped {
-            if let Some((ticket, _)) = unreported.take_if(|(_, due)| *due <= Instant::now()) {
-                self.step(&mut state, |state, now_ms| state.core.flushed(now_ms, ticket));
+            if let Some(due) = state.writes.held_until(Instant::now()) {
+                self.wake.writer.wait_until(&mut state, due);
+                continue;
             }
             let Some(group) = state.writes.groups.pop_front() else {
-                if let Some((_, due)) = unreported {
-                    self.wake.writer.wait_until(&mut state, due);
-                } else if self.wake.writer.wait_for(&mut state, IDLE_POLL).timed_out() {
+                if self.wake.writer.wait_for(&mut state, IDLE_POLL).timed_out() {
                     MutexGuard::unlocked(&mut state, || self.seal_if_asked(&mut log));
                 }
                 continue;
@@ -127,8 +135,7 @@ impl Driver {
                     state.writes.bytes -= group.bytes;
                     let settled = state.writes.settled(self.log.end().index);
                     state.tail.trim(settled);
-                    let due = Instant::now() + UNREPORTED_MAX * u32::from(group.awaits_pass());
-                    unreported = Some((group.ticket, unreported.map_or(due, |it| it.1.min(due))));
+                    self.step(&mut state, |state, now_ms| state.core.flushed(now_ms, group.ticket));
                 }
                 Err(error @ forewarn_log::Error::OutOfOrder { .. }) => panic!("{error}"),
                 Err(error) => {
@@ -155,4 +162,24 @@ fn a_term_replaces_only_the_one_that_waits_just_before_it() {
     (1..).zip(writes).for_each(|(ticket, write)| queue.push(ticket, write));
     let left = Vec::from_iter(queue.groups.into_iter().map(|it| (it.ticket, it.write)));
     assert_eq!(left, [(2, Term(2)), (3, TruncateAfter(7)), (5, Term(4))]);
+}
+
+#[test]
+fn blocks_wait_for_a_pass_but_not_for_long_nor_if_they_are_large() {
+    use forewarn_types::{LogId, Payload};
+    let block = |bytes| Payload::Block { number: 1, bytes: vec![0; bytes].into() };
+    let append =
+        |payload| LogWrite::Append(vec![Entry { id: LogId { term: 1, index: 1 }, payload }]);
+    for (next, is_held) in [
+        (append(block(100)), true),
+        (append(block(HELD_BYTES_MAX)), false),
+        (append(Payload::Pass { through: 1 }), false),
+        (LogWrite::Term(2), false),
+    ] {
+        let (mut queue, began) = (WriteQueue::default(), Instant::now());
+        queue.push(1, append(block(100)));
+        let due = queue.held_until(began).unwrap();
+        queue.push(2, next);
+        assert_eq!([began, due].map(|now| queue.held_until(now)), [is_held.then_some(due), None]);
+    }
 }
