@@ -30,8 +30,7 @@ mod sync;
 mod witnesses;
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::sync::{Arc, OnceLock};
 
 use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
@@ -40,6 +39,7 @@ use forewarn_types::alarm::Alarm;
 use forewarn_types::{Key, Moment, Position, Value, Write};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
@@ -95,6 +95,8 @@ struct Inner<B> {
     checksums: Checksums,
     /// Held while a block is applied.
     applying: Mutex<()>,
+    /// Hashes a large block's writes for the sums.
+    helper: OnceLock<Option<ThreadPool>>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
     totals: Totals,
@@ -171,6 +173,7 @@ impl<B: Backing> State<B> {
             shelf,
             checksums,
             applying,
+            helper: OnceLock::new(),
             sums,
             totals,
             capacity,
@@ -251,27 +254,19 @@ impl<B: Backing> State<B> {
             Some(sums) => self.write_sums_and_entries(&sums, position.block, writes),
             None => self.write_entries(writes),
         }
-        self.0.capacity.lock().note(writes);
         self.report_bytes();
         Ok(())
     }
 
-    /// The sums are half of the work, so for a large block they go ahead on a thread of their own.
     fn write_sums_and_entries(&self, sums: &Sums, block: u64, writes: &[Write]) {
-        let shared_out = || {
-            thread::scope(|scope| {
-                let (added, pieces) = mpsc::channel();
-                let add =
-                    move || sums.apply_in_pieces(block, writes, |piece| _ = added.send(piece));
-                let helper =
-                    thread::Builder::new().name("apply-sums".into()).spawn_scoped(scope, add);
-                pieces.iter().for_each(|piece| self.write_entries(piece));
-                helper.is_ok()
-            })
+        // Started from here, it has the applier's priority. If it cannot be, the applier does without.
+        let start = || {
+            let pool = ThreadPoolBuilder::new().num_threads(1);
+            pool.thread_name(|_| "apply-sums".into()).build().ok()
         };
-        if writes.len() < SHARED_OUT_WRITES_MIN || !shared_out() {
-            sums.apply_in_pieces(block, writes, |piece| self.write_entries(piece));
-        }
+        let is_large = writes.len() >= SHARED_OUT_WRITES_MIN;
+        let helper = is_large.then(|| self.0.helper.get_or_init(start).as_ref()).flatten();
+        sums.apply_in_pieces(block, writes, helper, |piece| self.write_entries(piece));
     }
 
     fn write_entries(&self, writes: &[Write]) {
@@ -294,6 +289,7 @@ impl<B: Backing> State<B> {
             }
         }
         writes.iter().for_each(|write| self.0.shelf.remove(&write.key));
+        self.0.capacity.lock().note(writes);
     }
 
     fn report_bytes(&self) {

@@ -16,14 +16,15 @@ mod saved;
 pub(crate) mod scan;
 pub(crate) mod upkeep;
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::{OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use forewarn_store::Salt;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
 use parking_lot::Mutex;
+use rayon::ThreadPool;
 
 use self::changes::Unwritten;
 use self::pace::Urgency;
@@ -31,6 +32,9 @@ use self::prints::{Class, DELETED, Prints};
 use crate::cache::GROUP;
 use crate::sync::AtomicU64;
 use crate::witnesses::{Tokens, mark};
+
+/// So many stay in the processor's cache from their hashing until their entries are written.
+const PIECE_WRITES: usize = 4 * GROUP;
 
 pub(crate) struct Sums {
     secret: [u8; 16],
@@ -175,19 +179,38 @@ impl Sums {
 
     #[cfg(test)]
     pub fn apply(&self, block: u64, writes: &[Write]) {
-        self.apply_in_pieces(block, writes, drop);
+        self.apply_in_pieces(block, writes, None, drop);
     }
 
-    /// Adds a block that the store has just taken, and tells `added` of each piece.
+    /// Adds a block that the store has just taken, and tells `added` of each piece. A `helper` hashes ahead.
+    /// That is quicker than the rest, so after the pieces that cover its waking it is seldom waited for.
     pub fn apply_in_pieces<'a>(
         &self,
         block: u64,
         writes: &'a [Write],
+        helper: Option<&ThreadPool>,
+        added: impl FnMut(&'a [Write]),
+    ) {
+        let hashed =
+            |writes: &'a [Write]| writes.chunks(PIECE_WRITES).map(|it| (it, self.effects(it)));
+        match helper.zip(writes.split_at_checked(2 * PIECE_WRITES)) {
+            Some((helper, (first, rest))) => helper.in_place_scope(|scope| {
+                let (sender, ahead) = mpsc::channel();
+                scope.spawn(move |_| hashed(rest).for_each(|piece| _ = sender.send(piece)));
+                self.add_pieces(block, hashed(first).chain(ahead), added);
+            }),
+            None => self.add_pieces(block, hashed(writes), added),
+        }
+    }
+
+    fn add_pieces<'a>(
+        &self,
+        block: u64,
+        pieces: impl Iterator<Item = (&'a [Write], Effects)>,
         mut added: impl FnMut(&'a [Write]),
     ) {
-        let (mut applied, mut changes) = (self.applied.lock(), Vec::with_capacity(writes.len()));
-        for piece in writes.chunks(8 * GROUP) {
-            let effects = self.effects(piece);
+        let (mut applied, mut changes) = (self.applied.lock(), Vec::new());
+        for (piece, effects) in pieces {
             self.prints.write(block, &effects.prints);
             self.add_all(&effects.changes, Some);
             added(piece);
