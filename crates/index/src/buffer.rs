@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use forewarn_types::{on_huge_pages, prefetch};
 
 use crate::posting::pile;
+use crate::sort::{BATCH, Sorter, deal, for_each_pile};
 use crate::{Kind, Posted, Posting};
 
 /// A slot, and a quarter of a chain's head.
@@ -80,22 +81,13 @@ impl Buffer {
 
     /// Ascending and distinct.
     pub fn sorted(&self) -> Vec<Posting> {
-        // Fingerprints are uniform, so dealing them into piles leaves few to compare.
         let postings = (0..self.filled.load(Acquire)).map(|at| self.posting(at));
-        let bits = (postings.len() / 64 + 1).ilog2().min(13);
-        let mut next = vec![0u32; (Kind::Key as usize + 1) << bits];
-        postings.clone().for_each(|it| next[pile(it.tag, bits)] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let mut sorted = vec![Posting::default(); postings.len()];
-        for posting in postings {
-            let next = &mut next[pile(posting.tag, bits)];
-            sorted[*next as usize] = posting;
-            *next += 1;
-        }
-        next.into_iter().fold(0, |start, end| {
-            sorted[start as usize..end as usize].sort_by_key(|posting| posting.tag);
-            end
-        });
+        // No kind has much over half of them.
+        let bits = (postings.len() / BATCH + 1).ilog2().min(13);
+        let (mut ends, mut sorted, mut sorter) = (Vec::new(), Vec::new(), Sorter::default());
+        let piles = (Kind::Key as usize + 1) << bits;
+        deal(postings, (piles, |tag| pile(tag, bits)), &mut ends, &mut sorted);
+        for_each_pile(&ends, &mut sorted, |pile| pile.copy_from_slice(sorter.by_tag(pile)));
         sorted.dedup();
         sorted
     }

@@ -32,6 +32,7 @@ mod pieces;
 mod posting;
 mod search;
 mod shards;
+mod sort;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -1,8 +1,5 @@
 //! Merges tables into one, with a bounded number open at a time.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -10,6 +7,7 @@ use std::sync::Arc;
 use crate::cover::Family;
 use crate::folder::Draft;
 use crate::posting::{Span, VALUE_MAX};
+use crate::sort::{BATCH, Sorter};
 use crate::table::{Plan, Role, Table};
 use crate::view::Run;
 use crate::{Edge, Error, Index, Kind, Posting, Result};
@@ -77,13 +75,18 @@ impl<'a> Input<'a> {
         Self { unread, chunk, tail, summarised: Some(at), ..Self::run(Run::whole(piece)) }
     }
 
-    #[inline]
     pub fn next(&mut self, index: &Index) -> Result<Option<Posting>> {
+        let next = self.ahead(index)?.first().copied();
+        self.next += usize::from(next.is_some());
+        Ok(next)
+    }
+
+    /// Its next postings. There are none only at its end.
+    fn ahead(&mut self, index: &Index) -> Result<&[Posting]> {
         if self.next == self.chunk.len() {
             self.refill(index)?;
         }
-        self.next = self.chunk.len().min(self.next + 1);
-        Ok(self.next.checked_sub(1).map(|at| self.chunk[at]))
+        Ok(&self.chunk[self.next..])
     }
 
     #[cold]
@@ -205,27 +208,31 @@ impl<'a> Merge<'a> {
         let hashes = inputs.iter().map(|it| it.hashes(index)).sum::<Result<u64>>()?;
         let draft =
             index.folder.write(Plan { role, periods, span, hashes, ..Plan::default() }, |out| {
-                // Inputs are in the order of `at`, so a tag and an input's number order all postings.
-                let key =
-                    |posting: Posting, input: usize| Reverse(posting.tag << 10 | input as u64);
-                let (mut heads, mut heap) = (Vec::new(), BinaryHeap::new());
-                for (number, input) in inputs.iter_mut().enumerate() {
-                    let head = input.next(index).map_err(io::Error::other)?;
-                    heap.extend(head.map(|it| key(it, number)));
-                    heads.push(head.unwrap_or_default());
-                }
-                while let Some(mut least) = heap.peek_mut() {
-                    let number = least.0 as usize % (1 << 10);
-                    let head = &mut heads[number];
-                    out.push(*head)?;
-                    match inputs[number].next(index).map_err(io::Error::other)? {
-                        Some(next) if next.tag == head.tag => *head = next,
-                        Some(next) => (*head, *least) = (next, key(next, number)),
-                        None => drop(PeekMut::pop(least)),
-                    }
+                let (mut batch, mut sorter) = (Vec::new(), Sorter::default());
+                while take_least(index, &mut inputs, &mut batch).map_err(io::Error::other)? {
+                    sorter.by_tag(&batch).iter().try_for_each(|it| out.push(*it))?;
                 }
                 Ok(())
             });
         draft.map_err(|error| error.downcast().unwrap_or_else(Error::Io))
     }
+}
+
+/// Fills `batch` with postings that come before all that are left, one input after another. False if there are none.
+fn take_least(index: &Index, inputs: &mut [Input], batch: &mut Vec<Posting>) -> Result<bool> {
+    // Inputs are in the order of `at`, so a tag and an input's number order all postings.
+    let (share, mut last) = (BATCH / inputs.len().min(WIDTH), (u64::MAX, 0));
+    for (number, input) in inputs.iter_mut().enumerate() {
+        if let Some(posting) = input.ahead(index)?.iter().take(share).next_back() {
+            last = last.min((posting.tag, number));
+        }
+    }
+    batch.clear();
+    for (number, input) in inputs.iter_mut().enumerate() {
+        let ahead = &input.chunk[input.next..input.chunk.len().min(input.next + share)];
+        let count = ahead.partition_point(|it| (it.tag, number) <= last);
+        batch.extend_from_slice(&ahead[..count]);
+        input.next += count;
+    }
+    Ok(!batch.is_empty())
 }
