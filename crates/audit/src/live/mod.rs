@@ -60,6 +60,7 @@ use forewarn_ledger::Ledger;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, NodeId};
 pub use message::Message;
+use parking_lot::Mutex;
 pub use retirements::inherit_retirements;
 pub use shares::Arrival;
 use tokio::sync::watch;
@@ -79,7 +80,6 @@ use crate::{Difference, Error, Result};
 /// Every message is sent again until it has its effect, so one that finds the queue full is
 /// dropped.
 const EVENTS_MAX: usize = 256;
-const VOTES_MAX: usize = 4096;
 /// How long a question waits for its answer before another follower is asked, and how often a halt
 /// is announced again.
 const TICK: Duration = Duration::from_secs(1);
@@ -120,8 +120,8 @@ pub struct Auditor {
     desk: Arc<Desk>,
     /// For the courier.
     letters: Sender<(NodeId, Message)>,
-    /// For the teller.
-    votes: Sender<(NodeId, Message)>,
+    /// It ends with its thread.
+    teller: std::sync::Weak<Mutex<Teller>>,
     notes: Sender<Note>,
     asker: Arc<Asker>,
     inquiries: Sender<(NodeId, Inquiry, Instant)>,
@@ -151,7 +151,7 @@ impl Auditor {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let (alarm, halt) = (file.subscribe(), file.halt.subscribe());
         let makers = Arc::new(Makers::open(id, data_dir));
-        let ((notes, noted), (votes, voted)) = (unbounded(), bounded(VOTES_MAX));
+        let (notes, noted) = unbounded();
         let desk = Arc::new(Desk::new(id, share, ledger.clone(), notes.clone()));
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
@@ -173,6 +173,8 @@ impl Auditor {
         let withdrawals = Withdrawals::new(id, ledger.clone(), recall.clone(), events.clone());
         let culprits = withdrawals.culprits.clone();
         let teller = Teller::new(desk.clone(), cluster.clone(), events.clone(), culprits);
+        let telling = Arc::new(Mutex::new(teller));
+        let teller = Arc::downgrade(&telling);
         let sweeper = Sweeper {
             id,
             ledger: ledger.clone(),
@@ -207,7 +209,7 @@ impl Auditor {
                 }
             }
             let teller_stopped = stopped.clone();
-            let tell = move || teller.run(&noted, &voted, &teller_stopped);
+            let tell = move || Teller::run(&telling, &noted, &teller_stopped);
             threads.push(named("check-teller").spawn(tell)?);
             let errands_stopped = stopped.clone();
             let run_errands = move || examiner.run_errands(&errands_stopped);
@@ -235,7 +237,7 @@ impl Auditor {
             cluster,
             desk,
             letters,
-            votes,
+            teller,
             notes,
             asker,
             inquiries,
@@ -329,14 +331,16 @@ impl Auditor {
         }
     }
 
-    /// Takes a message that another node's auditor sent. Never blocks.
+    /// Takes a message that another node's auditor sent. It may take the lock of consensus, but never waits for a disk.
     pub fn receive(&self, from: NodeId, message: &Bytes) {
         match Message::from_bytes(message) {
             Ok(message @ (Message::Report(_) | Message::Orders(_))) => {
                 drop(self.letters.try_send((from, message)))
             }
             Ok(message @ (Message::Votes { .. } | Message::StandIn(_))) => {
-                drop(self.votes.try_send((from, message)))
+                if let Some(teller) = self.teller.upgrade() {
+                    Teller::tell(&teller, &self.notes, from, message);
+                }
             }
             Ok(Message::Inquiry(it)) => drop(self.inquiries.try_send((from, it, Instant::now()))),
             Ok(Message::Value { ticket, digest, is_bare }) => {

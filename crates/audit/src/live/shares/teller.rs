@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender, select_biased};
+use crossbeam_channel::{Receiver, Select, Sender};
 use forewarn_block::Block;
 use forewarn_check::{Difference, Mark, Report, Ruling, Tally, Task, Vote};
 use forewarn_types::wire::Wire;
@@ -24,14 +24,26 @@ use crate::live::{Cluster, Message};
 const TICK: Duration = Duration::from_millis(2);
 /// A block that holds up all others for this long raises an alarm.
 const STALL: Duration = Duration::from_secs(5);
+/// Another node's message is dropped while so many notes wait.
+const HEARD_MAX: usize = 4096;
 
-/// From this node itself. None is lost. There is one for each piece, job, block and change of role, which are
+/// None from this node itself is lost. There is one for each piece, job, block and change of role, which are
 /// bounded where they are made.
 pub(in crate::live) enum Note {
+    /// [`Message::Votes`] or [`Message::StandIn`].
+    Heard(NodeId, Message),
     Voted(Vote, Lap),
     Blamed(Blame),
-    Elected { term: u64, head: u64, held: Vec<Option<Arc<Block>>>, are_doubtful: bool },
-    Proposed { term: u64, block: Arc<Block> },
+    Elected {
+        term: u64,
+        head: u64,
+        held: Vec<Option<Arc<Block>>>,
+        are_doubtful: bool,
+    },
+    Proposed {
+        term: u64,
+        block: Arc<Block>,
+    },
     Following,
     CaughtUp,
     LinkReset(NodeId),
@@ -73,46 +85,47 @@ impl Teller {
         }
     }
 
-    /// `letters` has [`Message::Votes`] and [`Message::StandIn`].
-    pub fn run(
-        mut self,
-        notes: &Receiver<Note>,
-        letters: &Receiver<(NodeId, Message)>,
-        stopped: &Receiver<()>,
-    ) {
+    /// Notes leave their queue only under the lock, so [`Self::tell`] cannot overtake one.
+    pub fn run(teller: &Mutex<Self>, notes: &Receiver<Note>, stopped: &Receiver<()>) {
         // It takes the lock of consensus.
         Niceness::Urgent.set();
-        loop {
-            let rest = self.report_at.saturating_sub(self.started.elapsed());
-            let (note, letter) = select_biased! {
-                recv(stopped) -> _ => return,
-                recv(notes) -> note => (note.ok(), None),
-                recv(letters) -> letter => (None, letter.ok()),
-                default(if self.tally.is_waiting() { TICK } else { rest }) => (None, None),
-            };
-            let (now, members) = (self.started.elapsed(), self.cluster.members());
-            for note in note.into_iter().chain(notes.try_iter().take(notes.len())) {
-                self.take(note, now);
-            }
-            for (from, message) in letter.into_iter().chain(letters.try_iter().take(letters.len()))
-            {
-                match message {
-                    _ if !members.contains(&from) => {}
-                    Message::Votes { report, sent_us, laps } => {
-                        self.stopwatch.hear(from, &report.votes, &laps, sent_us, now);
-                        self.tally.hear(from, report, now);
-                    }
-                    Message::StandIn(tasks) => self.stand_in(tasks),
-                    _ => {}
-                }
-            }
-            self.report(now);
-            self.rule(members, now);
+        let (mut either, mut rest) = (Select::new_biased(), Duration::ZERO);
+        let stop = either.recv(stopped);
+        either.recv(notes);
+        while either.ready_timeout(rest) != Ok(stop) {
+            rest = teller.lock().step(notes.try_iter().take(notes.len()));
         }
+    }
+
+    /// The calling thread takes the message itself if nothing is ahead of it, which saves a wake-up for each vote.
+    pub fn tell(teller: &Mutex<Self>, notes: &Sender<Note>, from: NodeId, message: Message) {
+        let note = Note::Heard(from, message);
+        match teller.try_lock().filter(|_| notes.is_empty()) {
+            Some(mut teller) => _ = teller.step([note].into_iter()),
+            None if notes.len() < HEARD_MAX => _ = notes.send(note),
+            None => {}
+        }
+    }
+
+    /// Returns how long it may rest.
+    fn step(&mut self, notes: impl Iterator<Item = Note>) -> Duration {
+        let (now, members) = (self.started.elapsed(), self.cluster.members());
+        notes
+            .filter(|note| !matches!(note, Note::Heard(from, _) if !members.contains(from)))
+            .for_each(|note| self.take(note, now));
+        self.report(now);
+        self.rule(members, now);
+        if self.tally.is_waiting() { TICK } else { self.report_at.saturating_sub(now) }
     }
 
     fn take(&mut self, note: Note, now: Duration) {
         match note {
+            Note::Heard(from, Message::Votes { report, sent_us, laps }) => {
+                self.stopwatch.hear(from, &report.votes, &laps, sent_us, now);
+                return self.tally.hear(from, report, now);
+            }
+            Note::Heard(_, Message::StandIn(tasks)) => return self.stand_in(tasks),
+            Note::Heard(..) => return,
             Note::Voted(vote, lap) => self.votes.push((vote, lap)),
             Note::Blamed(blame) => {
                 self.culprits.lock().blame(blame);
