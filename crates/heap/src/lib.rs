@@ -5,14 +5,16 @@
 //! the more it returned last time, which bounds those faults.
 //!
 //! What is kept may be reused for pages that stay nearly empty. That suits payments, but under large
-//! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory at
-//! once, at the price of more page faults, until it is well clear again.
+//! reads it doubles what is resident. So a node that nears its cache plus 1 GiB returns memory whenever
+//! it is past a line, up to ten times a second. If that is not enough it turns *eager*: each thread returns
+//! what it frees, and waits for all other cores to hear of it. See journal/returning-memory.md.
 //!
 //! Nothing can return a page that a thread owns. So `.cargo/config.toml` builds mimalloc without its 4 MiB pages, of which
 //! each of a hundred threads would own one for each of eleven sizes. A busy thread gives up its empty
 //! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
 mod arena;
+mod large;
 mod spares;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -24,15 +26,14 @@ use std::{fs, io, thread};
 
 use crate::spares::Spares;
 
-/// Above the cache. A leader in a burst takes up to 850 MiB, and being eager costs it a tenth of its CPU.
-const EAGER_ABOVE_BYTES: u64 = 896 << 20;
-const LAZY_BELOW_BYTES: u64 = 800 << 20;
+/// Above the cache.
+const OFTEN_ABOVE_BYTES: u64 = 864 << 20;
+const EAGER_ABOVE_BYTES: u64 = 928 << 20;
+const OFTEN_PERIOD: Duration = Duration::from_millis(100);
 /// About as fast as memory can be touched. It sets how soon to look again.
 const GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const PAUSE_MIN: Duration = Duration::from_millis(10);
-/// Whatever filled the memory is likely to come again.
-const EAGER_PAUSE: Duration = Duration::from_secs(2);
-/// Between returns of freed memory. Above [`LAZY_BELOW_BYTES`] it is the least.
+/// Between returns of freed memory, while there is room.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
 const PERIOD_MAX: Duration = Duration::from_secs(30);
 /// If all of it is needed again, that is 4,000 page faults a second.
@@ -113,32 +114,30 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 pub fn watch(cache_bytes: u64) -> io::Result<()> {
-    let watch = move || {
-        loop {
-            mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
-            return_lazily(cache_bytes);
-            // First, because with no delay it would not look at what was freed before.
-            return_freed();
-            mi_option_set(PURGE_DELAY, 0);
-            thread::sleep(EAGER_PAUSE);
-            while resident_bytes() > cache_bytes + LAZY_BELOW_BYTES {
-                thread::sleep(EAGER_PAUSE);
-            }
-        }
-    };
-    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    thread::Builder::new()
+        .name("memory".into())
+        .spawn(move || return_in_time(cache_bytes))
+        .map(drop)
 }
 
-/// Ends when the node nears its bound.
-fn return_lazily(cache_bytes: u64) {
-    let (mut returned_at, mut period) = (Instant::now(), PERIOD_MIN);
-    while let Some(room) = (cache_bytes + EAGER_ABOVE_BYTES).checked_sub(resident_bytes()) {
-        let is_roomy = room > EAGER_ABOVE_BYTES - LAZY_BELOW_BYTES;
-        if returned_at.elapsed() >= if is_roomy { period } else { PERIOD_MIN } {
+fn return_in_time(cache_bytes: u64) {
+    let beside_cache = || resident_bytes().saturating_sub(cache_bytes);
+    let (mut returned_at, mut period, mut is_eager) = (Instant::now(), PERIOD_MIN, false);
+    loop {
+        let wait = match beside_cache() {
+            EAGER_ABOVE_BYTES.. if !is_eager => Duration::ZERO,
+            OFTEN_ABOVE_BYTES.. => OFTEN_PERIOD,
+            _ => period,
+        };
+        if returned_at.elapsed() >= wait {
+            // With no delay it would not look at what was freed before.
+            mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
             let paid_in = Duration::from_millis(return_freed() / RETURNED_BYTES_PER_MS);
-            period = paid_in.clamp(PERIOD_MIN, PERIOD_MAX);
-            returned_at = Instant::now();
+            (returned_at, period) = (Instant::now(), paid_in.clamp(PERIOD_MIN, PERIOD_MAX));
         }
+        let room = EAGER_ABOVE_BYTES.saturating_sub(beside_cache());
+        is_eager = room == 0;
+        mi_option_set(PURGE_DELAY, if is_eager { 0 } else { DELAY_NEVER_REACHED_MS });
         let pause = Duration::from_millis(room / GROWTH_BYTES_PER_MS);
         thread::sleep(pause.clamp(PAUSE_MIN, PERIOD_MIN));
     }

@@ -10,6 +10,8 @@ use std::ptr::null_mut;
 
 use mimalloc::MiMalloc;
 
+use crate::large::{self, is_large};
+
 /// Sizes step by this up to eight times as much, and then four times to each doubling, as mimalloc's do.
 const STEP: usize = 16;
 const BYTES_MAX: usize = 2048;
@@ -94,7 +96,13 @@ pub struct Spares;
 unsafe impl GlobalAlloc for Spares {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some((class, whole)) = kept(layout) else { return unsafe { MiMalloc.alloc(layout) } };
+        let Some((class, whole)) = kept(layout) else {
+            return if is_large(layout) {
+                large::allocate(layout)
+            } else {
+                unsafe { MiMalloc.alloc(layout) }
+            };
+        };
         let spare = STACKS.try_with(|stacks| stacks.0[class].pop()).ok().flatten();
         spare.unwrap_or_else(|| unsafe { MiMalloc.alloc(whole) })
     }
@@ -108,7 +116,9 @@ unsafe impl GlobalAlloc for Spares {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let keep =
             |(class, _): (usize, _)| STACKS.try_with(|stacks| stacks.0[class].push(block)).ok()?;
-        if kept(layout).and_then(keep).is_none() {
+        if is_large(layout) {
+            unsafe { large::free(block, layout) }
+        } else if kept(layout).and_then(keep).is_none() {
             unsafe { MiMalloc.dealloc(block, layout) }
         }
     }
@@ -117,8 +127,10 @@ unsafe impl GlobalAlloc for Spares {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
         match (kept(layout), kept(wanted)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
-            (old, new) if old == new => block,
+            (None, None) if size < layout.size() || !is_large(wanted) => unsafe {
+                MiMalloc.realloc(block, layout, size)
+            },
+            (Some(old), Some(new)) if old == new => block,
             _ => unsafe { move_to_new(self, block, layout, size) },
         }
     }
