@@ -36,10 +36,9 @@ use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Store};
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{Key, Moment, Position, Value, Write};
+use forewarn_types::{Helper, Key, Moment, Niceness, Position, Value, Write};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 pub use crate::backing::Backing;
 use crate::cache::{Cache, GROUP, Lease};
@@ -96,7 +95,7 @@ struct Inner<B> {
     /// Held while a block is applied.
     applying: Mutex<()>,
     /// Hashes a large block's writes for the sums.
-    helper: OnceLock<Option<ThreadPool>>,
+    helper: OnceLock<Option<Helper>>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
     totals: Totals,
@@ -259,11 +258,8 @@ impl<B: Backing> State<B> {
     }
 
     fn write_sums_and_entries(&self, sums: &Sums, block: u64, writes: &[Write]) {
-        // Started from here, it has the applier's priority. If it cannot be, the applier does without.
-        let start = || {
-            let pool = ThreadPoolBuilder::new().num_threads(1);
-            pool.thread_name(|_| "apply-sums".into()).build().ok()
-        };
+        // If it cannot be started, the applier does without.
+        let start = || Helper::start("apply-sums".into(), Niceness::Pipeline).ok();
         let is_large = writes.len() >= SHARED_OUT_WRITES_MIN;
         let helper = is_large.then(|| self.0.helper.get_or_init(start).as_ref()).flatten();
         sums.apply_in_pieces(block, writes, helper, |piece| self.write_entries(piece));

@@ -14,7 +14,7 @@ use std::time::Instant;
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
 use forewarn_block::{Alone, Block, Body, Hands, Tip};
-use forewarn_types::{Niceness, prefetch};
+use forewarn_types::{Helper, Niceness, prefetch};
 use parking_lot::{Condvar, Mutex};
 
 use super::leader::Cluster;
@@ -23,7 +23,6 @@ use crate::stage::Stage;
 
 /// Sealing a payment can cost several times what executing it does.
 const SEALERS: usize = 4;
-const HELPERS: usize = 2;
 /// For fewer transactions, waking a helper takes about as long as its work.
 const HELPED_TRANSACTIONS_MIN: usize = 24;
 /// Cuts that wait for each sealer before the executor does.
@@ -50,7 +49,7 @@ impl Sealers {
     }
 }
 
-struct Helpers(rayon::ThreadPool);
+struct Helpers([Helper; 2]);
 
 impl Hands for Helpers {
     fn both<A: Send, B>(
@@ -58,12 +57,7 @@ impl Hands for Helpers {
         first: impl FnOnce() -> A + Send,
         second: impl FnOnce() -> B,
     ) -> (A, B) {
-        let mut result = None;
-        let second = self.0.in_place_scope(|scope| {
-            scope.spawn(|_| result = Some(first()));
-            second()
-        });
-        (result.expect("a scope waits for its jobs"), second)
+        self.0[usize::from(!self.0[0].is_free())].both(first, second)
     }
 }
 
@@ -96,11 +90,8 @@ pub(super) fn start(
 ) -> std::io::Result<Sealers> {
     let (sealed, cluster) = (sealed.clone(), cluster.clone());
     let chain = Arc::new(Chain { tip: Mutex::new(tip), moved: Condvar::new(), sealed, cluster });
-    let helpers = rayon::ThreadPoolBuilder::new()
-        .num_threads(HELPERS)
-        .thread_name(|rank| format!("sealer-{}", SEALERS + rank))
-        .start_handler(|_| Niceness::Pipeline.set());
-    let helpers = Arc::new(Helpers(helpers.build().map_err(std::io::Error::other)?));
+    let helper = |rank| Helper::start(format!("sealer-{rank}"), Niceness::Pipeline);
+    let helpers = Arc::new(Helpers([helper(SEALERS)?, helper(SEALERS + 1)?]));
     let sealers = (0..SEALERS).map(|rank| {
         let (sender, cuts) = bounded::<(Cut, Spent, Instant)>(CUTS_QUEUED_MAX);
         let (chain, load) = (chain.clone(), Arc::<AtomicUsize>::default());

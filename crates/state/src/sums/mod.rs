@@ -16,15 +16,16 @@ mod saved;
 pub(crate) mod scan;
 pub(crate) mod upkeep;
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
-use std::sync::{OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use forewarn_store::Salt;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Bucket, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch};
+use forewarn_types::{
+    Bucket, Helper, Key, SipHashes, Token, Value, Write, on_huge_pages, prefetch,
+};
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 
 use self::changes::Unwritten;
 use self::pace::Urgency;
@@ -182,25 +183,33 @@ impl Sums {
         self.apply_in_pieces(block, writes, None, drop);
     }
 
-    /// Adds a block that the store has just taken, and tells `added` of each piece. A `helper` hashes ahead.
-    /// That is quicker than the rest, so after the pieces that cover its waking it is seldom waited for.
+    /// Adds a block that the store has just taken, and tells `added` of each piece. A `helper` hashes ahead,
+    /// and so does the caller while its next piece is not ready.
     pub fn apply_in_pieces<'a>(
         &self,
         block: u64,
         writes: &'a [Write],
-        helper: Option<&ThreadPool>,
+        helper: Option<&Helper>,
         added: impl FnMut(&'a [Write]),
     ) {
-        let hashed =
-            |writes: &'a [Write]| writes.chunks(PIECE_WRITES).map(|it| (it, self.effects(it)));
-        match helper.zip(writes.split_at_checked(2 * PIECE_WRITES)) {
-            Some((helper, (first, rest))) => helper.in_place_scope(|scope| {
-                let (sender, ahead) = mpsc::channel();
-                scope.spawn(move |_| hashed(rest).for_each(|piece| _ = sender.send(piece)));
-                self.add_pieces(block, hashed(first).chain(ahead), added);
-            }),
-            None => self.add_pieces(block, hashed(writes), added),
-        }
+        let pieces = writes.chunks(PIECE_WRITES);
+        let Some(helper) = helper else {
+            return self.add_pieces(block, pieces.map(|it| (it, self.effects(it))), added);
+        };
+        let pieces = Vec::from_iter(pieces.map(|it| (it, Mutex::new(None))));
+        let next = std::sync::atomic::AtomicUsize::new(0);
+        let hash_next = || {
+            let (writes, hashed) = pieces.get(next.fetch_add(1, Ordering::Relaxed))?;
+            let effects = self.effects(writes);
+            *hashed.lock() = Some(effects);
+            Some(())
+        };
+        let in_order = pieces.iter().map(|(writes, hashed)| {
+            while hashed.lock().is_none() && hash_next().is_some() {}
+            let effects = hashed.lock().take();
+            (*writes, effects.unwrap_or_else(|| self.effects(writes)))
+        });
+        helper.both(|| while hash_next().is_some() {}, || self.add_pieces(block, in_order, added));
     }
 
     fn add_pieces<'a>(
