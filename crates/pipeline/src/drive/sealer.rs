@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 use std::time::Instant;
 
 use alloy_primitives::B256;
-use crossbeam_channel::{Sender, bounded};
 use forewarn_block::{Alone, Block, Body, Hands, Tip};
 use forewarn_types::{Helper, Niceness, prefetch};
 use parking_lot::{Condvar, Mutex};
@@ -32,7 +32,7 @@ const CUTS_QUEUED_MAX: usize = 2;
 type Spent = Vec<Box<Job>>;
 
 struct Sealer {
-    cuts: Sender<(Cut, Spent, Instant)>,
+    cuts: SyncSender<(Cut, Spent, Instant)>,
     /// The cuts that it has been given, and has not finished with.
     load: Arc<AtomicUsize>,
 }
@@ -93,7 +93,7 @@ pub(super) fn start(
     let helper = |rank| Helper::start(format!("sealer-{rank}"), Niceness::Pipeline);
     let helpers = Arc::new(Helpers([helper(SEALERS)?, helper(SEALERS + 1)?]));
     let sealers = (0..SEALERS).map(|rank| {
-        let (sender, cuts) = bounded::<(Cut, Spent, Instant)>(CUTS_QUEUED_MAX);
+        let (sender, cuts) = sync_channel::<(Cut, Spent, Instant)>(CUTS_QUEUED_MAX);
         let (chain, load) = (chain.clone(), Arc::<AtomicUsize>::default());
         let helpers = helpers.clone();
         let sealer = Sealer { cuts: sender, load: load.clone() };

@@ -183,47 +183,38 @@ impl Sums {
         self.apply_in_pieces(block, writes, None, drop);
     }
 
-    /// Adds a block that the store has just taken, and tells `added` of each piece. A `helper` hashes ahead,
-    /// and so does the caller while its next piece is not ready.
+    /// Adds a block that the store has just taken, and tells `added` of each piece. A `helper` goes ahead, and so
+    /// does the caller while its next piece is not ready. No key is in two pieces, so their order does not matter.
     pub fn apply_in_pieces<'a>(
         &self,
         block: u64,
         writes: &'a [Write],
         helper: Option<&Helper>,
-        added: impl FnMut(&'a [Write]),
-    ) {
-        let pieces = writes.chunks(PIECE_WRITES);
-        let Some(helper) = helper else {
-            return self.add_pieces(block, pieces.map(|it| (it, self.effects(it))), added);
-        };
-        let pieces = Vec::from_iter(pieces.map(|it| (it, Mutex::new(None))));
-        let next = std::sync::atomic::AtomicUsize::new(0);
-        let hash_next = || {
-            let (writes, hashed) = pieces.get(next.fetch_add(1, Ordering::Relaxed))?;
-            let effects = self.effects(writes);
-            *hashed.lock() = Some(effects);
-            Some(())
-        };
-        let in_order = pieces.iter().map(|(writes, hashed)| {
-            while hashed.lock().is_none() && hash_next().is_some() {}
-            let effects = hashed.lock().take();
-            (*writes, effects.unwrap_or_else(|| self.effects(writes)))
-        });
-        helper.both(|| while hash_next().is_some() {}, || self.add_pieces(block, in_order, added));
-    }
-
-    fn add_pieces<'a>(
-        &self,
-        block: u64,
-        pieces: impl Iterator<Item = (&'a [Write], Effects)>,
         mut added: impl FnMut(&'a [Write]),
     ) {
-        let (mut applied, mut changes) = (self.applied.lock(), Vec::new());
-        for (piece, effects) in pieces {
+        let (mut applied, mut changes) = (self.applied.lock(), Vec::with_capacity(writes.len()));
+        let add = |piece| {
+            let effects = self.effects(piece);
             self.prints.write(block, &effects.prints);
             self.add_all(&effects.changes, Some);
-            added(piece);
-            changes.extend(effects.changes);
+            effects.changes
+        };
+        let pieces = Vec::from_iter(writes.chunks(PIECE_WRITES).map(|it| (it, OnceLock::new())));
+        let next = std::sync::atomic::AtomicUsize::new(0);
+        let add_next = || {
+            let next = pieces.get(next.fetch_add(1, Ordering::Relaxed));
+            next.map(|(piece, once)| once.get_or_init(|| add(piece))).is_some()
+        };
+        let mut in_order = || {
+            for (piece, once) in &pieces {
+                while once.get().is_none() && add_next() {}
+                changes.extend(once.get_or_init(|| add(piece)));
+                added(piece);
+            }
+        };
+        match helper {
+            Some(helper) => _ = helper.both(|| while add_next() {}, in_order),
+            None => in_order(),
         }
         // An entry that is no block repeats the last one's number.
         if block != applied.block {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Select, Sender};
+use crossbeam_channel::{Receiver, Sender, select_biased};
 use forewarn_block::Block;
 use forewarn_check::{Difference, Mark, Report, Ruling, Tally, Task, Vote};
 use forewarn_types::wire::Wire;
@@ -85,19 +85,22 @@ impl Teller {
         }
     }
 
-    /// Notes leave their queue only under the lock, so [`Self::tell`] cannot overtake one.
     pub fn run(teller: &Mutex<Self>, notes: &Receiver<Note>, stopped: &Receiver<()>) {
         // It takes the lock of consensus.
         Niceness::Urgent.set();
-        let (mut either, mut rest) = (Select::new_biased(), Duration::ZERO);
-        let stop = either.recv(stopped);
-        either.recv(notes);
-        while either.ready_timeout(rest) != Ok(stop) {
-            rest = teller.lock().step(notes.try_iter().take(notes.len()));
+        let mut rest = Duration::ZERO;
+        loop {
+            let note = select_biased! {
+                recv(stopped) -> _ => return,
+                recv(notes) -> note => note.ok(),
+                default(rest) => None,
+            };
+            rest = teller.lock().step(note.into_iter().chain(notes.try_iter().take(notes.len())));
         }
     }
 
     /// The calling thread takes the message itself if nothing is ahead of it, which saves a wake-up for each vote.
+    /// It may overtake one note that has just left the queue. At worst a share is then asked for again.
     pub fn tell(teller: &Mutex<Self>, notes: &Sender<Note>, from: NodeId, message: Message) {
         let note = Note::Heard(from, message);
         match teller.try_lock().filter(|_| notes.is_empty()) {
