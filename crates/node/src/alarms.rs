@@ -51,6 +51,7 @@ impl Node {
         if let Some(replica) = self.replica.get() {
             let has_history = all.get(Code::HistoryIncomplete).is_none();
             replica.vitals.has_history.store(has_history, Relaxed);
+            replica.vitals.is_overloaded.store(replica.router.gateway().is_leader_wary(), Relaxed);
             replica.vitals.has_index.store(all.get(Code::IndexIncomplete).is_none(), Relaxed);
             replica.vitals.is_being_removed.store(self.restarting.is_being_removed(), Relaxed);
             replica.replication.set_fit(!all.any(Effect::is_unfit_to_lead));

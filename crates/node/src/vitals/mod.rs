@@ -77,6 +77,7 @@ pub(crate) struct Vitals {
     store: PathBuf,
     pub has_time: AtomicBool,
     pub has_history: AtomicBool,
+    pub is_overloaded: AtomicBool,
     pub has_index: AtomicBool,
     pub is_being_removed: AtomicBool,
     /// An operator has asked for a restart. Whoever leads must then not count on this node.
@@ -109,6 +110,7 @@ impl Vitals {
             store: store.clone(),
             has_time: false.into(),
             has_history: false.into(),
+            is_overloaded: false.into(),
             has_index: false.into(),
             is_being_removed: false.into(),
             is_leaving: false.into(),
@@ -298,6 +300,7 @@ impl Vitals {
             leader: status.leader,
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.ledger.state().bucket_bits().is_some(),
+            is_overloaded: self.is_overloaded.load(Relaxed),
             has_index: self.has_index.load(Relaxed),
             is_being_removed: self.is_being_removed.load(Relaxed),
             means: Means {

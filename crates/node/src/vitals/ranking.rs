@@ -21,6 +21,8 @@ const PERIODS_LATELY: usize = 3;
 const TIMES_SLOWER: f64 = 1.5;
 /// After a handover, more than the two fifths of its time that a shared host may take for a minute.
 const TIMES_SLOWER_AGAIN: f64 = 1.7;
+/// A leader that cannot keep up goes for so much less, since its speed then sets the rate.
+const OVERLOADED_LESS: f64 = 0.3;
 /// One would too often be only the luckiest.
 const FITTER_MIN: usize = 2;
 /// For how long it must be so.
@@ -47,6 +49,8 @@ pub(super) struct Period<'a> {
     pub leader: Option<NodeId>,
     pub has_caught_up: bool,
     pub has_sums: bool,
+    /// The leader refuses, paces or queues payments.
+    pub is_overloaded: bool,
     pub has_index: bool,
     pub is_being_removed: bool,
     pub means: Means,
@@ -159,6 +163,7 @@ impl Ranking {
         let theirs = self.others.values().map(|(_, it)| usize::from(it.handovers));
         let handovers = self.handovers_ms.len() + theirs.sum::<usize>();
         let margin = if handovers == 0 { TIMES_SLOWER } else { TIMES_SLOWER_AGAIN };
+        let margin = margin - if period.is_overloaded { OVERLOADED_LESS } else { 0.0 };
         let fitter = &candidates[..candidates.partition_point(|(_, times)| *times >= margin)];
         // Power moves the lead neither into the preferred site nor out of it.
         let is_among_equals = is_home == has_host;

@@ -79,6 +79,7 @@ pub(super) struct Shared {
     pub unchecked_bytes: AtomicUsize,
     /// See [`crate::protocol::Wishes::line_ms`].
     pub line_ms: AtomicU16,
+    is_wary: AtomicBool,
     /// See [`Gateway::is_behind`].
     is_behind: AtomicBool,
     /// That of the newest entry which this node has applied.
@@ -123,6 +124,7 @@ impl Shared {
             self.ledger.state().set_leaders_horizon(gateway.wishes().horizon);
         }
         self.line_ms.store(gateway.wishes().line_ms, Relaxed);
+        self.is_wary.store(gateway.wishes().is_wary, Relaxed);
         self.is_behind.store(gateway.is_behind(), Relaxed);
         let mut wanted = [Vec::new(), Vec::new()];
         for (ticket, checked) in effects.to_hint {
@@ -255,6 +257,7 @@ impl GatewayDriver {
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             line_ms: AtomicU16::new(0),
+            is_wary: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
             applied_term: watch::Sender::new(0),
             link,
@@ -308,6 +311,11 @@ impl GatewayDriver {
     /// The last that any leader stated.
     pub fn leaders_capacity(&self) -> u32 {
         self.shared.gateway.lock().wishes().capacity
+    }
+
+    /// See [`crate::protocol::Wishes::is_wary`].
+    pub fn is_leader_wary(&self) -> bool {
+        self.shared.is_wary.load(Relaxed)
     }
 
     /// See [`Gateway::is_behind`].

@@ -10,7 +10,7 @@ use forewarn_types::Refusal;
 
 use super::Leader;
 use super::job::Job;
-use super::windows::{Ahead, Seat};
+use super::windows::{Ahead, Place, Seat};
 use crate::cost::{Cost, Tier};
 use crate::protocol::Reply;
 
@@ -82,11 +82,15 @@ impl Leader {
         let weight = (fullness * fullness).max(ABSENT_WEIGHT_PRESSED * self.meter.pressure());
         let wait =
             ahead.own + ahead.others.max(ahead.paced) + (ahead.absent as f32 * weight) as u64;
-        let cost = self.windows.place(seat)?.cost;
+        let Place { cost, source, .. } = *self.windows.place(seat)?;
         if !self.windows.is_open(seat) {
-            let is_in_time = wait <= self.meter.limit();
+            let mut is_in_time = wait <= self.meter.limit();
             if ahead.own + ahead.absent == 0 && cost.tier() == Tier::Ordinary {
                 self.meter.note_newcomer(is_in_time);
+                // Only where some must be refused anyway.
+                if self.meter.is_refusing_newcomers() {
+                    is_in_time = wait + self.origins.handicap(source.node) <= self.meter.limit();
+                }
             }
             let has_room = !self.windows.is_overfull(seat);
             if has_room && is_in_time {
@@ -132,7 +136,8 @@ impl Leader {
 
     /// Takes the queued payments out of the backlog, so that newcomers get a share beside them.
     pub(super) fn pile_up(&mut self) {
-        for seat in self.intake.queue.pile_up() {
+        let ask = |it| self.origins.reply(it, Reply::Admitted);
+        for seat in self.intake.queue.pile_up(ask) {
             if self.windows.place(seat).is_some() {
                 self.set_aside(seat);
             }
@@ -151,6 +156,11 @@ impl Leader {
                 self.tallies.outcomes[usize::from(outcome == Outcome::Judged)] += 1;
                 self.meter.complete(place.cost);
             }
+        }
+        if outcome == Outcome::Applied {
+            self.flight.include(place.cost.0.into());
+            let is_single = place.came_alone && place.cost.tier() == Tier::Ordinary;
+            self.trim.note_applied(is_single.then(|| self.now - place.came_at));
         }
         if let Some(mut job) = place.held {
             self.free(&mut job);

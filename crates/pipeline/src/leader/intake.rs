@@ -38,6 +38,8 @@ const BATCH_MAX: usize = 256;
 /// overtake it: seconds of the leader's capacity, and at least this much.
 const DISPATCHED_SECONDS: f32 = 0.025;
 const DISPATCHED_MIN: [u64; 2] = [256 * Cost::PAYMENT.0 as u64, 4096 * Cost::PAYMENT.0 as u64];
+/// But a very slow leader gives out only so much, or the nonces that senders wait for grow overdue behind it.
+const DISPATCHED_SECONDS_MAX: [f32; 2] = [0.5, f32::INFINITY];
 /// A large job may take 3 MB whatever it was charged. So it counts for this at least, and 128 fill a share.
 const DISPATCHED_LARGE_MIN: Cost = Cost(DISPATCHED_MIN[1] as u32 / 128);
 /// Each pool has a share for its new jobs. This one is for large jobs that are warmed again.
@@ -187,7 +189,7 @@ impl Leader {
         let cost = self.guess(function);
         self.meter.arrive(cost);
         let seat = self.windows.enter(sender, nonce, source, (cost, bytes), self.now);
-        self.locate(seat, host);
+        self.locate(seat, 2, host);
         let Some(turn) = self.admit(seat) else { return };
         if cost.tier() == Tier::Ordinary {
             self.intake.ordinary_at = Some(self.now);
@@ -200,10 +202,10 @@ impl Leader {
         let parcel = briefly(|| {
             Box::new(Parcel { label, function, raw, proof, hint: Hint::default(), checked: None })
         });
-        if self.must_park(seat, cost) {
+        if self.must_park(seat, cost, host) {
             return self.park(Parked::new(parcel, expects_hint));
         } else if hinting == Hinting::IfAdmitted {
-            self.origins.reply(source, Reply::Admitted);
+            return self.intake.queue.push_unasked(parcel, turn);
         }
         self.intake.queue.push(parcel, turn, expects_hint);
     }
@@ -252,6 +254,8 @@ impl Leader {
     /// Gives the preparers and the slow threads what they have room for.
     pub(super) fn dispatch(&mut self, host: &mut impl Host) {
         self.unpark();
+        let ask = |it: Source| self.origins.reply(it, Reply::Admitted);
+        self.intake.queue.ask_for_hints(self.meter.capacity(), self.now, &mut self.tallies, ask);
         self.intake.queue.give_up_hints(self.now);
         for tier in [Tier::Ordinary, Tier::Large] {
             let again = self.take_again(tier);
@@ -302,7 +306,9 @@ impl Leader {
         if waiting == 0 || self.intake.pack_bytes[pool] > PACK_BYTES_MAX[pool] {
             return None;
         }
-        let most = DISPATCHED_MIN[pool].max((self.meter.capacity() * DISPATCHED_SECONDS) as u64);
+        let work = |seconds: f32| (self.meter.capacity() * seconds) as u64;
+        let most = DISPATCHED_MIN[pool]
+            .clamp(work(DISPATCHED_SECONDS), work(DISPATCHED_SECONDS_MAX[pool]));
         let is_full_batch = waiting >= BATCH_MAX && 2 * dispatched < most;
         if dispatched >= most || self.now < self.intake.batch_due[pool] && !is_full_batch {
             return None;
@@ -336,6 +342,10 @@ impl Leader {
             (label.seen_at, label.pin) = (pin, Some(pin));
             self.intake.dispatch(label, pool);
             self.tallies.unhinted += u64::from(is_unhinted);
+            if is_unhinted {
+                self.trim.late_hints += 1;
+                self.origins.get(label.source.node).unhinted += u64::from(Cost::PAYMENT.0);
+            }
             let stage = if is_unhinted { Stage::Unhinted } else { Stage::Queued };
             self.tallies.end_stage(label, stage, self.now);
             if !parcel.hint.keys.is_empty() {

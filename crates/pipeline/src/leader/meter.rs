@@ -4,7 +4,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::pace::Pace;
+use super::pace::{Pace, Trim};
 use super::queue::PILE_WEIGHT;
 use crate::cost::Cost;
 
@@ -60,6 +60,7 @@ pub(super) struct Meter {
     /// In seconds of that.
     credit: f32,
     since_refusal: f32,
+    since_newcomer_refused: f32,
     /// Senders have shown that waiting does not slow them, and refusals have not ended since.
     is_flooded: bool,
     since_paced: f32,
@@ -86,6 +87,7 @@ impl Meter {
             calm_capacity: capacity,
             credit: CREDIT_NEW,
             since_refusal: WARY_FOR,
+            since_newcomer_refused: WARY_FOR,
             is_flooded: false,
             since_paced: WARY_FOR,
             capacity_assumed: capacity_assumed as f32,
@@ -112,10 +114,21 @@ impl Meter {
         self.since_refusal = 0.0;
     }
 
+    pub fn is_refusing(&self) -> bool {
+        self.since_refusal < WARY_FOR
+    }
+
     /// Of a payment whose sender has no earlier nonce undecided.
     pub fn note_newcomer(&mut self, is_admitted: bool) {
         *self.has_let_in.get_or_insert(false) |= is_admitted;
         self.is_flooded |= !is_admitted;
+        if !is_admitted {
+            self.since_newcomer_refused = 0.0;
+        }
+    }
+
+    pub fn is_refusing_newcomers(&self) -> bool {
+        self.since_newcomer_refused < WARY_FOR
     }
 
     /// Whether a run that is beyond the limit may wait all the same, if all jobs come to `total`.
@@ -145,6 +158,11 @@ impl Meter {
         let across = |value: f32, Range { start, end }| (value - start) / (end - start);
         let offered: f32 = across(self.offered / self.capacity, PRESSED);
         offered.max(across(self.lately_full, PRESSED_FULL)).clamp(0.0, 1.0)
+    }
+
+    /// Whether far too much is offered, though there is room for the single payments.
+    pub fn has_flooders(&self) -> bool {
+        self.offered > self.rate * PRESSED.start && !self.is_refusing_newcomers()
     }
 
     pub fn arrive(&mut self, cost: Cost) {
@@ -190,18 +208,21 @@ impl Meter {
             let shown = self.capacity.min(self.rate.max(self.capacity_assumed));
             self.calm_capacity += (shown - self.calm_capacity) * seconds.min(1.0) / 2.0;
         }
-        self.is_flooded &= self.since_refusal < WARY_FOR;
+        self.is_flooded &= self.is_refusing();
         self.since_paced += seconds;
+        self.since_newcomer_refused += seconds;
         (self.since_refusal, self.backlog_min) = (self.since_refusal + seconds, backlog);
     }
 
-    /// Whether refusals are near enough that gateways should not hint what may be refused.
+    /// Whether gateways should wait to be asked for hints, which might else be refused or grow old.
     pub fn is_wary(&self, backlog: u64) -> bool {
-        self.since_refusal.min(self.since_paced) < WARY_FOR || 4 * backlog > 3 * self.limit()
+        self.since_refusal.min(self.since_paced) < WARY_FOR
+            || 4 * backlog > 3 * self.limit()
+            || self.fullness(backlog) == 1.0
     }
 
-    pub fn pace(&self) -> Pace {
-        Pace::new(self.capacity, self.best_rate)
+    pub fn pace(&self, trim: &Trim) -> Pace {
+        Pace::new(self.capacity, self.best_rate, trim)
     }
 
     pub fn capacity(&self) -> f32 {

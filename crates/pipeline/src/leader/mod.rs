@@ -15,6 +15,7 @@ mod admission;
 mod ahead;
 mod backlog;
 mod execute;
+mod flight;
 mod holds;
 mod intake;
 mod job;
@@ -45,6 +46,7 @@ use forewarn_types::{ChainSpec, Key, NodeId, Rules, Transaction, Value, Warming}
 
 pub use self::ahead::Falls;
 use self::execute::Ready;
+use self::flight::Flight;
 use self::holds::Reviews;
 use self::intake::Intake;
 pub use self::job::Job;
@@ -52,6 +54,7 @@ use self::lanes::Lanes;
 pub use self::meter::CAPACITY_ASSUMED;
 use self::meter::Meter;
 use self::origins::Origins;
+use self::pace::Trim;
 pub use self::pending::Cut;
 use self::pending::Pending;
 pub use self::prepare::{Prepared, Preparer, Task, rehearse};
@@ -183,6 +186,7 @@ pub struct Leader {
     origins: Origins,
     windows: Windows,
     meter: Meter,
+    trim: Trim,
     costs: Costs,
     falls: Falls,
     run_ahead: u64,
@@ -203,6 +207,7 @@ pub struct Leader {
     confirming: Option<Vec<Verdict>>,
     unvouched: Unvouched,
     unapplied: VecDeque<Unapplied>,
+    flight: Flight,
     barred: Vec<(B256, Duration)>,
     wishes: Wishes,
     cut_at: Duration,
@@ -224,6 +229,7 @@ impl Leader {
             origins: Origins::new(lessons.tries.clone()),
             windows: Windows::default(),
             meter: Meter::new(options.capacity, options.capacity_assumed),
+            trim: Trim::default(),
             costs: lessons.costs.clone(),
             falls: lessons.falls.clone(),
             run_ahead: 0,
@@ -241,6 +247,7 @@ impl Leader {
             confirming: None,
             unvouched: Unvouched::default(),
             unapplied: VecDeque::new(),
+            flight: Flight::new(options.capacity_assumed),
             barred: Vec::new(),
             wishes: Wishes { hints, ..Wishes::default() },
             cut_at: now,
@@ -301,6 +308,7 @@ impl Leader {
             self.pile_up();
         }
         self.meter.note_turn(self.windows.backlog(), has_slack, self.intake.queue.has_pile());
+        self.trim.note_turn(has_slack, !may_work);
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
         let limit = BLOCK_INTERVAL_CALM_MAX + self.meter.time_of(self.windows.backlog()) / 4;
         let is_due = self.now >= self.cut_at + interval.min(limit).min(BLOCK_INTERVAL_MAX);
@@ -317,6 +325,7 @@ impl Leader {
         for _ in self.pending.applied_through()..number {
             let block =
                 self.unapplied.pop_front().expect("this term cut every block since its start");
+            self.flight.pass(self.now);
             self.tallies.commit_delay.set(self.now - block.cut_at);
             self.tallies.stages[Stage::Committing as usize] +=
                 (self.now - block.cut_at) * block.transactions;
@@ -373,6 +382,7 @@ impl Leader {
     fn is_paused(&self) -> bool {
         let is_old = |block: &Unapplied| self.now > block.cut_at + UNAPPLIED_AGE_MAX;
         self.unapplied.front().is_some_and(is_old)
+            || self.flight.is_full(self.now)
             || self.unapplied.iter().map(|block| block.bytes).sum::<usize>() > UNAPPLIED_BYTES_MAX
             || self.verdicts.len() + self.unvouched.len() >= REFUSALS_WAITING_MAX
     }
@@ -403,6 +413,7 @@ impl Leader {
             self.now * transactions - take(&mut self.included_at);
         let verdicts = take(&mut self.verdicts);
         self.unapplied.push_back(Unapplied { cut_at: self.now, transactions, bytes, verdicts });
+        self.flight.cut(self.now);
         let next = Vec::with_capacity(self.spent.len() * 5 / 4);
         host.seal(cut, std::mem::replace(&mut self.spent, next));
     }
@@ -413,6 +424,7 @@ impl Leader {
         if elapsed >= SAMPLE_INTERVAL {
             self.sampled_at = self.now;
             self.meter.sample(backlog, self.windows.firsts(), elapsed);
+            self.trim.sample(&self.flight, self.meter.has_flooders());
             self.origins.refill(elapsed);
             self.tallies.queue_delay.set(self.meter.time_of(backlog));
         }

@@ -23,6 +23,10 @@ const UNJUDGED_FACTOR: f32 = 8.0;
 /// Hints that ask for no more are always sent. They take little of the link, and show what is ignored.
 const ASKS_SHORT: u32 = 48;
 
+/// A job that lacked its hint counts against its follower's next ones for about so long, and so many times.
+const UNHINTED_FOR: Duration = Duration::from_millis(200);
+const UNHINTED_WEIGHT: u64 = 4;
+
 /// What a follower may yet cost the leader. Useful hints earn it back, and time does slowly.
 struct Allowance {
     left: f32,
@@ -54,6 +58,8 @@ pub(super) struct Origin {
     keys: Allowance,
     /// Keys that are read on its word, and not yet judged.
     unjudged: u32,
+    /// A payment's cost for each of its jobs that has lately gone on without its hint.
+    pub unhinted: u64,
     /// It was last told that it may send long hints.
     sends_long_hints: bool,
     node: NodeId,
@@ -82,6 +88,7 @@ impl Origin {
             is_cut_off: false,
             keys: Allowance { left: 4096.0, min: -256.0, max: 16_384.0, per_second: 250.0 },
             unjudged: 0,
+            unhinted: 0,
             sends_long_hints: false,
             node,
             tries: tries.clone(),
@@ -172,6 +179,8 @@ pub(super) struct Origins {
     tries: Tries,
     by_node: BTreeMap<NodeId, Origin>,
     epochs: u64,
+    /// The mean of [`Origin::unhinted`].
+    unhinted: u64,
     pub has_replies: bool,
     /// Some round has ended since this was last cleared.
     pub has_withdrawn: bool,
@@ -183,6 +192,7 @@ impl Origins {
             tries,
             by_node: BTreeMap::new(),
             epochs: 0,
+            unhinted: 0,
             has_replies: false,
             has_withdrawn: false,
         }
@@ -190,6 +200,12 @@ impl Origins {
 
     pub fn get(&mut self, node: NodeId) -> &mut Origin {
         self.by_node.entry(node).or_insert_with(|| Origin::new(node, &self.tries))
+    }
+
+    /// How much sooner a follower's payments are refused, since it hints fewer in time than the others. Theirs
+    /// cost the leader and the checks less.
+    pub fn handicap(&mut self, node: NodeId) -> u64 {
+        UNHINTED_WEIGHT * self.get(node).unhinted.saturating_sub(self.unhinted)
     }
 
     /// The epoch of a message, unless its round is over.
@@ -279,6 +295,10 @@ impl Origins {
     }
 
     pub fn refill(&mut self, elapsed: Duration) {
+        let (kept, count) =
+            (1.0 - elapsed.div_duration_f32(UNHINTED_FOR), self.by_node.len().max(1));
+        self.by_node.values_mut().for_each(|it| it.unhinted = (it.unhinted as f32 * kept) as u64);
+        self.unhinted = self.by_node.values().map(|it| it.unhinted).sum::<u64>() / count as u64;
         for (node, Origin { keys, .. }) in &mut self.by_node {
             keys.add(keys.per_second * elapsed.as_secs_f32());
             self.tries.earn(*node, 0, elapsed);

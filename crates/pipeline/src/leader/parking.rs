@@ -11,7 +11,6 @@ use super::job::Parcel;
 use super::windows::Seat;
 use super::{Host, Leader};
 use crate::cost::Cost;
-use crate::protocol::Reply;
 
 /// Followers reorder a run by less than this much of what a leader is assumed to carry: 256 nonces.
 const REORDERING: Duration = Duration::from_micros(6400);
@@ -42,10 +41,15 @@ impl Leader {
         payments * REORDERING.as_micros() as u64 / 1_000_000
     }
 
-    /// Looks for the next nonce of a sender that signs ahead. Its first job's turn would tell, but only
+    /// The same, but none amid refusals: their gaps stand for long, and what is behind one is refused next.
+    fn reach_now(&self) -> u64 {
+        if self.meter.is_refusing() { 0 } else { self.reach() }
+    }
+
+    /// Looks for the next nonce of a sender that has so many `jobs`. Its first job's turn would tell, but only
     /// after many more had been warmed.
-    pub(super) fn locate(&mut self, seat: Seat, host: &mut impl Host) {
-        let Some(key) = self.windows.unlocated(seat).map(Key::Account) else { return };
+    pub(super) fn locate(&mut self, seat: Seat, jobs: usize, host: &mut impl Host) {
+        let Some(key) = self.windows.unlocated(seat, jobs).map(Key::Account) else { return };
         if let Some(value) =
             self.pending.get(&key, KeyHash::of(&key)).cloned().or_else(|| host.resident(&key))
         {
@@ -54,12 +58,16 @@ impl Leader {
     }
 
     /// Of a job that has just been admitted.
-    pub(super) fn must_park(&mut self, seat: Seat, cost: Cost) -> bool {
-        let outruns = self.windows.outruns(seat, cost, self.meter.pace());
-        if outruns {
+    pub(super) fn must_park(&mut self, seat: Seat, cost: Cost, host: &mut impl Host) -> bool {
+        if self.reach_now() == 0 {
+            self.locate(seat, 1, host);
+        }
+        let outruns = self.windows.outruns(seat, cost, self.meter.pace(&self.trim));
+        let must_park = outruns || self.windows.must_park(seat, self.reach_now());
+        if outruns || must_park {
             self.meter.note_paced();
         }
-        outruns || self.windows.must_park(seat, self.reach())
+        must_park
     }
 
     pub(super) fn park(&mut self, parked: Parked) {
@@ -68,17 +76,18 @@ impl Leader {
         self.plan_review(seat.window);
     }
 
-    /// Queues those that their windows have reached, and asks for their hints.
+    /// Queues those that their windows have reached.
     pub(super) fn unpark(&mut self) {
-        let pace = self.meter.pace();
-        while let Some(parked) = self.windows.unpark(self.reach(), pace) {
+        let pace = self.meter.pace(&self.trim);
+        while let Some(parked) = self.windows.unpark(self.reach_now(), pace) {
             let Parked { mut parcel, expects_hint, .. } = *parked;
-            if expects_hint {
-                self.origins.reply(parcel.label.source, Reply::Admitted);
-            }
+            self.trim.has_unparked = true;
             self.tallies.end_stage(&mut parcel.label, super::Stage::Ready, self.now);
             let turn = self.turn_of(&self.windows.ahead_of(parcel.label.seat), parcel.label.cost);
-            self.intake.queue.push(parcel, turn, expects_hint);
+            match expects_hint {
+                true => self.intake.queue.push_unasked(parcel, turn),
+                false => self.intake.queue.push(parcel, turn, false),
+            }
         }
     }
 }

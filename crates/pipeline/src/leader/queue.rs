@@ -1,5 +1,6 @@
 //! Admitted transactions that have yet to be prepared. Each waits for its hint, for as long as that
-//! is worth it, and then for its turn.
+//! is worth it, and then for its turn. A hint that has yet to be begun is asked for only once that turn is
+//! near. So however long the queue, hints are fresh for the leader and for their checks.
 //!
 //! A line of payments that has shut newcomers out becomes the *pile*, and shares the preparers with a new line.
 
@@ -14,7 +15,8 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::job::Parcel;
-use super::windows::Seat;
+use super::tallies::{Stage, Tallies};
+use super::windows::{Seat, Source};
 use crate::cost::Cost;
 
 /// Without its hint the leader makes a transaction's reads itself, which doubles its work. So it waits
@@ -25,6 +27,10 @@ const WAIT_MIN: Duration = Duration::from_millis(12);
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// How far each hint moves the estimate of their median time, as a part of it.
 const MEDIAN_STEP_PART: u32 = 64;
+
+/// How much sooner a hint is asked for than it may be waited for, and the payments that always may be.
+const ASKED_AHEAD: Duration = Duration::from_millis(40);
+const ASKED_MIN: u64 = 256;
 
 /// Its place among the lines, after the pools'.
 const PILE: usize = 2;
@@ -71,6 +77,8 @@ pub(super) struct Queue {
     awaited: [Awaited; 2],
     /// By pool, and then the pile: each one's turn, a serial number and its slot.
     lines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 3],
+    /// Likewise, by pool, those whose hints have yet to be asked for.
+    unasked: [BinaryHeap<Reverse<(u64, u64, usize)>>; 2],
     /// The cost that the pile gets before the next newcomer.
     pile_owed: u32,
     serial: u64,
@@ -102,7 +110,12 @@ impl Queue {
     }
 
     /// Makes a pile of the payments that wait for their turn, and returns their seats.
-    pub fn pile_up(&mut self) -> Vec<Seat> {
+    pub fn pile_up(&mut self, mut ask: impl FnMut(Source)) -> Vec<Seat> {
+        while let Some(Reverse((.., slot))) = self.unasked[0].pop() {
+            ask(self.waiting[slot].parcel.label.source);
+            self.await_hint(slot);
+            self.line_up(slot);
+        }
         let [line, _, pile] = &mut self.lines;
         let seats = line.iter().map(|Reverse((.., slot))| self.waiting[*slot].parcel.label.seat);
         let seats = seats.collect();
@@ -116,16 +129,53 @@ impl Queue {
     }
 
     pub fn push(&mut self, parcel: Box<Parcel>, turn: u64, expects_hint: bool) {
-        let (name, since, pool) = (name(&parcel), parcel.label.since, pool(&parcel));
-        let slot = self.waiting.insert(Waiting {
-            parcel,
-            turn,
-            is_lined_up: false,
-            lacks_hint: expects_hint,
-        });
-        if !expects_hint {
-            return self.line_up(slot);
+        let slot = self.insert(parcel, turn);
+        if expects_hint { self.await_hint(slot) } else { self.line_up(slot) }
+    }
+
+    /// For one whose follower makes its hint only when [asked](Self::ask_for_hints).
+    pub fn push_unasked(&mut self, parcel: Box<Parcel>, turn: u64) {
+        let (pool, slot) = (pool(&parcel), self.insert(parcel, turn));
+        self.serial += 1;
+        self.unasked[pool].push(Reverse((turn, self.serial, slot)));
+    }
+
+    /// Asks for the hints of those whose turns are near, at this `capacity`. A large one's is asked for at once,
+    /// since it takes long and its sender's later nonces wait.
+    pub fn ask_for_hints(
+        &mut self,
+        capacity: f32,
+        now: Duration,
+        tallies: &mut Tallies,
+        mut ask: impl FnMut(Source),
+    ) {
+        let (ahead, payment) =
+            (ASKED_AHEAD + WAIT_FACTOR * self.awaited[0].median, u64::from(Cost::PAYMENT.0));
+        let near = (ASKED_MIN * payment).max((capacity * ahead.as_secs_f32()) as u64);
+        for pool in 0..self.unasked.len() {
+            while let Some(&Reverse((turn, _, slot))) = self.unasked[pool].peek() {
+                let asked = (self.lines[0].len() + self.awaited[0].names.len()) as u64 * payment;
+                let is_next = self.lines[0].peek().is_some_and(|Reverse(first)| turn < first.0);
+                if pool == 0 && !is_next && asked > near {
+                    break;
+                }
+                self.unasked[pool].pop();
+                let label = &mut self.waiting[slot].parcel.label;
+                tallies.end_stage(label, Stage::Queued, now);
+                ask(label.source);
+                self.await_hint(slot);
+            }
         }
+    }
+
+    fn insert(&mut self, parcel: Box<Parcel>, turn: u64) -> usize {
+        self.waiting.insert(Waiting { parcel, turn, is_lined_up: false, lacks_hint: false })
+    }
+
+    fn await_hint(&mut self, slot: usize) {
+        let Waiting { parcel, lacks_hint, .. } = &mut self.waiting[slot];
+        let (name, since, pool) = (name(parcel), parcel.label.since, pool(parcel));
+        *lacks_hint = true;
         self.awaited[pool].names.push_back((since, name));
         // Only a faulty gateway repeats a ticket.
         if let Some(other) = self.unhinted.insert(name, slot) {
@@ -222,7 +272,7 @@ impl Queue {
         let slots = Vec::from_iter(slots.map(|(slot, _)| slot));
         let parcels = slots.into_iter().map(|slot| self.waiting.remove(slot).parcel).collect();
         self.unhinted.retain(|_, slot| self.waiting.contains(*slot));
-        for line in &mut self.lines {
+        for line in self.lines.iter_mut().chain(&mut self.unasked) {
             line.retain(|Reverse((.., slot))| self.waiting.contains(*slot));
         }
         parcels

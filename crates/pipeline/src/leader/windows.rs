@@ -62,7 +62,9 @@ pub(super) struct Place {
     is_queued: bool,
     /// Why it would be dropped, if it were overdue.
     pub cause: Cause,
-    came_at: Duration,
+    pub came_at: Duration,
+    /// Its sender had no other job then.
+    pub came_alone: bool,
     /// This nonce was refused in its batch, which its client cannot learn until this has ended.
     hides_refusal: Option<u64>,
     /// The job itself, while it waits for those before it.
@@ -270,7 +272,7 @@ impl Windows {
         if at == 0 && window.next.is_none_or(|next| next <= nonce) {
             window.waits_since = now;
         }
-        let (cause, came_at) = (Cause::Overdue, now);
+        let (cause, came_at, came_alone) = (Cause::Overdue, now, window.places.is_empty());
         let (hides_refusal, held, parked) = Default::default();
         window.places.insert(
             at,
@@ -283,6 +285,7 @@ impl Windows {
                 is_queued: true,
                 cause,
                 came_at,
+                came_alone,
                 hides_refusal,
                 held,
                 parked,
@@ -314,10 +317,10 @@ impl Windows {
             .for_each(|hash| _ = black_box(self.by_sender.iter_hash(hash).next().copied()));
     }
 
-    /// Its sender, if that has other jobs and its next nonce is not known.
-    pub fn unlocated(&self, seat: Seat) -> Option<Address> {
+    /// Its sender, if that has at least so many `jobs` and its next nonce is not known.
+    pub fn unlocated(&self, seat: Seat, jobs: usize) -> Option<Address> {
         let window = &self.windows[seat.window];
-        (window.next.is_none() && window.places.len() > 1).then_some(window.sender)
+        (window.next.is_none() && window.places.len() >= jobs).then_some(window.sender)
     }
 
     /// Whether it is more than `reach` behind a missing nonce, or behind one that is parked.

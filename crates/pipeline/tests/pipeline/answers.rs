@@ -288,7 +288,7 @@ fn a_gateway_that_is_far_behind_turns_calls_away_at_once_until_it_has_caught_up(
     let refused = pay_at(&mut cluster, 0, 100);
     for fate in refused.iter().map(|id| &cluster.fates[*id]) {
         assert_eq!(fate.end, Some((ms(1), Err(Unavailable))));
-        assert!(!fate.was_hinted);
+        assert!(fate.hinted_at.is_none());
     }
     cluster.lagging = None;
     cluster.tick();

@@ -65,8 +65,8 @@ type Hinter = dyn FnMut(NodeId, &Checked) -> Hint;
 #[derive(Debug)]
 pub struct Fate {
     pub sent_at: Duration,
-    /// A gateway began to make its hint.
-    pub was_hinted: bool,
+    /// How many were committed when a gateway began to make its hint.
+    pub hinted_at: Option<usize>,
     /// Its client has stopped waiting.
     pub has_gone: Rc<Cell<bool>>,
     /// With how long it took.
@@ -104,6 +104,15 @@ pub struct Cluster {
     pub reads_per_tick: usize,
     /// By default there is none.
     pub hint: Box<Hinter>,
+    /// How long a gateway takes over it.
+    pub hint_time: Duration,
+    hinting: BTreeMap<(Duration, NodeId, u64), Hint>,
+    /// A check takes twice as long if more than so many transactions came between its hint and its block.
+    pub hint_life: usize,
+    cut: usize,
+    /// The first gateway makes one hint at a time, in this long, and none that would take over 150 ms.
+    pub slow_hinter: Option<Duration>,
+    slow_hinter_busy_until: Duration,
     /// How long a gateway's message takes to reach the leader.
     pub distance: Duration,
     travelling: VecDeque<(Duration, (NodeId, Upward))>,
@@ -225,6 +234,12 @@ impl Cluster {
             reads: 0,
             reads_per_tick: usize::MAX,
             hint: Box::new(|_, _| Hint::default()),
+            hint_time: Duration::ZERO,
+            hinting: BTreeMap::new(),
+            hint_life: usize::MAX,
+            cut: 0,
+            slow_hinter: None,
+            slow_hinter_busy_until: Duration::ZERO,
             distance: Duration::ZERO,
             travelling: VecDeque::new(),
             commit_delay: Duration::ZERO,
@@ -275,7 +290,7 @@ impl Cluster {
         let (id, now) = (self.fates.len(), self.now());
         let has_gone = Rc::<Cell<bool>>::default();
         let client = Caller(id, has_gone.clone());
-        self.fates.push(Fate { sent_at: now, was_hinted: false, has_gone, end: None });
+        self.fates.push(Fate { sent_at: now, hinted_at: None, has_gone, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
         let call = Call { client, at: now, earliest: Some(now), batch };
         self.gateways[node].submit(checked, call, &mut self.effects[node]);
@@ -319,9 +334,16 @@ impl Cluster {
         for (node, (gateway, out)) in (0..).zip(self.gateways.iter_mut().zip(&mut self.effects)) {
             for (ticket, checked) in take(&mut out.to_hint) {
                 let id = self.ids[&checked.transaction.hash].last().unwrap();
-                self.fates[*id].was_hinted = true;
-                gateway.hinted(ticket, (self.hint)(node, &checked), now);
+                self.fates[*id].hinted_at = Some(self.committed.len());
+                let mut due = now + self.hint_time;
+                if let Some(each) = self.slow_hinter.filter(|_| node == 0) {
+                    due = (self.slow_hinter_busy_until + each).clamp(due, now + ms(150));
+                    self.slow_hinter_busy_until = due;
+                }
+                self.hinting.insert((due, node, ticket), (self.hint)(node, &checked));
             }
+            let made = self.hinting.extract_if(..(now, LEADER, 0), |key, _| key.1 == node);
+            made.for_each(|((.., ticket), hint)| gateway.hinted(ticket, hint, now));
             gateway.end_waits(now, out);
             while let Some((_, message)) = gateway.take_upward(now) {
                 assert_decodes(Message::Upward(message.clone()));
@@ -336,9 +358,13 @@ impl Cluster {
         while self.rig.step() {}
         if !self.rig.is_executing() {
             for cut in take(&mut self.rig.desk.cuts) {
-                let checking = |rate| ms(cut.transactions.len() as u64) / rate;
-                self.checked_at =
-                    self.checked_at.max(now) + self.checks_per_tick.map_or(ms(0), checking);
+                let start = self.checked_at.max(now);
+                let hinted_at = |hash| self.fates[*self.ids.get(hash)?.last()?].hinted_at;
+                let hinted = cut.transactions.iter().filter_map(|it| hinted_at(&it.hash));
+                let stale = hinted.filter(|at| self.cut - at > self.hint_life).count();
+                self.cut += cut.transactions.len();
+                let checking = |rate| ms((cut.transactions.len() + stale) as u64) / rate;
+                self.checked_at = start + self.checks_per_tick.map_or(ms(0), checking);
                 self.committing.push_back((self.checked_at + self.commit_delay, cut));
             }
             while let Some((_, cut)) = self.committing.pop_front_if(|(due, _)| *due <= now) {

@@ -14,6 +14,7 @@ mod gateway;
 mod heap;
 mod holds;
 mod interval;
+mod levelling;
 mod overdue;
 mod overload;
 mod protocol;

@@ -114,7 +114,7 @@ fn twice_the_capacity_is_halved_before_any_work_and_service_is_back_within_a_sec
     let shed: Vec<_> = all.iter().filter(|fate| fate.is_shed()).collect();
     assert!(shed.len() > all.len() / 3);
     assert!(shed.iter().all(|fate| fate.end.as_ref().unwrap().0 <= ms(10)));
-    assert!(shed.iter().filter(|fate| fate.was_hinted).count() <= shed.len() / 100);
+    assert!(shed.iter().filter(|fate| fate.hinted_at.is_some()).count() <= shed.len() / 100);
     assert_eq!(cluster.reads, cluster.included.len(), "nothing was read for a refused one");
     let slowest = crowd.fates(&cluster, steady).iter().filter_map(|fate| fate.receipt()).max();
     assert!(slowest <= Some(ms(130)), "{slowest:?}");

@@ -76,7 +76,7 @@ impl Relayers {
 }
 
 fn start() -> Cluster {
-    let mut cluster = Cluster::new(&[0], 18).mature();
+    let mut cluster = Cluster::new(&[0], 64).mature();
     (cluster.commit_delay, cluster.distance) = (ms(15), ms(2));
     cluster.reads_per_tick = CAPACITY;
     cluster
@@ -170,4 +170,22 @@ fn runs_that_waiting_does_not_slow_are_refused_and_their_arrears_do_not_return()
         assert!(slowest <= Some(ms(limit)), "{slowest:?}, not {limit} ms");
     }
     assert!(cluster.fates[after].iter().all(|fate| fate.receipt().is_some()));
+}
+
+#[test]
+fn relayers_whose_hints_take_long_get_the_whole_capacity() {
+    for (senders, checks_bind) in [(64, false), (64, true), (8, false)] {
+        let (mut cluster, mut relayers) = (start(), Relayers::new(senders, 200));
+        // A run waits for its slowest hint, such as a long list's.
+        cluster.hint_time = ms(90);
+        if checks_bind {
+            (cluster.reads_per_tick, cluster.checks_per_tick) =
+                (2 * CAPACITY, Some(CAPACITY as u32));
+            (cluster.hint_time, cluster.hint_life) = (ms(30), 330 * CAPACITY);
+        }
+        relayers.run(&mut cluster, CAPACITY / 2, 500);
+        let carried = relayers.run(&mut cluster, 2 * CAPACITY, 6000);
+        assert!(carried >= 0.9, "{carried} for {senders} senders");
+        cluster.settle_receipted();
+    }
 }

@@ -47,6 +47,7 @@ struct Cluster {
     without_time: Vec<NodeId>,
     without_room: Vec<NodeId>,
     removing: Option<NodeId>,
+    is_overloaded: bool,
     /// The most that have failed `/health` at once.
     relieved_max: usize,
 }
@@ -88,6 +89,7 @@ impl Cluster {
                     has_caught_up: true,
                     has_sums: !self.without_sums.contains(&id),
                     has_index: true,
+                    is_overloaded: self.is_overloaded,
                     is_being_removed: self.removing == Some(id),
                     means: Means {
                         is_able: !self.without_time.contains(&id),
@@ -132,6 +134,21 @@ fn so_does_one_that_is_robbed_later_but_not_for_a_moment() {
     };
     assert!(matches!(robbed_for(MINUTE_MS)[..], [(..=20_000, _)]));
     assert_eq!(robbed_for(5000), []);
+}
+
+#[test]
+fn one_that_is_a_quarter_slower_goes_only_in_a_lasting_overload_and_only_once() {
+    let (mut cluster, slower) = (Cluster::new(), |it: Seen| it.slower_if(it.leads, 1.25));
+    for (is_overloaded, ms, moves) in [
+        (false, MINUTE_MS, 0),
+        (true, 9000, 0),
+        (false, 1000, 0),
+        (true, 11_000, 1),
+        (true, 10 * MINUTE_MS, 0),
+    ] {
+        cluster.is_overloaded = is_overloaded;
+        assert_eq!(cluster.run(ms, slower).len(), moves, "in {ms} ms");
+    }
 }
 
 #[test]
