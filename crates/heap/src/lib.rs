@@ -29,6 +29,9 @@ use crate::spares::Spares;
 /// Above the cache.
 const OFTEN_ABOVE_BYTES: u64 = 864 << 20;
 const EAGER_ABOVE_BYTES: u64 = 928 << 20;
+/// If a return leaves this much, the next would soon be due. So caches make room, for a while.
+const SCARCE_ABOVE_BYTES: u64 = 768 << 20;
+const SCARCE_TIME: Duration = Duration::from_secs(60);
 const OFTEN_PERIOD: Duration = Duration::from_millis(100);
 /// About as fast as memory can be touched. It sets how soon to look again.
 const GROWTH_BYTES_PER_MS: u64 = 4 << 20;
@@ -123,6 +126,7 @@ pub fn watch(cache_bytes: u64) -> io::Result<()> {
 fn return_in_time(cache_bytes: u64) {
     let beside_cache = || resident_bytes().saturating_sub(cache_bytes);
     let (mut returned_at, mut period, mut is_eager) = (Instant::now(), PERIOD_MIN, false);
+    let mut scarce_until = returned_at;
     loop {
         let wait = match beside_cache() {
             EAGER_ABOVE_BYTES.. if !is_eager => Duration::ZERO,
@@ -134,6 +138,10 @@ fn return_in_time(cache_bytes: u64) {
             mi_option_set(PURGE_DELAY, DELAY_NEVER_REACHED_MS);
             let paid_in = Duration::from_millis(return_freed() / RETURNED_BYTES_PER_MS);
             (returned_at, period) = (Instant::now(), paid_in.clamp(PERIOD_MIN, PERIOD_MAX));
+            if beside_cache() > SCARCE_ABOVE_BYTES {
+                scarce_until = returned_at + SCARCE_TIME;
+            }
+            forewarn_types::set_memory_scarce(returned_at < scarce_until);
         }
         let room = EAGER_ABOVE_BYTES.saturating_sub(beside_cache());
         is_eager = room == 0;

@@ -151,7 +151,8 @@ impl Recent {
         self.hashes.push_back(block.hash);
 
         let mut evicted = Vec::new();
-        while self.bytes > self.bytes_max && self.blocks.len() > 1 {
+        let bytes_max = self.bytes_max >> u8::from(forewarn_types::is_memory_scarce());
+        while self.bytes > bytes_max && self.blocks.len() > 1 {
             let oldest = self.blocks.pop_front().expect("there are several");
             self.bytes -= oldest.memory_bytes();
             evicted.push(oldest);
