@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use forewarn_block::{Block, Trail};
+use forewarn_block::{Block, Receipt, Trail};
 use forewarn_ledger::testing::{SPEC, TestChain, Wallet};
 use forewarn_types::wire::{put_bytes, put_varint};
 
@@ -22,11 +22,13 @@ fn assert_refused(version: u8, contents: &[u8], gateways: Option<&[u8]>) {
     gateways.inspect(|gateways| put_bytes(&mut frame, gateways));
     frame.extend([0; 2 * 32 + 8]);
     assert!(Block::decode(&SPEC, &frame).is_err(), "a block passed with a made-up hash");
+    assert!(Block::decode_thin(&SPEC, &frame).is_err());
     assert!(Block::thin(&frame).and_then(|it| Block::decode_archived(&SPEC, &it)).is_err());
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let _ = Block::decode(&SPEC, input);
+    let _ = (Block::decode_thin(&SPEC, input), Receipt::decode(input));
     let _ = Block::decode_archived(&SPEC, &[b"FT\x01", input].concat());
     assert_refused(1, input, None);
     // One empty transaction, and no writes.

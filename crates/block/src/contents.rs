@@ -58,14 +58,7 @@ impl Contents {
     pub fn encode_rest(out: &mut Vec<u8>, transactions: &[Included], writes: &[Write]) {
         let mut addresses = AddressEncoder::with_capacity(2 * transactions.len());
         put_varint(out, transactions.len() as u64);
-        for Included { raw, sender, outcome, .. } in transactions {
-            put_bytes(out, raw);
-            addresses.put(out, *sender);
-            out.push(outcome.success.into());
-            put_varint(out, outcome.gas_used);
-            put_varint(out, outcome.logs.len() as u64);
-            outcome.logs.iter().for_each(|log| put_log(out, &mut addresses, log));
-        }
+        transactions.iter().for_each(|it| put_transaction(out, &mut addresses, it));
         writes::encode(out, &mut addresses, writes);
     }
 
@@ -104,6 +97,28 @@ impl Contents {
         }
         Ok(Self { env, timestamp_ms, roots, transactions, writes, trail, held_bytes })
     }
+}
+
+/// One transaction, as if it were the first.
+pub(crate) fn put_alone(out: &mut Vec<u8>, included: &Included) {
+    put_transaction(out, &mut AddressEncoder::with_capacity(14), included);
+}
+
+pub(crate) fn read_alone(hash: B256, reader: &mut Reader) -> Result<Included, DecodeError> {
+    let mut gatherer = Gatherer::with_capacity(1);
+    read_transaction(reader, &mut AddressDecoder(Vec::with_capacity(14)), &mut gatherer)?;
+    Ok(Included { hash, ..gatherer.finish().0.remove(0) })
+}
+
+#[inline]
+fn put_transaction(out: &mut Vec<u8>, addresses: &mut AddressEncoder, included: &Included) {
+    let Included { raw, sender, outcome, .. } = included;
+    put_bytes(out, raw);
+    addresses.put(out, *sender);
+    out.push(outcome.success.into());
+    put_varint(out, outcome.gas_used);
+    put_varint(out, outcome.logs.len() as u64);
+    outcome.logs.iter().for_each(|log| put_log(out, addresses, log));
 }
 
 /// Leaves the hash to the caller, and returns the gas used.

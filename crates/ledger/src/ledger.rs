@@ -26,6 +26,7 @@ use crate::doubt::Doubt;
 use crate::extracts::Extracts;
 use crate::indexing::{self, Logged, logged_edge};
 use crate::old::OldBlocks;
+use crate::receipts::Receipts;
 use crate::recent::{Kept, Recent};
 use crate::tie::check_last_seam;
 use crate::{Error, Folders, Result, Tagger, check_tie, read_genesis};
@@ -36,6 +37,8 @@ const BLOCKS_PRELOADED: u64 = 256;
 const OLD_BLOCKS_SHARE: usize = 8;
 /// And thin ones one in this many of that.
 const THIN_BLOCKS_SHARE: usize = 6;
+/// The table of the receipts' cache gets one part in this many of the blocks' memory.
+const RECEIPTS_SHARE: usize = 16;
 /// A block's link is kept for so much of the blocks' memory. By default that is ten busy minutes, in 1.5 MiB.
 const BYTES_PER_LINK: usize = 1024;
 /// A decoded block may take ten times the size of its contents, and dozens of threads read old ones.
@@ -91,6 +94,7 @@ pub(crate) struct Shared {
     pub confirming: crate::confirm::Confirming,
     pub accounts: Accounts,
     pub extracts: Extracts,
+    pub receipts: Receipts,
     pub recent: RwLock<Recent>,
     /// As `recent` has it. A reader of low priority that took that lock could hold up the applier.
     head_number: AtomicU64,
@@ -148,6 +152,8 @@ impl Ledger {
         let tie = store.tie().unwrap_or(Tie { hash: genesis_block.hash, corrected: 0 });
         doubt.note_correction(tie.corrected);
         let accounts = Accounts::new(disk.clone(), data_dir);
+        let receipts_bytes = options.blocks_bytes / RECEIPTS_SHARE;
+        let receipts = Receipts::new(disk.clone(), data_dir, receipts_bytes, tagger);
         let extracts = Extracts::new(disk.clone(), data_dir, options.cache_bytes, tagger);
 
         let sizes = (options.cache_bytes / INDEX_SHARE, options.hash_span);
@@ -187,7 +193,8 @@ impl Ledger {
             confirming: Default::default(),
             accounts,
             extracts,
-            recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes)),
+            receipts,
+            recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes - receipts_bytes)),
             decoding: Default::default(),
             archive: Default::default(),
             head_number: 0.into(),

@@ -29,6 +29,7 @@ mod overlay;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod readers;
+mod receipts;
 mod recent;
 mod rules;
 mod statement;
@@ -36,6 +37,7 @@ mod tags;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tie;
+mod unnamed;
 
 #[cfg(feature = "testing")]
 pub use accounts::read_rows;
@@ -53,6 +55,7 @@ pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};
 pub use logs::Candidates;
 pub use overlay::Overlay;
+pub use receipts::KeptReceipt;
 pub use statement::{Found, Statement};
 pub use tags::{Asset, Direction, TRANSFER, Tagger};
 pub use tie::{check_seam_past, check_tie};

@@ -7,7 +7,7 @@ use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, U256};
 use alloy_rlp::{Encodable, length_of_length};
-use forewarn_block::{Block, Included, LogRef};
+use forewarn_block::{Block, Included, LogRef, Receipt};
 use forewarn_ledger::{EventRef, Offset, Selection, Stamp};
 use forewarn_types::{Outline, Transaction};
 
@@ -48,14 +48,19 @@ pub(crate) const EVENT_BYTES: usize = 700;
 
 impl Json {
     pub fn receipt(&mut self, block: &Block, index: usize) -> &mut Self {
-        let Included { raw, hash, sender, outcome } = block.sound_head().sound_transaction(index);
+        self.lone_receipt(&block.receipt(index))
+    }
+
+    pub fn lone_receipt(&mut self, receipt: &Receipt) -> &mut Self {
+        let Receipt { number, timestamp, timestamp_ms, index, preceding: before, .. } = *receipt;
+        let stamp = Stamp { number, hash: receipt.block_hash, timestamp, timestamp_ms };
+        let Included { raw, hash, sender, outcome } = &*receipt.included;
         let tx = Outline::of(raw).expect("a committed transaction decodes");
-        let (created, before) =
-            (tx.to.is_none().then(|| sender.create(tx.nonce)), block.preceding(index));
-        let price = tx.price(block.header.base_fee_per_gas.unwrap_or(0));
+        let created = tx.to.is_none().then(|| sender.create(tx.nonce));
+        let price = tx.price(receipt.base_fee);
         self.raw(r#"{"type":"#).quantity(tx.kind);
         self.raw(r#","status":"#).quantity(outcome.success);
-        self.place(&block.into(), index, hash);
+        self.place(&stamp, index, hash);
         self.raw(r#","from":"#).data(sender);
         self.raw(r#","to":"#).data_or_null(tx.to);
         self.raw(r#","contractAddress":"#).data_or_null(created);
@@ -63,7 +68,11 @@ impl Json {
         self.raw(r#","cumulativeGasUsed":"#).quantity(before.gas_used + outcome.gas_used);
         self.raw(r#","effectiveGasPrice":"#).quantity(price);
         self.raw(r#","logs":"#).array(outcome.logs.iter().zip(before.logs..), |json, (log, at)| {
-            json.log(block, index, at, log)
+            let offset = Offset::of_log(at as u32);
+            json.logged(
+                &stamp,
+                &EventRef { offset, transaction_index: index, transaction_hash: *hash, log },
+            )
         });
         self.raw(r#","logsBloom":"#).data(bloom_of(outcome.logs.iter())).raw("}")
     }

@@ -174,14 +174,15 @@ fn a_second_chain_ends_once_it_reaches_a_promoted_replica() {
 #[test]
 fn a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them() {
     let mut devnet = superseded_but(&[9]);
-    (5..9).for_each(|id| devnet.signal(id, Signal::STOP));
+    (5..9).for_each(|id| devnet.end_node(id, Signal::KILL));
     (0..5).chain([9]).for_each(|id| devnet.start_node(id));
     (0..5).chain([9]).for_each(|id| devnet.wait_until_serving(id));
     for id in 5..9 {
         let mut remove = forewarn(["remove-node", &id.to_string(), "--dir"]);
         succeeds(remove.arg(devnet.scratch().join("earlier")));
     }
-    (5..9).for_each(|id| devnet.signal(id, Signal::CONT));
+    (5..9).for_each(|id| devnet.start_node(id));
+    run(&devnet, "resume");
     // Replica 9 is the only one left to ask, once a second.
     std::thread::sleep(Duration::from_secs(5));
     assert!((5..9).all(|id| !devnet.node_dir(id).join("keys/removed").exists()));

@@ -18,21 +18,19 @@ use std::sync::{OnceLock, mpsc};
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use forewarn_block::Block;
+use forewarn_disk::Disk;
 use forewarn_disk::Priority::Query;
-use forewarn_disk::{Disk, ReadFile, WriteFile};
 use metrics::{Counter, counter};
 use parking_lot::RwLock;
 
 use self::bucket::{Filing, read_bucket};
+use crate::unnamed::{File, PAGE_BYTES};
 use crate::{Found, Selection, Tagger};
 
-/// Extracts begin at a page, since a direct read waits for any write that shares one with it.
-const PAGE_BYTES: u64 = 4096;
 /// At most one extract for so much of the file, which keeps memory to about a hundredth of that.
 const BYTES_PER_EXTRACT: u64 = 16 << 10;
-/// The file takes at most so many times the node's cache, and one part in so many of its volume's free space.
+/// The file takes at most so many times the node's cache.
 const CACHES_MAX: u64 = 4;
-const FREE_SHARE: u64 = 16;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 pub(crate) struct Extracts {
@@ -44,12 +42,6 @@ pub(crate) struct Extracts {
     directory: RwLock<Directory>,
     hits: Counter,
     misses: Counter,
-}
-
-struct File {
-    reader: ReadFile,
-    writer: WriteFile,
-    bytes: u64,
 }
 
 type Name = (u64, Filing);
@@ -187,12 +179,7 @@ impl Extracts {
         if let Some(file) = self.file.get() {
             return Ok(file);
         }
-        let writer = self.disk.create(&self.path, Query)?;
-        let (reader, volume) = (self.disk.open(&self.path), rustix::fs::statvfs(&self.path));
-        self.disk.volume().remove_file(&self.path)?;
-        let free = volume.map(|it| it.f_bavail * it.f_frsize)?;
-        let bytes = self.bytes_max.min(free / FREE_SHARE) / PAGE_BYTES * PAGE_BYTES;
-        let file = File { reader: reader?, writer, bytes };
+        let file = File::create(&self.disk, &self.path, self.bytes_max)?;
         Ok(self.file.get_or_init(|| file))
     }
 

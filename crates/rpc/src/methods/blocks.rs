@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use alloy_eips::BlockId;
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64};
 use forewarn_block::Block;
 use forewarn_cluster::ClientRole::Read;
 use tokio::time::timeout;
@@ -15,7 +15,7 @@ use crate::json::Json;
 use crate::limits::{SMALL_BYTES_MAX, TIME_WAIT};
 use crate::objects::{HEADER_BYTES, block_bytes, receipt_bytes, transaction_bytes};
 use crate::protocol::Params;
-use crate::request::Request;
+use crate::request::{FoundReceipt, Request};
 
 type Place = Option<(Pinned, usize)>;
 
@@ -88,9 +88,14 @@ pub(super) async fn count(
 }
 
 pub(super) async fn receipt(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    let Some((block, index)) = by_hash(request, params).await? else { return Ok(Json::null()) };
-    let bytes = receipt_bytes(&block.transactions[index]);
-    let receipt = request.render(bytes, move |json| json.receipt(&block, index)).await?;
+    let hash = params.at_most(1)?.required(0)?;
+    let found = match unapplied(request, hash) {
+        Some((block, index)) => Some(FoundReceipt::In(block, index)),
+        None => request.find_receipt(hash).await.map_err(|error| with_advice(error, hash))?,
+    };
+    let Some(found) = found.as_ref().map(FoundReceipt::get) else { return Ok(Json::null()) };
+    let bytes = receipt_bytes(&found.included);
+    let receipt = request.render(bytes, |json| json.lone_receipt(&found)).await?;
     request.admit_as(receipt, if bytes > SMALL_BYTES_MAX { Claim::Read } else { Claim::Request })
 }
 
@@ -122,17 +127,21 @@ pub(super) async fn transaction_at(
 
 async fn by_hash(request: &Request<'_>, params: &Params<'_>) -> Result<Place> {
     let hash = params.at_most(1)?.required(0)?;
-    let unapplied = request.ledger().map(|it| request.api.unapplied.find(hash, it.head_number()));
-    if let Ok(Some((block, index))) = unapplied
-        && request.api.vouch(block.number()).is_ok()
-    {
-        return Ok(Some((Pinned::recent(block), index)));
+    match unapplied(request, hash) {
+        None => request.find_transaction_as(hash, true).await.map_err(|it| with_advice(it, hash)),
+        place => Ok(place),
     }
-    // The caller may have just paid, and be shown nothing but this.
-    request.find_transaction_as(hash, true).await.map_err(|error| {
-        let message = format!("{}. {hash} may be applied, so do not sign again", error.message);
-        Error { message, ..error }
-    })
+}
+
+fn unapplied(request: &Request<'_>, hash: B256) -> Place {
+    let (block, index) = request.api.unapplied.find(hash, request.ledger().ok()?.head_number())?;
+    request.api.vouch(block.number()).is_ok().then(|| (Pinned::recent(block), index))
+}
+
+/// The caller may have just paid, and be shown nothing but this.
+fn with_advice(error: Error, hash: B256) -> Error {
+    let message = format!("{}. {hash} may be applied, so do not sign again", error.message);
+    Error { message, ..error }
 }
 
 async fn render_transaction(request: &Request<'_>, place: Place) -> Result<Json> {

@@ -1,10 +1,12 @@
 //! The chain as one request sees it: the block that its tags name, and how long it waits for more.
 
+use std::borrow::Cow;
 use std::fmt::{self, Display, Formatter};
 use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_eips::{BlockId, BlockNumHash, BlockNumberOrTag, RpcBlockHash};
 use alloy_primitives::{Address, B256};
+use forewarn_block::Receipt;
 use forewarn_ledger::Ledger;
 use forewarn_types::Key;
 use tokio::time::{timeout, timeout_at};
@@ -20,6 +22,28 @@ pub(super) struct Head {
     number: u64,
     /// Whether it is known to cover everything receipted before the request arrived.
     current: bool,
+}
+
+pub(crate) enum FoundReceipt {
+    /// At that index.
+    In(Pinned, usize),
+    Alone(Box<Receipt<'static>>),
+}
+
+impl FoundReceipt {
+    fn number(&self) -> u64 {
+        match self {
+            Self::In(block, _) => block.number(),
+            Self::Alone(receipt) => receipt.number,
+        }
+    }
+
+    pub fn get(&self) -> Cow<'_, Receipt<'_>> {
+        match self {
+            Self::In(block, index) => Cow::Owned(block.receipt(*index)),
+            Self::Alone(receipt) => Cow::Borrowed(receipt),
+        }
+    }
 }
 
 impl Request<'_> {
@@ -211,28 +235,73 @@ impl Request<'_> {
         hash: B256,
         may_be_thin: bool,
     ) -> Result<Option<(Pinned, usize)>> {
-        let ledger = self.ledger()?;
+        let on_disk = |ledger: Ledger| {
+            let budget = self.client.budget.clone();
+            self.api.pools.lookups.run(self.client.id, move || {
+                let found = ledger.find_transaction_as(hash, may_be_thin)?;
+                found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
+            })
+        };
+        let found = self.find_hash(hash, |block, at| (block, at), on_disk).await?;
+        found.map(|place| self.api.vouch(place.0.number()).map(|()| place)).transpose()
+    }
+
+    /// The same for its receipt, which may be had without its block.
+    pub async fn find_receipt(&self, hash: B256) -> Result<Option<FoundReceipt>> {
+        let on_disk = |ledger| Box::pin(self.read_receipt(ledger, hash));
+        let found = self.find_hash(hash, FoundReceipt::In, on_disk).await?;
+        found.map(|it| self.api.vouch(it.number()).map(|()| it)).transpose()
+    }
+
+    async fn read_receipt(&self, ledger: Ledger, hash: B256) -> Result<Option<FoundReceipt>> {
+        if let Some(kept) = ledger.kept_receipt(hash) {
+            let read = async {
+                let _place = self.client.cold_reads.acquire().await;
+                kept.read().await
+            };
+            if let Ok(Ok(receipt)) = timeout_at(self.deadline, read).await {
+                return Ok(Some(FoundReceipt::Alone(receipt.into())));
+            }
+        }
+        let budget = self.client.budget.clone();
+        let find = move || {
+            // A job before this one may have left it.
+            if let Some(Ok(receipt)) = ledger.kept_receipt(hash).map(|it| it.read().blocking_recv())
+            {
+                return Ok(Some(FoundReceipt::Alone(receipt.into())));
+            }
+            let Some((block, at)) = ledger.find_transaction_as(hash, true)? else {
+                return Ok(None);
+            };
+            let block = Pinned::new(block, &budget)?;
+            ledger.keep_receipts(&block);
+            Ok(Some(FoundReceipt::In(block, at)))
+        };
+        self.api.pools.lookups.run(self.client.id, find).await
+    }
+
+    async fn find_hash<T, F: Future<Output = Result<Option<T>>>>(
+        &self,
+        hash: B256,
+        in_memory: fn(Pinned, usize) -> T,
+        on_disk: impl Fn(Ledger) -> F,
+    ) -> Result<Option<T>> {
+        let (ledger, on_disk) = (self.ledger()?, &on_disk);
         let search = |searched: Option<u64>| async move {
             if searched.is_some_and(|it| !ledger.may_have_transaction_after(it, hash)) {
                 return Ok(None);
             }
             if let Some((block, index)) = ledger.recent_transaction(hash) {
-                return Ok(Some((Pinned::recent(block), index)));
+                return Ok(Some(in_memory(Pinned::recent(block), index)));
             }
             // Clients poll for payments in flight, and waking a thread would be most of what that
             // costs.
             if !ledger.may_have_transaction(hash) {
                 return Ok(None);
             }
-            let (ledger, budget) = (ledger.clone(), self.client.budget.clone());
-            let find = move || {
-                let found = ledger.find_transaction_as(hash, may_be_thin)?;
-                found.map(|(block, at)| Ok((Pinned::new(block, &budget)?, at))).transpose()
-            };
-            self.api.pools.lookups.run(self.client.id, find).await
+            on_disk(ledger.clone()).await
         };
-        let found = self.find(search, Unknown("transaction", hash)).await?;
-        found.map(|place| self.api.vouch(place.0.number()).map(|()| place)).transpose()
+        self.find(search, Unknown("transaction", hash)).await
     }
 
     /// The same by its sender and nonce.

@@ -20,7 +20,7 @@ use tokio::task::unconstrained;
 use tokio::time::sleep;
 
 use self::chain::Head;
-pub(crate) use self::chain::{strictly, strictly_at};
+pub(crate) use self::chain::{FoundReceipt, strictly, strictly_at};
 use self::sharing::Sharing;
 use crate::Arrival;
 use crate::Batch;
