@@ -74,9 +74,10 @@ pub use crate::signals::StopSignals;
 
 /// More workers than this would only contend for their queue.
 const WORKERS_MAX: usize = 16;
-/// Idle API threads wake each other, so there are few. One serves 30,000 to 60,000 requests a second,
-/// and a follower's share of a burst with look-ups is 30,000.
-const WORKERS_PER_API_THREAD: usize = 4;
+/// Idle API threads wake each other, so there are few. On a busy node one serves about 25,000 requests a second,
+/// and a follower's share of a burst with look-ups is 30,000 to 60,000.
+const WORKERS_PER_API_THREAD: usize = 3;
+const API_THREADS_MAX: usize = 4;
 /// After a restart in place, clients wait this long for the node to catch up before they are told
 /// that it is recovering.
 const RESTART_GRACE: Duration = Duration::from_secs(10);
@@ -146,7 +147,7 @@ pub fn run(dir: &Path, start: Start, signals: StopSignals) -> anyhow::Result<Exi
     let lock = ManuallyDrop::new(lock);
     forewarn_rpc::install_metrics();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD))
+        .worker_threads(workers(&config).div_ceil(WORKERS_PER_API_THREAD).min(API_THREADS_MAX))
         .thread_name("api")
         .on_thread_start(|| forewarn_types::Niceness::Api.set())
         .thread_keep_alive(Duration::MAX)
