@@ -17,6 +17,7 @@ and its store had last been saved before any replica was added. So the list now 
 
 **The first fix let the second chain end the first.** The checker of the promises had the lost members remove the promoted replicas, which seemed dead. A stale replica then named the lost to the true members, who believed them, and all stopped.
 Now a node asks nobody whom it has removed, believes only a log that is ahead of its own, and dismisses only a node that was once its fellow member.
+With the true members restarted, and not paused, the test found the same by an older path: they greet the founders in their configuration, who dismissed them. So a node that never was a member is not dismissed if it shows a later term.
 
 **Tests.** `a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them`, and the three before it in `crates/cli/tests/replicas/disaster.rs`. Those three failed while the members had no list to ask, one of them also for a wrong assertion.
 

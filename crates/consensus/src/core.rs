@@ -158,7 +158,7 @@ impl Core {
             return;
         }
         if self.has_removed(from) {
-            return self.dismiss_if_removed(from);
+            return self.answer_removed(from, &message);
         }
         let Message { term, body } = message;
         if body == Body::Dismissed && self.voter.dismissed_by.is_none() {

@@ -11,7 +11,7 @@ use forewarn_types::{Members, NodeId, Register};
 
 use crate::core::{Core, Seat, Standing};
 use crate::message::Body;
-use crate::{Event, Output};
+use crate::{Event, Message, Output};
 
 impl Core {
     /// Ends this node's part. [`Event::Removed`] follows.
@@ -64,6 +64,15 @@ impl Core {
         match planted!(self.config, DismissBeforeCommit) {
             true => rosters.get(last_named + 1).map(|_| 0),
             false => rosters.get(last_named + 2).map(|(at, _)| *at),
+        }
+    }
+
+    /// A node that never was a member here, and shows a later term, may have been promoted by a forced start.
+    /// It is then this node that should not be running.
+    pub(crate) fn answer_removed(&mut self, id: NodeId, Message { term, body }: &Message) {
+        let shown = if let Body::PreVote { last } = body { last.term.max(*term) } else { *term };
+        if self.log.has_listed(id) || shown <= self.term {
+            self.dismiss_if_removed(id);
         }
     }
 
