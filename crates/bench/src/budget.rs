@@ -52,7 +52,7 @@ pub(crate) struct Budget {
 struct Threads(BTreeMap<String, f64>);
 
 impl Budget {
-    /// `None` without a leader.
+    /// `None` without a leader that answered both times, and applied something.
     pub fn between(first: &Sample, last: &Sample, clients: &Outcomes) -> Option<Self> {
         let leader = last.leader()?;
         let followers = Vec::from_iter(last.answering().filter(|&at| at != leader));
@@ -61,6 +61,9 @@ impl Budget {
             last.answering().map(|at| last.moved(first, at, name, label)).sum()
         };
         let transactions = led("forewarn_transactions_applied_total", "");
+        if transactions <= 0.0 {
+            return None;
+        }
         let mean_ms = |stage: &str| {
             all("forewarn_stage_microseconds_total", &format!("\"{stage}\"")) / 1e3 / transactions
         };

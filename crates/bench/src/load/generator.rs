@@ -126,7 +126,7 @@ impl Generator {
         }
         self.traffic.stop();
         let resends_end_us = end_us + self.shared.settings.timeout.as_micros() as u64;
-        while self.tick()? {
+        while self.tick()? || self.work.has_lookups() && self.shared.now_us() < resends_end_us {
             match self.shared.now_us() {
                 now_us if now_us < resends_end_us => self.queue_due(now_us),
                 _ => self.book.drop_resends(),
@@ -300,6 +300,10 @@ struct Block {
 }
 
 impl Work {
+    fn has_lookups(&self) -> bool {
+        self.lookups_out + self.lookups.queue.len() > 0
+    }
+
     fn queue_of(&mut self, shared: &Shared, record: &Record) -> &mut VecDeque<usize> {
         let (streams, stream) = (shared.settings.streams.len(), usize::from(record.stream));
         let batched = if record.fills_gap { stream } else { streams + stream };
