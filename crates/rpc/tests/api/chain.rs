@@ -81,6 +81,21 @@ async fn old_blocks_are_served_exactly_after_they_leave_memory() {
 }
 
 #[tokio::test]
+async fn a_receipt_that_has_left_memory_is_the_same_from_its_block_and_from_the_cache() {
+    let options = Options { blocks_bytes: 1, ..TestChain::OPTIONS };
+    let cluster = Cluster::with_options(1, Limits::default(), options).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let block = cluster.commit([1, 2, 3].map(|it| wallet.register(it, it)));
+    let receipts = node.ask("eth_getBlockReceipts", json!([block.hash])).await;
+    cluster.commit([wallet.register(0, 1)]);
+    for index in [0, 2, 1, 0] {
+        let hash = block.transactions[index].hash;
+        assert_eq!(node.ask("eth_getTransactionReceipt", json!([hash])).await, receipts[index]);
+        assert!(cluster.ledger().kept_receipt(hash).is_some());
+    }
+}
+
+#[tokio::test]
 async fn state_outside_the_history_window_is_an_error() {
     let options = Options { history_blocks: Some(2), ..TestChain::OPTIONS };
     let cluster = Cluster::with_options(1, Limits::default(), options).await;

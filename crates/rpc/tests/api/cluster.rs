@@ -96,6 +96,11 @@ pub struct Node {
 }
 
 impl Cluster {
+    /// The first node's.
+    pub fn ledger(&self) -> &Ledger {
+        &self.shared.ledgers[0]
+    }
+
     pub async fn start(nodes: usize) -> Self {
         Self::with(nodes, Limits { latest_wait: PATIENT, ..Limits::default() }).await
     }
