@@ -228,3 +228,10 @@ A ninth set, with f971db55 on 4 GB. **Other tenants stole 2-60% of each machine,
 - The leader's preparers, sealers and links waited for a core 1.4 to 2.6 times as long as they ran, while 15% of its machine was idle.
 - **Look-ups decoded whole blocks** for receipts that were seconds old. They took 21% of a follower's machine, where the API took 8% and the tunnel 7%. One of the four generators was also a second late.
 - In overload the rate fell, from 53,000 to 42,000 for `mix`. Two or three followers failed `/health` in every step, and up to 38% of checks had no hints.
+
+## The tenth question
+
+With those causes removed, and at rates that one machine cannot carry:
+
+1. The table of rates against 0.4.0, the two rows with look-ups, statements, relayers, the leader's loss and the tenth minute of `mix`. That takes nine machines, four for the load and one for the archive.
+2. All nine replacements under one load, with an archive and without, and then power cuts under the recorder. That takes ten and one for the load, beside the first group.
