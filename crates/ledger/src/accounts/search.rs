@@ -132,15 +132,20 @@ impl<'a> Search<'a> {
 
     fn fetch(&mut self, reads: Vec<Read>) -> io::Result<()> {
         let ((done, results), count) = (mpsc::channel(), reads.len());
+        // Nothing is sent on this, so the thread wakes only once, when the last read lets go of it.
+        let (pending, ended) = mpsc::channel::<()>();
         for read in reads {
-            let (file, done) = (&self.tables[read.table].reader, done.clone());
+            let (file, done, pending) =
+                (&self.tables[read.table].reader, done.clone(), pending.clone());
             let [offset, length] =
                 [read.chunks.start, read.chunks.len()].map(|it| it * CHUNK_BYTES);
             self.ledger.0.accounts.disk.read(file, offset as u64, length, Query, move |bytes| {
                 let _ = done.send((read, bytes.map(<[u8]>::to_vec)));
+                drop(pending);
             });
         }
-        drop(done);
+        drop((done, pending));
+        let _ = ended.recv();
         for _ in 0..count {
             let (Read { table, chunks, places }, bytes) =
                 results.recv().map_err(io::Error::other)?;
