@@ -37,3 +37,5 @@ The wait showed that a 50 MB cache made the index in runs of 1.2 MB of log. Runs
 
 A store's parts have 6 to 64 MB. After each, the receiver waited for its last writes and its sync before it asked for the next. And a donor of history was two replies ahead, while each read of its log makes four.
 Now three parts are under way for each donor, and the donor is a whole read ahead.
+
+In a test build on a busy machine, three copies of state gave 209-355 MB/s before, and 547-634 after. History gave 277-490, and 602-661. The two builds ran once each, and other work may account for much of that.
