@@ -42,4 +42,14 @@ Later it was timed from ten seconds behind a chain that was offered 4,000 paymen
 | Blocks | 4,509 to 3,439 | 37 s | 23 µs, 54 µs on eight threads |
 
 The CPU is of another chain, with blocks of 21. By CPU both pass 20,000 a second. Blocks are held back by round trips, which took milliseconds there: two for each block, and eight blocks at once.
-By that count an export falls behind 250 blocks a second once a round trip takes 16 ms. One batch for both calls, and more blocks in flight, would lift that. Neither was built.
+By that count an export falls behind 250 blocks a second once a round trip takes 16 ms.
+
+Now as many blocks are in flight as were written in the last second, from 8 to 128, which moves that limit to 250 ms. Against a stand-in that takes 100 ms for each call, its test sees over 50 calls under way.
+A fixed 128 was rejected by reasoning: on an idle chain each is a read of the quota every second, and huge blocks would fill the memory. So was a batch of blocks, which at the head waits for its last.
+
+## One client's wide subscriptions
+
+The matcher tested each log against each subscription under its key. For 4,096 subscriptions to every log, at 40,000 logs a second, that is 160 million tests a second. Their feeds then stood in one queue with everybody's.
+
+Now a block notes a span of transactions for each key, and tells each subscription once. A client's feeds queue at a lock of their own, whose holder yields after 0.5 ms.
+A matcher or a thread for each client was rejected by reasoning, since each would look through every block.

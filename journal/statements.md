@@ -79,5 +79,7 @@ A filter for `Transfer` and an account seemed not to need the event's own postin
 
 ## What is left
 
+[Account tables](account-tables.md) have since taken over transfers on a node that serves many pages. For other pages:
+
 - The index's tables are asked in turn, which is most of a page's wait.
 - The cache is empty after a restart, and its 4 GiB for each GiB of `cache` hold about eight minutes of `checkout` at 20,000 a second. Older rows cost a miss each.
