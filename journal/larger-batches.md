@@ -31,6 +31,26 @@ Four nodes at 15,000 a second, on a shared machine at a load of 20-40, one run e
 By itself, on the leader alone at 40,000 and side by side, 192 and 2 ms took the preparers from 25.0 and 25.7 to 23.0 and 23.3.
 **A saturated node gains little,** since its batches were large already.
 
+## Nine nodes on one machine
+
+One build with thin LTO and [switches](../experiments/preparer-switches) ran each row in turn, three times, alone on 32 vCPUs. Each row is on top of the last. No answer was wrong. The host was busy in the runs marked *.
+
+```sh
+forewarn bench --workload checkout --size 1GB --wallets 150000 --rate 20000 --warm-up 3 --seconds 5 --then checkout:36000 --budget
+```
+
+| At 20,000 | Hinters, µs | A follower | Preparers | p50 | p99 | Receipts a second, offered 36,000 |
+|---|---|---|---|---|---|---|
+| Before | 31.8, 30.6*, 34.0 | 121, 128*, 119 | 53, 75*, 55 | 28, 381*, 30 | 61, 692*, 49 | 19,500, 14,100*, 22,000 |
+| **Larger batches** | 17.7, 22.3*, 19.9 | 96, 121*, 103 | 45, 63*, 49 | 30, 107*, 32 | 45, 433*, 52 | 27,400, 14,900*, 20,500 |
+| **[Smaller buckets](smaller-buckets.md)** | 18.6, 19.4, 18.2 | 98, 102, 97 | 46, 47, 46 | 30, 32, 30 | 46, 50, 46 | 25,600, 20,800, 23,200 |
+| Checkers nap for 500 µs | 20.6*, 19.2, 18.4 | 105*, 100, 97 | 51*, 47, 47 | 34*, 32, 31 | 87*, 47, 50 | 17,900*, 24,400, 25,000 |
+
+So a hint takes 43% less, a follower 17% and a preparer 13%. **The price is about 2.5 ms at p50.** The rate in an overload varies too much to show a gain.
+The checkers' longer nap saved them 0.8 µs of 10.5, and was not kept.
+
+A hint's witnesses are now also put together in one step. Appending them was 2.4% of a hinter's samples. That is in every row, and was not timed alone.
+
 ## A wrong guess
 
 [This was tried before](follower-cpu.md#what-showed-no-gain), and showed nothing, because those clusters were starved. So were five of the eleven runs here, and in those the old setting took 37 µs too.

@@ -16,7 +16,7 @@ Buckets go down to two entries, and the sums may take 0.36 of the cache, so they
 | Before | 2,246 | 7.98 | 25.0, 25.7 |
 | Half the bucket | 1,380 | 8.19 | 23.2, 24.8 |
 
-By arithmetic, the bytes save the leader another 6 µs on the nine machines.
+By arithmetic, the bytes save the leader another 6 µs on the nine machines. [Nine nodes on one machine](larger-batches.md#nine-nodes-on-one-machine), whose bytes are cheap, showed no gain.
 
 | `follower entries=20 cache=50 rate=37500 gp3=1`, its first 10 s | Bytes a hint | Cold keys | Reads | µs a hint |
 |---|---|---|---|---|
