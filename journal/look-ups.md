@@ -24,7 +24,8 @@ The floors are reasoned, from [the API's rig](api-cost.md), whose caches are hot
 |---|---|---|---|---|---|
 | In a request of its own | 39-41 | 0.1 | 0 | 10 | Over half is the kernel, and a fifth is waking a thread, which on loopback includes the client's. The rest is flat |
 | A recent receipt, in a batch of 16 | 10 | 0.05 | 0 | 3 | Two fifths is the kernel. No function of ours is over 3% |
-OLDROWS
+| A receipt from its block in the log | About 450 | 7 | About 2 | 60 | Waking threads, and zstd. It assumes that seven in ten of the old look-ups had left memory |
+| A receipt from the cache | Not timed alone | | 1 | 8 | |
 
 A look-up that finds its receipt asks no other node. One that finds none waits for the leader's head, and all that wait share one question.
 
@@ -35,7 +36,8 @@ A look-up that finds its receipt asks no other node. One that finds none waits f
 | **Reads queue behind payments** (`rpc/src/read_queue.rs`) | Under 400,000 look-ups a second, about twice what two threads serve, payments' p99 went from 1,560, 1,235 and 1,198 ms to 26, 27 and 30. The look-ups paid: 22-51% were answered, against 55-74%. They waited longer, and so probably more went over the cliff |
 | An old receipt's block is decoded without its write set, and a ring of links spares a read of the index | That pool went from 2.03-2.20 cores to 1.64-1.73, for 5,000 look-ups of any earlier payment a second. We had hoped for half. The rest is seven wake-ups, and zstd |
 | An unknown hash is searched for again only in the new blocks, and the head's number takes no lock | The API went from 0.97-1.00 cores to 0.90-0.94 in the storm, with the queue's own cost in that |
-NEWROWS
+| **A cache on disk of the last minute's receipts** (`ledger/src/receipts.rs`) | That pool went from 0.89 cores and 12,000 wake-ups a second to 0.14 and 2,000, and clients' disk operations from 5,300 a second to 3,300. The load was 4,000 old look-ups a second beside 11,000 payments. The disk's threads now do the reads, and took under 0.12 each. One run each, on a busy machine, without LTO, and with other changes between the builds |
+| Three API threads on eight cores, not two | Not measured. Two were 60% busy at a follower's share of 40,000, and the level begins at 70% |
 | The generator reads receipts with a parser of their one layout, and falls back on the general one | 0.41 to 0.24 cores for 52,500 receipts a second, with the same checks. One run each, on a busy machine, without LTO |
 
 ## Not built
@@ -49,4 +51,4 @@ NEWROWS
 | Cache the receipts of any block that is read | Look-ups all over history would write hundreds of megabytes a second beside the log, and hit nothing |
 | The generator compares a repeated receipt by a hash of its text | The new parser leaves under 1 µs to gain |
 
-**What remains.** A receipt older than a minute, or than the ring's 800 MB, still costs its whole block. One client gets about 12,000 of those a second from a node (reasoned), and then `server busy`. Only a log that can be read by the row would change that.
+**What remains.** The benchmark's old hashes are from its own run, so in a short one all are in the cache. A receipt older than a minute, or than the ring's 800 MB, still costs its whole block. One client gets about 12,000 of those a second from a node (reasoned), and then `server busy`. Only a log that can be read by the row would change that.
