@@ -38,8 +38,10 @@ fn a_call_that_waits_at_a_node_which_leaves_as_damaged_ends_then() {
         // It waits for its earlier nonce, and is applied only after the node has left.
         let client = devnet.client(2);
         scope.spawn(move || assert_fails_in_time(&client, &second));
-        let wrong = json!([hex::encode_prefixed(culprit()), 100]);
-        let _ = devnet.client(2).try_call("eth_sendRawTransactionSync", wrong);
+        // A call that times out before the new leader takes payments is dropped.
+        let (client, wrong) =
+            (devnet.client(2), json!([hex::encode_prefixed(culprit()), TIMEOUT_MS]));
+        scope.spawn(move || client.try_call("eth_sendRawTransactionSync", wrong));
         eventually("it has left", || devnet.client(2).health_problem()?.find("is damaged"));
         devnet.client(0).send(&first);
     });
