@@ -516,3 +516,16 @@ fn an_old_roster_does_not_count_removed_nodes_towards_a_majority() {
     let refusal = refusal_to_force(&mut devnet, &[3, 4], 2, force.arg(&copy));
     assert!(refusal.contains("the nodes [3, 4] are silent"), "{refusal}");
 }
+
+#[test]
+fn a_node_that_comes_to_lead_while_it_is_being_removed_hands_over() {
+    let devnet = Devnet::start(5, &[]);
+    let id = devnet.follower();
+    let name = id.to_string();
+    let mut removing = devnet.command(&["remove-node", &name, "--drain", "5s"]).spawn().unwrap();
+    let drains = |problem: &String| problem == "about to be removed";
+    eventually("it drains", || devnet.client(id).health_problem().filter(drains));
+    succeeds(&mut devnet.command(&["move-leader", "--to", &name]));
+    assert!(removing.wait().unwrap().success());
+    assert_ne!(devnet.leader(), id);
+}

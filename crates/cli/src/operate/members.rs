@@ -23,6 +23,8 @@ use crate::setup::{Settings, create_node};
 
 /// How often the leader is asked whether a newcomer that is still copying has lost its id to another.
 const RIVAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// From one node that is being removed.
+const HANDOVERS_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct AddArgs {
@@ -299,7 +301,7 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
 }
 
 fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> Result<()> {
-    let (leader, report) = cluster.follow_leader(Some(id))?;
+    let (_, report) = cluster.follow_leader(Some(id))?;
     if report.members.contains(id) {
         let fewest = Members::VOTERS_MIN;
         ensure!(
@@ -312,18 +314,28 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
     // A removed node refuses payments at once. One that does not answer has none to refuse.
     // A leader chooses its heir meanwhile.
     let drain_for = |time| cluster.ask::<()>(cluster.host(id).ok()?, &Request::Drain(time)).ok();
-    let handover = if leader.id == id { HEIR_PATIENCE } else { Duration::ZERO };
     let is_heard = !report.unheard.contains(&id);
-    let drained =
-        is_heard.then(|| drain_for(drain.time + handover + 2 * LEADER_PATIENCE)).flatten();
+    let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
     drained.inspect(|()| std::thread::sleep(drain.time));
     let request = if is_lost { Request::RemoveLost(id) } else { Request::RemoveMember(id) };
+    // The lead may come to it at any time, as when its successor loses the election.
     let remove = || {
-        if leader.id == id && cluster.leader()?.0.id == id {
-            cluster.await_heir(&leader);
-            cluster.ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+        let leading = || cluster.leader().map(|it| Some(it.0).filter(|it| it.id == id));
+        let mut tries = 1..HANDOVERS_MAX;
+        loop {
+            if let Some(leader) = leading()? {
+                drain_for(HEIR_PATIENCE + 2 * LEADER_PATIENCE);
+                cluster.await_heir(&leader);
+                cluster
+                    .ask_leader::<NodeId>("moving leadership", &Request::MoveLeader { to: None })?;
+            }
+            match cluster.ask_leader::<()>(&format!("removing node {id}"), &request) {
+                Err(_)
+                    if tries.next().is_some()
+                        && cluster.find_leader().is_ok_and(|it| it.0.id == id) => {}
+                outcome => return outcome,
+            }
         }
-        cluster.ask_leader::<()>(&format!("removing node {id}"), &request)
     };
     remove().inspect_err(|_| _ = drained.and_then(|()| drain_for(Duration::ZERO)))?;
     if report.replicas.contains(id) {
