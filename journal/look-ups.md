@@ -37,8 +37,16 @@ A look-up that finds its receipt asks no other node. One that finds none waits f
 | An old receipt's block is decoded without its write set, and a ring of links spares a read of the index | That pool went from 2.03-2.20 cores to 1.64-1.73, for 5,000 look-ups of any earlier payment a second. We had hoped for half. The rest is seven wake-ups, and zstd |
 | An unknown hash is searched for again only in the new blocks, and the head's number takes no lock | The API went from 0.97-1.00 cores to 0.90-0.94 in the storm, with the queue's own cost in that |
 | **A cache on disk of the last minute's receipts** (`ledger/src/receipts.rs`) | That pool went from 0.89 cores and 12,000 wake-ups a second to 0.14 and 2,000, and clients' disk operations from 5,300 a second to 3,300. The load was 4,000 old look-ups a second beside 11,000 payments. The disk's threads now do the reads, and took under 0.12 each. One run each, on a busy machine, without LTO, and with other changes between the builds |
-| Three API threads on eight cores, not two | Not measured. Two were 60% busy at a follower's share of 40,000, and the level begins at 70% |
+| Three API threads on eight cores, not two | Not measured by itself. Two were 60% busy at a follower's share of 40,000, and the level begins at 70% |
 | The generator reads receipts with a parser of their one layout, and falls back on the general one | 0.41 to 0.24 cores for 52,500 receipts a second, with the same checks. One run each, on a busy machine, without LTO |
+
+## With all of them
+
+One run each, at a load of 35-40 from other work, with no LTO and nothing held to any cores.
+
+- **The storm,** with four old and four unknown of its twenty: payments' p99 was 33 ms. Every look-up was answered, with p99 45, and the pool took 0.25 cores.
+- **A follower's share of 80,000 in single calls,** with no other load: payments' p99 was 42, but look-ups ran a second late, and 8% were still waiting at the end. The three API threads took 2.3 cores.
+  With two threads and no cache it went over the cliff: 5% of look-ups were answered, and p99 was 106.
 
 ## Not built
 
