@@ -44,3 +44,4 @@ A folder that 0.4.0 packed must open too, so the unpacking could not go in any c
 
 **`init`, `restore` and a rejoin** were later brought closer. The first two make one node's data, and share it by one function. A restore and a rejoin from an archive import a checkpoint, and choose the base, by the same code.
 They stay apart in who copies the log: a rejoin's machine asks a donor, while a restore must stop at a block, read earlier releases' backups, and add a founding entry.
+That change broke `restore` from a node's own volume, which wrote a note into folders that did not exist yet. The whole suite found it.

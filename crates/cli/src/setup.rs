@@ -183,6 +183,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let draft = OperatorFolder::new(&scratch.0);
     let nodes = Vec::from_iter(members.ids().map(|id| draft.node(id)));
     let data = Vec::from_iter(nodes.iter().map(NodeFolder::data));
+    data.iter().try_for_each(fs::create_dir_all)?;
     let is_new_chain = matches!(plan.origin, Origin::Genesis { .. });
     let (mut inherited, made_ms) = (None, Moment::now().wall_ms);
     let genesis = match plan.origin {

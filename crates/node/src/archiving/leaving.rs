@@ -57,6 +57,7 @@ impl Archiver {
             return;
         }
         let own = state.archives().iter().find(|it| it.1.owner() == Some(self.id));
+        *periods_read = own.map_or(0, |it| it.1.first_period()).max(*periods_read);
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         while let Some((&archive, _)) = own.filter(|it| *periods_read < it.1.periods()) {
             let job = Job { archive, task: Task::Repair, period: *periods_read, step: 0 };
