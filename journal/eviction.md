@@ -154,3 +154,5 @@ No policy and no size of entry closes the gap, since `self` gains as much from e
 | Count the first few MiB of sums against the 1 GiB beyond the cache | It passes this scenario, and changes nothing at a real size |
 
 **So the condition against `self` stays missed.** The sums pay for themselves: at 60,000 a second the leader took 72 µs a payment with witnesses, and 89 without hints.
+
+0.5.0's gap is nine points. [Prints](one-read-witnesses.md) took half of the entries' memory that the sums had left, which would explain the other five. That is read from the sizes, and was not run.

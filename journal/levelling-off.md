@@ -37,6 +37,31 @@ With that part alone switched off.
 | A flood's giving way while single payments are late | Their p99 is 208 ms. The cluster carries 1.00, not 0.97 |
 | Refusing first at a follower whose hints are late | With one slow hinter, 19,237 payments go without their hints, not 4,703 |
 
+## On real nodes
+
+baf58770 and 8dff9583 ran in turn, three times each, with thin LTO, on 32 quiet vCPUs without AVX-512 IFMA. No answer was wrong. `replay` was not run.
+The flood has the traffic of the scenario's `in-order`, on a state that holds only its two workloads.
+
+```sh
+forewarn bench --holding bulk --size 1GB --wallets 75000 --warm-up 8 --seconds 10 --workload checkout --rate 20000 --alone 64 --beside bulk:80000 --lone --queue 8000 --budget --series --check-values 1000
+forewarn bench --workload remit --size 400MB --wallets 50000 --nodes 5 --threads 64 --connections 1600 --queue 500 \
+    --rate 20000 --warm-up 2 --seconds 3 --then remit:30000,remit:40000,remit:80000,remit:80000 --check-values 1000 --budget
+```
+
+| | Before | After |
+|---|---|---|
+| Beside the flood: others refused | 0 | 0 |
+| Their p50, ms | 119, 90, 166 | 54, 49, 60 |
+| Their p99 | 294, 206, 354 | **296, 212, 226** |
+| Seconds with p99 within 100, of 54 with the warm-ups | 0 | 33 |
+| Relayers offered 80,000: thousands a second, over both steps | 24.9, 27.0, 24.1 | 29.2, 28.6, 29.0 |
+| The worse step, as a share of the run's best | 88%, 89%, 89% | 96%, 92%, 96% |
+| Checks without hints then, stand-ins' included | 70-113% | 16-23% |
+
+**`flood` still misses.** Most seconds have p99 70-90, but each run has two or three of 200-350, eight seconds in. The 16,384 nonces that were admitted at the onset end about then.
+The guess is that the flooder's window empties, and its next one has not been refused. The model does not show it, so [the patch](../experiments/overload) for that was not kept.
+`bank`, the other floods and nine machines were not run.
+
 ## Losers and wrong guesses
 
 - **How much may be in blocks.** With 100 ms the model did best, and with 160 six times the capacity got 0.56, under a harsher rule for a hint's age. But on robbed machines a block takes 58 ms on average with no overload. So it is 130.
