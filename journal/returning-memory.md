@@ -47,7 +47,9 @@ About 500 MiB were live. **Eager lost on memory too,** probably because only a r
 
 An overload of `mix` with three look-ups, on four nodes that lacked CPU, peaked at cache + 997 MiB, before recent blocks were halved. Heavy reads peaked at + 863, deep calls at + 763 and floods of logs at + 592. Each ran once, at a follower.
 
-**One machine shows no gain in the rate.** [In the runs side by side](stage-costs.md), nodes did not reach the line, and the host took no cores away.
+**Halving the recent blocks is not shown.** In that overload, twice each, a follower had 2.7 and 2.4 faults a receipt with it, and 2.9 and 2.6 without. Peaks were + 879 and + 885, against + 761 and + 967, and followed the number of receipts.
+
+**One machine shows next to no gain in the rate.** [The runs in turn](stage-costs.md) lasted 22 s, and only the old build's first reached the line. That one fell to 5,900 a second with three times the faults, but its host was busy too.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Thirteen small changes to the check's wait and the leader's CPU
 
-Their first figures, if any were taken, were lost. Most were [measured later](#each-by-itself), and six could not be.
+Their first figures, if any were taken, were lost. Most were [measured later](#each-by-itself), and [five show nothing](#the-other-six) above the noise.
 
 ## The wait for checks
 
@@ -56,5 +56,22 @@ On four real nodes without LTO, in three runs of 8 s each, in turn:
 
 So the trail's keys save about a quarter of a hinted check.
 
-**Still not measured:** short blocks, the costly checks' priority, short time slices, the longer window, the stand-in's early stop, and no hint for what is in a block.
-They change waits, or act only in an overload, so they need quiet separate machines.
+## The other six
+
+One build with [their switches](../experiments/cpu-switches) ran each variant three times in turn, with thin LTO, while the machine's load swung from 13 to 120. No answer was wrong.
+
+```sh
+OFF=window forewarn bench --workload mix --size 300MB --wallets 100000 --cache 100MB --nodes 5 --budget --rate 10000 --warm-up 3 --seconds 4 --then mix:30000
+```
+
+| Offered 30,000 a second, without | Thousands of receipts a second | Mean ms from sealed to shown | Checks without hints, % | A follower's µs in hinters | In stand-ins |
+|---|---|---|---|---|---|
+| Nothing | 28, 22, 17 | 8, 76, 37 | 3, 44, 44 | 16, 13, 14 | 0.5, 6.6, 7.4 |
+| Short blocks | 28, 24, 24 | 13, 74, 40 | 11, 36, 46 | 17, 14, 13 | 3.0, 4.8, 6.6 |
+| The costly checks' priority | 29, 29, 7 | 13, 7, 95 | 15, 0, 69 | 16, 16, 20 | 3.2, under 0.5, 7.3 |
+| Short time slices | 20, 29, 18 | 80, 19, 85 | 31, 6, 33 | 17, 15, 17 | 6.2, 1.2, 7.1 |
+| The longer window | 27, 14, 10 | 47, 123, 81 | 38, **91, 102** | 14, 22, 22 | 5.4, 5.9, 6.8 |
+| The stand-in's early stop | 30, 18, 18 | 28, 113, 58 | 24, 29, 25 | 14, 20, 16 | 4.0, 6.2, 6.9 |
+| Skipping the hint for what is in a block | 30, 30, 9 | 15, 13, 92 | 19, 12, 33 | 14, 16, 18 | 3.4, 3.3, 7.5 |
+
+Only the window stands out: in a deep overload, nearly every check lost its hint's values without it. **The other five are not shown.** Other work decided these runs, so they still need a quiet machine.
