@@ -39,3 +39,13 @@ A store's parts have 6 to 64 MB. After each, the receiver waited for its last wr
 Now three parts are under way for each donor, and the donor is a whole read ahead.
 
 In a test build on a busy machine, three copies of state gave 209-355 MB/s before, and 547-634 after. History gave 277-490, and 602-661. The two builds ran once each, and other work may account for much of that.
+
+Optimised builds then ran alternately on a quiet machine, nine copies each:
+
+| MB/s: the median, and the range | Before | After |
+|---|---|---|
+| State | 554 (531-640) | 559 (531-666) |
+| History | **439** (393-480) | 559 (524-631) |
+
+So history had missed 500 on a quiet machine, and the donor's reading ahead gained 27%. **Overlapping the parts gained nothing there**: the guess that their ends were the limit was wrong, and the limit was not found.
+That change stays for the busy machine's sake, where it is not proven either.
