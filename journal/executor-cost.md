@@ -74,3 +74,24 @@ and was not built.
 
 On a slower host (Zen 3, AVX2) the packs changed nothing. I blamed the two sealers and made them four. A per-thread
 reading then showed sealers and executor both with time to spare: that host runs out of cores first.
+
+## What is left in 0.5.0
+
+Admission, lanes' attempts, comparisons, logs and the gathering of writes are still on this thread. These are shares of its samples in the leader alone, at 8f7b8193.
+Each is one run on a crowded machine, where the executor was not full and its programs were young.
+
+| | `checkout` | `mix` |
+|---|---|---|
+| Programs' passes | 22% | 16% |
+| Building writes and logs | 10% | 7% |
+| revm, comparisons included | 2% | 9% |
+| Admission and hints | 15% | 9% |
+| Batches for the preparers | 7% | 4% |
+| Fetching the next jobs' memory | 8% | 9% |
+| Including the result | 11% | 7% |
+| Naps | 11% | 15% |
+
+On nine machines, `mix` took 15.3 µs a payment over 2.2 million, with 0.45 attempts a payment that met a cold key or a plan. revm gave only 0.1% of the results. The profile is flat, and its top is code that touches what another core wrote.
+So moving comparisons would gain little there, and admission is the largest part that could move. Neither was built.
+
+**A parallel executor** was not tried. Whole attempts are 37% of `mix`'s thread, and 46% of a block's gas is one dependent chain. So on paper it saves at most a fifth, before the cost of more hand-overs between cores. `bundles` was not profiled.

@@ -8,6 +8,7 @@ mod joins;
 mod leader;
 mod limits;
 mod lists;
+mod nonces;
 mod registers;
 mod retired;
 mod rules;

@@ -114,6 +114,8 @@ pub struct Read {
     pub first: u16,
     pub position: u16,
     pub picks_keys: bool,
+    /// The call checks a signature over this slot, and then writes it, as it would a signer's nonce.
+    pub is_nonce: bool,
     /// Rises when its key has changed between the worker and the executor, and falls when not.
     pub restless: AtomicU8,
 }

@@ -92,6 +92,7 @@ pub fn advance_together(
                 pass.go(&mut Supplied { batch, pass: at, last_read: last_read.into(), ticket });
             if !*moving {
                 pass.run.stage = pass.stage();
+                *moving = pass.tries_next_nonce();
             }
         }
         batch.finish(|(pass, digest), output| passes[pass].0.deliver(digest, output));

@@ -22,6 +22,7 @@ pub struct Keys {
 pub struct Mark {
     pub supplied: bool,
     pub picks_keys: bool,
+    pub is_nonce: bool,
 }
 
 /// A key as a pass has it, in registers.
@@ -115,7 +116,7 @@ impl Keys {
         self.position(hash, |key| name.is(key)).or_else(|| {
             (self.entries.len() < RUN_KEYS_MAX).then(|| {
                 self.hashes.push(hash);
-                self.marks.push(Mark { supplied: false, picks_keys: false });
+                self.marks.push(Mark { supplied: false, picks_keys: false, is_nonce: false });
                 self.entries.push((name.key(), Value::Absent));
                 self.entries.len() - 1
             })

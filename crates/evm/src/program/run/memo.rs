@@ -43,6 +43,10 @@ impl Memo {
         size_of::<U256>() * self.words.capacity() + size_of::<Entry>() * self.entries.capacity()
     }
 
+    pub fn signatures(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.digest.checks_signature()).count()
+    }
+
     /// Where the next digest will be.
     pub fn end(&self) -> usize {
         self.entries.len()

@@ -8,6 +8,7 @@ mod advance;
 mod conclude;
 mod keys;
 mod memo;
+mod nonces;
 mod pass;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub use self::advance::advance_together;
 pub use self::conclude::Conclusion;
 use self::keys::Keys;
 use self::memo::Memo;
+use self::nonces::Nonces;
 pub use self::pass::Bench;
 use super::call::Call;
 use super::path::Path;
@@ -63,6 +65,7 @@ pub struct Run {
     env: BlockEnv,
     keys: Keys,
     memo: Memo,
+    nonces: Nonces,
     settled: Settled,
     foreseen: Foreseen,
     /// The path's writes, in the order that their keys last had.
@@ -83,6 +86,7 @@ impl Run {
             env,
             keys: briefly(|| Keys::with_capacity(path.reads.len())),
             memo: briefly(|| Memo::new(path)),
+            nonces: Nonces::default(),
             settled: Settled::default(),
             foreseen: SmallVec::new(),
             order: SmallVec::new(),
@@ -112,6 +116,11 @@ impl Run {
     /// See [`Executed::output_bytes`](crate::Executed::output_bytes).
     pub fn output_bytes(&self) -> usize {
         self.weight.1 as usize
+    }
+
+    /// How many signatures it has checked, on any thread.
+    pub fn signatures(&self) -> usize {
+        self.memo.signatures()
     }
 
     /// The memory that it points to, roughly.

@@ -116,8 +116,8 @@ pub struct Pass<'a> {
     next_digest: usize,
     has_switched: bool,
     /// So far, on all paths.
-    work: usize,
-    work_max: usize,
+    pub work: usize,
+    pub work_max: usize,
 }
 
 /// The reads that have no value.
@@ -427,6 +427,13 @@ impl<'a> Pass<'a> {
         let value = source.value(&run.keys, index)?;
         if read.slot.is_some() {
             words[usize::from(read.word)] = value.word();
+            if !S::EXACT {
+                let mark = &mut run.keys.marks[index];
+                mark.is_nonce |= read.is_nonce;
+                if mark.is_nonce {
+                    words[usize::from(read.word)] += U256::from(run.nonces.ahead);
+                }
+            }
             return Some(());
         }
         let mut account = value.account();

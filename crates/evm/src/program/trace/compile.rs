@@ -273,6 +273,7 @@ impl Compiler<'_, '_> {
             first: place.first as u16,
             position: 0,
             picks_keys: picking.has(index),
+            is_nonce: false,
             restless: AtomicU8::new(0),
         });
         let mut reads: Vec<_> = reads.collect();
@@ -280,6 +281,12 @@ impl Compiler<'_, '_> {
             match *self.tracer.graph.node(id) {
                 Node::CodeHash(index) => reads[index].code_hash = Some(self.register(id)),
                 Node::Nonce(index) => reads[index].nonce = Some(self.register(id)),
+                Node::Digest(digest, _) if digest.checks_signature() => {
+                    let signed = self.sets.get(self.plan_of(id).operand_needs);
+                    for (index, _) in self.tracer.written() {
+                        reads[index].is_nonce |= signed.has(index) && reads[index].slot.is_some();
+                    }
+                }
                 _ => {}
             }
         }
