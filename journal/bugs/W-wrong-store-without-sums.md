@@ -17,6 +17,8 @@ The lattice is added up from the very entries that go into the sums. A separate 
 **A scan that contradicts the root does not give the store up.** A chain from 0.4.0 may have a wrong root that nobody has noticed, and an upgrade makes every node scan. All would have dropped sound stores together.
 So the node keeps the store, never saves those sums, raises `root-mismatch`, and asks peers. A read that meets the wrong key still leads to the repair, since the log then names the value.
 
+A peer with no second record [confirms nothing, and a source asks on for its replica](W-two-wrong-stores-confirm-each-other.md).
+
 A node that examines itself after a withdrawal, or in the applier, asks no peer: the applier must not wait for the network.
 
 **Not measured:** what the lattice adds to a scan (about as much again, by an earlier estimate), and a cluster's rate of reads while its nodes ask peers.

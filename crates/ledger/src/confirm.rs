@@ -110,6 +110,16 @@ impl Ledger {
         move || read().map(|(value, is_bare)| Testimony { value, is_bare })
     }
 
+    /// The same for a replica, which can ask no other node. So this one asks its peers and its log, as for a client.
+    /// If they confirm nothing, the replica gets this node's own word.
+    pub fn vouch(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Testimony> {
+        let read = self.read_at(number, key, Priority::Query, Records::Two);
+        move || match read() {
+            Ok((value, is_bare)) => Ok(Testimony { value, is_bare }),
+            Err(_) => self.testify(number, key)(),
+        }
+    }
+
     fn read_at(
         &self,
         number: u64,

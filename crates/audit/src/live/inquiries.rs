@@ -3,6 +3,7 @@
 //! A question names a key and a block, and its answer is a digest of the value after that block. Either may be
 //! lost. The peer that answered last is asked first, and one more after each [`HEDGE`].
 //! An answer is *bare* if only that peer's store gave it. Two stores may be wrong alike, so it confirms nothing by itself.
+//! A replica's only peer is its source, which therefore [gets the second record](Ledger::vouch) for it.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -166,11 +167,12 @@ fn digest(value: &Value) -> B256 {
 }
 
 /// Answers peers until it is `stopped`. A question about a block that is not yet applied waits for it.
-pub(super) fn answer(
+pub(super) fn answer<Read: FnOnce() -> forewarn_ledger::Result<Testimony>>(
     ledger: &Ledger,
     cluster: &dyn Cluster,
     asked: &Receiver<(NodeId, Inquiry, Instant)>,
     stopped: &Receiver<()>,
+    start_read: impl Fn(u64, Key) -> Read,
 ) {
     let mut waiting = Vec::new();
     loop {
@@ -184,8 +186,10 @@ pub(super) fn answer(
         waiting.retain(|(.., came)| came.elapsed() < PATIENCE);
         let head = ledger.head_number();
         let due = waiting.extract_if(.., |(_, it, _)| it.block <= head);
-        let reads = due.map(|(to, it, _)| (to, it.ticket, ledger.testify(it.block, it.key)));
-        for (to, ticket, read) in Vec::from_iter(reads) {
+        let reads = due.map(|(to, it, _)| (to, it.ticket, start_read(it.block, it.key)));
+        let (reads, began) = (Vec::from_iter(reads), Instant::now());
+        // Each may wait for peers, and those who asked give up.
+        for (to, ticket, read) in reads.into_iter().take_while(|_| began.elapsed() < PATIENCE) {
             if let Ok(Testimony { value, is_bare }) = read() {
                 cluster.send(
                     to,

@@ -125,6 +125,8 @@ pub struct Auditor {
     notes: Sender<Note>,
     asker: Arc<Asker>,
     inquiries: Sender<(NodeId, Inquiry, Instant)>,
+    /// Their answers wait for members'. On one thread with those, two sources would wait for each other.
+    replicas_inquiries: Sender<(NodeId, Inquiry, Instant)>,
     withdrawals: Withdrawals,
     contradictions: Sender<Event>,
     events: Sender<Event>,
@@ -157,6 +159,7 @@ impl Auditor {
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
         let (inquiries, asked) = bounded(inquiries::OPEN_MAX);
+        let (replicas_inquiries, replicas_asked) = bounded(inquiries::OPEN_MAX);
         let asker = Asker::new(id, cluster.clone());
         let for_ledger = asker.clone();
         ledger.consult_peers(move |block, key, poll| for_ledger.ask(block, key, poll));
@@ -222,8 +225,16 @@ impl Auditor {
                 threads.push(named("audit-scan").spawn(move || scanner::run(&ledger, &stopped))?);
             }
             let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
-            let answer = move || inquiries::answer(&own, &*peers, &asked, &ended);
+            let answer = move || {
+                inquiries::answer(&own, &*peers, &asked, &ended, |at, key| own.testify(at, key))
+            };
             threads.push(named("audit-values").spawn(answer)?);
+            let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
+            let vouch = move || {
+                let read = |at, key| own.vouch(at, key);
+                inquiries::answer(&own, &*peers, &replicas_asked, &ended, read)
+            };
+            threads.push(named("audit-vouch").spawn(vouch)?);
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
             Ok(threads)
@@ -241,6 +252,7 @@ impl Auditor {
             notes,
             asker,
             inquiries,
+            replicas_inquiries,
             withdrawals,
             contradictions,
             events,
@@ -342,7 +354,11 @@ impl Auditor {
                     Teller::tell(&teller, &self.notes, from, message);
                 }
             }
-            Ok(Message::Inquiry(it)) => drop(self.inquiries.try_send((from, it, Instant::now()))),
+            Ok(Message::Inquiry(it)) => {
+                let is_member = self.cluster.members().contains(&from);
+                let queue = if is_member { &self.inquiries } else { &self.replicas_inquiries };
+                let _ = queue.try_send((from, it, Instant::now()));
+            }
             Ok(Message::Value { ticket, digest, is_bare }) => {
                 self.asker.hear(from, ticket, digest, is_bare)
             }

@@ -42,3 +42,55 @@ fn a_wrong_value_that_only_the_genesis_could_contradict_is_repaired() {
     let answer = || chain.devnet.client(1).role().and_then(|_| ask(&chain.devnet).ok());
     assert_eq!(eventually("it has copied a peer's store", answer), right);
 }
+
+#[test]
+fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
+    const REPLICA: u8 = 5;
+    let idle = |number: u8| Address::repeat_byte(0x80 + number);
+    let (wrong_on_two, cold) = (idle(0x10), |id: u8| idle(0x20 + id));
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
+    eventually("no node keeps the genesis state", || (0..5).all(has_none).then_some(()));
+    let devnet = &mut chain.devnet;
+    // That saves their stores.
+    succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
+    devnet.add_replica(REPLICA);
+    for id in 0..=REPLICA {
+        // The replica shares a wrong value with its source, whichever that is.
+        let wrong = match id {
+            REPLICA => (0..REPLICA).map(idle).collect(),
+            2 | 3 => vec![idle(id), wrong_on_two],
+            _ => vec![idle(id)],
+        };
+        devnet.rot(id, &wrong);
+        let folder = NodeFolder::new(devnet.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        // No sums, and no scan that would repair a store.
+        (config.witness_share, config.audit_share) = (0.0, 0.99);
+        folder.save_config(&config).unwrap();
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    }
+
+    let latest = json!("latest");
+    for id in 0..=REPLICA {
+        assert_eq!(devnet.client(id).balance(cold(id), &latest), U256::ZERO);
+        assert_eq!(devnet.client(id).metric("forewarn_peer_confirmations_total"), 1.0);
+    }
+    let funds = |id| devnet.client(id).balance(Wallet::new(3).address, &latest);
+    assert!(funds(REPLICA) > U256::ZERO);
+    assert_eq!(funds(REPLICA), funds(0));
+
+    let assert_fails = |devnet: &Devnet, id, address: Address, block: &serde_json::Value| {
+        let answer = devnet.client(id).try_call("eth_getBalance", json!([address, block]));
+        assert!(format!("{answer:?}").contains("cannot read its storage"), "{id}: {answer:?}");
+    };
+    (0..REPLICA).for_each(|id| assert_fails(devnet, REPLICA, idle(id), &latest));
+    for _each_peer_first in 0..4 {
+        assert_fails(devnet, 2, wrong_on_two, &latest);
+    }
+    let head = devnet.client(2).try_call("eth_blockNumber", json!([])).unwrap();
+    [0, 1, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    assert_fails(devnet, 2, wrong_on_two, &head);
+}
