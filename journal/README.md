@@ -146,6 +146,17 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [stalls](stalls.md) | The last stalls that a profile shows, and nine nodes on one machine against 0.4.0 |
 | [polled-reads](polled-reads.md) | For its replicas' reads, a follower polls a majority of followers, and spares the leader |
 | [scenarios-of-0.5.0](scenarios-of-0.5.0.md) | Floods, banks, relayers and the hints' failures, and two changes that showed no gain |
+| [levelling-off](levelling-off.md) | Why the rate fell in an overload, and where its queue now stands |
+| [larger-batches](larger-batches.md) | Why a hint cost twice what it should, and changes to the preparers that gained nothing |
+| [smaller-buckets](smaller-buckets.md) | Three quarters of what a leader receives were other entries' tokens |
+| [stored-nonces](stored-nonces.md) | Signatures over a stored nonce |
+| [returning-memory](returning-memory.md) | Why CPU grew in a long peak, and how freed memory goes back |
+| [stage-costs](stage-costs.md) | The log, votes, index and helper threads, each by itself |
+| [lattice-on-followers](lattice-on-followers.md) | Why the lattice stays on the leader |
+| [look-ups](look-ups.md) | Payments before reads, and receipts that have left memory |
+| [account-tables](account-tables.md) | Recent transfers, sorted by account |
+| [replacing-every-node](replacing-every-node.md) | What made replacements slow |
+| [history-that-begins-later](history-that-begins-later.md) | Going on after old history is lost |
 | [unseen-workloads-of-0.5.0](unseen-workloads-of-0.5.0.md) | Whether the gains carry over to Aave V3 and to forwarded ERC-1155 payments |
 | [manual-of-0.5.0](manual-of-0.5.0.md) | The words, the pages that were split, and the figures that were taken again |
 | [earlier-figures](earlier-figures.md) | The figures of 0.2.0 to 0.4.0 that the manual once had |
@@ -423,7 +434,7 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | H | [A starved node makes handshakes with diallers that have gone](bugs/H-starved-node-greets-diallers-that-have-gone.md) | Fixed |
 | H | [Two newcomers with wrong clocks could both be added](bugs/H-two-weak-newcomers.md) | Fixed |
 | L | [A forced start gave up blocks that only a former volume held](bugs/L-forced-start-ignores-a-former-volume.md) | Fixed |
-| L | [A pause of 1.5 s let `remove-node` take a needed copy of history](bugs/L-paused-node-is-removed-with-its-history.md) | Partly fixed |
+| L | [A pause of 1.5 s let `remove-node` take a needed copy of history](bugs/L-paused-node-is-removed-with-its-history.md) | Fixed |
 | T | [The benchmark reported 0 pages a second of a node that went on serving](bugs/T-backlog-reads-as-no-pages.md) | Fixed |
 | T | [T: a fault run's kinds depended on a coin](bugs/T-kinds-of-fault-by-a-coin.md) | Fixed |
 | T | [The benchmark stopped its proxies before it last looked for the leader](bugs/T-outage-proxies-end-early.md) | Fixed |
@@ -431,5 +442,12 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | T | [The test of a period's syncs needed its traced node to keep the lead](bugs/T-traced-leader-hands-over.md) | Fixed |
 | T | [A test read a gauge before its node had set it](bugs/T-gauge-read-before-it-is-set.md) | Fixed |
 | T | [A test's wrong store was replaced before anything read it](bugs/T-rotten-store-is-replaced-unread.md) | Fixed |
-| W | [ethers reports two successes for equal payments that arrive 2 s apart](bugs/W-ethers-equal-payments-2-s-apart.md) | Open |
-| P | [Old repeats got `undated` from a node that was paused just after it restarted](bugs/P-undated-after-a-restart-and-a-pause.md) | Open |
+| W | [ethers reports two successes for equal payments that arrive 2 s apart](bugs/W-ethers-equal-payments-2-s-apart.md) | Open, by design |
+| P | [Old repeats got `undated` from a node that was paused just after it restarted](bugs/P-undated-after-a-restart-and-a-pause.md) | Partly fixed |
+| L | [A forced start from an archive brought a removed client back](bugs/L-forced-start-gives-up-orders.md) | Fixed |
+| L | [A forced start gave up blocks that a lost member's volume held](bugs/L-forced-start-ignores-a-lost-members-volume.md) | Fixed |
+| L | [After `resume --promote`, the lost members could start a second chain](bugs/L-lost-members-start-a-second-chain.md) | Partly fixed |
+| W | [A flipped bit in a decoded block was shown](bugs/W-flipped-bit-in-a-decoded-block.md) | Partly fixed |
+| W | [Two wrong stores confirmed each other](bugs/W-two-wrong-stores-confirm-each-other.md) | Partly fixed |
+| P | [`remove-node` failed if its node came to lead meanwhile](bugs/P-removal-fails-when-the-lead-returns.md) | Fixed |
+| T | [Two tests raced their clusters](bugs/T-two-tests-race-their-clusters.md) | Fixed |
