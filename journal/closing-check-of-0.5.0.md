@@ -3,6 +3,7 @@
 The checker is a model that wrote none of the features. It used release builds on a machine with a load of 120 to 420, so no time here measures the product.
 The builds were *first* (a9a6b5ed) and *middle* (cf07feb1). A second such model went on from there, with trials on b4bc8e9c and 71d174d3.
 The *last* build is dcfdccf3. Two fixes of forced starts and checks came after it, so part of the check was repeated on f971db55. It continues [the check before](last-check-of-0.5.0.md).
+A third such model [repeated it](#the-repeat-after-the-last-fixes) on 6c3f69dd, after more fixes and speed work.
 
 ## The promises, and what checks each
 
@@ -73,7 +74,7 @@ In the last rolling upgrade, the recorder twice ended `forewarn restart` after 6
 - Its first run with faulty leaders halted. The recorder still set `audit_share = 0.1`, which the promise excepts. The first build's archive, volume and upgrade runs had that too. All others have the default.
 - One run with power cuts left a disk full, because the machine ran out of process ids and the injector could not fork. It was run again.
 - In trials of the new rows, it took the cap of 2^24 gas for Osaka's, though it holds on every fork, and it did not expect the allowlist's system transactions.
-- Two runs with the bucket, one of them on the last build, failed only because no write set had been dropped. The likely cause is that the oldest checkpoint had not moved on. That row's faults now last until some are dropped. Nobody else checked that change.
+- Two runs with the bucket, one of them on the last build, failed only because no write set had been dropped. The likely cause is that the oldest checkpoint had not moved on. That row's faults now last until some are dropped. [A later checker](#the-second-checkers-own-changes) reviewed that.
 - The judge was also changed in five places, each after reading the record and the manual:
 
 | It had called a violation | Why that is none |
@@ -178,3 +179,65 @@ The checker read each hunk that alters or removes a test's line from 16e653a4 on
 | 1d20d13a, f971db55 | A planted bug is renamed. A forced start's test gets a harder case, with the same assertions |
 | Two of 31608377's waits allow for a gauge that is not yet set | As strict. An absent gauge ends no wait |
 | A store is saved before a test spoils it | As strict. The assertions are the same, and the wrong value now lasts until it is read |
+
+## The repeat, after the last fixes
+
+The third checker wrote none of the code. It used release builds without LTO, and the whole suite ran beside it, at a load of up to 420.
+
+### Trying to break the fixes
+
+| Change | Trial on real processes | Result |
+|---|---|---|
+| 8f2c513c: members ask replicas | Lost members start a second chain with a stale replica, and remove the promoted ones | **All four true members dismissed themselves.** Fixed by e43f1d36. Both chains then go on, as the manual now says |
+| The same | Cold starts with a replica that is dead, cut off or paused | 1.0, 1.0 and 2.4 s, against 0.9 s. Failovers took 0.2 s at most |
+| a40a225e: bare stores | A trimmed cluster with no sums reads cold keys | **A replica failed 15 of 15.** Fixed by d5021eec. Members were right, also with the archives away and two down |
+| 717f9f53: a repeat's 2 s | 2,342 equal calls across 24 restarts and pauses | Never two successes within 2 s |
+| 8f7b8193, 22a2ed1d | Two restores from an archive after a new authority, and then a forced start | Later orders were kept, and old operators refused. It missed the broken restore from a node's own volume, which the suite found |
+| 6b094dbe: account tables | 1,600 statements against 298,205 transfers, with a kill and a full disk | All right |
+
+32e200c8 (`remove-node --lost`) was only read. No checksum of a block ended a node in the recorder's runs.
+
+### The recorder's runs on 6c3f69dd
+
+The rows are those [above](#the-recorders-runs), in order, with a new seed. **None lost a receipt, applied a payment twice, or gave a wrong value.** That includes the upgrade from 0.4.0. **The judge passed only 10 of the 15.**
+
+| Row | Sends | The judge saw | The record shows |
+|---|---|---|---|
+| 1, 2, 4, 5, 6, 10 to 14 | 599,536 | No violation | |
+| 3 | 21,941 | A call timed out after 5 s | The machine stalled: a killed node took 8 s to end |
+| 9 | 183,605 | A call and a trace timed out | The same seconds |
+| 15 | 221,716 | A trace timed out | The same seconds |
+| 8 | 40,225 | No version from a node after the upgrade | It answered nobody for 0.66 s, and the recorder asks once, for 0.5 s. All five had the version before and after. That load caused it is inferred |
+| 7 | 49,922 | A cut-off replica answered two calls | **The injector is wrong:** healing one cut also opens that node's path to another that is still cut. The replica's log shows it following that node |
+
+Row 14 failed as row 7 did, in a rehearsal on a39f9b0c. The injector is not mended, so overlapping cuts are weaker than they are meant to be. No limit was changed for any of these.
+
+Row 15 is also tainted. Its S3 server had the ports of one of the suite's, and the two shared sockets in `/tmp`, which failed a test there. Its repeat with other ports had not ended when this was written.
+
+Of 142 reproductions (`fixed L W V` and the adapted modes), 104 exit 0 on 6c3f69dd, every L, W and V among them. 37 long ones were run only on bf4b86e6 or a39f9b0c, and exit 0.
+`ponder-falls-behind` still fails, by 31 s. `witnesses_fall_off_as_runs_pile_up` could not tell on the first of those builds, since its leader changed at a load of 400, and exits 0 on the second.
+
+Two changes to the product came after 6c3f69dd: 0e841394 and d5021eec. Only the trimmed cluster's trial and row 15's repeat had them.
+
+### Changed tests, from 1f53f7f2 to eae73d9d
+
+| Change | Verdict |
+|---|---|
+| 6d0c9425: error 5 is excused after 1.5 s | **Weaker:** it excused a node that stalled itself. Replaced by 141af3fc, which wants a pause that the test's own thread saw |
+| ef68a6c8: `no_wake_up_is_lost` | **Narrower:** it dropped the plain pool. Put back by 18fc2ec2 |
+| 5e3f8bf6: an archive is verified before a restore | The same assertion. **A little narrower:** it no longer shows that the restore leaves that archive sound |
+| e188046e: ethers' late repeats | As strict as the design allows. It goes by when the balancer sent a copy, so a slow answer excuses nothing. It counts from the block's time, which is a little before a node knows |
+| 32e200c8: a removal takes `--lost` | The old line asserted the loss. A new test asserts the refusal |
+| 8f7b8193: lost members' volumes are hidden | As strict. They could otherwise pass by the new path |
+| a40a225e: a bare peer confirms nothing | The old count asserted the bug, and has moved to a peer with sums |
+| 717f9f53, 5e6a6c38, 322ad9a9, 8dff9583 | Cases are added and helpers moved. No assertion is lost |
+| c9f868ff: the culprit's call stays open | As strict. Only the trigger changed |
+| 3d86766d: promoted replicas are killed, not paused | A harder case, with the same assertions |
+
+### The second checker's own changes
+
+| Change | Verdict |
+|---|---|
+| A subscription's silence counts up to a power cut | Right. Like the next, it applies only beside the benchmark, and to no check of values |
+| `txpool is full` excuses a call | **Weaker:** it held at any time, so refusals with no overload would pass. The judge now allows them only within 15 s of a fault. That has not been run beside the benchmark |
+| The bucket's faults last until write sets are dropped | As strict. The assertion stands, the faults are never shorter, and the manual promises no time. **But the row can miss its case:** on 6c3f69dd the first was dropped only after 330 s of faults had ended. By the code, an archive keeps its older checkpoint while its periods lag |
