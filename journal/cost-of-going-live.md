@@ -29,4 +29,14 @@ The first row says nothing: the two clusters cut different numbers of blocks, an
 **1.8% on average, and 2.5% in the worst run, at a tenth of the full rate.** At that rate most of a payment's CPU is wake-ups, which batches share at full load. The added 8 µs are not shared, so the share is probably higher there.
 `node scripts/bench-api.mjs FOREWARN open deadlines` measures all but the index at 20,000 a second, and needs a quiet machine.
 
-The cheapest gain left is the second row: a deadline's entry need not be searched for each cold key. It was not tried.
+The cheapest gain left is the second row: a deadline's entry need not be searched for each cold key. One limb of the address now rules it out. That was not timed by itself.
+
+## At 20,000 a second
+
+Three alternate pairs of `open:20000:12`, with the same switch, and `deadlines:20000:12`, on a machine that ran nothing else. Each of five nodes had five vCPUs.
+
+| µs a payment on all five nodes, without | With | Change |
+|---|---|---|
+| 654.8; 605.1; 663.5 | 652.0; 587.2; 668.9 | **-0.4%, -3.0%, +0.8%** |
+
+No pair is over 2%. But runs of one kind differ by 10%, so this shows no cost and does not measure one. The 8 µs above would be 1.2% of these. No node kept [account tables](account-tables.md).
