@@ -3,4 +3,4 @@
 Both failed once, in full runs at a load of 400 to 500. Their assertions are unchanged.
 
 - `a_call_that_waits_at_a_node_which_leaves_as_damaged_ends_then` gave its trigger 100 ms. The log shows that the new leader took 430 ms to lead, and then withdrew no block, so the call had probably been dropped. It now stays open.
-- `once_the_only_archives_loss_is_accepted_…` verified the archive after it had started a restored cluster. That had already written a second history there, so `verify` asked which was meant. It now verifies before the restore.
+- `once_the_only_archives_loss_is_accepted_…` verified the archive after it had started a restored cluster. That had already written a second history there, so `verify` asked which was meant. It now names the old one. Verifying before the restore also passed, but the checker found that narrower.

@@ -517,10 +517,11 @@ fn once_the_only_archives_loss_is_accepted_a_new_one_fills_and_nodes_trim_again(
     assert!(refusal.contains("may have the only copy"), "{refusal}");
     (0..2).for_each(|_| drop(succeeds(back_up(&cluster, "new").args(["--node", "0"]))));
     let backup = cluster.devnet.scratch().join("new");
-    // The restored cluster adds a second history to it.
-    cluster.devnet.stop();
-    succeeds(harness::forewarn(["verify", "--dir"]).arg(&archive));
-    let _old = restore_with_gaps(&mut cluster, &backup);
+    let old = restore_with_gaps(&mut cluster, &backup);
+    // The restored cluster may have added its own history already.
+    let authority = fs::read(old.node_dir(0).join("keys/authority.pem")).unwrap();
+    let tag = forewarn_types::certificate_stamp(&authority);
+    succeeds(harness::forewarn(["verify", "--history", &tag, "--dir"]).arg(&archive));
     cluster.await_answers(0);
     cluster.assert_errors(&lost[4..13]);
     cluster.await_calm();
