@@ -450,4 +450,4 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | W | [A flipped bit in a decoded block was shown](bugs/W-flipped-bit-in-a-decoded-block.md) | Partly fixed |
 | W | [Two wrong stores confirmed each other](bugs/W-two-wrong-stores-confirm-each-other.md) | Partly fixed |
 | P | [`remove-node` failed if its node came to lead meanwhile](bugs/P-removal-fails-when-the-lead-returns.md) | Fixed |
-| T | [Two tests raced their clusters](bugs/T-two-tests-race-their-clusters.md) | Fixed |
+| T | [Tests raced their clusters](bugs/T-two-tests-race-their-clusters.md) | Fixed |
