@@ -235,3 +235,22 @@ With those causes removed, and at rates that one machine cannot carry:
 
 1. The table of rates against 0.4.0, the two rows with look-ups, statements, relayers, the leader's loss and the tenth minute of `mix`. That takes nine machines, four for the load and one for the archive.
 2. All nine replacements under one load, with an archive and without, and then power cuts under the recorder. That takes ten and one for the load, beside the first group.
+
+## The tenth answer
+
+A tenth set, with 507bbe02 in fat LTO. [The manual](../docs/performance.md) has the tables. One follower lost 27-48% of its machine throughout.
+`checkout` ran in turn with the ninth answer's code. Cells are p50 / p99, or the receipts a second.
+
+| Build | The leader's loss to other tenants | 40,000 | 60,000 | 80,000 | 100,000 or 120,000 | µs of the leader; a follower, at 60,000 |
+|---|---|---|---|---|---|---|
+| New | 11% | 64 / 122 | 56,800 | 62,800 | 61,300 | 72; 57 |
+| Before | None | 34 / 58 | 49 / 95 | 76 / 976 | 78,500 | 64; 60 |
+| New | 13% | 55 / 102 | 67 / 159 | 149 / 280 | 80,300 | 61; 55 |
+| Before | None | 31 / 46 | 42 / 67 | 63 / 150 | 71,600 | 50; 59 |
+| New | None | 41 / 68 | 50 / 80 | 89 / 721 | 78,200 | 46; 54 |
+
+- **No gain in the best rate is shown, and the new build is slower below it.** In the last pair, which alone compares, p50 is 8-10 ms higher, CPU 8% lower, and the rate in overload 9% higher.
+- Hints took 9 ms against 5 in every run, probably for [their larger batches](larger-batches.md). These followers had CPU to spare, so smaller batches should be tried there next.
+- All nine were replaced under load in under four minutes with an archive. Without one, the last replacement took five minutes, since it copies all history.
+- The recorder ran through two real power cuts of all nine, beside 20,000 a second. It found no violation in 1,352,263 checks.
+- **The ten minutes of `mix`, the relayers and 10,000 pages did not run.** Their generators were given a start time that had passed before they were ready. The first was noticed only after ten idle minutes.

@@ -259,3 +259,27 @@ rest is worked out, not run, for 1.5 billion slots and a year of `pay` at 20,000
 | Memory | 69 MB of index. Filters and buffers stay within a third of the cache, whatever the history |
 | Network | The leader sends about one copy of each block. With `checkout` it receives 59 MB/s of witnesses |
 | What degrades | Looking up an unknown hash costs up to 3 reads, and 5 while its largest summary is merged. With only 1 GiB of cache, merges rewrite the state several times an hour |
+
+## The eighth set of nine machines
+
+These are of dcfdccf3, by the present page's commands.
+
+| Workload | Target rate | Offered a second | 0.5.0 | 0.4.0 |
+|---|---|---|---|---|
+| `checkout` | 100,000 | 20,000 | 29 / 51 | 29 / 61 |
+| | | 40,000 | 40 / 69 | 40 / 90 |
+| | | 60,000 | 67 / **179** | 80 / **184** |
+| | | 80,000 | **60,000** | **56,000** |
+| | | 100,000 | **59,200** | **59,400** |
+| | | 140,000 | 61,200 | 52,200 |
+| `mix` | 80,000 | 40,000 | 65 / **196** | 86 / **255** |
+| | | 60,000 | 70 / **159** | **54,100** |
+| | | 80,000 | **55,200** | **44,900** |
+| `pay` | 160,000 | 120,000 | **102,300** | **81,700** |
+| | | 160,000 | **93,900** | **64,100** |
+| `transfer` | 200,000 | 160,000 | 52 / 99 | **112,600** |
+| | | 200,000 | **193,400** | **112,700** |
+| `bundles`, in operations | 35,000 | 20,000 | 49 / **173** | 50 / **217** |
+| | | 35,000 | 72 / **246** | **34,400** |
+| `bulk` | 40,000 | 40,000 | 78 / **220** | 88 / **497** |
+| `auction` | 40,000 | 40,000 | 85 / **211** | 52 / **104** |
