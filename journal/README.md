@@ -451,3 +451,4 @@ The testers were models, and their scripts are not in this repository. [What 0.4
 | W | [Two wrong stores confirmed each other](bugs/W-two-wrong-stores-confirm-each-other.md) | Partly fixed |
 | P | [`remove-node` failed if its node came to lead meanwhile](bugs/P-removal-fails-when-the-lead-returns.md) | Fixed |
 | T | [Tests raced their clusters](bugs/T-two-tests-race-their-clusters.md) | Fixed |
+| L | [An archive's folder that was made again regained its id](bugs/L-remade-archive-folder-regains-its-id.md) | Open |

@@ -254,3 +254,4 @@ A tenth set, with 507bbe02 in fat LTO. [The manual](../docs/performance.md) has 
 - All nine were replaced under load in under four minutes with an archive. Without one, the last replacement took five minutes, since it copies all history.
 - The recorder ran through two real power cuts of all nine, beside 20,000 a second. It found no violation in 1,352,263 checks.
 - **The ten minutes of `mix`, the relayers and 10,000 pages did not run.** Their generators were given a start time that had passed before they were ready. The first was noticed only after ten idle minutes.
+- A second try of the ten minutes ran. The leader stayed at 68-78 µs a payment for nine, where it had grown to 106. The tenth refused 315,350, and 30 calls timed out. In its 32nd second the leader handed over to a machine 1.5 times as fast. Which came first is not known.
