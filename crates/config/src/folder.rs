@@ -22,6 +22,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use forewarn_types::tagged;
+
 use crate::{ConfigError, FolderLock, NodeConfig, environment};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -167,6 +169,20 @@ pub fn replace_file(path: &Path, text: &(impl AsRef<[u8]> + ?Sized)) -> Result<(
     write().map_err(failed(path))
 }
 
+/// Reads a small file that [`tagged::seal`] made. `None` only if there is no such file: one that is damaged or
+/// cannot be read may have held anything.
+pub fn read_sealed<T: for<'b> minicbor::Decode<'b, ()>>(
+    path: &Path,
+    magic: &[u8; 8],
+) -> Result<Option<T>, ConfigError> {
+    let damaged = |why| io::Error::new(io::ErrorKind::InvalidData, format!("it is damaged: {why}"));
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        file => file.and_then(|it| tagged::unseal(magic, &it).map(Some).map_err(damaged)),
+    }
+    .map_err(failed(path))
+}
+
 /// Durably makes an empty file. So it needs no room, cannot be damaged, and several may make it at once.
 pub(crate) fn make_mark(path: &Path) -> Result<(), ConfigError> {
     let made = File::create(path).and_then(|mark| mark.sync_all());
@@ -187,4 +203,18 @@ fn parent(path: &Path) -> &Path {
 
 pub(crate) fn failed(path: &Path) -> impl FnOnce(io::Error) -> ConfigError {
     move |error| ConfigError::Io { path: path.into(), error }
+}
+
+#[test]
+fn only_a_missing_file_counts_as_none() {
+    let (dir, magic) = (tempfile::tempdir().unwrap(), b"FWTEST\0\x01");
+    let (path, sound) = (dir.path().join("file"), tagged::seal(magic, &7));
+    assert_eq!(read_sealed::<u32>(&path, magic).unwrap(), None);
+    replace_file(&path, &sound).unwrap();
+    assert_eq!(read_sealed(&path, magic).unwrap(), Some(7));
+    for bytes in 0..sound.len() {
+        fs::write(&path, &sound[..bytes]).unwrap();
+        assert!(read_sealed::<u32>(&path, magic).unwrap_err().to_string().contains("damaged"));
+    }
+    assert!(read_sealed::<u32>(dir.path(), magic).is_err());
 }

@@ -23,7 +23,7 @@ pub use archive::Location;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
 pub use check::{parse_block_interval, parse_cache, parse_share, parse_witness_share};
-pub use folder::{NodeFolder, is_unwritable, make_folder, replace_file};
+pub use folder::{NodeFolder, is_unwritable, make_folder, read_sealed, replace_file};
 use forewarn_types::{Version, Versions};
 pub use limits::Limits;
 pub use lock::FolderLock;

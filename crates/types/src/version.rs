@@ -24,8 +24,10 @@ impl Versions {
     /// That of a cluster whose log names none. The numbers before it were those of peer protocols,
     /// between which a cluster had to stop.
     pub const FIRST: Version = 5;
+    /// The one that 0.6.0 adds.
+    pub const SIXTH: Version = 6;
     /// The one that the feature `next-version` adds, for tests.
-    pub const NEXT: Version = 6;
+    pub const NEXT: Version = 7;
     /// This executable's.
     pub const SUPPORTED: Self =
         Self { oldest: 5, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };

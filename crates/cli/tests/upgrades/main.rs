@@ -103,5 +103,5 @@ fn a_new_cluster_has_its_executables_newest_version_and_nothing_to_finalize() {
         format!("the cluster is at version {newest}, and no node supports a later one\n")
     );
     assert_eq!(orders(&devnet), before);
-    assert_eq!(before.lines().count(), if cfg!(feature = "next-version") { 7 } else { 1 });
+    assert_eq!(before.lines().count(), 7);
 }

@@ -7,11 +7,14 @@ use std::process::Command;
 
 use alloy_primitives::{Address, B256, TxKind, U256, keccak256};
 use forewarn_config::{ByteSize, Location, NodeConfig, NodeFolder};
+use forewarn_types::{Version, Versions};
 
 use crate::harness::{Wallet, executable, fails, write_genesis};
 use crate::*;
 
 const NODES: std::ops::Range<u8> = 0..5;
+const NEW: Version = Versions::NEXT;
+const OLD: Version = NEW - 1;
 
 #[derive(Clone, Copy)]
 enum Executable {
@@ -110,8 +113,11 @@ impl Cluster {
     }
 
     fn finalize(&self) {
-        assert!(succeeds(&mut self.devnet.command(&["finalize-upgrade"])).contains("at version 6"));
-        await_version(&self.devnet, 6);
+        assert!(
+            succeeds(&mut self.devnet.command(&["finalize-upgrade"]))
+                .contains(&format!("at version {NEW}"))
+        );
+        await_version(&self.devnet, NEW);
     }
 
     fn log(&self, id: u8) -> String {
@@ -151,7 +157,10 @@ fn a_cluster_goes_up_back_and_up_and_does_nothing_new_until_it_is_finalized() {
 
     let said = cluster.restart_into(Old);
     assert!(said.contains("node 2 ignores `label`") && !said.contains("upgrade"), "{said}");
-    assert!(succeeds(&mut cluster.devnet.command(&["finalize-upgrade"])).contains("at version 5"));
+    assert!(
+        succeeds(&mut cluster.devnet.command(&["finalize-upgrade"]))
+            .contains(&format!("at version {OLD}"))
+    );
     let file = cluster.devnet.node_dir(2).join("forewarn.toml");
     let settings = fs::read_to_string(&file).unwrap();
     fs::write(&file, settings.replace("label", "lapel")).unwrap();
@@ -182,7 +191,10 @@ fn a_mixed_cluster_copies_from_the_other_executable_starts_cold_and_cannot_be_fi
         for leader in ["3", "0"] {
             succeeds(&mut cluster.devnet.command(&["move-leader", "--to", leader]));
             let error = fails(&mut cluster.devnet.command(&["finalize-upgrade"]));
-            assert!(error.contains("supports version 5, and could not follow"), "{error}");
+            assert!(
+                error.contains(&format!("supports version {OLD}, and could not follow")),
+                "{error}"
+            );
             cluster.check();
         }
         assert!(cluster.devnet.problems().contains("have the old executable"));
@@ -191,7 +203,7 @@ fn a_mixed_cluster_copies_from_the_other_executable_starts_cold_and_cannot_be_fi
         cluster.empty(4);
         cluster.start(NODES.zip([most, odd, odd, most, odd]));
         cluster.check();
-        await_version(&cluster.devnet, 5);
+        await_version(&cluster.devnet, OLD);
         cluster.devnet.stop();
         succeeds(&mut odd.runs(&cluster.devnet.node_command(3, &["replay"])));
     }
@@ -213,12 +225,12 @@ fn after_the_finalizing_the_old_executable_changes_nothing_and_is_kept_out() {
 
     cluster.install(4, Old);
     let error = fails(&mut Old.runs(&cluster.devnet.command(&["restart", "4"])));
-    assert!(error.contains("the cluster is at version 6"), "{error}");
+    assert!(error.contains(&format!("the cluster is at version {NEW}")), "{error}");
     cluster.devnet.end_node(4, Signal::TERM);
     let before = contents(&dir);
     for command in ["node", "verify", "replay"] {
         let error = fails(&mut Old.runs(&cluster.devnet.node_command(4, &[command])));
-        assert!(error.contains("is of a cluster at version 6"), "{error}");
+        assert!(error.contains(&format!("is of a cluster at version {NEW}")), "{error}");
     }
     assert!(contents(&dir) == before);
 
@@ -232,7 +244,7 @@ fn after_the_finalizing_the_old_executable_changes_nothing_and_is_kept_out() {
     assert_eq!(cluster.devnet.client(4).role().unwrap(), "recovering");
     cluster.devnet.end_node(4, Signal::KILL);
     cluster.start([(4, New)]);
-    await_version(&cluster.devnet, 6);
+    await_version(&cluster.devnet, NEW);
     cluster.check();
 }
 
@@ -245,22 +257,23 @@ fn the_version_outlasts_a_rejoin_and_a_restore_to_a_block_from_before_it() {
     cluster.finalize();
     cluster.check();
     let Cluster { mut devnet, .. } = cluster;
-    let (listed, raised) = (orders(&devnet), "operator  raise the cluster's version to 6\n");
-    assert!(listed.ends_with(raised), "{listed}");
+    let (listed, raised) =
+        (orders(&devnet), format!("operator  raise the cluster's version to {NEW}\n"));
+    assert!(listed.ends_with(&raised), "{listed}");
     NODES.for_each(|id| assert!(listed.contains(&format!("node {id}    announce")), "{listed}"));
 
     restart_and_lead_from_a_copy(&mut devnet);
-    await_version(&devnet, 6);
+    await_version(&devnet, NEW);
     assert_eq!(orders(&devnet), listed);
 
     let backup = devnet.scratch().join("backup");
     succeeds(&mut devnet.command(&["backup", "--node", "3", "--to", backup.to_str().unwrap()]));
-    assert_eq!(NodeFolder::new(&backup).version(), 6);
+    assert_eq!(NodeFolder::new(&backup).version(), NEW);
     devnet.stop();
     for flags in [&[][..], &["--to-block", "1"]] {
         let new = restore(&backup, flags);
-        await_version(&new, 6);
-        assert!(orders(&new).contains(raised));
+        await_version(&new, NEW);
+        assert!(orders(&new).contains(&raised));
         new.client(1).send(&Wallet::new(1).pay(Address::ZERO, 1));
     }
 }
@@ -346,7 +359,11 @@ fn faults_among_nodes_of_both_executables_and_after_the_finalizing_break_no_prom
         assert!(finding["checks"].as_u64() > Some(0), "{promise} was not checked");
     }
     let run = fs::read_dir(devnet.scratch()).unwrap().next().unwrap().unwrap().path();
-    assert!(fs::read_to_string(run.join("devnet/operator.log")).unwrap().contains("at version 6"));
+    assert!(
+        fs::read_to_string(run.join("devnet/operator.log"))
+            .unwrap()
+            .contains(&format!("at version {NEW}"))
+    );
 }
 
 #[test]
