@@ -12,15 +12,16 @@
 //! `CLUSTER` is the tag of the cluster that made the period. `HOME` is this cluster's, or `backup`.
 
 use std::fmt::{self, Display};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, Archives, Digest};
+use forewarn_disk::Fault;
 use forewarn_types::tagged;
 use metrics::counter;
 
-use crate::objects::BadSector;
 use crate::{Error, Objects, Result, cipher};
 
 pub(crate) const MAGIC: &[u8; 8] = b"FWARCHV\x01";
@@ -242,12 +243,31 @@ impl Archive {
         Error::Replaced(self.objects.to_string())
     }
 
+    /// Tells an object that is [`Error::Unreadable`] from an archive that is away.
+    fn fetch(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let may_be_its_own =
+            |it: &io::Error| it.kind() != ErrorKind::TimedOut && !cipher::is_refusal(it);
+        let answers = || self.objects.get(&self.marker(), 0..MARKER_BYTES_MAX).is_ok();
+        match self.objects.get(path, range.clone()) {
+            Err(error) if may_be_its_own(&error) && answers() => {}
+            read => return Ok(read?),
+        }
+        match self.objects.get(path, range) {
+            Err(error) if may_be_its_own(&error) && answers() => {
+                Err(Error::Unreadable(format!("{}/{path}", self.objects), error))
+            }
+            read => Ok(read?),
+        }
+    }
+
     /// For an object that can be repaired. That replaces it only with a whole one, so a bad sector may count as
     /// a loss, even if it would pass.
     pub(crate) fn get(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        match self.objects.get(path, range) {
-            Err(error) if error.get_ref().is_some_and(|it| it.is::<BadSector>()) => Ok(None),
-            read => Ok(read?),
+        match self.fetch(path, range) {
+            Err(Error::Unreadable(_, why)) if Fault::of(&why) == Some(Fault::Unreadable) => {
+                Ok(None)
+            }
+            read => read,
         }
     }
 
@@ -264,9 +284,7 @@ impl Archive {
     ) -> Result<Bytes> {
         let bytes = match name.kind {
             // A checkpoint that is damaged is given up.
-            Kind::State | Kind::Checkpoint | Kind::Tail => {
-                self.objects.get(&self.path(name), range)?
-            }
+            Kind::State | Kind::Checkpoint | Kind::Tail => self.fetch(&self.path(name), range)?,
             _ => self.get(&self.path(name), range)?,
         };
         let length = bytes.as_ref().map_or(0, Bytes::len);
@@ -317,7 +335,7 @@ impl Archive {
         self.ancestors.iter().find(|it| period < it.periods).map_or(&self.cluster, |it| &it.cluster)
     }
 
-    fn folder_of(&self, period: u64) -> String {
+    pub(crate) fn folder_of(&self, period: u64) -> String {
         format!("{}/{}", self.maker_of(period), folder(period))
     }
 

@@ -171,6 +171,10 @@ impl Objects for Encrypted {
     fn delete(&self, name: &str) -> io::Result<()> {
         self.inner.delete(name)
     }
+
+    fn bound(&self) -> Option<Arc<dyn Objects>> {
+        Some(Arc::new(Self { inner: self.inner.bound()?, ..*self }))
+    }
 }
 
 impl Display for Encrypted {

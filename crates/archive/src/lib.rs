@@ -24,6 +24,7 @@ mod objects;
 mod parallel;
 mod part;
 mod period;
+mod presence;
 pub mod remote;
 mod retention;
 mod saved;
@@ -46,6 +47,7 @@ pub use head::{Notes, pin};
 pub use history::{History, Table};
 pub use objects::{Objects, read_only};
 pub use period::{Bounds, Source};
+pub use presence::Presence;
 pub use retention::{Retention, Timing, View};
 pub use saved::{Recorded, Saved};
 pub use seal::Seal;
@@ -61,6 +63,10 @@ pub enum Error {
     /// The archive answered, and the object is missing or wrong.
     #[error("{0} is missing or damaged")]
     Damaged(String),
+    /// One object keeps failing, while its archive answers for others. Its bytes may be sound. So it may be
+    /// written again, but nothing is given up or deleted for it.
+    #[error("{0} cannot be read: {1}")]
+    Unreadable(String, io::Error),
     #[error("{0} is no longer the archive that it was. It has been emptied, or is not mounted")]
     Replaced(String),
     #[error("the archive did not keep what this node wrote for period {0}")]
@@ -105,4 +111,16 @@ pub enum Error {
     Format(#[from] DecodeError),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether writing the object again may help.
+    pub fn needs_repair(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Unreadable(..))
+    }
+
+    /// Whether it leaves open what the storage holds.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Unreadable(..) | Self::Replaced(_) | Self::Contended(_))
+    }
 }

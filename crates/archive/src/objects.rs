@@ -13,7 +13,7 @@ pub trait Objects: Display + Send + Sync {
     /// `None` only if the storage answers that it has no such object. A range is cut at the object's end.
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>>;
 
-    /// False if there is one already, which stays as it is.
+    /// False if there is one already, which stays as it is. It may be this call's own, if an answer was lost.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
 
     /// For repairing. Deleting first would let a slow node delete what a quicker one had repaired.
@@ -32,12 +32,13 @@ pub trait Objects: Display + Send + Sync {
     fn tidy(&self, _folder: &str) -> io::Result<()> {
         Ok(())
     }
-}
 
-/// Within the error of a `get` that the device has failed.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct BadSector(pub String);
+    /// The same, bound to the folder that its next call finds: any later call fails if the path leads to
+    /// another, such as a bare mount point. `None` if the place is no folder.
+    fn bound(&self) -> Option<Arc<dyn Objects>> {
+        None
+    }
+}
 
 type Get = dyn Fn(&str, Range<u64>) -> io::Result<Option<Bytes>> + Send + Sync;
 

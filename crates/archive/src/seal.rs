@@ -134,6 +134,7 @@ impl Archive {
         let [spare, first] = copies(id);
         Seal::decode(&match self.read(&first) {
             Err(Error::Damaged(_)) => self.read(&spare)?,
+            Err(unknown @ Error::Unreadable(..)) => self.read(&spare).or(Err(unknown))?,
             read => read?,
         })
     }

@@ -28,7 +28,7 @@ const WHOLE_BLOCKS: u64 = 512;
 const WHOLE_PERIODS: u64 = 17;
 
 impl Name {
-    fn thin(&self) -> Option<Self> {
+    pub(crate) fn thin(&self) -> Option<Self> {
         matches!(self.kind, Kind::Blocks | Kind::Index)
             .then_some(Self { kind: Kind::Thin, ..*self })
     }
@@ -63,7 +63,7 @@ impl Archive {
     pub(crate) fn thin_rows(&self, period: u64, part: &Part) -> Result<(Name, Vec<Row>)> {
         let name = part.object.name(period, Kind::Thin);
         let (path, length) = (self.path(&name), HASH_BYTES as u64 + u64::from(part.table.bytes));
-        let start = self.objects.get(&path, 0..length)?.unwrap_or_default();
+        let start = self.get(&path, 0..length)?.unwrap_or_default();
         let is_sound = |(hash, table): &(&[u8; HASH_BYTES], &[u8])| {
             blake3::keyed_hash(&name.digest, table) == **hash
         };

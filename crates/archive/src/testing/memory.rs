@@ -28,6 +28,28 @@ pub struct Shelf {
     pub delay: Option<fn(usize) -> std::time::Duration>,
     /// No request after this one arrives, as when the asker has lost its power.
     pub ends_at: Option<u64>,
+    /// Sees each request first, with its object's or folder's name, and the objects as they are.
+    pub mishap: Option<Box<Mishaps>>,
+}
+
+type Mishaps = dyn FnMut(Verb, &str, &BTreeMap<String, Bytes>) -> Option<Mishap> + Send;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Get,
+    Put,
+    List,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    /// The request fails, with no effect.
+    Refused,
+    /// It takes effect, and its answer is lost.
+    Unanswered,
+    /// It is answered as if nothing were stored: a false 404, an empty listing, or a write that is not kept.
+    Blank,
 }
 
 impl Memory {
@@ -40,13 +62,26 @@ impl Memory {
         delay.into_iter().for_each(|delay| std::thread::sleep(delay(bytes)));
     }
 
-    fn call<T>(&self, request: impl FnOnce(&mut Shelf) -> io::Result<T>) -> io::Result<T> {
+    fn call<T>(
+        &self,
+        verb: Verb,
+        name: &str,
+        request: impl FnOnce(&mut Shelf) -> io::Result<T>,
+    ) -> io::Result<T> {
         let mut shelf = self.shelf();
         shelf.requests += 1;
         if shelf.is_away || shelf.ends_at.is_some_and(|last| shelf.requests > last) {
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        let answer = request(&mut shelf);
+        let Shelf { mishap, objects, .. } = &mut *shelf;
+        let answer = match mishap.as_mut().and_then(|it| it(verb, name, objects)) {
+            None => request(&mut shelf),
+            Some(Mishap::Refused) => Err(io::Error::other("the request is refused")),
+            Some(Mishap::Unanswered) => {
+                request(&mut shelf).and(Err(ErrorKind::ConnectionReset.into()))
+            }
+            Some(Mishap::Blank) => request(&mut Shelf::default()),
+        };
         if shelf.requests == shelf.fails_at { Err(ErrorKind::TimedOut.into()) } else { answer }
     }
 }
@@ -67,24 +102,24 @@ impl Objects for Memory {
         let cut = |it: &Bytes| {
             it.slice(it.len().min(range.start as usize)..it.len().min(range.end as usize))
         };
-        self.call(|shelf| Ok(shelf.objects.get(name).map(cut)))
+        self.call(Verb::Get, name, |shelf| Ok(shelf.objects.get(name).map(cut)))
             .inspect(|it| self.wait(it.as_ref().map_or(0, Bytes::len)))
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
         self.wait(bytes.len());
-        self.call(|shelf| match shelf.objects.contains_key(name) {
+        self.call(Verb::Put, name, |shelf| match shelf.objects.contains_key(name) {
             true => Ok(false),
             false => shelf.put(name, bytes).map(|()| true),
         })
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.call(|shelf| shelf.put(name, bytes))
+        self.call(Verb::Put, name, |shelf| shelf.put(name, bytes))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.call(|shelf| {
+        self.call(Verb::List, folder, |shelf| {
             let names = shelf.objects.keys().filter_map(|it| it.rsplit_once('/'));
             Ok(names.filter(|it| it.0 == folder).map(|it| it.1.into()).collect())
         })
@@ -92,7 +127,7 @@ impl Objects for Memory {
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
-        self.call(|shelf| {
+        self.call(Verb::List, folder, |shelf| {
             let within = shelf.objects.keys().filter_map(|it| it.strip_prefix(&prefix));
             let mut names = Vec::from_iter(within.filter_map(|it| Some(it.split_once('/')?.0)));
             names.dedup();
@@ -101,7 +136,7 @@ impl Objects for Memory {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.call(|shelf| Ok(shelf.objects.remove(name))).map(drop)
+        self.call(Verb::Delete, name, |shelf| Ok(shelf.objects.remove(name))).map(drop)
     }
 }
 

@@ -7,7 +7,7 @@ mod server;
 use std::sync::Arc;
 
 pub use chain::Chain;
-pub use memory::{Memory, Shelf};
+pub use memory::{Memory, Mishap, Shelf, Verb};
 pub use server::S3Server;
 
 use crate::backup::protocol::{Gift, Question};

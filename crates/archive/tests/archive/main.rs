@@ -4,6 +4,7 @@ mod formats;
 mod heads;
 mod losses;
 mod objects;
+mod replies;
 mod retention;
 mod storms;
 mod volumes;

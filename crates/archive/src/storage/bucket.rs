@@ -1,0 +1,176 @@
+//! Objects in S3-compatible storage.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+
+use super::replies::{Checking, Refusal};
+use super::{Backend, Storage};
+use crate::Objects;
+
+#[derive(Clone)]
+struct Bucket {
+    store: AmazonS3,
+    prefix: Path,
+}
+
+/// The objects under `prefix` in a bucket. `variables` are the environment's, of which the usual `AWS_*`
+/// give the keys, the region and the endpoint.
+pub fn bucket(
+    name: &str,
+    prefix: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+    deadline: Duration,
+) -> io::Result<Arc<dyn Objects>> {
+    // The library would not repeat a put whose connection was reset.
+    let once = RetryConfig { max_retries: 0, ..Default::default() };
+    let builder = settings(variables, deadline)?.with_bucket_name(name).with_retry(once);
+    let store = builder.with_http_connector(Checking).build()?;
+    let prefix = Path::parse(prefix).map_err(io::Error::other)?;
+    let place = format!("s3://{name}/{prefix}").trim_end_matches('/').into();
+    Storage::start(place, Bucket { store, prefix }, deadline)
+}
+
+fn settings(
+    variables: impl IntoIterator<Item = (String, String)>,
+    deadline: Duration,
+) -> io::Result<AmazonS3Builder> {
+    // Plain HTTP is used only for an endpoint that is written with it.
+    let options = ClientOptions::new().with_timeout(deadline).with_allow_http(true);
+    let mut builder = AmazonS3Builder::new().with_client_options(options);
+    for (name, value) in variables {
+        if let (true, Ok(key)) = (name.starts_with("AWS_"), name.to_lowercase().parse())
+            && !value.trim().is_empty()
+        {
+            builder = builder.with_config(key, value.trim());
+        }
+    }
+    // Without them the library would ask a cloud's metadata address.
+    let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
+    if keys.iter().any(|key| builder.get_config_value(key).is_none()) {
+        return Err(invalid("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"));
+    }
+    // The library panics on what it cannot put in a request, and that would end the node.
+    use AmazonS3ConfigKey::{AccessKeyId, Endpoint, Region, S3Endpoint, Token};
+    let values =
+        |keys: &[_]| Vec::from_iter(keys.iter().flat_map(|it| builder.get_config_value(it)));
+    if !values(&[AccessKeyId, Token]).concat().chars().all(|it| it.is_ascii_graphic()) {
+        return Err(invalid("AWS_ACCESS_KEY_ID or AWS_SESSION_TOKEN has a stray character"));
+    }
+    let is_in_name = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
+    if !values(&[Region]).concat().chars().all(is_in_name) {
+        return Err(invalid("AWS_REGION must be a name such as eu-west-1"));
+    }
+    let is_url = |text: &String| {
+        let is_web = url::Url::parse(text).is_ok_and(|it| matches!(it.scheme(), "http" | "https"));
+        is_web && text.parse::<http::Uri>().is_ok_and(|it| it.scheme().is_some())
+    };
+    if !values(&[Endpoint, S3Endpoint]).iter().all(is_url) {
+        return Err(invalid("AWS_ENDPOINT_URL must be a URL such as https://s3.example.com:9000"));
+    }
+    Ok(builder)
+}
+
+fn invalid(why: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, why)
+}
+
+/// With its first cause, which the library leaves out.
+fn failure(error: Error) -> io::Error {
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    let first = causes.last().expect("there is one");
+    let (text, cause) = (error.to_string(), first.to_string());
+    let is_final = first.downcast_ref::<Refusal>().is_some_and(|it| !it.may_pass);
+    let kind = if is_final { ErrorKind::PermissionDenied } else { ErrorKind::Other };
+    io::Error::new(kind, if text.contains(&cause) { text } else { format!("{text}: {cause}") })
+}
+
+impl Bucket {
+    fn path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(Path::from(name).parts()).collect()
+    }
+}
+
+impl Backend for Bucket {
+    const IS_FOLDER: bool = false;
+
+    fn may_pass(error: &io::Error) -> bool {
+        error.kind() != ErrorKind::PermissionDenied
+    }
+
+    async fn get(self, name: String, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let path = self.path(&name);
+        match self.store.get_range(&path, range.clone()).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            // No error of its own says that the range starts past the end.
+            Err(error) => match self.store.head(&path).await {
+                Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
+                _ => Err(failure(error)),
+            },
+        }
+    }
+
+    async fn put(self, name: String, bytes: Bytes, replaces: bool) -> io::Result<bool> {
+        let mode = if replaces { PutMode::Overwrite } else { PutMode::Create };
+        match self.store.put_opts(&self.path(&name), bytes.into(), mode.into()).await {
+            Err(Error::AlreadyExists { .. }) if !replaces => Ok(false),
+            put => put.map(|_| true).map_err(failure),
+        }
+    }
+
+    async fn list(self, folder: String, of_folders: bool) -> io::Result<Vec<String>> {
+        let folder = self.path(&folder);
+        let listed = self.store.list_with_delimiter(Some(&folder)).await.map_err(failure)?;
+        let paths = match of_folders {
+            true => listed.common_prefixes,
+            false => listed.objects.into_iter().map(|it| it.location).collect(),
+        };
+        let mut names = Vec::from_iter(paths.iter().filter_map(Path::filename).map(String::from));
+        names.sort();
+        Ok(names)
+    }
+
+    async fn delete(self, name: String) -> io::Result<()> {
+        match self.store.delete(&self.path(&name)).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            deleted => deleted.map_err(failure),
+        }
+    }
+}
+
+/// No client is built here.
+#[test]
+fn variables_that_are_missing_or_mistyped_are_refused_by_name() {
+    let with = |name: &str, value: &str| {
+        let mut all = std::collections::BTreeMap::from([
+            ("AWS_ACCESS_KEY_ID", "test-key"),
+            ("AWS_SECRET_ACCESS_KEY", "test-secret"),
+            ("AWS_ENDPOINT_URL", "http://127.0.0.1:9000"),
+        ]);
+        all.insert(name, value);
+        let all = all.into_iter().map(|(name, value)| (name.into(), value.into()));
+        settings(all, Duration::from_secs(1)).map_err(|it| it.to_string())
+    };
+    for (name, value) in [
+        ("AWS_ACCESS_KEY_ID", ""),
+        ("AWS_SECRET_ACCESS_KEY", " "),
+        ("AWS_SESSION_TOKEN", "two\nlines"),
+        ("AWS_REGION", "\"eu west\""),
+        ("AWS_ENDPOINT_URL", "127.0.0.1:9000"),
+        ("AWS_ENDPOINT_URL", "localhost:9000"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:90000"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1/a b"),
+    ] {
+        assert!(with(name, value).unwrap_err().contains(name), "{name}={value}");
+    }
+    let saved_on_windows = with("AWS_ACCESS_KEY_ID", "test-key\r").unwrap();
+    let key = saved_on_windows.get_config_value(&AmazonS3ConfigKey::AccessKeyId);
+    assert_eq!(key.as_deref(), Some("test-key"));
+}

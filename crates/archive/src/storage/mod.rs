@@ -1,0 +1,191 @@
+//! [`Objects`] in a folder or in S3-compatible storage. Opening either does no I/O on it.
+//!
+//! Calls run on the storage's own threads, so one that hangs holds its caller only until the deadline. One that
+//! fails in a way that may pass is made again. Whatever is not a clear answer is an error, and never "none".
+
+mod bucket;
+mod folder;
+mod replies;
+
+use std::fmt::{self, Display};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use bucket::bucket;
+use bytes::Bytes;
+pub use folder::{folder, with_advice};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::Objects;
+
+/// Under way at once. Those that have outlived their deadline count, so a volume that hangs takes no more
+/// threads or memory than this.
+const CALLS_MAX: usize = 16;
+/// Between two tries. It doubles from the first to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+/// For how long to try again in a folder, where the kernel has done so already, or in a bucket that has never
+/// answered, whose address may be mistyped.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(250);
+/// A read is tried again for this part of its deadline, since another archive may have the object.
+const READ_PATIENCE_DIVISOR: u32 = 8;
+
+/// Calls to any folder that have outlived their deadline.
+static HUNG_CALLS: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether a thread is stuck in a folder. The process cannot end, or be replaced, until it is back.
+pub fn has_hung_folder() -> bool {
+    HUNG_CALLS.load(Relaxed) > 0
+}
+
+trait Answer<T>: Future<Output = io::Result<T>> + Send + 'static {}
+
+impl<T, F: Future<Output = io::Result<T>> + Send + 'static> Answer<T> for F {}
+
+/// One try of each call of [`Objects`].
+trait Backend: Clone + Send + Sync + 'static {
+    const IS_FOLDER: bool;
+
+    fn may_pass(error: &io::Error) -> bool;
+    fn get(self, name: String, range: Range<u64>) -> impl Answer<Option<Bytes>>;
+    fn put(self, name: String, bytes: Bytes, replaces: bool) -> impl Answer<bool>;
+    fn list(self, folder: String, of_folders: bool) -> impl Answer<Vec<String>>;
+    fn delete(self, name: String) -> impl Answer<()>;
+
+    fn tidy(self, _folder: String) -> impl Answer<()> {
+        async { Ok(()) }
+    }
+
+    fn bound(&self) -> Option<Self> {
+        None
+    }
+}
+
+struct Storage<B> {
+    backend: B,
+    caller: Arc<Caller>,
+}
+
+struct Caller {
+    place: String,
+    deadline: Duration,
+    calls: Arc<Semaphore>,
+    has_answered: AtomicBool,
+    runtime: Option<Runtime>,
+}
+
+impl<B: Backend> Storage<B> {
+    fn start(place: String, backend: B, deadline: Duration) -> io::Result<Arc<dyn Objects>> {
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
+        let (calls, runtime) = (Arc::new(Semaphore::new(CALLS_MAX)), Some(runtime));
+        let caller = Caller { place, deadline, calls, has_answered: false.into(), runtime };
+        Ok(Arc::new(Self { backend, caller: caller.into() }))
+    }
+
+    fn read<T: Send + 'static, F: Answer<T>>(&self, request: impl Fn(B) -> F) -> io::Result<T> {
+        self.call(self.caller.deadline / READ_PATIENCE_DIVISOR, request)
+    }
+
+    /// One that fails may cost a whole checkpoint.
+    fn write<T: Send + 'static, F: Answer<T>>(&self, request: impl Fn(B) -> F) -> io::Result<T> {
+        self.call(self.caller.deadline, request)
+    }
+
+    /// No try begins once `patience` has passed since the first failure.
+    fn call<T: Send + 'static, F: Answer<T>>(
+        &self,
+        patience: Duration,
+        request: impl Fn(B) -> F,
+    ) -> io::Result<T> {
+        let Caller { deadline, has_answered, .. } = &*self.caller;
+        let is_brief = B::IS_FOLDER || !has_answered.load(Relaxed);
+        let patience = if is_brief { patience.min(BRIEF_PATIENCE) } else { patience };
+        let (end, mut first_failure, mut pause) = (Instant::now() + *deadline, None, PAUSES[0]);
+        loop {
+            let error = match self.try_once(end, request(self.backend.clone())) {
+                Err(error) => error,
+                answer => return answer.inspect(|_| has_answered.store(true, Relaxed)),
+            };
+            let last = end.min(*first_failure.get_or_insert_with(Instant::now) + patience);
+            if !B::may_pass(&error) || Instant::now() + pause >= last {
+                return Err(io::Error::new(error.kind(), format!("{self}: {error}")));
+            }
+            thread::sleep(pause);
+            pause = PAUSES[1].min(2 * pause);
+        }
+    }
+
+    fn try_once<T: Send + 'static>(&self, end: Instant, answer: impl Answer<T>) -> io::Result<T> {
+        metrics::counter!("forewarn_archive_requests_total").increment(1);
+        let Caller { deadline, calls, runtime, .. } = &*self.caller;
+        let ((sender, answered), turn) = (mpsc::sync_channel(1), calls.clone().acquire_owned());
+        runtime.as_ref().expect("it is not dropped").spawn(async move {
+            if let Ok(_turn) = tokio::time::timeout_at(end.into(), turn).await {
+                let mut answer = pin!(answer);
+                if let Ok(answer) = tokio::time::timeout_at(end.into(), &mut answer).await {
+                    drop(sender.send(answer));
+                } else if B::IS_FOLDER {
+                    HUNG_CALLS.fetch_add(1, Relaxed);
+                    drop(answer.await);
+                    HUNG_CALLS.fetch_sub(1, Relaxed);
+                }
+            }
+        });
+        let silent = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer in {deadline:?}"));
+        answered.recv_timeout(end.saturating_duration_since(Instant::now())).map_err(silent)?
+    }
+}
+
+impl<B: Backend> Objects for Storage<B> {
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.read(|it| it.get(name.into(), range.clone()))
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.write(|it| it.put(name.into(), bytes.clone(), false))
+    }
+
+    fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.write(|it| it.put(name.into(), bytes.clone(), true)).map(drop)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.read(|it| it.list(folder.into(), false))
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.read(|it| it.list(folder.into(), true))
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.write(|it| it.delete(name.into()))
+    }
+
+    fn tidy(&self, folder: &str) -> io::Result<()> {
+        if B::IS_FOLDER { self.write(|it| it.tidy(folder.into())) } else { Ok(()) }
+    }
+
+    fn bound(&self) -> Option<Arc<dyn Objects>> {
+        Some(Arc::new(Self { backend: self.backend.bound()?, caller: self.caller.clone() }))
+    }
+}
+
+impl<B> Display for Storage<B> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.caller.place)
+    }
+}
+
+impl Drop for Caller {
+    /// Waits for no call, since one may hang.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
