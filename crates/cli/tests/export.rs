@@ -5,12 +5,14 @@ mod harness;
 mod stand_in;
 
 use std::fs::{self, File};
+use std::process::Stdio;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
-use harness::{fails, forewarn, succeeds};
+use harness::{eventually, fails, forewarn, succeeds};
 use serde_json::json;
 
 const HEAD: u64 = 300;
@@ -126,4 +128,60 @@ fn an_export_to_a_file_goes_on_from_wherever_it_was_cut_and_harms_no_other_file(
     let held = File::open(&path).unwrap();
     held.lock().unwrap();
     assert!(fails(&mut export(&address)).contains("another export is writing to it"));
+}
+
+#[test]
+fn an_export_of_logs_goes_on_from_its_cursor_whatever_its_first_block_says() {
+    let log = |number: u64| {
+        let hash = B256::ZERO;
+        json!({"address": "0x", "blockHash": hash, "blockNumber": U64::from(number), "logIndex": "0x0"})
+    };
+    // Like a node of 0.5.0, it starts at the later of the two.
+    let address = stand_in::serve(move |request| {
+        let number = |it: &serde_json::Value| it.as_str()?.parse::<U64>().ok().map(|it| it.to());
+        let query = &request["params"][0];
+        let next = number(&query["cursor"]["blockNumber"]).map(|it: u64| it + 1);
+        let first = number(&query["fromBlock"]).max(next).unwrap_or(0);
+        let logs = Vec::from_iter((first..10).map(log));
+        Some(json!({"result": {"number": "0x9", "logs": logs, "endCursor": log(9)}}))
+    });
+    let lines = |numbers: std::ops::Range<u64>| {
+        String::from_iter(numbers.map(|number| format!("{}\n", log(number))))
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for first in ["8", "10"] {
+        let export = || forewarn(["export", "--rpc", &address, "--logs", "--from", first]);
+        fs::write(&file, lines(0..3)).unwrap();
+        succeeds(export().arg("--output").arg(file.path()));
+        assert_eq!(fs::read_to_string(&file).unwrap(), lines(0..10));
+        assert_eq!(succeeds(export().args(["--cursor", &lines(2..3)])), lines(3..10));
+    }
+}
+
+#[test]
+fn a_following_export_waits_for_its_node_and_stops_once_its_last_block_is_given_up() {
+    // The restored chain is shorter, or as long.
+    for restored_head in [4, 9] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (path, calls) = (file.path().to_owned(), Arc::new(AtomicUsize::new(0)));
+        let address = stand_in::serve(move |request| {
+            let is_restored = fs::read_to_string(&path).ok()?.lines().count() == 10;
+            let (head, fork) = if is_restored { (restored_head, 50) } else { (9, 0) };
+            let asked = serde_json::from_value::<U64>(request["params"][0].clone());
+            let number = asked.map_or(head, |it| it.to::<u8>());
+            let [parent, hash] = [0, 1].map(|it| B256::repeat_byte(fork + number + it));
+            let block = json!({"number": U64::from(number), "hash": hash, "parentHash": parent});
+            Some(match request["method"].as_str() {
+                _ if calls.fetch_add(1, Relaxed) < 2 => json!({"error": {"code": -32002}}),
+                _ if number > head => json!({"result": null}),
+                Some("eth_getBlockReceipts") => json!({"result": []}),
+                _ => json!({"result": block}),
+            })
+        });
+        let mut export = forewarn(["export", "--rpc", &address, "--follow", "--output"]);
+        let mut export = export.arg(file.path()).stderr(Stdio::piped()).spawn().unwrap();
+        eventually("the export stops", || export.try_wait().unwrap());
+        let error = String::from_utf8(export.wait_with_output().unwrap().stderr).unwrap();
+        assert!(error.contains("the chain no longer has block 9"), "{error}");
+    }
 }

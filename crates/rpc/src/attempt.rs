@@ -29,11 +29,14 @@ pub(crate) struct Attempt {
     pub is_second: bool,
     /// Tells second tries apart, since a balancer names all but the first alike.
     arrival: u32,
+    /// When the request came to the balancer, by its clock. It is the same for each try.
+    #[serde(default)]
+    pub time_ms: Option<u64>,
 }
 
 impl Attempt {
-    /// From the headers `Forewarn-Request` and `Forewarn-Try`.
-    pub fn of(request: Option<&[u8]>, attempt: Option<&[u8]>) -> Self {
+    /// From the headers `Forewarn-Request`, `Forewarn-Try` and `Forewarn-Time`.
+    pub fn of(request: Option<&[u8]>, attempt: Option<&[u8]>, time_ms: Option<u64>) -> Self {
         let digest = |name| alloy_primitives::keccak256(name).0;
         let is_second = attempt == Some(b"again");
         Self {
@@ -42,6 +45,7 @@ impl Attempt {
                 .map(u64::from_le_bytes),
             is_second,
             arrival: if is_second { rand::random() } else { 0 },
+            time_ms,
         }
     }
 
@@ -66,8 +70,8 @@ impl Attempt {
         Arrival { earliest, is_relayed: self.is_second || stamp.is_some() }
     }
 
-    /// The first try of the same request.
-    pub fn first(self) -> Self {
-        Self { request: self.request, ..Self::default() }
+    /// Whether this is the first try of the same request.
+    pub fn is_first_of(self, other: Self) -> bool {
+        !self.is_second && self.request == other.request
     }
 }

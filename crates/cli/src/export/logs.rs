@@ -37,13 +37,16 @@ pub(super) fn export(args: &Args, source: Source) -> Result<()> {
     let (mut out, last) = args.open::<Place>(r#"{"address":"#)?;
     let given = args.cursor.as_deref().map(str::trim).filter(|it| !it.is_empty());
     let given = given.map(|text| serde_json::from_str(text).unwrap_or_else(|_| json!(text)));
+    let cursor = last.map(|place| json!(place)).or(given);
+    // A node of 0.5.0 starts at the later of the two.
+    let first = if cursor.is_some() { 0 } else { args.from };
     let mut params = json!([{
-        "fromBlock": U64::from(args.from),
-        "toBlock": super::blocks::last(args, &source, args.from)?.map(U64::from),
+        "fromBlock": U64::from(first),
+        "toBlock": super::blocks::last(args, &source, first)?.map(U64::from),
         "address": args.address,
         "topics": (!args.event.is_empty()).then_some([&args.event]),
         "limit": PAGE_LOGS,
-        "cursor": last.map(|place| json!(place)).or(given),
+        "cursor": cursor,
     }]);
     let (mut count, mut progress) = (0, ProgressLine::new());
     loop {

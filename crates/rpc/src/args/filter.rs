@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, B256};
 use forewarn_block::LogRef;
-use forewarn_ledger::{Selection, log_matches};
+use forewarn_ledger::{Order, Selection, log_matches};
 use serde::{Deserialize, Serialize};
 
 use super::page::take_transfers;
@@ -44,6 +44,17 @@ impl Blocks {
             (Some(hash), None, None) => Ok(Self::Hash(hash)),
             _ => Err("cannot specify both blockHash and fromBlock/toBlock".into()),
         }
+    }
+
+    /// Those of a feed or a statement that goes on after `cursor`. Its client's `fromBlock` may have moved
+    /// with the head since, and must not overtake the cursor. Going back, a number is the far end, and stays.
+    pub fn resumed(self, cursor: Option<Cursor>, order: Order) -> Self {
+        let (Self::Range(from, to), Some(cursor)) = (self, cursor) else { return self };
+        let from = match order {
+            Order::Ascending => 0,
+            Order::Descending => fixed(from).unwrap_or(cursor.block),
+        };
+        Self::Range(from.into(), to)
     }
 
     /// The first block, unless that depends on the head.
@@ -110,6 +121,13 @@ pub(crate) struct Followed {
     pub cursor: Option<Cursor>,
 }
 
+impl Followed {
+    fn new(mut filter: Filter, cursor: Option<Cursor>) -> Self {
+        filter.blocks = filter.blocks.resumed(cursor, Order::Ascending);
+        Self { filter, cursor }
+    }
+}
+
 impl Arg<'_> for Followed {
     fn read(json: &str) -> Read<Self> {
         use BlockNumberOrTag::{Latest, Number};
@@ -120,7 +138,7 @@ impl Arg<'_> for Followed {
         if range == (Some(Number(0)), Some(Latest)) {
             filter.blocks = Blocks::default();
         }
-        Ok(Self { filter, cursor })
+        Ok(Self::new(filter, cursor))
     }
 }
 
@@ -134,7 +152,7 @@ impl Arg<'_> for FollowedTransfers {
                 blocks: Blocks::take(fields, BlockNumberOrTag::Latest)?,
                 ..Filter::default()
             };
-            Ok(Self(take_transfers(fields)?, Followed { filter, cursor: fields.take("cursor")? }))
+            Ok(Self(take_transfers(fields)?, Followed::new(filter, fields.take("cursor")?)))
         })
     }
 }

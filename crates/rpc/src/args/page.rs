@@ -87,7 +87,7 @@ impl PageQuery {
             return Err(format!("limit: want 1 to {PAGE_EVENTS_MAX}, have {limit}"));
         }
         let (order, cursor) = (fields.take("order")?.unwrap_or(order), fields.take("cursor")?);
-        Ok(Self { selection, blocks, limit, order, cursor })
+        Ok(Self { selection, blocks: blocks.resumed(cursor, order), limit, order, cursor })
     }
 }
 

@@ -98,7 +98,7 @@ impl Claims {
                 // The client has had nothing from a balancer's first try.
                 let Claimant { attempt, .. } = claimant;
                 let is_second = attempt.is_second && attempt.request.is_some();
-                if is_second && holder.get().attempt == attempt.first() {
+                if is_second && holder.get().attempt.is_first_of(attempt) {
                     holder.insert(claimant);
                 }
                 Ok(*holder.get() == claimant)

@@ -24,7 +24,7 @@ use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
 
 /// How long a poll that has taken changes may be silent.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// How many of a balancer's first tries a filter remembers, and how many of its second tries.
+/// How many of a balancer's tries that took changes a filter remembers, and how many of its second tries.
 const ATTEMPTS_KEPT: usize = 16;
 
 /// What a filter follows.
@@ -150,10 +150,15 @@ pub(super) struct Cursor {
     /// From then on its client may count on polls alone.
     #[serde(default)]
     is_polled: bool,
-    /// First tries that have taken changes.
-    firsts: VecDeque<Attempt>,
+    /// Tries that have taken changes.
+    #[serde(rename = "firsts")]
+    takers: VecDeque<Attempt>,
     /// Second tries that have come. Kept apart, so that ordinary polls do not push them out.
     seconds: VecDeque<Attempt>,
+    #[serde(default)]
+    forgotten_takers: Forgotten,
+    #[serde(default)]
+    forgotten_seconds: Forgotten,
 }
 
 pub(super) fn not_found() -> Error {
@@ -191,7 +196,8 @@ impl Filters {
         head: BlockNumHash,
     ) -> Result<()> {
         let next = topic.start().unwrap_or(Place::after(head.number));
-        let (last, is_unsettled, is_polled, firsts, seconds) = Default::default();
+        let (last, is_unsettled, is_polled, takers, seconds) = Default::default();
+        let (forgotten_takers, forgotten_seconds) = Default::default();
         self.keep(
             id,
             Cursor {
@@ -202,8 +208,10 @@ impl Filters {
                 last,
                 is_unsettled,
                 is_polled,
-                firsts,
+                takers,
                 seconds,
+                forgotten_takers,
+                forgotten_seconds,
             },
             Some(client),
         )
@@ -290,7 +298,7 @@ impl Kept {
             Order::Take { poll, next, head } if !self.is_doubted && cursor.may_take(poll) => {
                 (cursor.next, cursor.head) = (next, head);
                 (cursor.last, cursor.is_unsettled) = (Some(poll), true);
-                cursor.remember(poll.attempt);
+                remember(poll.attempt, &mut cursor.takers, &mut cursor.forgotten_takers);
                 self.heard = now;
             }
             Order::Settle { poll, is_sent } if cursor.last == Some(poll) => match is_sent {
@@ -313,40 +321,67 @@ impl Cursor {
         !self.is_unsettled && self.next == from
     }
 
-    /// A first try may come after the second, from a node that was frozen. Nobody reads its reply.
+    /// A try may come after a later one, from a node that was frozen. Nobody reads its reply.
     fn may_take(&self, Poll { from, attempt, .. }: Poll) -> bool {
-        self.is_free_at(from) && self.second_try_of(attempt).is_none_or(|it| it == attempt)
-    }
-
-    fn second_try_of(&self, attempt: Attempt) -> Option<Attempt> {
-        self.seconds.iter().copied().find(|second| second.request == attempt.request)
+        self.is_free_at(from)
+            && match try_of(&self.seconds, attempt) {
+                Some(second) => second == attempt,
+                None => !self.forgotten_seconds.may_have(attempt),
+            }
     }
 
     fn give_back(&mut self, poll: Poll) {
         (self.next, self.last, self.is_unsettled) = (poll.from, None, false);
-        self.firsts.retain(|first| *first != poll.attempt);
+        self.takers.retain(|taker| *taker != poll.attempt);
     }
 
     /// The client has had nothing from the first try. `None` if later changes have been taken since,
     /// or if another second try has come: either may be the late one, whose reply nobody reads.
     fn replace_first_try(&mut self, attempt: Attempt) -> Option<()> {
-        if attempt.is_second {
-            if self.second_try_of(attempt).is_some_and(|other| other != attempt) {
-                return None;
+        if !attempt.is_second {
+            // With no time, no later poll could show that it is not a late try either.
+            let is_undated = attempt.time_ms.is_none();
+            return (!is_undated || !self.forgotten_seconds.may_have(attempt)).then_some(());
+        }
+        if let Some(second) = try_of(&self.seconds, attempt) {
+            return (second == attempt).then_some(());
+        }
+        match try_of(&self.takers, attempt) {
+            Some(taker) => {
+                self.give_back(self.last.filter(|last| last.attempt == taker && !taker.is_second)?);
             }
-            if self.firsts.contains(&attempt.first()) {
-                self.give_back(self.last.filter(|last| last.attempt == attempt.first())?);
-            }
-            self.remember(attempt);
+            None if self.forgotten_takers.may_have(attempt) => return None,
+            None => {}
+        }
+        if !self.forgotten_seconds.may_have(attempt) {
+            remember(attempt, &mut self.seconds, &mut self.forgotten_seconds);
         }
         Some(())
     }
+}
 
-    fn remember(&mut self, attempt: Attempt) {
-        let kept = if attempt.is_second { &mut self.seconds } else { &mut self.firsts };
-        if attempt.request.is_some() && !kept.contains(&attempt) {
-            kept.truncate(ATTEMPTS_KEPT - 1);
-            kept.push_front(attempt);
-        }
+/// The latest time of the tries that a list has dropped. One that had no time counts as 0.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Forgotten(Option<u64>);
+
+impl Forgotten {
+    /// Whether a try of the same request may be among them.
+    fn may_have(self, attempt: Attempt) -> bool {
+        attempt.request.is_some() && self.0.is_some() && attempt.time_ms <= self.0
     }
+}
+
+/// A try of the same request.
+fn try_of(kept: &VecDeque<Attempt>, attempt: Attempt) -> Option<Attempt> {
+    kept.iter().copied().find(|it| it.request == attempt.request)
+}
+
+fn remember(attempt: Attempt, kept: &mut VecDeque<Attempt>, forgotten: &mut Forgotten) {
+    if attempt.request.is_none() || kept.contains(&attempt) {
+        return;
+    }
+    if kept.len() >= ATTEMPTS_KEPT {
+        forgotten.0 = forgotten.0.max(kept.pop_back().map(|it| it.time_ms.unwrap_or(0)));
+    }
+    kept.push_front(attempt);
 }

@@ -18,14 +18,14 @@ use crate::request::Request;
 use crate::room::Room;
 
 pub(super) async fn page(request: &Request<'_>, query: PageQuery) -> Result<Json> {
+    if let Some(cursor) = query.cursor {
+        check_cursor(request, cursor).await?;
+    }
     let range = match query.blocks.bounds().map(RangeInclusive::into_inner) {
         // A feed may be polled before its first block has come.
         Some((first, u64::MAX)) if first == request.current().await? + 1 => first..=first - 1,
         _ => logs::range(request, query.blocks).await?,
     };
-    if let Some(cursor) = query.cursor {
-        check_cursor(request, cursor).await?;
-    }
     let (ledger, pools) = (request.ledger()?.clone(), &request.api.pools);
     let is_light = query.selection.is_narrow() && query.limit <= STATEMENT_EVENTS_MAX;
     let pool = if is_light { &pools.statements } else { &pools.scans };

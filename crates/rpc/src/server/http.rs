@@ -247,12 +247,14 @@ impl Head {
             origin: origin.map(|it| String::from_utf8_lossy(it).into()),
             is_balancer: has_any(&BALANCER_HEADERS),
         };
+        let time_ms = values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64);
         let target = match request.method.unwrap_or_default() {
             "POST" if values("content-encoding").any(is_encoding) => Target::Encoded,
             "POST" => Target::Post {
                 attempt: Attempt::of(
                     values("forewarn-request").next(),
                     values("forewarn-try").next(),
+                    time_ms,
                 ),
                 reads_any_size: values("accept-encoding").eq([b"gzip"]) && !has_any(&FETCH_HEADERS),
                 refuses_stale: lists("forewarn-stale", "refuse"),
@@ -294,7 +296,7 @@ impl Head {
             sender,
             length,
             expects_continue: !is_old && lists("expect", "100-continue"),
-            time_ms: values("forewarn-time").next().and_then(decimal).map(|ms| ms as u64),
+            time_ms,
             manner: Manner {
                 body_wanted: request.method != Some("HEAD"),
                 keep_alive: !lists("connection", "close")

@@ -112,6 +112,49 @@ async fn a_first_try_takes_nothing_however_many_polls_late_it_comes() {
     assert_eq!(values(&poll(&nodes[0], &id).await.unwrap()), [40]);
 }
 
+/// Polls as a balancer does that stamps its requests. This one came `number` ms after the first.
+async fn try_stamped(node: &Node, id: &Value, number: u64, attempt: &str) -> Value {
+    let post = node.http.post(node.url("/")).json(&call(1, CHANGES, id.clone()));
+    let post = post.header("forewarn-request", number).header("forewarn-try", attempt);
+    let response = post.header("forewarn-time", 1_800_000_000_000 + number).send().await;
+    response.unwrap().json().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_late_try_takes_nothing_however_many_polls_were_tried_again_meanwhile() {
+    let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+    let nodes = &cluster.nodes;
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    for number in 0..40 {
+        assert_eq!(try_stamped(&nodes[0], &id, number, "again").await["result"], json!([]));
+    }
+    cluster.commit([wallet.register(0, 1)]);
+    assert_eq!(try_stamped(&nodes[1], &id, 0, "first").await.get("result"), None);
+    assert_eq!(try_stamped(&nodes[1], &id, 1, "again").await.get("result"), None);
+    assert_eq!(values(&try_stamped(&nodes[1], &id, 40, "first").await["result"]), [1]);
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_it_has_forgotten_a_try_that_may_have_lost_changes() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let node = &cluster.nodes[0];
+    let new = async || json!([node.ask("eth_newFilter", json!([{}])).await]);
+    let id = new().await;
+    for value in 0..40 {
+        cluster.commit([wallet.register(0, value)]);
+        assert_eq!(values(&try_stamped(node, &id, value, "first").await["result"]), [value]);
+    }
+    assert_error(&try_stamped(node, &id, 0, "again").await["error"], -32000, "filter not found");
+
+    // With no stamps, a new poll cannot be told from an old one.
+    let id = new().await;
+    for number in 0..40 {
+        try_poll(node, &id, &number.to_string(), "again").await;
+    }
+    cluster.commit([wallet.register(0, 40)]);
+    assert_error(&try_poll(node, &id, "0", "first").await["error"], -32000, "filter not found");
+}
+
 #[tokio::test]
 async fn a_node_that_is_recovering_says_that_it_has_lost_a_filter() {
     let cluster = Cluster::start(2).await;

@@ -118,3 +118,35 @@ async fn a_feed_may_start_at_the_next_block_and_not_from_another_chains_cursor()
     client.ask("eth_subscribe", json!(["logs", {"cursor": first["endCursor"]}])).await;
     assert_eq!(client.next().await["params"]["result"]["blockNumber"], "0x1");
 }
+
+#[tokio::test]
+async fn a_feed_goes_on_from_its_cursor_whatever_its_first_block_says() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut commit) = (&cluster.nodes[0], traffic(&cluster));
+    (0..3).for_each(|_| commit());
+    for (kind, method, mut filter) in [
+        ("logs", "forewarn_getLogs", json!({})),
+        ("transfers", "forewarn_getTransfers", json!({"account": Wallet::new(0).address})),
+    ] {
+        let page = async |filter: &Value, order: &str| -> Vec<Value> {
+            let mut query = filter.clone();
+            query["order"] = order.into();
+            serde_json::from_value(node.ask(method, json!([query])).await[kind].take()).unwrap()
+        };
+        let events = page(&filter, "asc").await;
+        filter["cursor"] = events[1].clone();
+        assert_eq!(events[0]["blockNumber"], events[1]["blockNumber"]);
+        for first in ["latest", "safe", "finalized", "pending", "earliest", "0x5", "0x7"] {
+            filter["fromBlock"] = first.into();
+            assert_eq!(page(&filter, "asc").await, events[2..], "{filter}");
+            let mut client = Client::connect(node).await;
+            client.ask("eth_subscribe", json!([kind, filter])).await;
+            for event in &events[2..] {
+                assert_eq!(&client.next().await["params"]["result"], event, "{filter}");
+            }
+            // Going back, it is the far end. A tag stood at the cursor's block for the first page.
+            let rest = usize::from(!first.starts_with("0x"));
+            assert_eq!(page(&filter, "desc").await.len(), rest, "{filter}");
+        }
+    }
+}
