@@ -12,7 +12,7 @@
 use alloy_consensus::Header;
 use alloy_primitives::{B256, Bytes, U256};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_bytes, put_varint, put_word};
-use forewarn_types::{BlockEnv, ChainSpec};
+use forewarn_types::{BlockEnv, BlockSpec, ChainSpec};
 
 use crate::contents::Contents;
 use crate::{Block, Lattice, Roots, Tip, header};
@@ -48,7 +48,7 @@ impl Genesis {
             nonce: nonce.into(),
             mix_hash,
             difficulty,
-            ..header::empty(&self.spec)
+            ..header::empty(&self.spec.under(None))
         };
         let contents = Contents {
             env: BlockEnv { number: 0, timestamp, rules: None },
@@ -75,7 +75,7 @@ impl Genesis {
 
     fn fields(&self) -> Vec<u8> {
         let Self { spec, header, lattice } = self;
-        let mut out = MAGIC.to_vec();
+        let (mut out, spec) = (MAGIC.to_vec(), spec.under(None));
         out.push(VERSION);
         put_varint(&mut out, spec.chain_id);
         spec.fork.encode(&mut out);
@@ -105,13 +105,14 @@ impl Wire for Genesis {
         if reader.byte()? != VERSION {
             return Err(DecodeError("a genesis record of an unknown version"));
         }
-        let spec = ChainSpec {
+        let spec = BlockSpec {
             chain_id: reader.varint()?,
             fork: reader.read()?,
             base_fee: reader.varint()?,
             block_gas_limit: reader.varint()?,
             coinbase: reader.array()?.into(),
-        };
+        }
+        .into_chain();
         let header = GenesisHeader {
             timestamp: reader.varint()?,
             extra_data: reader.shared_bytes()?.into(),

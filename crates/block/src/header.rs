@@ -6,7 +6,7 @@
 use alloy_consensus::{EMPTY_ROOT_HASH, Header};
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::{B256, Bytes};
-use forewarn_types::{ChainSpec, Fork};
+use forewarn_types::{BlockSpec, ChainSpec, Fork};
 
 use crate::contents::Contents;
 use crate::frame::Link;
@@ -27,7 +27,7 @@ pub(crate) fn build(spec: &ChainSpec, contents: &Contents, digest: B256, link: &
 }
 
 /// The fields that all headers under the same rules share.
-pub(crate) fn empty(spec: &ChainSpec) -> Header {
+pub(crate) fn empty(spec: &BlockSpec) -> Header {
     Header {
         beneficiary: spec.coinbase,
         gas_limit: spec.block_gas_limit,

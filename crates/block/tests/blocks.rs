@@ -11,19 +11,20 @@ use forewarn_block::{
 };
 use forewarn_types::wire::{Reader, Wire, put_bytes, put_varint};
 use forewarn_types::{
-    Account, Allowed, BlockEnv, ChainSpec, Fork, Key, Outcome, Rules, Value, Write,
+    Account, Allowed, BlockEnv, BlockSpec, ChainSpec, Fork, Key, Outcome, Rules, Value, Write,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-const SPEC: ChainSpec = ChainSpec {
+const SPEC: ChainSpec = BlockSpec {
     chain_id: 7,
     fork: Fork::Osaka,
     base_fee: 9,
     block_gas_limit: 1 << 30,
     coinbase: Address::repeat_byte(0xc0),
-};
+}
+.into_chain();
 
 fn genesis() -> Genesis {
     let mut lattice = Lattice::default();
@@ -319,7 +320,11 @@ fn an_altered_genesis_record_is_refused() {
 
 #[test]
 fn headers_have_their_forks_shape() {
-    let header = |fork| Genesis { spec: ChainSpec { fork, ..SPEC }, ..genesis() }.block().header;
+    let header = |fork| {
+        Genesis { spec: BlockSpec { fork, ..SPEC.under(None) }.into_chain(), ..genesis() }
+            .block()
+            .header
+    };
     assert!(header(Fork::Cancun).parent_beacon_block_root.is_some());
     assert!(header(Fork::Cancun).requests_hash.is_none());
     assert!(header(Fork::Prague).requests_hash.is_some());

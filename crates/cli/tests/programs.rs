@@ -156,6 +156,37 @@ fn a_mismatch_that_spoiled_no_block_raises_an_alarm_and_payments_go_on() {
 }
 
 #[test]
+fn a_revived_program_serves_on_every_node_until_it_is_found_wrong_again() {
+    let mut bank = Bank::start(&["--audit-share", "0"]);
+    let revive = |bank: &Bank| bank.devnet.command(&["clear-halt", "--revive-programs"]);
+    assert!(fails(&mut revive(&bank)).contains("no program is retired"));
+    bank.lead_with(1);
+    bank.teach();
+    assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
+    bank.await_alarms(&["is retired"]);
+    assert!(fails(&mut revive(&bank)).contains("the alarm about retired programs stands"));
+    bank.clear();
+    // It comes back with the old list.
+    bank.devnet.end_node(4, Signal::KILL);
+    succeeds(&mut revive(&bank));
+    bank.devnet.start_node(4);
+    bank.devnet.wait_until_serving(4);
+    bank.await_metric("forewarn_programs_retired", 0.0);
+    for id in [1, 4] {
+        bank.lead_with(id);
+        let served = |bank: &Bank| bank.devnet.client(id).try_metric(BY_PROGRAM).unwrap_or(0.0);
+        let before = served(&bank);
+        eventually("the program serves", || {
+            bank.teach();
+            (served(&bank) > before).then_some(())
+        });
+    }
+    assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
+    bank.await_alarms(&["is retired", "has checked"]);
+    bank.assert_revm_serves();
+}
+
+#[test]
 fn a_program_stays_retired_although_every_nodes_record_of_it_is_damaged() {
     let mut bank = Bank::start(&["--audit-share", "0"]);
     bank.lead_with(1);

@@ -51,6 +51,9 @@ pub enum Command {
     /// An operator has seen the alarm about these. They stay disabled.
     #[n(4)]
     AcknowledgePaths(#[n(0)] Vec<Raw<PathId>>),
+    /// Lets all the disabled paths, which are these, be used again.
+    #[n(70)]
+    RevivePaths(#[n(0)] Vec<Raw<PathId>>),
     /// From the next block on, a period of history ends at so many bytes of blocks.
     #[n(8)]
     SetPeriod(#[n(0)] u64),
@@ -132,6 +135,7 @@ impl Command {
             Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
                 Versions::FIRST
             }
+            Self::RevivePaths(_) => Versions::SIXTH,
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
@@ -157,7 +161,7 @@ impl Command {
     pub fn is_for_nodes(&self) -> bool {
         match self {
             Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
-            Self::RaiseVersion(_) | Self::AcknowledgePaths(_) => false,
+            Self::RaiseVersion(_) | Self::AcknowledgePaths(_) | Self::RevivePaths(_) => false,
             Self::SetPeriod(_) => true,
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
             Self::AddReplica(_) | Self::RemoveReplica(_) => false,
@@ -183,7 +187,7 @@ impl Command {
             // A later command may need the version, and that the announcements.
             Self::Announce(_) | Self::RaiseVersion(_) => true,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
-            Self::NoteSweep(_) => false,
+            Self::NoteSweep(_) | Self::RevivePaths(_) => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
             Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
@@ -227,6 +231,7 @@ impl fmt::Display for Command {
             Self::DisablePaths(all) => write!(out, "retire programs, {} in all", all.iter().len()),
             Self::NoteSweep(_) => write!(out, "note the check of retired programs' calls"),
             Self::AcknowledgePaths(_) => write!(out, "end the alarm about retired programs"),
+            Self::RevivePaths(all) => write!(out, "revive programs, {} in all", all.len()),
             Self::TakeLeave(..) => write!(out, "take leave to restart"),
             Self::EndLeave(_) => write!(out, "end a leave"),
             Self::AddReplica(replica) => write!(out, "add node {} as a replica", replica.id),

@@ -1,11 +1,11 @@
-//! The compiled paths that have disagreed with revm, and that no node uses again. The manual and the
-//! alarms call them retired programs.
+//! The compiled paths that have disagreed with revm, and that no node uses until an operator revives them.
+//! The manual and the alarms call them retired programs.
 
 use std::collections::BTreeMap;
 
 use forewarn_types::tagged::Raw;
 
-use crate::Sweep;
+use crate::{Outcome, Sweep};
 
 /// The selector, the length of the call's data, and the hash of the code.
 pub type PathId = [u8; 40];
@@ -23,6 +23,18 @@ pub struct DisabledPaths {
     /// For just these paths.
     #[n(2)]
     pub sweep: Sweep,
+    /// The last one.
+    #[n(3)]
+    revival: Option<Revival>,
+}
+
+/// It keeps a list from before it, as in a node's memory or a backup's notes, from disabling its paths again.
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+struct Revival {
+    #[n(0)]
+    number: u32,
+    #[n(1)]
+    paths: Vec<Raw<PathId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -43,6 +55,8 @@ pub struct Progress {
     round: (usize, u64),
     #[n(1)]
     sweep: Sweep,
+    #[n(2)]
+    revival: Option<u32>,
 }
 
 impl DisabledPaths {
@@ -58,7 +72,19 @@ impl DisabledPaths {
             reason.why.truncate(reason.why.floor_char_boundary(WHY_BYTES_MAX));
             (Raw(id), reason)
         };
-        Self { paths: paths.into_iter().take(Self::MAX).map(bounded).collect(), founded_at, sweep }
+        let paths = paths.into_iter().take(Self::MAX).map(bounded).collect();
+        Self { paths, founded_at, sweep, revival: None }
+    }
+
+    /// Adds paths that have just been found wrong, though they may have been revived.
+    pub fn add_found(&mut self, found: impl IntoIterator<Item = (PathId, Reason)>) {
+        let found = Self::new(found, self.founded_at, Sweep::default());
+        self.add(&Self { revival: self.revival.clone(), ..found });
+    }
+
+    /// The number of the last.
+    pub fn revival(&self) -> Option<u32> {
+        self.revival.as_ref().map(|it| it.number)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&PathId, &Reason)> {
@@ -80,13 +106,14 @@ impl DisabledPaths {
     }
 
     /// Changes whenever the sweep starts again.
-    pub fn round(&self) -> (usize, u64) {
-        (self.paths.len(), self.founded_at)
+    pub fn round(&self) -> (usize, u64, Option<u32>) {
+        (self.paths.len(), self.founded_at, self.revival())
     }
 
     /// Only for paths that the cluster has, since it names them by their count.
     pub fn progress(&self) -> Progress {
-        Progress { round: self.round(), sweep: self.sweep.clone() }
+        let (paths, founded_at, revival) = self.round();
+        Progress { round: (paths, founded_at), sweep: self.sweep.clone(), revival }
     }
 
     /// A path keeps its first reason. A new one starts the sweep again.
@@ -100,6 +127,10 @@ impl DisabledPaths {
     pub(crate) fn add(&mut self, other: &Self) {
         let mut other = other.clone();
         other.refound(self.founded_at);
+        if let Some(revival) = self.revival.as_ref().filter(|_| other.revival() < self.revival()) {
+            other.paths.retain(|id, _| !revival.paths.contains(id));
+            other.sweep = Sweep::default();
+        }
         for (id, theirs) in &other.paths {
             if let Some(ours) = self.paths.get_mut(id) {
                 ours.is_acknowledged |= theirs.is_acknowledged;
@@ -112,8 +143,8 @@ impl DisabledPaths {
         self.sweep.merge(&if is_same { other.sweep } else { other.sweep.findings() });
     }
 
-    pub(crate) fn note_progress(&mut self, Progress { round, sweep }: &Progress) {
-        if *round == self.round() {
+    pub(crate) fn note_progress(&mut self, Progress { round, sweep, revival }: &Progress) {
+        if (round.0, round.1, *revival) == self.round() {
             self.sweep.merge(sweep);
         }
     }
@@ -123,12 +154,30 @@ impl DisabledPaths {
         seen.for_each(|(_, reason)| reason.is_acknowledged = true);
     }
 
+    /// Lets all the paths be used again. The operator has `seen` just these.
+    pub(crate) fn revive(&mut self, seen: &[Raw<PathId>]) -> Outcome {
+        if self.paths.is_empty() {
+            return Ok(());
+        } else if !self.paths.keys().eq(seen) || !self.is_settled() {
+            return Err("the alarm about retired programs stands. Run `forewarn clear-halt`, and \
+                        wait until it has ended"
+                .into());
+        }
+        let revival = Revival { number: self.revival().map_or(1, |it| it + 1), paths: seen.into() };
+        *self = Self { founded_at: self.founded_at, revival: Some(revival), ..Self::default() };
+        Ok(())
+    }
+
+    /// Whether every block in doubt is checked, and an operator has seen each path's alarm.
+    fn is_settled(&self) -> bool {
+        self.paths.values().all(|reason| reason.is_acknowledged)
+            && self.sweep.through.is_some_and(|through| self.sweep.unchecked(through) == 0)
+    }
+
     /// A restored cluster may give old numbers to new blocks. It checks afresh what nobody has accepted.
     pub(crate) fn refound(&mut self, founded_at: u64) {
         if std::mem::replace(&mut self.founded_at, founded_at) != founded_at {
-            let is_settled = self.paths.values().all(|reason| reason.is_acknowledged)
-                && self.sweep.through.is_some_and(|through| self.sweep.unchecked(through) == 0);
-            self.sweep = Sweep { through: is_settled.then_some(0), ..Sweep::default() };
+            self.sweep = Sweep { through: self.is_settled().then_some(0), ..Sweep::default() };
         }
     }
 }

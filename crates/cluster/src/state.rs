@@ -275,6 +275,7 @@ impl ClusterState {
             Command::DisablePaths(paths) => next.disabled_paths.add(paths),
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),
+            Command::RevivePaths(seen) => next.disabled_paths.revive(seen)?,
             Command::TakeLeave(number, able) => next.leaves.take(*number, able, stamp, nodes)?,
             Command::ChangeTrust(change) => next.trust.apply(change, &stamp.by)?,
             Command::AddReplica(replica) => next.replicas.add(replica, nodes)?,

@@ -84,7 +84,7 @@ fn measure(kind: Kind, batches: u64) -> [f64; 4] {
         spent[1] = time(&mut machines[1], &env, &mut batch);
         let inputs = Vec::from_iter(batch.iter().map(|(_, pack, _)| pack.1.inputs(usize::MAX)));
         let began = Instant::now();
-        let digests = Digests::compute(&SPEC, inputs.iter());
+        let digests = Digests::compute(&SPEC.under(None), inputs.iter());
         spent[2] = began.elapsed();
         batch.iter_mut().zip(digests).for_each(|((_, pack, _), digests)| pack.1 = digests);
         spent[3] = time(&mut machines[1], &env, &mut batch);

@@ -41,8 +41,10 @@ impl Quick {
         sent: &Sent,
         truth: &Result<Executed, Failure>,
     ) {
-        let view =
-            &mut View(state, Digests::compute(&self.spec, [&self.inputs].into_iter()).remove(0));
+        let view = &mut View(
+            state,
+            Digests::compute(&self.spec.under(env.rules), [&self.inputs].into_iter()).remove(0),
+        );
         let result = self.machine.execute(view, env, &sent.transaction, sent.sender, Checks::All);
         assert_eq!(&result, truth, "a quick machine differs from revm on {sent:?}");
         self.inputs = view.1.inputs(usize::MAX);

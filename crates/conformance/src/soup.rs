@@ -3,7 +3,7 @@
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, Bytes, U256};
-use forewarn_types::{BlockEnv, ChainSpec, Fork};
+use forewarn_types::{BlockEnv, BlockSpec, Fork};
 use revm::bytecode::opcode::*;
 
 use crate::random::Dice;
@@ -180,13 +180,14 @@ fn contract(dice: &mut Dice) -> Bytes {
 /// Panics if a quick machine is wrong. Returns how many calls it made, and how many succeeded.
 pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
     let fork = dice.pick(&[Fork::Osaka, Fork::Osaka, Fork::Prague, Fork::Cancun]);
-    let spec = ChainSpec {
+    let spec = BlockSpec {
         chain_id: 5,
         fork,
         base_fee: 0,
         block_gas_limit: GAS_LIMIT,
         coinbase: Address::ZERO,
-    };
+    }
+    .into_chain();
     let (mut rig, mut state) = (Rig::new(&spec), State::default());
     CONTRACTS.into_iter().for_each(|address| state.install(address, contract(dice)));
     let (env, mut counts) = (BlockEnv { number: 9, timestamp: 1_000, rules: None }, (0, 0));

@@ -7,19 +7,20 @@ use alloy_primitives::{Address, U256, hex};
 use forewarn_bench::wallets::{BASE_FEE, CHAIN_ID};
 use forewarn_bench::workload::{Kind, Payment, Senders, uneven};
 use forewarn_bench::world::{Recipe, WALLET_BALANCE, World};
-use forewarn_types::{ChainSpec, Fork};
+use forewarn_types::{BlockSpec, ChainSpec, Fork};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::rig::{Sent, State};
 
-pub const SPEC: ChainSpec = ChainSpec {
+pub const SPEC: ChainSpec = BlockSpec {
     chain_id: CHAIN_ID,
     fork: Fork::Osaka,
     base_fee: BASE_FEE,
     block_gas_limit: 1 << 32,
     coinbase: Address::repeat_byte(0xc0),
-};
+}
+.into_chain();
 /// How many payments may wait for their answers.
 const UNANSWERED_MAX: usize = 300;
 

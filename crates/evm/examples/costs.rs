@@ -12,18 +12,19 @@ use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::map::HashMap;
 use alloy_primitives::{Address, B256, Signature, U256, hex, keccak256};
 use forewarn_evm::{Checks, Machine, StateView, Unavailable, precheck};
-use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Transaction, Value};
+use forewarn_types::{Account, BlockEnv, BlockSpec, ChainSpec, Fork, Key, Transaction, Value};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SPEC: ChainSpec = ChainSpec {
+const SPEC: ChainSpec = BlockSpec {
     chain_id: 1,
     fork: Fork::Osaka,
     base_fee: 7,
     block_gas_limit: 1 << 30,
     coinbase: Address::ZERO,
-};
+}
+.into_chain();
 const ENV: BlockEnv = BlockEnv { number: 1, timestamp: 1, rules: None };
 const WALLETS: usize = 100_000;
 const TOKEN: Address = Address::repeat_byte(0x70);
@@ -119,5 +120,7 @@ fn main() {
         assert!(run(&mut Machine::new(&SPEC), item, usize::MAX))
     });
     time("token transfer", &transfers, 1000, |item| assert!(run(&mut machine, item, usize::MAX)));
-    time("precheck", &transfers, 1000, |(_, transaction)| precheck(&SPEC, transaction).unwrap());
+    time("precheck", &transfers, 1000, |(_, transaction)| {
+        precheck(&SPEC.under(None), transaction).unwrap()
+    });
 }

@@ -11,7 +11,7 @@ use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use foldhash::fast::RandomState;
 use forewarn_signatures::recover_all;
 use forewarn_types::wire::{Reader, put_bytes, put_varint};
-use forewarn_types::{ChainSpec, Fork, prefetch};
+use forewarn_types::{BlockSpec, Fork, prefetch};
 use hashbrown::HashTable;
 use revm::handler::{EthPrecompiles, PrecompileProvider, precompile_output_to_interpreter_result};
 use revm::interpreter::{CallInputs, InstructionContext, InstructionResult, InterpreterResult};
@@ -91,7 +91,7 @@ impl Inputs {
 
 impl Digests {
     /// Computes each transaction's inputs, as far as their gas goes.
-    pub fn compute<'a>(spec: &ChainSpec, all: impl Iterator<Item = &'a Inputs>) -> Vec<Self> {
+    pub fn compute<'a>(spec: &BlockSpec, all: impl Iterator<Item = &'a Inputs>) -> Vec<Self> {
         let precompiles = EthPrecompiles::new(spec_id(spec.fork)).precompiles;
         let (mut signed, mut signers) = (Vec::new(), Vec::new());
         let mut compute = |(number, inputs): (usize, &Inputs)| {

@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use forewarn_types::{ChainSpec, Fork, Refusal, SystemCall, TRANSACTION_GAS_MAX, Transaction};
+use forewarn_types::{
+    BlockSpec, ChainSpec, Fork, Refusal, SystemCall, TRANSACTION_GAS_MAX, Transaction,
+};
 use revm::context::result::InvalidTransaction as Invalid;
 use revm::context::{Transaction as _, TxEnv};
 use revm::context_interface::cfg::GasParams;
@@ -18,7 +20,7 @@ use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 use crate::environment::{spec_id, transaction_env_with};
 
 /// Refuses a transaction that no state would make valid, without a read or a signature check.
-pub fn precheck(spec: &ChainSpec, transaction: &Transaction) -> Result<(), Refusal> {
+pub fn precheck(spec: &BlockSpec, transaction: &Transaction) -> Result<(), Refusal> {
     let tx = transaction_env_with(transaction, Address::ZERO, iter::repeat(None));
     check_without_state(spec, &tx)
         .map(drop)
@@ -34,9 +36,10 @@ pub fn precheck_for_any_rules(spec: &ChainSpec, transaction: &Transaction) -> Re
     if SystemCall::has_signed(&transaction.raw) {
         return SystemCall::of(transaction).map(drop);
     }
+    let first = spec.under(None);
     // Later forks only add to what is refused, but for the types that they bring.
-    let fork = if transaction.envelope.is_eip7702() { Fork::Prague } else { spec.fork };
-    precheck(&ChainSpec { fork, base_fee: 0, block_gas_limit: u64::MAX, ..*spec }, transaction)
+    let fork = if transaction.envelope.is_eip7702() { Fork::Prague } else { first.fork };
+    precheck(&BlockSpec { fork, base_fee: 0, block_gas_limit: u64::MAX, ..first }, transaction)
 }
 
 /// Refuses a transaction that a sender with this balance cannot pay for, as execution would, but
@@ -57,12 +60,12 @@ pub fn check_funds(
 }
 
 /// The intrinsic gas and the floor of a transaction that passes [`precheck`].
-pub(crate) fn gas_terms(spec: &ChainSpec, transaction: &Transaction) -> Option<InitialAndFloorGas> {
+pub(crate) fn gas_terms(spec: &BlockSpec, transaction: &Transaction) -> Option<InitialAndFloorGas> {
     let tx = transaction_env_with(transaction, Address::ZERO, iter::repeat(None));
     check_without_state(spec, &tx).ok()
 }
 
-fn check_without_state(spec: &ChainSpec, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
+fn check_without_state(spec: &BlockSpec, tx: &TxEnv) -> Result<InitialAndFloorGas, Invalid> {
     let require = |holds: bool, invalid: Invalid| if holds { Ok(()) } else { Err(invalid) };
     let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
     let delegates = tx.tx_type == alloy_consensus::TxType::Eip7702 as u8;

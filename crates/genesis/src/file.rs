@@ -6,7 +6,7 @@ use std::path::Path;
 
 use alloy_primitives::{Address, B256, address, b256};
 use forewarn_block::GenesisHeader;
-use forewarn_types::{ChainSpec, Fork, Moment, Predeploy};
+use forewarn_types::{BlockSpec, ChainSpec, Fork, Moment, Predeploy};
 
 use crate::account::AccountFields;
 use crate::source::Source;
@@ -114,13 +114,14 @@ impl GenesisFile {
             None if is_free => 0,
             given => given.unwrap_or(BASE_FEE_DEFAULT),
         };
-        let spec = ChainSpec {
+        let spec = BlockSpec {
             chain_id,
             fork: fork.unwrap_or(Fork::Cancun),
             base_fee,
             block_gas_limit,
             coinbase: source.field(&root, "coinbase", scalar::address)?.unwrap_or_default(),
-        };
+        }
+        .into_chain();
         let alloc = source.section(&root, "alloc")?;
         let alloc = alloc.0.iter().map(|(key, account)| source.account(key, account.get()));
         Ok(Self {

@@ -2,14 +2,19 @@
 
 use forewarn_block::Block;
 use forewarn_cluster::Head;
-use forewarn_types::{ChainSpec, Transaction};
+use forewarn_types::{BlockSpec, Rules, Transaction};
 
 use crate::Ledger;
 
 impl Ledger {
     /// With the head's fork, base fee and gas limit.
-    pub fn spec_now(&self) -> ChainSpec {
+    pub fn spec_now(&self) -> BlockSpec {
         self.spec().under(self.head().rules)
+    }
+
+    /// Those that a block of this time would have, after one with the rules `parent`.
+    pub fn rules_after(&self, parent: Option<Rules>, time_ms: u64) -> Option<Rules> {
+        self.cluster().rulebook().for_block(parent, time_ms)
     }
 
     pub fn head_rules(&self) -> Head {

@@ -15,8 +15,8 @@ use forewarn_evm::{Checks, Executed, Machine};
 use forewarn_log::{Log, LogWriter};
 use forewarn_store::{Importer, Salt};
 use forewarn_types::{
-    Account, BlockEnv, ChainSpec, Entry, Fork, Key, LogId, Member, Members, Payload, Transaction,
-    Value, Write,
+    Account, BlockEnv, BlockSpec, ChainSpec, Entry, Fork, Key, LogId, Member, Members, Payload,
+    Transaction, Value, Write,
 };
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, PublicKey, SecretKey};
@@ -24,13 +24,14 @@ use tempfile::TempDir;
 
 use crate::{Folders, Ledger, Options, Overlay, create};
 
-pub const SPEC: ChainSpec = ChainSpec {
+pub const SPEC: ChainSpec = BlockSpec {
     chain_id: 1337,
     fork: Fork::Osaka,
     base_fee: 7,
     block_gas_limit: 1 << 32,
     coinbase: address!("c01bba5e00000000000000000000000000000001"),
-};
+}
+.into_chain();
 
 /// The wallets `0..WALLETS` start with [`BALANCE`] wei.
 pub const WALLETS: u64 = 64;

@@ -42,24 +42,44 @@ impl Fork {
     pub const ALL: [Self; 3] = [Self::Cancun, Self::Prague, Self::Osaka];
 }
 
-/// What the genesis sets. For a block's fork, base fee or gas limit, see [`Self::under`].
+/// What the genesis sets. It shows no fork, base fee or gas limit, since a block may have others: see
+/// [`Self::under`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainSpec {
+    pub chain_id: u64,
+    pub fork: Fork,
+    pub base_fee: u64,
+    block_gas_limit: u64,
+    /// Receives the priority fees.
+    pub coinbase: Address,
+}
+
+/// What holds for one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockSpec {
     pub chain_id: u64,
     pub fork: Fork,
     /// Wei per gas, burned. It does not follow demand.
     pub base_fee: u64,
     pub block_gas_limit: u64,
-    /// Receives the priority fees.
     pub coinbase: Address,
 }
 
+impl BlockSpec {
+    /// The chain that begins with this.
+    pub const fn into_chain(self) -> ChainSpec {
+        let Self { chain_id, fork, base_fee, block_gas_limit, coinbase } = self;
+        ChainSpec { chain_id, fork, base_fee, block_gas_limit, coinbase }
+    }
+}
+
 impl ChainSpec {
-    /// With a block's rules in place of the genesis's.
+    /// For a block that names these `rules`.
     #[inline]
-    pub fn under(&self, rules: Option<Rules>) -> Self {
+    pub fn under(&self, rules: Option<Rules>) -> BlockSpec {
         let Rules { fork, base_fee, block_gas_limit, .. } = rules.unwrap_or(self.first_rules());
-        Self { fork, base_fee, block_gas_limit, ..*self }
+        let Self { chain_id, coinbase, .. } = *self;
+        BlockSpec { chain_id, fork, base_fee, block_gas_limit, coinbase }
     }
 
     /// Those of a block that names none.

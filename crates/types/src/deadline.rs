@@ -5,6 +5,7 @@
 //! 0.4.0 made none, and cannot run after one, so their blocks replay unchanged.
 
 use alloy_consensus::Transaction as _;
+use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, U256, address};
 use bytes::Bytes;
 
@@ -23,27 +24,41 @@ impl Transaction {
     /// Fails if it is malformed.
     #[inline]
     pub fn deadline_ms(&self) -> Result<Option<u64>, Refusal> {
-        let list = self.envelope.access_list().map_or(&[][..], |list| list);
-        let mut entries = list.iter().filter(|entry| entry.address == DEADLINE_ADDRESS);
-        let Some(entry) = entries.next() else { return Ok(None) };
-        let cause =
-            match entry.storage_keys.first().map(|key| U256::from_be_bytes(key.0).try_into()) {
-                _ if entries.next().is_some() => "comes twice",
-                Some(Ok(deadline_ms)) => return Ok(Some(deadline_ms)),
-                Some(Err(_)) => "must begin with Unix milliseconds, padded with zeros on the left",
-                None => "has no storage key",
-            };
-        Err(Refusal::Invalid(format!(
-            "malformed deadline: the access list's entry for {DEADLINE_ADDRESS} {cause}"
-        )))
+        deadline_in(self.access_list())
     }
 
     /// Fails unless it may be in a block of that time.
     #[inline]
     pub fn check_deadline(&self, block_ms: u64) -> Result<(), Refusal> {
-        match self.deadline_ms()? {
-            Some(deadline_ms) if block_ms > deadline_ms => Err(Refusal::Expired { deadline_ms }),
-            _ => Ok(()),
-        }
+        check_deadline(self.access_list(), block_ms)
     }
+
+    #[inline]
+    fn access_list(&self) -> &[AccessListItem] {
+        self.envelope.access_list().map_or(&[], |list| list)
+    }
+}
+
+/// Fails unless a transaction with this access list may be in a block of that time.
+#[inline]
+pub fn check_deadline(list: &[AccessListItem], block_ms: u64) -> Result<(), Refusal> {
+    match deadline_in(list)? {
+        Some(deadline_ms) if block_ms > deadline_ms => Err(Refusal::Expired { deadline_ms }),
+        _ => Ok(()),
+    }
+}
+
+#[inline]
+fn deadline_in(list: &[AccessListItem]) -> Result<Option<u64>, Refusal> {
+    let mut entries = list.iter().filter(|entry| entry.address == DEADLINE_ADDRESS);
+    let Some(entry) = entries.next() else { return Ok(None) };
+    let cause = match entry.storage_keys.first().map(|key| U256::from_be_bytes(key.0).try_into()) {
+        _ if entries.next().is_some() => "comes twice",
+        Some(Ok(deadline_ms)) => return Ok(Some(deadline_ms)),
+        Some(Err(_)) => "must begin with Unix milliseconds, padded with zeros on the left",
+        None => "has no storage key",
+    };
+    Err(Refusal::Invalid(format!(
+        "malformed deadline: the access list's entry for {DEADLINE_ADDRESS} {cause}"
+    )))
 }

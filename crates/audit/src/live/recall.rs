@@ -86,7 +86,12 @@ impl Recall {
         });
         let before = std::mem::replace(&mut *paths, state.disabled_paths().clone());
         paths.merge(&before);
-        paths.merge(&DisabledPaths::new(found, state.nodes().founded_at, Sweep::default()));
+        paths.merge(&DisabledPaths::new([], state.nodes().founded_at, Sweep::default()));
+        paths.add_found(found);
+        if paths.revival() != before.revival() {
+            let revived = before.iter().filter(|(id, _)| !paths.contains(id));
+            self.programs.revive(revived.map(|(id, _)| program(id)));
+        }
         for (id, Reason { why, .. }) in paths.iter().filter(|(id, _)| !before.contains(id)) {
             tracing::error!("{} is retired on every node: {why}", program(id));
         }

@@ -22,6 +22,9 @@ use super::whole::{check_old_values, execute_again};
 use super::{Alarm, Cluster, TICK};
 use crate::{Error, Result};
 
+/// See [`forewarn_cluster::DisabledPaths::round`].
+type Round = (usize, u64, Option<u32>);
+
 /// Between looks for work.
 const IDLE: Duration = Duration::from_millis(100);
 
@@ -58,7 +61,7 @@ impl Sweeper {
 
     /// From this follower's own stripes, and then from those that others have not finished. It
     /// comes with the sweep's round.
-    fn next(&self) -> Option<(u64, (usize, u64))> {
+    fn next(&self) -> Option<(u64, Round)> {
         let head = self.ledger.head_number();
         if self.recall.paths.lock().unchecked(head) == 0
             || matches!(*self.alarm.borrow(), Some(Alarm::Damaged(_)))

@@ -9,9 +9,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_admin::{Declined, Request, Scan};
+use forewarn_admin::{Declined, Encoded, Request, Scan};
+use forewarn_cluster::Command;
 use forewarn_config::Host;
 use forewarn_types::alarm::Code;
+use forewarn_types::tagged::Raw;
+use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId};
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
@@ -33,12 +36,19 @@ pub struct Args {
     /// If commits are not halted: scan the state, and halt them if its root is wrong. A second run, without this, then corrects it
     #[arg(long, conflicts_with = "emptied")]
     check_root: bool,
+    /// Let every retired program be used again, once all nodes run a release that mends their bug
+    #[arg(long, conflicts_with_all = ["emptied", "check_root"])]
+    revive_programs: bool,
 }
 
 pub fn clear(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
     let (_, leader) = cluster.list_members()?;
     let halt = leader.alarms.get(Code::Halted);
+    if args.revive_programs {
+        ensure!(halt.is_none(), "commits are halted. Run this without --revive-programs first");
+        return cluster.revive_programs();
+    }
     if args.check_root {
         if let Some(halt) = halt {
             bail!("there is no need for --check-root: {}", halt.detail);
@@ -74,6 +84,16 @@ impl Cluster {
             print(format_args!("this alarm ends once no block is left to check: {alarm}"));
         }
         Ok(alarm.is_some())
+    }
+
+    fn revive_programs(&self) -> Result<()> {
+        let all = Vec::from_iter(self.state()?.disabled_paths().iter().map(|(id, _)| Raw(*id)));
+        let count = all.len();
+        ensure!(count > 0, "no program is retired");
+        let order = Request::Order(Encoded(Command::RevivePaths(all).to_bytes().into()));
+        self.ask_leader::<bool>("reviving the programs", &order)?;
+        print(format_args!("programs are revived, {count} in all"));
+        Ok(())
     }
 
     /// For a wrong old value that the audit has missed. Blocks come meanwhile, so each state is

@@ -9,7 +9,7 @@ use alloy_consensus::{TxEip1559, TxLegacy};
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, Bytes, U256, address, keccak256};
 use forewarn_evm::Conclusion;
-use forewarn_types::{BlockEnv, ChainSpec, Fork, Key};
+use forewarn_types::{BlockEnv, BlockSpec, Fork, Key};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -164,13 +164,14 @@ fn drift_state(dice: &mut Dice, state: &mut State, codes: &[Bytes]) {
 
 /// Panics if a program is wrong. Returns the rig, for its counts.
 pub fn try_contracts(dice: &mut Dice) -> Rig {
-    let spec = ChainSpec {
+    let spec = BlockSpec {
         chain_id: 5,
         fork: dice.pick(&[Fork::Osaka, Fork::Osaka, Fork::Prague, Fork::Cancun]),
         base_fee: dice.pick(&[7, 0]),
         block_gas_limit: 1 << 30,
         coinbase: ADDRESSES[6],
-    };
+    }
+    .into_chain();
     let codes: Vec<_> = (0..CONTRACTS).map(|index| code::contract(dice, index)).collect();
     let mut state = State::default();
     for (address, code) in ADDRESSES[..=CONTRACTS].iter().zip(codes.iter().cycle()) {

@@ -12,7 +12,7 @@ use alloy_consensus::{TxEip1559, TxEip2930, TxLegacy};
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, Bytes, U256};
 pub use choices::{Choices, ORDER};
-use forewarn_types::{Account, ChainSpec, Fork, Key, Value};
+use forewarn_types::{Account, BlockSpec, ChainSpec, Fork, Key, Value};
 
 use self::statements::Statement;
 use crate::random::delegation;
@@ -72,7 +72,7 @@ impl World {
             Choices::new(seed, known.chain(STRANGERS.map(Address::repeat_byte)).collect());
         let low = [(); 3].map(|()| Address::from_word(U256::from(dice.pick(&LOW)).into()));
         dice.addresses.extend(low);
-        let spec = ChainSpec {
+        let spec = BlockSpec {
             chain_id: 5,
             fork: dice.pick(&[Fork::Osaka, Fork::Osaka, Fork::Osaka, Fork::Prague, Fork::Cancun]),
             base_fee: dice.pick(&[7, 0]),
@@ -82,7 +82,8 @@ impl World {
                 1 | 2 => dice.address(),
                 _ => Address::repeat_byte(STRANGERS[0]),
             },
-        };
+        }
+        .into_chain();
         let mut mix = Statement::draw_mix(&mut dice);
         mix.extend(vec![Statement::Arms; arms * mix.len()]);
         let style = Style { mix, slot_mask: dice.pick(&[7, 63, 4095]), is_wild };

@@ -9,7 +9,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use forewarn_conformance::random::Dice;
 use forewarn_conformance::rig::{Rig, Sent, State};
-use forewarn_types::{BlockEnv, ChainSpec, Fork, Key, TRANSACTION_GAS_MAX, Transaction};
+use forewarn_types::{BlockEnv, BlockSpec, Fork, Key, TRANSACTION_GAS_MAX, Transaction};
 
 use crate::state::Test;
 
@@ -42,7 +42,7 @@ pub fn run_quickly(test: Test) -> usize {
     let (pre, mut valid) = (State(test.pre().into_iter().collect()), 0);
     let env = BlockEnv { number: 1, timestamp: 1_000, rules: None };
     for fork in [Fork::Cancun, Fork::Prague, Fork::Osaka] {
-        let mut rig = Rig::new(&ChainSpec { fork, ..test.spec() });
+        let mut rig = Rig::new(&BlockSpec { fork, ..test.spec().under(None) }.into_chain());
         for transaction in test.transactions() {
             let Ok(sender) = transaction.recover_sender() else { continue };
             let original = fields(&transaction);
@@ -68,7 +68,9 @@ pub fn run(test: Test, salt: u64, tally: &Tally) {
         let Ok(sender) = transaction.recover_sender() else { continue };
         let seed = u64::from_le_bytes(transaction.hash[..8].try_into().unwrap());
         let dice = &mut Dice::new(seed ^ salt, &[]);
-        let spec = ChainSpec { fork: dice.pick(&[Fork::Cancun, Fork::Osaka]), ..test.spec() };
+        let spec =
+            BlockSpec { fork: dice.pick(&[Fork::Cancun, Fork::Osaka]), ..test.spec().under(None) }
+                .into_chain();
         let (mut rig, env) =
             (Rig::eager(&spec), BlockEnv { number: 1, timestamp: 1_000, rules: None });
         let original = fields(&transaction);

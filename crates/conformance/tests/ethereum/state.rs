@@ -13,7 +13,8 @@ use forewarn_disk::Disk;
 use forewarn_pipeline::leader::Cut;
 use forewarn_store::{Options, Salt, Store};
 use forewarn_types::{
-    Account, BlockEnv, ChainSpec, Fork, Key, Position, Refusal, Transaction, Value, Write,
+    Account, BlockEnv, BlockSpec, ChainSpec, Fork, Key, Position, Refusal, Transaction, Value,
+    Write,
 };
 use serde::Deserialize;
 
@@ -64,13 +65,14 @@ type Entries = BTreeMap<Key, Value>;
 
 impl Test {
     pub fn spec(&self) -> ChainSpec {
-        ChainSpec {
+        BlockSpec {
             chain_id: 1,
             fork: Fork::Cancun,
             base_fee: self.env.current_base_fee.to(),
             block_gas_limit: self.env.current_gas_limit.to(),
             coinbase: self.env.current_coinbase,
         }
+        .into_chain()
     }
 
     pub fn pre(&self) -> Entries {

@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, B256, Bytes};
 use forewarn_evm::precheck;
-use forewarn_types::{ChainSpec, Fork, Refusal, Transaction};
+use forewarn_types::{BlockSpec, ChainSpec, Fork, Refusal, Transaction};
 use serde::Deserialize;
 
 use crate::Verdict;
 
-const SPEC: ChainSpec = ChainSpec {
+const SPEC: ChainSpec = BlockSpec {
     chain_id: 1,
     fork: Fork::Cancun,
     base_fee: 0,
     block_gas_limit: u64::MAX,
     coinbase: Address::ZERO,
-};
+}
+.into_chain();
 
 #[derive(Deserialize)]
 pub struct Test {
@@ -36,7 +37,7 @@ pub fn run(test: Test) -> Vec<Verdict> {
     };
     let checked = Transaction::decode(test.txbytes.0).and_then(|transaction| {
         let sender = transaction.recover_sender()?;
-        Ok((transaction.hash, sender, precheck(&SPEC, &transaction)))
+        Ok((transaction.hash, sender, precheck(&SPEC.under(None), &transaction)))
     });
     let named = |hash, sender| (Some(hash), Some(sender)) == (expected.hash, expected.sender);
     vec![match (checked, &expected.exception) {

@@ -8,7 +8,7 @@ use alloy_primitives::{Address, U256, hex};
 use forewarn_conformance::random::Dice;
 use forewarn_conformance::rig::{Rig, Sent};
 use forewarn_conformance::traffic::SPEC;
-use forewarn_types::{BlockEnv, ChainSpec, Fork};
+use forewarn_types::{BlockEnv, BlockSpec, Fork};
 use revm::bytecode::opcode::*;
 
 use crate::contracts::{CONTRACT, ENV, SENDER, fields, state_with};
@@ -167,8 +167,10 @@ fn contract(dice: &mut Dice) -> Vec<u8> {
 fn try_arms(seed: u64) -> (u64, u64) {
     let dice = &mut Dice::new(seed, &[]);
     let fork = dice.pick(&[Fork::Osaka, Fork::Prague, Fork::Cancun]);
-    let (mut rig, mut state) =
-        (Rig::eager(&ChainSpec { fork, ..SPEC }), state_with(&contract(dice)));
+    let (mut rig, mut state) = (
+        Rig::eager(&BlockSpec { fork, ..SPEC.under(None) }.into_chain()),
+        state_with(&contract(dice)),
+    );
     // Passes its data on with a byte more, and logs whether that worked and the gas that is left.
     let call = [CALL, DELEGATECALL, STATICCALL][dice.pick(&[0, 0, 0, 1, 1, 2])];
     let value: &[u8] = if call == CALL { &[PUSH0] } else { &[] };

@@ -3,7 +3,7 @@
 use alloy_primitives::{U256, hex};
 use forewarn_conformance::rig::{Partial, Rig, Sent};
 use forewarn_conformance::traffic::SPEC;
-use forewarn_types::{ChainSpec, Fork, Key};
+use forewarn_types::{BlockSpec, Fork, Key};
 use revm::bytecode::opcode::{JUMPDEST, JUMPI, PUSH0, PUSH2};
 
 use crate::contracts::{CONTRACT, ENV, SENDER, fields, state_with};
@@ -24,7 +24,8 @@ fn covers_unseen(fork: Fork, height: usize, arm: impl Fn(u16) -> Vec<u8>) -> boo
     (0..3).for_each(|bit| if_bit(&mut code, bit, |_| hex!("5f 50").into()));
     code.extend([PUSH0].repeat(height));
     if_bit(&mut code, 3, arm);
-    let (mut rig, state) = (Rig::eager(&ChainSpec { fork, ..SPEC }), state_with(&code));
+    let (mut rig, state) =
+        (Rig::eager(&BlockSpec { fork, ..SPEC.under(None) }.into_chain()), state_with(&code));
     let mut covers = |bits: u8| {
         rig.covers(&state, &ENV, &Sent::new(SENDER, fields(CONTRACT, 1, &[U256::from(bits)])))
     };

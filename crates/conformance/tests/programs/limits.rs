@@ -7,7 +7,7 @@ use forewarn_conformance::rig::{Rig, Sent, State};
 use forewarn_conformance::traffic::SPEC;
 use forewarn_evm::{Inputs, Machine};
 use forewarn_types::wire::{put_bytes, put_varint};
-use forewarn_types::{ChainSpec, Fork, TRANSACTION_GAS_MAX};
+use forewarn_types::{BlockSpec, Fork, TRANSACTION_GAS_MAX};
 use rayon::prelude::*;
 use revm::bytecode::opcode::*;
 
@@ -39,7 +39,8 @@ fn on_stack(height: usize, body: &[u8]) -> Vec<u8> {
 fn every_opcode_is_exact_at_each_end_of_the_stack_and_in_a_long_row() {
     [Fork::Cancun, Fork::Prague, Fork::Osaka].into_par_iter().for_each(|fork| {
         // One machine meets more codes than it keeps.
-        let (mut rig, mut successes) = (Rig::new(&ChainSpec { fork, ..SPEC }), 0);
+        let (mut rig, mut successes) =
+            (Rig::new(&BlockSpec { fork, ..SPEC.under(None) }.into_chain()), 0);
         for opcode in 0..=u8::MAX {
             let once = (0..20).chain(1016..=1024).map(|height| (height, 1));
             for (height, count) in once.chain([(100, 900), (1000, 160), (1000, 900)]) {
@@ -144,7 +145,8 @@ fn try_hostile_hints(seed: u64) -> (u64, u64) {
     let hashes = hex!("6080 6004 5f 37 6080 5f 20 5f 5f a1");
     let state = state_with(&[&hashes[..], &FUNCTIONS.map(ask).concat()].concat());
     let fork = dice.pick(&[Fork::Osaka, Fork::Cancun]);
-    let (mut rig, mut successes) = (Rig::new(&ChainSpec { fork, ..SPEC }), 0);
+    let (mut rig, mut successes) =
+        (Rig::new(&BlockSpec { fork, ..SPEC.under(None) }.into_chain()), 0);
     let signatures = [(); 3].map(|()| {
         let [v, r] = [dice.pick(&[27, 28, 28, 0]), dice.below(12)].map(U256::from);
         [dice.word(), v, r, dice.word()]

@@ -2,7 +2,7 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use forewarn_types::{BlockEnv, ChainSpec, Transaction};
+use forewarn_types::{BlockEnv, BlockSpec, Transaction};
 
 use super::limits::{DATA_BYTES_MAX, LISTED_MAX};
 use super::word::from_address;
@@ -74,7 +74,7 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(spec: &ChainSpec, transaction: &Transaction, sender: Address) -> Option<Self> {
+    pub fn new(spec: &BlockSpec, transaction: &Transaction, sender: Address) -> Option<Self> {
         let envelope = &transaction.envelope;
         let gas = gas_terms(spec, transaction)?;
         let gas_limit = envelope.gas_limit();

@@ -104,6 +104,9 @@ impl Lesson {
     pub fn study(self) {
         let Self { library, transaction, call, env, values } = &self;
         let Some(program) = ProgramId::of(transaction, &mut &*values) else { return };
+        if library.is_retired(program) {
+            return library.budget.charge(program.shape, call.to, 0, false);
+        }
         let shelf = library.shelf();
         let kin = if shelf.rules == env.rules { shelf.paths_of(program) } else { Vec::new() };
         // Calls of one new kind come here together, and only the first needs a trace.

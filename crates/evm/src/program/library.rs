@@ -117,11 +117,18 @@ impl Programs {
         std::mem::take(&mut self.0.stock.lock().untold)
     }
 
-    /// Drops `program`, and never learns it again. Returns the last block to which it may have given
+    /// Drops `program`, and does not learn it again. Returns the last block to which it may have given
     /// a result in this process, or 0.
     pub fn retire(&self, program: ProgramId) -> u64 {
         self.0.retire(&mut self.0.stock.lock(), program);
         self.0.served_through.0.load(SeqCst)
+    }
+
+    /// Lets retired programs be learnt again.
+    pub fn revive(&self, programs: impl Iterator<Item = ProgramId>) {
+        let mut stock = self.0.stock.lock();
+        programs.for_each(|program| _ = stock.retired.remove(&program));
+        self.0.publish(&mut stock);
     }
 
     /// While it is not known which programs are retired, every call is treated as if its own were.
@@ -194,6 +201,10 @@ impl Library {
         if lessons.try_send(lesson).is_err() {
             waiting.fetch_sub(1, Relaxed);
         }
+    }
+
+    pub fn is_retired(&self, program: ProgramId) -> bool {
+        self.stock.lock().is_retired(program)
     }
 
     pub fn shelf(&self) -> Arc<Shelf> {
@@ -313,6 +324,10 @@ impl Stock {
         !self.is_suspended && self.retired.len() < RETIRED_MAX
     }
 
+    fn is_retired(&self, program: ProgramId) -> bool {
+        !self.has_some_trust() || self.retired.contains(&program)
+    }
+
     fn admits(&self, path: &Path) -> bool {
         let decisions = path.trail.len() - 1;
         let is_new =
@@ -320,8 +335,7 @@ impl Stock {
         let fits = |kin: &&Path| {
             kin.habits.generation < path.habits.generation || kin.habits == path.habits && is_new()
         };
-        self.has_some_trust()
-            && !self.retired.contains(&path.program())
+        !self.is_retired(path.program())
             && self.shelf.paths_of(path.program()).first().is_none_or(fits)
     }
 

@@ -21,7 +21,7 @@ const LOAN_ROUNDS_MAX: usize = 3;
 impl Sandbox<'_> {
     pub fn estimate_gas(&mut self, mut request: TransactionRequest) -> Result<u64> {
         request.gas = request.gas.filter(|&gas| gas >= TRANSFER_GAS);
-        let block_gas = self.block.gas_limit.unwrap_or(self.spec.block_gas_limit);
+        let block_gas = self.block.gas_limit.unwrap_or(self.spec().block_gas_limit);
         let allowance = request.gas.unwrap_or(block_gas).min(TRANSACTION_GAS_MAX);
         let mut tx = self.prepare(request, allowance)?;
         tx.gas_limit = tx.gas_limit.min(self.affordable_gas(&tx)?);

@@ -16,7 +16,7 @@ use alloy_consensus::TxType;
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
-use forewarn_types::{BlockEnv, ChainSpec, Key, TRANSACTION_GAS_MAX, Value};
+use forewarn_types::{BlockEnv, BlockSpec, ChainSpec, Key, Rules, TRANSACTION_GAS_MAX, Value};
 use revm::context::TxEnv;
 use revm::context::result::{
     EVMError, ExecutionResult, HaltReason, InvalidTransaction as Invalid, ResultAndState,
@@ -31,7 +31,7 @@ use revm_inspectors::access_list::AccessListInspector;
 use self::halt::LastStep;
 use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
-pub use self::simulate::{Simulated, SimulationOptions};
+pub use self::simulate::{Frames, Simulated, SimulationOptions};
 pub use self::trace::{OpcodeOptions, PrestateOptions, Tracer};
 use crate::environment::{Evm, new_evm, spec_id};
 use crate::refusal::refusal;
@@ -97,13 +97,22 @@ impl<'v> Sandbox<'v> {
     ) -> Self {
         let state = Overlay::new(view, height, Meter::new(deadline, room));
         Self {
-            spec: spec.under(env.rules),
+            spec: spec.clone(),
             env,
             block: BlockOverrides::default(),
             state,
             gas_max,
             logs_before: 0,
         }
+    }
+
+    /// For what runs from now on.
+    pub fn set_rules(&mut self, rules: Option<Rules>) {
+        self.env.rules = rules;
+    }
+
+    pub fn spec(&self) -> BlockSpec {
+        self.spec.under(self.env.rules)
     }
 
     /// Values that the view would give, to save asking it. Call this before anything else.
@@ -117,7 +126,8 @@ impl<'v> Sandbox<'v> {
     }
 
     pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {
-        let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec_id(self.spec.fork)));
+        let precompiles =
+            Precompiles::new(PrecompileSpecId::from_spec_id(spec_id(self.spec().fork)));
         let mut recoded = overrides.iter().filter(|(_, account)| account.code.is_some());
         if let Some((address, _)) = recoded.find(|(address, _)| precompiles.contains(address)) {
             let message =
@@ -240,7 +250,7 @@ impl<'v> Sandbox<'v> {
     }
 
     fn base_fee(&self) -> u64 {
-        self.block.base_fee.map_or(self.spec.base_fee, |fee| fee.saturating_to())
+        self.block.base_fee.map_or(self.spec().base_fee, |fee| fee.saturating_to())
     }
 
     /// A halt is an error, unless more gas could avoid it.

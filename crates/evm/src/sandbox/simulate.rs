@@ -3,12 +3,15 @@
 use alloy_consensus::{SignableTransaction, TxEnvelope, TxType};
 use alloy_primitives::{Address, B256, Bytes, Log, Signature, U256, keccak256};
 use alloy_rpc_types_eth::TransactionRequest;
-use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX, Value};
+use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX, Value, check_deadline};
 use revm::Inspector;
+use revm::bytecode::opcode::{CALL, CALLCODE, DELEGATECALL, GAS, STATICCALL};
 use revm::context::TxEnv;
 use revm::context::result::{HaltReason, InvalidTransaction as Invalid};
+use revm::interpreter::interpreter_types::Jumps;
 use revm::interpreter::{
-    CallInputs, CallOutcome, CreateInputs, CreateOutcome, InterpreterResult, SuccessOrHalt,
+    CallInputs, CallOutcome, CreateInputs, CreateOutcome, Interpreter, InterpreterResult,
+    SuccessOrHalt,
 };
 
 use super::meter::meter;
@@ -33,14 +36,26 @@ pub struct Simulated {
     pub logs: Vec<Log>,
     /// What it returned, or why it reverted or halted.
     pub output: Result<Bytes>,
+    pub frames: Frames,
+}
+
+/// What any of a call's frames did.
+#[derive(Clone, Copy, Default)]
+pub struct Frames {
+    pub failed: bool,
+    pub ran_out: bool,
+    /// Other than to pass it all on.
+    pub read_gas: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct SimulationOptions {
-    /// Holds a call to its nonce, the base fee, a transaction's gas cap and the allowlists.
+    /// Holds a call to its nonce and deadline, the base fee, a transaction's gas cap and the allowlists.
     pub validates: bool,
     /// Logs each move of ether as an ERC-20 transfer.
     pub traces_transfers: bool,
+    /// The block's.
+    pub time_ms: u64,
 }
 
 impl Sandbox<'_> {
@@ -51,7 +66,7 @@ impl Sandbox<'_> {
         gas_max: u64,
         options: SimulationOptions,
     ) -> Result<Simulated> {
-        let (nonce, names_price) = (request.nonce, request.gas_price.is_some());
+        let (nonce, gas, names_price) = (request.nonce, request.gas, request.gas_price.is_some());
         let is_capped = options.validates && request.gas.is_none();
         let cap = TRANSACTION_GAS_MAX;
         let mut tx = self.prepare(request, if is_capped { gas_max.min(cap) } else { gas_max })?;
@@ -65,7 +80,11 @@ impl Sandbox<'_> {
             let sender = Account { nonce: tx.nonce, ..self.state.read(&key)?.account() };
             self.state.extend(nonce.map(|_| (key, Value::Account(sender))));
         } else {
-            self.validate(&tx)?;
+            let named = TxEnv { gas_limit: gas.unwrap_or(tx.gas_limit), ..tx.clone() };
+            self.validate(&named, options.time_ms)?;
+        }
+        if let Some(named) = gas.filter(|named| *named > tx.gas_limit) {
+            self.check_funds(&tx, named)?;
         }
         let mut logger = Logger { traces_transfers: options.traces_transfers, ..Logger::default() };
         let ran = self.inspect(tx.clone(), &mut logger)?;
@@ -82,11 +101,13 @@ impl Sandbox<'_> {
             gas_worked: gas_spent.saturating_sub(logger.forfeited),
             logs: logger.logs,
             output: output(ran.result, self.state.meter.last_step),
+            frames: logger.frames,
         })
     }
 
     /// The chain's rules that a call is spared, but for those on signatures and senders with code.
-    fn validate(&mut self, tx: &TxEnv) -> Result<()> {
+    fn validate(&mut self, tx: &TxEnv, time_ms: u64) -> Result<()> {
+        check_deadline(&tx.access_list, time_ms).map_err(|it| CallError::Failed(it.to_string()))?;
         let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
         if tx.gas_price < self.base_fee().into() {
             return Err(self.explain(Invalid::GasPriceLessThanBasefee.into(), tx));
@@ -134,6 +155,9 @@ struct Logger {
     marks: Vec<usize>,
     /// The gas left to frames that aborted, other than for lack of it.
     forfeited: u64,
+    frames: Frames,
+    /// The last instruction was `GAS`.
+    is_after_gas: bool,
 }
 
 impl Logger {
@@ -155,7 +179,10 @@ impl Logger {
         payee: Option<Address>,
         value: U256,
     ) {
-        self.forfeited += match SuccessOrHalt::from(end.result).to_halt() {
+        let halt = SuccessOrHalt::from(end.result).to_halt();
+        self.frames.failed |= !end.is_ok();
+        self.frames.ran_out |= matches!(halt, Some(HaltReason::OutOfGas(_)));
+        self.forfeited += match halt {
             None | Some(HaltReason::OutOfGas(_)) => 0,
             // Its price is not known, so only the time limit bounds its work.
             Some(HaltReason::PrecompileError) => end.gas.limit(),
@@ -170,6 +197,12 @@ impl Logger {
 }
 
 impl Inspector<Context<'_, '_>> for Logger {
+    fn step(&mut self, interpreter: &mut Interpreter, _: &mut Context) {
+        let opcode = interpreter.bytecode.opcode();
+        let calls = matches!(opcode, CALL | CALLCODE | DELEGATECALL | STATICCALL);
+        self.frames.read_gas |= std::mem::replace(&mut self.is_after_gas, opcode == GAS) && !calls;
+    }
+
     fn call(&mut self, _: &mut Context, _: &mut CallInputs) -> Option<CallOutcome> {
         self.marks.push(self.logs.len());
         None

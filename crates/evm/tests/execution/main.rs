@@ -12,17 +12,18 @@ use alloy_eips::eip2718::Encodable2718;
 use alloy_eips::eip7702::{Authorization, SignedAuthorization};
 use alloy_primitives::{Address, Signature, TxKind, U256, hex, keccak256};
 use forewarn_evm::{Checks, Executed, Failure, Machine, MemoryState, StateView};
-use forewarn_types::{Account, BlockEnv, ChainSpec, Fork, Key, Transaction, Value};
+use forewarn_types::{Account, BlockEnv, BlockSpec, ChainSpec, Fork, Key, Transaction, Value};
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, PublicKey, SecretKey};
 
-const SPEC: ChainSpec = ChainSpec {
+const SPEC: ChainSpec = BlockSpec {
     chain_id: 7,
     fork: Fork::Osaka,
     base_fee: 10,
     block_gas_limit: 10_000_000,
     coinbase: Address::repeat_byte(0xc0),
-};
+}
+.into_chain();
 const ENV: BlockEnv = BlockEnv { number: 300, timestamp: 1_800_000_000, rules: None };
 const SENDER: Address = Address::repeat_byte(0x5e);
 const CONTRACT: Address = Address::repeat_byte(0xcc);

@@ -68,10 +68,10 @@ proptest! {
         to in select(&[TxKind::Create, TxKind::Call(CONTRACT)]),
         input_bytes in select(&[0, 100, 49_153]),
     ) {
-        let spec = ChainSpec { fork, ..SPEC };
+        let spec = BlockSpec { fork, ..SPEC.under(None) }.into_chain();
         let input = vec![1; input_bytes].into();
         let transaction = encoded(TxEip1559 { gas_limit, max_fee_per_gas, max_priority_fee_per_gas, value, nonce, input, ..call(to) });
         let result = Machine::new(&spec).execute(&mut state_with(&CHASE), &ENV, &transaction, SENDER, Checks::Speculative);
-        prop_assert_eq!(precheck(&spec, &transaction).map_err(Failure::from), result.map(drop));
+        prop_assert_eq!(precheck(&spec.under(None), &transaction).map_err(Failure::from), result.map(drop));
     }
 }

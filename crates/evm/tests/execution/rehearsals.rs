@@ -165,7 +165,7 @@ fn a_rehearsal_that_stands_equals_plain_execution() {
     let (stood_though_stale, fell) = (Cell::new(0), Cell::new(0));
     let mut runner = TestRunner::new(Config { failure_persistence: None, ..Config::default() });
     let result = runner.run(&chains, |(fork, coinbase, balance, programs, turns)| {
-        let spec = ChainSpec { fork, coinbase, ..SPEC };
+        let spec = BlockSpec { fork, coinbase, ..SPEC.under(None) }.into_chain();
         let mut rehearser = Rehearser::new(&spec);
         let mut states = vec![genesis(&programs, coinbase, balance)];
         for turn in turns {

@@ -33,7 +33,10 @@ fn with_right(state: &MemoryState, account: Address, right: Right) -> MemoryStat
 fn one_machine_runs_each_block_under_its_own_rules() {
     // Stores BASEFEE and GASLIMIT, and then counts leading zeros, which only Osaka can.
     let mut state = state_with(&hex!("48 5f 55 45 6001 55 5f 1e 00"));
-    let (cancun, sent) = (ChainSpec { fork: Fork::Cancun, ..SPEC }, encoded(call(CONTRACT)));
+    let (cancun, sent) = (
+        BlockSpec { fork: Fork::Cancun, ..SPEC.under(None) }.into_chain(),
+        encoded(call(CONTRACT)),
+    );
     let later = under(|it| (it.base_fee, it.block_gas_limit) = (17, 6_000_000));
     let mut machine = Machine::eager(&cancun);
     for _ in 0..2 {

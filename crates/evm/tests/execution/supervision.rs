@@ -107,7 +107,10 @@ fn long_modexp() -> Vec<u8> {
 
 #[test]
 fn nor_is_a_modexp_that_is_slow_for_its_price() {
-    let (spec, to) = (ChainSpec { fork: Fork::Prague, ..SPEC }, Address::with_last_byte(5));
+    let (spec, to) = (
+        BlockSpec { fork: Fork::Prague, ..SPEC.under(None) }.into_chain(),
+        Address::with_last_byte(5),
+    );
     let transaction = encoded(TxEip1559 { input: long_modexp().into(), ..call(to) });
     let mut view = Supervisor::new(state_with(&[]), 400_000);
     let result = Machine::new(&spec).execute(&mut view, &ENV, &transaction, SENDER, Checks::All);
@@ -125,7 +128,10 @@ fn nor_is_a_modexp_that_is_slow_for_its_price() {
 
 #[test]
 fn a_modexp_is_begun_if_its_input_shows_that_there_is_time() {
-    let (spec, to) = (ChainSpec { fork: Fork::Prague, ..SPEC }, Address::with_last_byte(5));
+    let (spec, to) = (
+        BlockSpec { fork: Fork::Prague, ..SPEC.under(None) }.into_chain(),
+        Address::with_last_byte(5),
+    );
     let run = |lengths: [u64; 3], byte: u8| {
         let numbers = vec![byte; lengths.iter().sum::<u64>().min(5000) as usize];
         let lengths = lengths.map(|length| U256::from(length).to_be_bytes::<32>());

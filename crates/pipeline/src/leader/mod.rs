@@ -240,7 +240,7 @@ impl Leader {
             lanes: Lanes::default(),
             machine: (lessons.machine)(spec),
             runner: Runner::new(&lessons.programs),
-            pending: Pending::new(spec.block_gas_limit, &options),
+            pending: Pending::new(spec.first_rules().block_gas_limit, &options),
             spent: Vec::new(),
             verdicts: Vec::new(),
             included_at: Duration::ZERO,

@@ -68,7 +68,7 @@ pub(super) async fn estimate_now(
     call: TransactionRequest,
 ) -> Result<u64> {
     let mut setting = Setting::at(request, head.into()).await?;
-    setting.env = next_block(request, setting.env);
+    setting.env = next_block(request, setting.env)?;
     run(request, &request.api.pools.calls, setting, |sandbox| sandbox.estimate_gas(call)).await
 }
 
@@ -173,9 +173,11 @@ async fn parse(
 }
 
 /// The head's time is a second old on an idle chain, and older after an outage.
-fn next_block(request: &Request<'_>, head: BlockEnv) -> BlockEnv {
-    let now = request.api.backend.time_ms().unwrap_or_default() / 1000;
-    BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now), ..head }
+fn next_block(request: &Request<'_>, head: BlockEnv) -> Result<BlockEnv> {
+    let now_ms = request.api.backend.time_ms().unwrap_or_default();
+    let time_ms = now_ms.max(head.timestamp.saturating_mul(1000));
+    let rules = request.ledger()?.rules_after(head.rules, time_ms);
+    Ok(BlockEnv { number: head.number + 1, timestamp: head.timestamp.max(now_ms / 1000), rules })
 }
 
 impl Setting {
@@ -195,7 +197,7 @@ impl Setting {
 
     async fn at(request: &Request<'_>, id: BlockId) -> Result<Self> {
         let block = request.find_block(id).await?.ok_or_else(|| Error::no_such_block(id))?;
-        let env = if id.is_pending() { next_block(request, block.env()) } else { block.env() };
+        let env = if id.is_pending() { next_block(request, block.env())? } else { block.env() };
         Ok(Self { height: block.number(), env, ..Self::default() })
     }
 }
@@ -230,7 +232,11 @@ async fn run<T: Send + 'static>(
                     sandbox.replay(&decode(earlier), earlier.sender)?;
                 }
             }
-            sandbox.override_block(block.unwrap_or_default());
+            let block = block.unwrap_or_default();
+            if let Some(time) = block.time.filter(|time| *time > env.timestamp) {
+                sandbox.set_rules(ledger.rules_after(env.rules, time.saturating_mul(1000)));
+            }
+            sandbox.override_block(block);
             sandbox.override_state(state.unwrap_or_default())?;
             job(&mut sandbox)
         };

@@ -8,11 +8,14 @@ use std::mem::take;
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
 use alloy_consensus::transaction::Recovered;
 use alloy_consensus::{BlockBody, Header, Receipt, ReceiptEnvelope, Transaction as _};
+use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::{B256, Bytes, U256, logs_bloom};
 use alloy_rlp::Encodable;
 use alloy_rpc_types_eth::simulate::{SimBlock, SimulatePayload};
 use alloy_rpc_types_eth::{self as eth, BlockOverrides, BlockTransactions};
 use forewarn_evm::{CallError, Sandbox, Simulated, SimulationOptions};
+use forewarn_ledger::Ledger;
+use forewarn_types::{BlockSpec, Fork, Rules, TRANSACTION_GAS_MAX};
 
 use super::execute::run_after;
 use crate::args::Simulation;
@@ -31,6 +34,9 @@ pub(super) async fn simulate(request: &Request<'_>, params: &Params<'_>) -> Resu
     let chain = Chain {
         hashes: BTreeMap::from([(block.number(), block.hash)]),
         parent: block.header.clone(),
+        time_ms: block.timestamp_ms,
+        rules: block.rules,
+        ledger: request.ledger()?.clone(),
         gas_left: request.api.limits.call_gas_max,
         payload,
     };
@@ -86,6 +92,10 @@ impl From<CallError> for Stop {
 struct Chain {
     payload: SimulatePayload,
     parent: Header,
+    /// These two are the newest block's.
+    time_ms: u64,
+    rules: Option<Rules>,
+    ledger: Ledger,
     hashes: BTreeMap<u64, B256>,
     gas_left: u64,
 }
@@ -116,8 +126,8 @@ impl Chain {
         Ok(json)
     }
 
-    /// The next block's header, but for what its calls decide.
-    fn open(&self, overrides: &BlockOverrides) -> Step<Header> {
+    /// The next block's header, but for what its calls decide. The sandbox gets the rules for its time.
+    fn open(&mut self, sandbox: &mut Sandbox, overrides: &BlockOverrides) -> Step<Header> {
         let parent = &self.parent;
         let timestamp = overrides.time.unwrap_or(parent.timestamp.saturating_add(1));
         if timestamp < parent.timestamp {
@@ -126,18 +136,28 @@ impl Chain {
                 format!("block timestamps must be in order: {timestamp} < {}", parent.timestamp),
             );
         }
-        let base_fee = parent.base_fee_per_gas.filter(|_| self.payload.validation).unwrap_or(0);
+        self.time_ms = self.time_ms.max(timestamp.saturating_mul(1000));
+        let rules = self.ledger.rules_after(self.rules, self.time_ms);
+        let (before, spec) = (sandbox.spec(), self.ledger.spec().under(rules));
+        self.rules = rules;
+        sandbox.set_rules(rules);
+        // An override lasts until the rules change that figure.
+        let changed = |of: fn(&BlockSpec) -> u64| Some(of(&spec)).filter(|it| *it != of(&before));
+        let gas_limit = changed(|it| it.block_gas_limit).unwrap_or(parent.gas_limit);
+        let base_fee = changed(|it| it.base_fee).or(parent.base_fee_per_gas);
+        let base_fee = base_fee.filter(|_| self.payload.validation).unwrap_or(0);
         Ok(Header {
             parent_hash: self.hashes[&parent.number],
             number: parent.number + 1,
             timestamp,
-            gas_limit: overrides.gas_limit.unwrap_or(parent.gas_limit),
+            gas_limit: overrides.gas_limit.unwrap_or(gas_limit),
             gas_used: 0,
             beneficiary: overrides.coinbase.unwrap_or(parent.beneficiary),
             mix_hash: overrides.random.unwrap_or_default(),
             base_fee_per_gas: Some(overrides.base_fee.map_or(base_fee, |fee| fee.saturating_to())),
             state_root: B256::ZERO,
             extra_data: Bytes::new(),
+            requests_hash: (spec.fork >= Fork::Prague).then_some(EMPTY_REQUESTS_HASH),
             ..parent.clone()
         })
     }
@@ -145,7 +165,7 @@ impl Chain {
     /// Runs a block, which becomes the parent.
     fn extend(&mut self, sandbox: &mut Sandbox, block: SimBlock) -> Step<Vec<Simulated>> {
         let overrides = block.block_overrides.unwrap_or_default();
-        let mut header = self.open(&overrides)?;
+        let mut header = self.open(sandbox, &overrides)?;
         let mut hashes = self.hashes.clone();
         hashes.extend(overrides.block_hash.iter().flatten());
         sandbox.override_block(BlockOverrides {
@@ -163,16 +183,17 @@ impl Chain {
         let options = SimulationOptions {
             validates: self.payload.validation,
             traces_transfers: self.payload.trace_transfers,
+            time_ms: self.time_ms,
         };
         let mut calls = Vec::new();
         for call in block.calls {
             let room = header.gas_limit - header.gas_used;
-            let gas = call.gas.unwrap_or(room);
+            let (gas, names_gas) = (call.gas.unwrap_or(room), call.gas.is_some());
             if gas > room {
                 return refuse(-38015, format!("block gas limit reached: {gas} > {room} left"));
             }
             let ran = sandbox.simulate(call, gas.min(self.gas_left), options);
-            if gas > self.gas_left && self.has_starved(&ran) {
+            if gas > self.gas_left && self.has_starved(&ran, names_gas) {
                 return refuse(
                     PAST_A_LIMIT,
                     "the calls together need more gas than the node's call_gas_max",
@@ -198,9 +219,21 @@ impl Chain {
         Ok(calls)
     }
 
-    /// Whether a call has failed with all the gas that was left. Its failure may then be the limit's, and not its own.
-    fn has_starved(&self, ran: &std::result::Result<Simulated, CallError>) -> bool {
+    /// Whether the outcome of a call that got only the gas that was left may be the limit's, and not its own.
+    fn has_starved(
+        &self,
+        ran: &std::result::Result<Simulated, CallError>,
+        names_gas: bool,
+    ) -> bool {
+        let is_short = names_gas || self.gas_left < TRANSACTION_GAS_MAX;
         match ran {
+            // A contract may catch its callee's failure.
+            Ok(Simulated { frames, .. })
+                if is_short
+                    && (frames.ran_out || frames.read_gas && (names_gas || frames.failed)) =>
+            {
+                true
+            }
             // More gas would not help these.
             Ok(Simulated { output: Err(CallError::Failed(halt)), .. })
                 if !halt.starts_with("out of gas") =>

@@ -1,7 +1,9 @@
 //! `eth_simulateV1`.
 
 use alloy_rpc_types_eth::Block;
+use forewarn_cluster::{Command, RuleChange};
 use forewarn_ledger::testing::{REGISTER, Wallet};
+use forewarn_types::{DEADLINE_ADDRESS, Fork};
 use serde_json::{Value, from_value, json};
 
 use crate::cluster::{Cluster, assert_error, quantity};
@@ -143,4 +145,72 @@ async fn calls_that_name_no_gas_and_abort_leave_gas_for_the_next() {
         let error = node.error("eth_simulateV1", payload("0x6230000051fe")).await;
         assert_error(&error, -38026, "call_gas_max");
     }
+}
+
+#[tokio::test]
+async fn a_call_in_a_later_block_has_the_rules_that_are_scheduled_for_its_time() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let at = cluster.commit([wallet.register(1, 1)]).header.timestamp + 100;
+    let change = RuleChange {
+        fork: Some(Fork::Osaka),
+        base_fee: Some(0x20),
+        block_gas_limit: Some(9_000_000),
+        ..RuleChange::default()
+    };
+    cluster.order(Command::ChangeRules(change, Some(at * 1000), cluster.ledger().head_rules()));
+    // Returns the block's gas limit.
+    let state = json!({PROBE.to_string(): {"code": "0x455f5260205ff3"}});
+    for (time, is_due) in [(at - 1, false), (at, true)] {
+        let overrides = json!({"time": quantity(time)});
+        let call = json!({"from": wallet.address, "to": PROBE, "maxFeePerGas": "0x10"});
+        let blocks = json!([{"blockOverrides": overrides, "calls": [call]}]);
+        let payload = json!([{"blockStateCalls": blocks, "validation": true}]);
+        let ran = node.try_ask("eth_simulateV1", payload).await;
+        assert_eq!(ran.err().map(|it| it["code"].clone()), is_due.then(|| json!(-38012)));
+
+        cluster.script().time_ms = Some(time * 1000);
+        let call = json!({"to": PROBE});
+        for params in [json!([call, "latest", state, overrides]), json!([call, "pending", state])] {
+            assert_eq!(node.ask("eth_call", params).await == word(9_000_000), is_due);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_whose_gas_was_cut_gives_the_chains_outcome_or_an_error() {
+    let cluster = Cluster::start(1).await;
+    let call = |data| json!({"to": PROBE, "gas": quantity(16_000_000u64), "data": data});
+    // With data, it burns all its gas.
+    let simulate = |code: &str| {
+        let code = format!("0x3615600b5763ffffffff515b{code}");
+        let mut block = block(&code, json!([call("0x01"), call("0x01"), call("0x01"), call("0x")]));
+        // It needs 8 million gas for its memory, and 2 million are left.
+        block["stateOverrides"][format!("0x{:040x}", 0xbb)] = json!({"code": "0x6220000051"});
+        block["blockOverrides"] = json!({"gasLimit": quantity(100_000_000u64)});
+        cluster.nodes[0].try_ask("eth_simulateV1", json!([{"blockStateCalls": [block]}]))
+    };
+    // It catches that callee's failure, or returns its gas, or reverts after a look at it.
+    for code in ["5f5f5f5f5f60bb5af1", "5a5f5260205ff3", "5a505f5ffd"] {
+        assert_error(&simulate(code).await.unwrap_err(), -38026, "call_gas_max");
+    }
+    let sound = simulate("5f5f5f5f5f60cc5af1").await.unwrap();
+    assert_eq!(sound[0]["calls"][3]["status"], "0x1");
+}
+
+#[tokio::test]
+async fn validation_holds_a_call_to_its_deadline() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    let next_ms = (cluster.commit([wallet.register(1, 1)]).header.timestamp + 1) * 1000;
+    let simulate = |deadline_ms| {
+        let list = json!([{"address": DEADLINE_ADDRESS, "storageKeys": [word(deadline_ms)]}]);
+        let call = json!({"from": wallet.address, "to": PROBE, "maxFeePerGas": "0x10", "accessList": list});
+        node.try_ask(
+            "eth_simulateV1",
+            json!([{"blockStateCalls": [{"calls": [call]}], "validation": true}]),
+        )
+    };
+    assert_eq!(simulate(next_ms).await.unwrap()[0]["calls"][0]["status"], "0x1");
+    assert_error(&simulate(next_ms - 1).await.unwrap_err(), -32000, "transaction expired");
 }

@@ -55,13 +55,14 @@ pub fn trace(
     call: &Call,
     habits: Arc<Habits>,
 ) -> (usize, Traced<Path>) {
+    let fork = spec_id(spec.under(env.rules).fork);
     let mut tracer = Tracer {
         spec,
         env,
         transaction,
         call,
         listed: transaction.envelope.access_list().map_or(&[], |list| list),
-        precompiles: Precompiles::new(PrecompileSpecId::from_spec_id(spec_id(spec.fork))),
+        precompiles: Precompiles::new(PrecompileSpecId::from_spec_id(fork)),
         graph: Graph::new(),
         frames: Vec::new(),
         prepared: None,
