@@ -3,6 +3,7 @@
 //! `releases/VERSION.tar.gz` is a stopped cluster, a backup of it, and the answers that it gave. Some
 //! nodes have an archive, but up to 0.3.0 that is in a second sample, `VERSION-archive.tar.gz`.
 //! `0.4.0.tar.gz` is from shortly before that release, and `0.4.0-archive.tar.gz` from the release itself.
+//! From 0.5.0 on, nodes have trimmed: onto their own volumes in the first, and onto a shared archive in the second.
 //! None is ever changed or removed. Each release adds its own:
 //!
 //! ```sh
@@ -63,11 +64,12 @@ fn unpack(sample: &Path) -> Devnet {
     cluster
 }
 
-/// Unpacks each release's sample in turn.
-fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
+/// Unpacks each release's sample in turn. `check` is also told whether it is from 0.4.0 or earlier.
+fn for_each_sample(check: impl Fn(Devnet, &[Value], bool)) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
-    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+    let old = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+    for release in old.iter().chain(&["0.5.0"]) {
         for name in [format!("{release}.tar.gz"), format!("{release}-archive.tar.gz")] {
             assert!(samples.iter().any(|sample| sample.ends_with(&name)), "{name}");
         }
@@ -75,9 +77,13 @@ fn for_each_sample(check: impl Fn(Devnet, &[Value])) {
     for sample in samples {
         eprintln!("opening {}", sample.display());
         let cluster = unpack(&sample);
-        let answers = fs::read(cluster.scratch().join("answers.json")).unwrap();
-        check(cluster, &serde_json::from_slice::<Vec<_>>(&answers).unwrap());
+        let (answers, name) = (answers(&cluster), sample.file_name().unwrap().to_str().unwrap());
+        check(cluster, &answers, old.iter().any(|release| name.starts_with(release)));
     }
+}
+
+fn answers(cluster: &Devnet) -> Vec<Value> {
+    serde_json::from_slice(&fs::read(cluster.scratch().join("answers.json")).unwrap()).unwrap()
 }
 
 /// Moves the cluster to the test's ports and archive. Every other byte of its settings stays as released.
@@ -98,7 +104,8 @@ fn relocate(cluster: &Devnet) {
         }
         fs::write(file, text).unwrap();
     }
-    for id in ARCHIVERS.into_iter().filter(|_| volume.exists()) {
+    let has_links = volume.exists() && is_open_to_old_releases(&cluster.node_dir(1));
+    for id in ARCHIVERS.into_iter().filter(|_| has_links) {
         assert!(links(cluster, id).len() > 2);
         for link in links(cluster, id) {
             let old = link.read_link().unwrap();
@@ -223,8 +230,7 @@ fn store(wallet: &mut Wallet, slot: u64, value: u64) -> Vec<u8> {
 #[test]
 fn a_releases_own_volumes_give_way_to_a_shared_archive() {
     let mut cluster = unpack(&samples_dir().join("0.4.0-archive.tar.gz"));
-    let (answers, shared) =
-        (cluster.scratch().join("answers.json"), cluster.scratch().join("shared"));
+    let (answers, shared) = (answers(&cluster), cluster.scratch().join("shared"));
     relocate(&cluster);
     fs::create_dir(&shared).unwrap();
     for id in MEMBERS {
@@ -243,20 +249,17 @@ fn a_releases_own_volumes_give_way_to_a_shared_archive() {
         assert!(wallet.nonce < 20_000, "the links stay");
     }
     fs::remove_dir_all(cluster.scratch().join("archive")).unwrap();
-    check_going_on(
-        &mut cluster,
-        &serde_json::from_slice::<Vec<_>>(&fs::read(answers).unwrap()).unwrap(),
-    );
+    check_going_on(&mut cluster, &answers);
 }
 
 #[test]
 fn every_releases_node_folders_open_whole_and_go_on() {
-    for_each_sample(|mut cluster, answers| {
+    for_each_sample(|mut cluster, answers, is_old| {
         relocate(&cluster);
         for id in MEMBERS {
             succeeds(&mut cluster.node_command(id, &["verify"]));
         }
-        assert!(is_open_to_old_releases(&cluster.node_dir(1)), "a check is no upgrade");
+        assert_eq!(is_open_to_old_releases(&cluster.node_dir(1)), is_old, "a check is no upgrade");
         MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
         for id in MEMBERS {
             cluster.wait_until_serving(id);
@@ -275,26 +278,58 @@ fn every_releases_node_folders_open_whole_and_go_on() {
 
 #[test]
 fn every_releases_backup_is_restored_and_goes_on() {
-    for_each_sample(|old, answers| {
-        let (backup, mut new) = (old.scratch().join("backup"), Devnet::unstarted());
-        succeeds(forewarn(["replay", "--dir"]).arg(&backup));
-        let hosts: Vec<_> = (0..5).map(|id| new.host(id)).collect();
-        let mut restore = new.command(&["restore", "--hosts", &hosts.join(",")]);
-        restore.args(["--cache", "64MiB", "--worker-threads", "2", "--lose-later-blocks"]);
-        succeeds(restore.arg("--from").arg(&backup));
-        assert!(is_open_to_old_releases(&backup), "a restore is no upgrade of its backup");
-        check_old_releases_refuse(&new.node_dir(0));
-        (0..5).for_each(|id| new.start_node(id));
-        check_going_on(&mut new, answers);
+    for_each_sample(|old, answers, is_old| {
+        let backup = old.scratch().join("backup");
+        check_going_on(&mut restored(&backup), answers);
+        assert_eq!(
+            is_open_to_old_releases(&backup),
+            is_old,
+            "a restore is no upgrade of its backup"
+        );
     });
 }
 
 #[test]
+fn a_releases_shared_archive_is_restored_and_goes_on() {
+    let old = unpack(&samples_dir().join("0.5.0-archive.tar.gz"));
+    let mut new = restored(&old.scratch().join("archive"));
+    for id in 0..5 {
+        new.wait_until_serving(id);
+        let has_its_index = || new.client(id).metric("forewarn_history_lacking_blocks") == 0.0;
+        eventually("it has fetched its index", || has_its_index().then_some(()));
+    }
+    check_going_on(&mut new, &answers(&old));
+}
+
+fn restored(from: &Path) -> Devnet {
+    let mut new = Devnet::unstarted();
+    succeeds(forewarn(["replay", "--dir"]).arg(from));
+    let hosts: Vec<_> = (0..5).map(|id| new.host(id)).collect();
+    let mut restore = new.command(&["restore", "--hosts", &hosts.join(",")]);
+    restore.args(["--cache", "64MiB", "--worker-threads", "2", "--lose-later-blocks"]);
+    succeeds(restore.arg("--from").arg(from));
+    check_old_releases_refuse(&new.node_dir(0));
+    (0..5).for_each(|id| new.start_node(id));
+    new
+}
+
+#[test]
 #[ignore = "writes a new release's sample"]
-fn write_sample() {
+fn write_sample_with_own_volumes() {
+    write_sample(false);
+}
+
+#[test]
+#[ignore = "writes a new release's sample"]
+fn write_sample_with_a_shared_archive() {
+    write_sample(true);
+}
+
+fn write_sample(is_shared: bool) {
     let version = succeeds(&mut forewarn(["--version"]));
-    let sample =
-        samples_dir().join(format!("{}.tar.gz", version.split(' ').nth(1).unwrap().trim()));
+    let (version, kind) =
+        (version.split(' ').nth(1).unwrap().trim(), if is_shared { "-archive" } else { "" });
+    let sample = samples_dir().join(format!("{version}{kind}.tar.gz"));
     assert!(!sample.exists(), "a release's sample is never replaced");
 
     let mut cluster = Devnet::unstarted();
@@ -311,8 +346,11 @@ fn write_sample() {
         let file = cluster.node_dir(id).join("forewarn.toml");
         let text = fs::read_to_string(&file).unwrap();
         let mut text = text.replace("segment = \"256MiB\"", "segment = \"16KiB\"");
-        if ARCHIVERS.contains(&id) {
-            let archive = format!("archive_after = \"16KiB\"\narchive = {volume:?}");
+        if is_shared || ARCHIVERS.contains(&id) {
+            text = text.replace("archive_is_durable = false\n", "");
+            let archive = format!(
+                "archive_after = \"16KiB\"\narchive = {volume:?}\narchive_is_durable = {is_shared}"
+            );
             text = text.replace("archive_after = \"16GiB\"", &archive);
         }
         fs::write(file, text).unwrap();
@@ -353,9 +391,13 @@ fn write_sample() {
         });
     }
     let answers = record_answers(&client);
-    while ARCHIVERS.iter().any(|id| links(&cluster, *id).len() < 4) {
-        client.send(&spreader.pay(Address::repeat_byte(0x78), 1));
-        assert!(spreader.nonce < 2000, "too little is archived");
+    let noise = Vec::from_iter((0..64).flat_map(|it| keccak256([it])));
+    let first_period = |id| {
+        Client::new(format!("http://{}", sample_host(id))).metric("forewarn_index_first_period")
+    };
+    while ARCHIVERS.iter().any(|id| first_period(*id) < 8.0) {
+        client.send_unrefused(&spreader.sign(Address::ZERO.into(), U256::ZERO, &noise));
+        assert!(spreader.nonce < 4000, "too little is archived");
     }
     succeeds(cluster.command(&["backup", "--node", "2"]).arg("--to").arg(&backup));
     [1, 3].into_iter().for_each(|id| cluster.end_node(id, Signal::KILL));
