@@ -34,6 +34,7 @@ const SUITES = {
   haproxy: node("haproxy.test.mjs"),
   statements: node("statements.test.mjs"),
   keys: node("keys.test.mjs"),
+  examples: node("examples.test.mjs"),
   guide: node("guide.test.mjs"),
   tools: node("tools.test.mjs"),
   containers: node("containers.test.mjs"),

@@ -1,0 +1,88 @@
+// The manual's programs, combined with each other, and under the faults that they claim to survive.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createConnection, createServer } from "node:net";
+import { test } from "node:test";
+
+import { parseTransaction, toHex } from "viem";
+
+import { startCluster } from "./support/cluster.mjs";
+import { example } from "./support/manual.mjs";
+import { chain, connect, key, newAccount } from "./support/setting.mjs";
+
+const cluster = await startCluster("examples");
+const client = connect(cluster.url);
+const { finalStatus, payWithin, signWithin } = await example("deadlines.md", "deadline.mjs");
+const { withId } = await example("api.md", "id.mjs");
+const { sendAll } = await example("payments.md", "send-all.mjs");
+const libraries = [await example("payments.md", "with-viem.mjs"), await example("payments.md", "with-ethers.mjs")];
+const balance = (address) => client.getBalance({ address, blockTag: "pending" });
+/** A program with one of these bugs never ends. */
+const LIMIT = { timeout: 120_000 };
+
+test("a deadline and an id keep each other, and the rest of an access list", LIMIT, async () => {
+  const [to, id] = [newAccount().address.toLowerCase(), toHex(7, { size: 32 })];
+  const payment = withId({ to, value: 1n, accessList: [{ address: to, storageKeys: [] }] }, id);
+  const { accessList } = parseTransaction(await signWithin(client, payment, 1000));
+  assert.ok(Number(accessList[0].storageKeys[0]) <= Date.now() + 1000);
+  assert.deepEqual([accessList[0].storageKeys[1], accessList[1]?.address], [id, to]);
+  assert.deepEqual(withId({ accessList }, id).accessList[0].storageKeys, [...accessList[0].storageKeys, id]);
+  assert.equal((await payWithin(client, payment, 60_000)).status, "applied");
+  assert.equal(await balance(to), 1n);
+});
+
+test("a legacy payment is not signed without its deadline or its id", LIMIT, async () => {
+  const payment = { to: newAccount().address, value: 1n, type: "legacy" };
+  await assert.rejects(signWithin(client, payment, 1000), /cannot have a deadline/);
+  for (const type of ["legacy", 0, 0n, "0x0"]) assert.throws(() => withId({ ...payment, type }), /cannot have an id/);
+});
+
+test("sendAll reports each payment that it makes, before and after one that is never valid", LIMIT, async () => {
+  for (const library of libraries) {
+    const [{ call, sign }, to] = [library.connect(cluster.url, key), newAccount().address];
+    const gas = (at) => (at === 10 ? 2100n : 21_000n);
+    const signed = await sign(Array.from({ length: 200 }, (_, at) => ({ to, value: 1n, gas: gas(at) })));
+    for (const made of [10, 199]) {
+      const { receipts, refusals } = await sendAll(call, signed).catch((error) => error);
+      assert.equal(receipts?.filter(Boolean).length, made);
+      assert.deepEqual(Object.keys(refusals), ["10"]);
+      assert.equal(await balance(to), BigInt(made));
+      await sendAll(call, await sign([{ to, value: 0n, gas: 21_000n }]));
+    }
+  }
+});
+
+test("the listener goes on after its connection falls silent", LIMIT, async (context) => {
+  const [links, to] = [[], newAccount().address];
+  const proxy = createServer((near) => {
+    const far = createConnection(new URL(cluster.url).port, "127.0.0.1");
+    links.push(...[near, far].map((socket) => socket.on("error", () => {})));
+    near.pipe(far).pipe(near);
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  context.after(() => {
+    for (const socket of links) socket.destroy();
+    proxy.close();
+  });
+  const { listen } = await example("feeds.md", "listen.mjs");
+  const events = listen(`ws://127.0.0.1:${proxy.address().port}`, chain.id, "transfers", { account: to, fromBlock: "0x1" });
+  for (const value of [1n, 2n]) {
+    const { transactionHash } = await client.sendTransactionSync({ to, value });
+    assert.equal((await events.next()).value.transactionHash, transactionHash);
+    for (const socket of links) socket.unpipe();
+  }
+  await events.return();
+});
+
+test("each program ends with an error once its key is ended", LIMIT, async () => {
+  const payment = { to: newAccount().address, value: 1n, gas: 30_000n };
+  const raw = await signWithin(client, payment, 600_000);
+  await cluster.close();
+  const url = `${cluster.url}/${await cluster.operate("add-client", "bank", "--role", "pay")}`;
+  const banks = libraries.map((library) => library.connect(url, key));
+  const signed = await Promise.all(banks.map((bank) => bank.sign([payment])));
+  await cluster.operate("remove-client", "bank");
+  await assert.rejects(finalStatus(connect(url), raw), { message: /may be made/, raw });
+  for (const [at, bank] of banks.entries()) await assert.rejects(sendAll(bank.call, signed[at]), /0 of 1 have receipts/);
+});
