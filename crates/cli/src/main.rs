@@ -1,5 +1,6 @@
 //! The `forewarn` command. It parses arguments, prepares the process, and calls the libraries.
 
+mod address;
 mod check;
 mod client;
 mod devnet;

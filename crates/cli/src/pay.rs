@@ -31,7 +31,7 @@ pub struct Args {
     #[command(flatten)]
     endpoint: Endpoint,
     /// The payee
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::address::parse_address)]
     to: Address,
     /// Wei, or an amount with its unit, such as 0.5ether or 20gwei
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]

@@ -104,3 +104,14 @@ fn its_gas_is_estimated_at_the_price_that_it_pays() {
     harness::succeeds(&mut forewarn(["pay", "--rpc", &address, "--to", &payee, "--value", "1"]));
     assert_eq!(Vec::from_iter(estimates.try_iter()), ["0x7"]);
 }
+
+#[test]
+fn an_address_with_a_wrong_checksum_is_neither_paid_nor_exported() {
+    let node =
+        stand_in::serve(|_| Some(json!({"error": {"code": -32602, "message": "it was asked"}})));
+    for command in [["pay", "--value=1", "--to"], ["export", "--logs", "--address"]] {
+        let mistyped = "0x70997970C51812dc3A010C7d01b50e0d17dc79C9";
+        let error = harness::fails(forewarn(command).args([mistyped, "--rpc", &node]));
+        assert!(error.contains("do not match its checksum"), "{error}");
+    }
+}

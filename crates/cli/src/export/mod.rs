@@ -45,6 +45,7 @@ pub struct Args {
     logs: bool,
     /// Only the logs of these contracts
     #[arg(long, requires = "logs", value_delimiter = ',', value_name = "ADDRESSES")]
+    #[arg(value_parser = crate::address::parse_address)]
     address: Vec<Address>,
     /// Only the logs whose first topic is one of these
     #[arg(long, requires = "logs", value_delimiter = ',', value_name = "HASHES")]

@@ -14,6 +14,7 @@ use forewarn_types::tagged::Raw;
 use forewarn_types::{Predeploy, Right, SystemCall};
 
 use super::{Cluster, ClusterDir};
+use crate::address::parse_address;
 use crate::process::print;
 
 #[derive(clap::Args)]
@@ -74,19 +75,6 @@ impl Cluster {
         self.order_at_head(|head| Command::CallSystem(call, head))?;
         self.ask_leader("waiting for the order's block", &Request::CodeHashes(addresses))
     }
-}
-
-/// A mistyped address would leave a right with the account that was to lose it.
-fn parse_address(text: &str) -> Result<Address> {
-    let address: Address =
-        text.parse().ok().context("an address is 0x and 40 hexadecimal digits")?;
-    let digits = &text[text.len() - 40..];
-    let is_mixed = digits != digits.to_lowercase() && digits != digits.to_uppercase();
-    ensure!(
-        !is_mixed || address.to_string().ends_with(digits),
-        "its capitals do not match its checksum"
-    );
-    Ok(address)
 }
 
 fn read_addresses(path: &Path) -> Result<Vec<Address>> {
