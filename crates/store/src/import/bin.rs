@@ -1,5 +1,6 @@
 //! A bin holds the unsorted records of one range of prefixes: in memory at first, and then in a
-//! file that has no name, so that it vanishes when the bin is dropped or the process dies.
+//! file that has no name, so that it vanishes when the bin is dropped or the process dies. The file's
+//! checksum stays in memory. Nothing else would show damage, since the state root is summed afterwards.
 //!
 //! ```text
 //! record   prefix u32 | length u32 | key | value      (key and value in their `Wire` encodings)
@@ -49,6 +50,7 @@ impl<'a> Record<'a> {
 pub struct Bin {
     file: Option<File>,
     file_bytes: usize,
+    file_checksum: crc32fast::Hasher,
     /// The records after those in the file.
     pub tail: Vec<u8>,
 }
@@ -67,6 +69,7 @@ impl Bin {
             };
             file.write_all_at(&self.tail, self.file_bytes as u64).map_err(Error::io(dir))?;
             self.file_bytes += self.tail.len();
+            self.file_checksum.update(&self.tail);
             self.tail.clear();
         }
         self.tail.extend_from_slice(records);
@@ -78,6 +81,7 @@ impl Bin {
         records.reserve_exact(self.bytes().saturating_sub(records.len()));
         records.resize(self.file_bytes, 0);
         self.read(records, 0, dir)?;
+        self.check(crc32fast::hash(records), dir)?;
         records.extend_from_slice(&self.tail);
         Ok(())
     }
@@ -92,16 +96,26 @@ impl Bin {
             }
             Ok(rest.len())
         };
-        let mut chunk = Vec::new();
+        let (mut chunk, mut checksum) = (Vec::new(), crc32fast::Hasher::new());
         for offset in (0..self.file_bytes).step_by(tail_bytes) {
             let carried = chunk.len();
             chunk.resize(carried + tail_bytes.min(self.file_bytes - offset), 0);
             self.read(&mut chunk[carried..], offset, dir)?;
+            checksum.update(&chunk[carried..]);
             let left = deal(&chunk)?;
             chunk.drain(..chunk.len() - left);
         }
+        self.check(checksum.finalize(), dir)?;
         deal(&self.tail)?;
         Ok(bins)
+    }
+
+    fn check(&self, checksum: u32, dir: &Path) -> Result<()> {
+        if checksum == self.file_checksum.clone().finalize() {
+            return Ok(());
+        }
+        let cause = "the import's scratch file has changed since it was written: check this disk, and try again";
+        Err(Error::io(dir)(std::io::Error::other(cause)))
     }
 
     fn read(&self, bytes: &mut [u8], offset: usize, dir: &Path) -> Result<()> {
@@ -114,4 +128,22 @@ fn unnamed_file(dir: &Path) -> std::io::Result<File> {
     let path = dir.join(format!("{:016x}.import", rand::random::<u64>()));
     let file = File::create_new(&path)?;
     fs::remove_file(path).map(|()| file)
+}
+
+#[test]
+fn any_flipped_bit_in_a_bins_file_is_an_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut record = Vec::new();
+    put_record(&mut record, 7, &Key::Account([1; 20].into()), &Value::Absent);
+    let flipped = |bit: usize| {
+        let mut bin = Bin::default();
+        (0..4).for_each(|_| bin.append(&record, dir.path(), 64).unwrap());
+        let byte = [record[bit / 8] ^ 1 << (bit % 8)];
+        bin.file.as_ref().unwrap().write_all_at(&byte, bit as u64 / 8).unwrap();
+        bin
+    };
+    for bit in 0..8 * record.len() {
+        assert!(flipped(bit).load(&mut Vec::new(), dir.path()).is_err(), "bit {bit}");
+        assert!(flipped(bit).split(0, dir.path(), 64).is_err(), "bit {bit}");
+    }
 }
