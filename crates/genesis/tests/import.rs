@@ -229,11 +229,13 @@ fn balances_must_fit_in_one_account() {
 fn a_system_contract_that_would_answer_wrongly_is_refused_or_left_out() {
     let history = alloy_eips::eip2935::HISTORY_STORAGE_ADDRESS;
     let line = format!(r#"{{"address": "{history}", "nonce": 1, "code": "0x33"}}"#);
-    let mut prague = with_config(r#""pragueTime": 0"#).unwrap();
-    assert!(load_from(&prague, stream(line.clone())).unwrap_err().contains("EIP-2935"));
-    prague.drops_system_contracts = true;
-    assert_eq!(load_from(&prague, stream(line.clone())), Ok(BTreeMap::new()));
-    assert_eq!(load(BARE, line).unwrap().len(), 2, "it is no system contract before Prague");
+    // An order can bring Prague later.
+    for first_fork in [r#""pragueTime": 0"#, r#""cancunTime": 0"#] {
+        let mut file = with_config(first_fork).unwrap();
+        assert!(load_from(&file, stream(line.clone())).unwrap_err().contains("EIP-2935"));
+        file.drops_system_contracts = true;
+        assert_eq!(load_from(&file, stream(line.clone())), Ok(BTreeMap::new()));
+    }
 }
 
 #[test]
