@@ -73,7 +73,8 @@ pub(crate) struct Zeros(pub [u8; 3]);
 
 impl Zeros {
     pub fn of(fields: &AccountFields) -> Self {
-        let has_no_code = fields.code.as_ref().is_some_and(|code| code.is_empty());
+        let has_no_code = fields.code.as_ref().is_some_and(|code| code.is_empty())
+            || fields.code_hash == Some(KECCAK256_EMPTY);
         Self(
             [fields.nonce == Some(0), fields.balance == Some(U256::ZERO), has_no_code]
                 .map(u8::from),

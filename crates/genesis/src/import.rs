@@ -3,7 +3,7 @@
 //! The lattice is summed after duplicates are merged, from the entries as they are written, so it
 //! commits to the store's contents and not to our reading of the input.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -31,6 +31,9 @@ const PROGRESS_STEP: u64 = 1 << 14;
 /// Stands for the code of an account that was given storage, until it is given code or a nonce
 /// too. No code has this hash.
 const ONLY_STORAGE: B256 = B256::ZERO;
+
+/// Stands for the storage root of a mention that gives slots, and does not say that they are all.
+const SOME_SLOTS: B256 = B256::repeat_byte(0xff);
 
 /// JSON Lines of accounts.
 pub enum StateSource {
@@ -81,21 +84,24 @@ fn fill(
     progress: &Progress,
 ) -> Result<Lattice, Error> {
     let importer = Importer::new(dir, file.salt.map_or_else(Salt::random, Salt), MEMORY_BYTES)?;
-    let defaults = if file.built_in { file.alloc.as_slice() } else { &[] };
-    let replaced: Vec<_> = defaults.iter().map(|_| AtomicBool::new(false)).collect();
+    let is_in_state: HashMap<_, _> =
+        file.alloc.iter().map(|(address, _)| (*address, AtomicBool::new(false))).collect();
     if let Some(state) = state {
         let state = State::open(state)?;
         let dump = state.root.map(|root| Dump::new(root, dir.join("dump"))).transpose()?;
         state.read(&progress.bytes_read, || {
             let mut writer = AccountWriter::new(&importer, file, progress);
-            let (replaced, dump) = (&replaced, &dump);
+            let (is_in_state, dump) = (&is_in_state, &dump);
             move |_, address, fields: &AccountFields| {
                 // Read first, so that the threads do not fight over its cache line.
                 if !progress.has_accounts.load(Relaxed) {
                     progress.has_accounts.store(true, Relaxed);
                 }
-                if let Some(index) = defaults.iter().position(|(default, _)| *default == address) {
-                    replaced[index].store(true, Relaxed);
+                if let Some(is_in_state) = is_in_state.get(&address) {
+                    if dump.is_some() && !file.built_in {
+                        return Err(Error::DumpOverlaps(address));
+                    }
+                    is_in_state.store(true, Relaxed);
                 }
                 dump.iter().try_for_each(|dump| dump.add(address, fields))?;
                 writer.put(address, fields)
@@ -104,8 +110,8 @@ fn fill(
         dump.map(Dump::check).transpose()?;
     }
     let mut writer = AccountWriter::new(&importer, file, progress);
-    for (index, (address, fields)) in file.alloc.iter().enumerate() {
-        if !replaced.get(index).is_some_and(|replaced| replaced.load(Relaxed)) {
+    for (address, fields) in &file.alloc {
+        if !(file.built_in && is_in_state[address].load(Relaxed)) {
             writer.put(*address, fields)?;
         }
     }
@@ -147,8 +153,16 @@ fn fill(
 }
 
 /// Folds the values under an account's key, which may be marked [`ONLY_STORAGE`]. [`Zeros`] go in as
-/// code, since the importer gives that last, when the account is whole. They never go in alone.
+/// code, since the importer gives that last, when the account is whole. Storage roots go in as slots,
+/// which it gives before any account. Neither goes in alone.
 fn join(whole: &Value, next: &Value) -> Result<Value, String> {
+    match (whole, next) {
+        (Value::Slot(_), Value::Slot(_)) => {
+            return Err("more storage, though its root says that one line has it all".into());
+        }
+        (_, Value::Slot(_)) => return Ok(next.clone()),
+        _ => {}
+    }
     let is_marked = |value: &Value| value.account().code_hash == ONLY_STORAGE;
     let unmarked = |value: &Value| match is_marked(value) {
         true => Account { code_hash: KECCAK256_EMPTY, ..value.account() },
@@ -159,7 +173,9 @@ fn join(whole: &Value, next: &Value) -> Result<Value, String> {
         return zeros.check(&unmarked(whole)).map(|()| whole.clone());
     }
     let both = merge(&unmarked(whole), &unmarked(next))?;
-    Ok(Value::Account(marked(both, is_marked(whole) || is_marked(next))))
+    let both = marked(both, is_marked(whole) || is_marked(next));
+    // An empty account does not exist (EIP-161).
+    Ok(if both == Account::default() { Value::Absent } else { Value::Account(both) })
 }
 
 fn marked(account: Account, has_storage: bool) -> Account {
@@ -206,7 +222,7 @@ impl State {
 struct AccountWriter<'a> {
     writer: ImportWriter<'a>,
     known_code: HashSet<B256>,
-    last_mention: Option<(Address, Account, Zeros)>,
+    last_mention: Option<(Address, Account, Zeros, Option<B256>)>,
     uncounted: u64,
     file: &'a GenesisFile,
     progress: &'a Progress,
@@ -226,7 +242,7 @@ impl<'a> AccountWriter<'a> {
 
     fn put(&mut self, address: Address, fields: &AccountFields) -> Result<(), Error> {
         let account = fields.account();
-        match system::harm(self.file.spec.fork, address) {
+        match system::harm(address) {
             Some(_) if self.file.drops_system_contracts => return Ok(()),
             Some(harm) if account.has_code() => return Err(Error::SystemContract(address, harm)),
             _ => {}
@@ -236,13 +252,16 @@ impl<'a> AccountWriter<'a> {
             return Err(Error::EarlyDelegation(address));
         }
         let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());
-        let mention @ (_, given, zeros) =
-            (address, marked(account, has_storage), Zeros::of(fields));
+        let root = fields.root.or(has_storage.then_some(SOME_SLOTS));
+        let mention @ (_, given, zeros, _) =
+            (address, marked(account, has_storage), Zeros::of(fields), root);
         // One contract's storage may take a million lines.
         if self.last_mention.replace(mention) != Some(mention) {
             let (key, has_zeros) = (Key::Account(address), zeros != Zeros::default());
-            // An empty account does not exist (EIP-161).
-            if given != Account::default() {
+            if let Some(root) = root {
+                self.writer.put(&key, &Value::slot(root.into()))?;
+            }
+            if given != Account::default() || root.is_some() {
                 self.put_entry(key, Value::Account(given))?;
             } else if has_zeros {
                 self.writer.put(&key, &Value::Absent)?;

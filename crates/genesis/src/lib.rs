@@ -52,6 +52,11 @@ pub enum Error {
     DumpRoot { accounts: u64 },
     #[error("a state that starts with a root must give each account whole, on one line")]
     DumpRepeats,
+    #[error(
+        "account {0} is in both the dump and the genesis file's alloc, which would bring back what \
+         the chain has spent or cleared. Empty alloc, but for accounts that the chain never had"
+    )]
+    DumpOverlaps(alloy_primitives::Address),
     #[error("cannot sort the dump's accounts on disk: {0}")]
     Scratch(io::Error),
     #[error("account {0} delegates its code (EIP-7702), which needs \"pragueTime\": 0")]

@@ -66,7 +66,6 @@ impl Source<'_> {
 
     /// `start` is the time of the first block.
     pub fn check_config(&self, config: &Object, start: u64) -> Result<(), Error> {
-        const FOR_LIFE: &str = "a chain keeps one set of rules for life: set it to 0";
         self.check_each(config, |name, text| {
             let is = |known: &str| known.eq_ignore_ascii_case(name);
             if let Some((_, only)) = FIXED.iter().find(|(known, _)| is(known)) {
@@ -78,11 +77,15 @@ impl Source<'_> {
                 }
             } else if FORK_TIMES.iter().any(|(known, _)| is(known)) {
                 if scalar::small_quantity(text)? > start {
-                    return Err(format!("it is in the future, and {FOR_LIFE}, or remove it"));
+                    return Err("it is in the future: set it to 0, or remove it and schedule the \
+                                fork with `forewarn set-rules`"
+                        .into());
                 }
             } else if is_among(FORK_BLOCKS, name) {
                 if !is_zero(text) {
-                    return Err(FOR_LIFE.into());
+                    return Err(
+                        "the forks before Cancun are one set of rules here: set it to 0".into()
+                    );
                 }
             } else if is_among(ENGINES, name) || is("transitions") {
                 let settings = serde_json::from_str(text).unwrap_or_default();

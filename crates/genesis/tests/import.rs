@@ -355,3 +355,42 @@ fn storage_needs_code_or_a_nonce_on_some_line() {
         assert_eq!(state[&Key::Account(A)], Value::Account(account));
     }
 }
+
+/// An account whose slot 1 holds 7, as a dump gives it, and the first line of a dump of it alone.
+fn dumped() -> (String, String) {
+    use alloy_trie::{TrieAccount, root};
+    let storage_root = root::storage_root_unhashed([(U256::ONE.into(), U256::from(7))]);
+    let account = TrieAccount { nonce: 1, storage_root, ..TrieAccount::default() };
+    let line = serde_json::json!({
+        "address": A, "nonce": 1, "storage": {"1": "7"}, "root": storage_root, "codeHash": account.code_hash,
+    });
+    (line.to_string(), format!(r#"{{"root": "{}"}}"#, root::state_root_unhashed([(A, account)])))
+}
+
+#[test]
+fn nothing_adds_to_an_account_that_is_given_whole() {
+    let (whole, root) = dumped();
+    let without_hashes = format!(r#"{{"address": "{A}", "nonce": 1, "storage": {{"1": "7"}}}}"#);
+    let alloc = |address: Address, fields: &str| {
+        format!(
+            r#"{{"config": {{"chainId": 5}}, "alloc": {{"{address}": {{"nonce": 1, {fields}}}}}}}"#
+        )
+    };
+    for fields in [r#""storage": {"2": "9"}"#, r#""code": "0x33""#] {
+        let second = format!(r#"{{"address": "{A}", {fields}}}"#);
+        for (genesis, state) in [
+            (alloc(A, fields), format!("{root}\n{whole}")),
+            (alloc(A, fields), format!("{root}\n{without_hashes}")),
+            (alloc(A, fields), whole.clone()),
+            (BARE.into(), format!("{whole}\n{second}")),
+            (BARE.into(), format!("{second}\n{whole}")),
+        ] {
+            let error = load(&genesis, state).unwrap_err();
+            assert!(error.contains(&A.to_string()), "{error}");
+        }
+        let further = load(&alloc(Address::ZERO, fields), format!("{root}\n{whole}\n{whole}"));
+        assert_eq!(further.unwrap().len(), 4);
+    }
+    let empty = format!(r#"{{"address": "{A}", "root": "{}"}}"#, alloy_trie::EMPTY_ROOT_HASH);
+    assert_eq!(load(BARE, empty), Ok(BTreeMap::new()));
+}
