@@ -123,3 +123,16 @@ fn a_node_without_sums_asks_its_log_if_no_peer_has_sums_or_none_answers() {
     assert_eq!(devnet.client(FAULTY).balance(Wallet::new(1).address, &json!("0x0")), funds);
     devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "0x0"])).unwrap_err();
 }
+
+#[test]
+fn the_genesis_that_a_store_was_made_from_does_not_confirm_it() {
+    for flags in [&[][..], &["--witness-share", "0"]] {
+        let mut devnet = Devnet::start(5, flags);
+        devnet.rot(FAULTY, &[PAYEE]);
+        devnet.rot_folder(FAULTY, "data/genesis", &[PAYEE]);
+        devnet.start_node(FAULTY);
+        devnet.wait_until_serving(FAULTY);
+        devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "latest"])).unwrap_err();
+        devnet.await_repair(FAULTY, "store contradicts its state root");
+    }
+}

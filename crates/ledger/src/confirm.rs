@@ -3,6 +3,7 @@
 //! The state compares its own records ([`forewarn_state::Confirmation`]). If it has only one, a peer that
 //! has two gives the second. If that disputes the store's value, or no such peer answers, the log decides.
 //! Only if the log cannot either do bare stores count, and it then takes a majority of them.
+//! The genesis may contradict a store, but confirms nothing, since the store began as links to its files.
 //! So a store is given up only for a value that the chain itself contradicts. Sums that are
 //! wrong on every node, as after a block with a wrong old value, cost reads of the log and no node.
 
@@ -201,8 +202,10 @@ impl Ledger {
                 let value = match agrees {
                     Some(true) => stored.clone(),
                     Some(false) => self.settle(head, key, &stored, priority)?,
-                    None => match self.written_before(&key, head + 1, priority) {
+                    None => match self.logged(head, key, &stored, priority) {
                         Ok(logged) => self.judge_store(head, key, &stored, logged)?,
+                        // Every peer has just been asked. Only a scan can say more.
+                        Err(cause @ Error::OnlyGenesis) => return Err(self.undecided(key, cause)),
                         Err(cause) => match self.ask_peer(head, key, Poll::All)(&stored) {
                             Some(true) => stored.clone(),
                             Some(false) => self.settle(head, key, &stored, priority)?,
@@ -218,6 +221,13 @@ impl Ledger {
         };
         move || match confirmation()? {
             Confirmation::Alone(stored, _) if records == Records::Own => Ok((stored, true)),
+            // To settle it, this node would ask its peers in turn, and they might all wait for each other.
+            Confirmation::Disputed(stored)
+                if records == Records::Own
+                    && self.is_from_genesis(head, key, &stored, priority) =>
+            {
+                Ok((stored, true))
+            }
             confirmation => Ok((judge(confirmation)?, false)),
         }
     }
@@ -229,13 +239,35 @@ impl Ledger {
         }
     }
 
+    fn is_from_genesis(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> bool {
+        matches!(self.last_write(&key, head + 1, priority), Ok(None))
+            && self.first_value(&key, priority).is_ok_and(|first| first == *stored)
+    }
+
+    /// The chain's value at `head`, to judge what is `stored` by. One from the genesis needs the peers' word too,
+    /// unless it only condemns the store.
+    fn logged(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> Result<Value> {
+        if let Some(written) = self.last_write(&key, head + 1, priority)? {
+            return Ok(written);
+        }
+        let first = self.first_value(&key, priority)?;
+        let condemns = first != *stored && !self.at(head)?.is_overwritten(&key)?;
+        match condemns || self.ask_peer(head, key, Poll::All)(&first) == Some(true) {
+            true => Ok(first),
+            false => Err(Error::OnlyGenesis),
+        }
+    }
+
+    fn undecided(&self, key: Key, cause: Error) -> Error {
+        count("unknown");
+        self.0.confirming.is_undecided.store(true, SeqCst);
+        Error::Unconfirmed { key, cause: cause.into() }
+    }
+
     /// Has the log decide, since another record disputes what was `stored` at `head` or later.
     fn settle(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> Result<Value> {
-        let logged = self.written_before(&key, head + 1, priority).map_err(|cause| {
-            count("unknown");
-            self.0.confirming.is_undecided.store(true, SeqCst);
-            Error::Unconfirmed { key, cause: cause.into() }
-        })?;
+        let logged =
+            self.logged(head, key, stored, priority).map_err(|cause| self.undecided(key, cause))?;
         if logged == *stored {
             count("elsewhere");
         }

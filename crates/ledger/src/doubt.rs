@@ -83,6 +83,22 @@ impl Ledger {
     /// The value just before block `number`, from the last write of it or the genesis. That takes
     /// several searches of the index, where the block's own word takes none.
     pub fn written_before(&self, key: &Key, number: u64, priority: Priority) -> Result<Value> {
+        self.last_write(key, number, priority)?.map_or_else(|| self.first_value(key, priority), Ok)
+    }
+
+    /// From the genesis.
+    pub(crate) fn first_value(&self, key: &Key, priority: Priority) -> Result<Value> {
+        let value = self.0.doubt.genesis().and_then(|it| it.get_blocking(key, priority));
+        Ok(value.map_err(|error| self.store().notice(error))?)
+    }
+
+    /// `None` if no block before `number` wrote the key.
+    pub(crate) fn last_write(
+        &self,
+        key: &Key,
+        number: u64,
+        priority: Priority,
+    ) -> Result<Option<Value>> {
         self.check_committed(number - 1)?;
         let written = |block: Arc<Block>| Some(block.write(key)?.new.clone());
         // Only clients wait for an archive. To the audit, history begins with the node's own log.
@@ -90,12 +106,8 @@ impl Ledger {
         let kept_from = self.oldest_state().max(base) + 1;
         let tag = self.0.tagger.tag(Subject::Key(key));
         match self.find(tag, kept_from..=number - 1, Order::Descending, written)? {
-            Some(value) => Ok(value),
-            None if kept_from == 1 => {
-                let value = self.0.doubt.genesis().and_then(|it| it.get_blocking(key, priority));
-                Ok(value.map_err(|error| self.store().notice(error))?)
-            }
-            _ => Err(Error::Doubted { number: number - 1 }),
+            None if kept_from > 1 => Err(Error::Doubted { number: number - 1 }),
+            found => Ok(found),
         }
     }
 }

@@ -27,6 +27,8 @@ pub enum Error {
     Unconfirmed { key: Key, cause: Box<Error> },
     #[error("no peer confirms this node's only record of {key:?}, and its log cannot: {cause}")]
     Alone { key: Key, cause: Box<Error> },
+    #[error("no block has written it, and the store was made from this node's genesis")]
+    OnlyGenesis,
     #[error(
         "historical state before block {through} is not available: an operator has dropped the write \
          sets up to there"

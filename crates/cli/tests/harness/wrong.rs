@@ -19,7 +19,12 @@ impl Devnet {
     /// Stops a node, and gives these accounts 1,000 wei in its store, with right checksums.
     pub fn rot(&mut self, id: u8, accounts: &[Address]) {
         self.end_node(id, Signal::TERM);
-        let dir = self.node_dir(id).join("data/store");
+        self.rot_folder(id, "data/store", accounts);
+    }
+
+    /// As [`Self::rot`], for one folder of a stopped node.
+    pub fn rot_folder(&self, id: u8, folder: &str, accounts: &[Address]) {
+        let dir = self.node_dir(id).join(folder);
         let store = Store::open(&dir, Disk::cached().unwrap(), Default::default()).unwrap();
         let account = Account { balance: U256::from(1000), ..Account::default() };
         for &address in accounts {
