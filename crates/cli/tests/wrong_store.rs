@@ -115,13 +115,22 @@ fn a_leader_without_sums_refuses_no_sound_payment() {
 #[test]
 fn a_node_without_sums_asks_its_log_if_no_peer_has_sums_or_none_answers() {
     let mut devnet = without_sums(&[PAYEE]);
-    let funds = first_balance(&devnet, Wallet::new(0).address);
-    assert_eq!(first_balance(&devnet, Wallet::new(0).address), funds);
+    let (mut wallet, written, funds) =
+        (Wallet::new(0), [1, 2].map(Address::repeat_byte), U256::from(5));
+    let [_, last] = written.map(|it| devnet.client(FAULTY).send(&wallet.pay(it, 5)));
+    // It forgets the checksums of what those blocks wrote.
+    devnet.end_node(FAULTY, Signal::TERM);
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    assert_eq!(first_balance(&devnet, written[0]), funds);
+    assert_eq!(first_balance(&devnet, written[0]), funds);
     assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 0.0);
 
     [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
-    assert_eq!(devnet.client(FAULTY).balance(Wallet::new(1).address, &json!("0x0")), funds);
-    devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "0x0"])).unwrap_err();
+    assert_eq!(devnet.client(FAULTY).balance(written[1], &last["blockNumber"]), funds);
+    for unwritten in [Wallet::new(1).address, PAYEE] {
+        devnet.client(FAULTY).try_call("eth_getBalance", json!([unwritten, "0x0"])).unwrap_err();
+    }
 }
 
 #[test]
