@@ -9,6 +9,7 @@ The tester that used the manual alone found four of these, and reasoned a fifth.
 | `withId` | Found while fixing those: it had both mistakes | The same | It appends the id, and refuses a legacy type |
 | `sendAll` | "Those before it are made", with 69 to 93 later ones made too | It took any refusal for a gap in the nonces | It stops only when the next payment is told that its nonce is early. The error has the receipts |
 | `listen` | Silent for good after a machine's reset (known W5) | It sent nothing, so it could not learn | It pings, and reconnects after 5 to 10 s with no sign |
+| `listen` | Found while fixing W19: it lost events if its connection broke before the first | With no cursor yet, "from now" moved | It turns that into a number first |
 | `finalStatus`, and also `sendAll` and `pay` | They loop for ever once the key is ended | Every error was taken to pass | HTTP 401 and 403, and 4100, end them. The error says that the payment may be made |
 
 The tester proposed that `sendAll` go on past `nonce too low`. That was not taken: a payment that can never be valid need not get that error when its nonce is used.

@@ -8,6 +8,6 @@ The tester proposed to distrust a genesis part that has the id of one of the sto
 So the genesis may now contradict a store, and never confirms one. Its value needs a peer with two records, or the stores of a majority. Otherwise the client gets an error, and the node scans its store.
 A peer whose own sums dispute such a value gives a bare answer. If it polled in turn, nodes whose sums are all wrong would wait for each other.
 
-**Test:** `the_genesis_that_a_store_was_made_from_does_not_confirm_it`. `a_node_without_sums_asks_its_log_…` required the genesis to confirm, and was replaced.
+**Test:** `the_genesis_that_a_store_was_made_from_does_not_confirm_it`. `a_node_without_sums_asks_its_log_…` required the genesis to confirm, and was replaced. A model that wrote none of this found the new one as strict.
 
 **Cost:** with no usable sums anywhere, a first read of an unwritten key asks every peer, as on a trimmed cluster. A node without sums that is cut off gives an error for it. Nodes with sums pay nothing.

@@ -9,6 +9,7 @@ import { parseTransaction, toHex } from "viem";
 
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
+import { until } from "./support/rpc.mjs";
 import { chain, connect, key, newAccount } from "./support/setting.mjs";
 
 const cluster = await startCluster("examples");
@@ -55,10 +56,12 @@ test("sendAll reports each payment that it makes, before and after one that is n
 
 test("the listener goes on after its connection falls silent", LIMIT, async (context) => {
   const [links, to] = [[], newAccount().address];
+  let replies = "";
   const proxy = createServer((near) => {
     const far = createConnection(new URL(cluster.url).port, "127.0.0.1");
     links.push(...[near, far].map((socket) => socket.on("error", () => {})));
     near.pipe(far).pipe(near);
+    far.on("data", (bytes) => (replies += bytes));
   }).listen(0, "127.0.0.1");
   await once(proxy, "listening");
   context.after(() => {
@@ -66,11 +69,14 @@ test("the listener goes on after its connection falls silent", LIMIT, async (con
     proxy.close();
   });
   const { listen } = await example("feeds.md", "listen.mjs");
-  const events = listen(`ws://127.0.0.1:${proxy.address().port}`, chain.id, "transfers", { account: to, fromBlock: "0x1" });
-  for (const value of [1n, 2n]) {
-    const { transactionHash } = await client.sendTransactionSync({ to, value });
-    assert.equal((await events.next()).value.transactionHash, transactionHash);
+  const events = listen(`ws://127.0.0.1:${proxy.address().port}`, chain.id, "transfers", { account: to });
+  const heard = [events.next(), events.next()];
+  await until("its subscription", () => /"result":"0x\w{20}/.test(replies));
+  // The first comes before it has any cursor.
+  for (const event of heard) {
     for (const socket of links) socket.unpipe();
+    const { transactionHash } = await client.sendTransactionSync({ to, value: 1n });
+    assert.equal((await event).value.transactionHash, transactionHash);
   }
   await events.return();
 });
@@ -84,5 +90,6 @@ test("each program ends with an error once its key is ended", LIMIT, async () =>
   const signed = await Promise.all(banks.map((bank) => bank.sign([payment])));
   await cluster.operate("remove-client", "bank");
   await assert.rejects(finalStatus(connect(url), raw), { message: /may be made/, raw });
-  for (const [at, bank] of banks.entries()) await assert.rejects(sendAll(bank.call, signed[at]), /0 of 1 have receipts/);
+  for (const [at, bank] of banks.entries())
+    await assert.rejects(sendAll(bank.call, signed[at]), /0 of 1 have receipts/);
 });
