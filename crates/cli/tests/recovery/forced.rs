@@ -320,7 +320,8 @@ fn a_forced_start_needs_every_member_that_it_does_not_name() {
     let mut force = cluster.nodes.command(&["resume", "--lost", "0"]);
     let error = fails(&mut force);
     assert!(error.contains("the members [2, 3] do not answer"), "{error}");
-    assert!(error.contains("may yet take effect"), "{error}");
+    assert!(error.contains("No order was given"), "{error}");
+    assert!(!cluster.said(4).contains("request=Force"), "an order was given");
     cluster.assert_stopped();
     cluster.run(2..4);
     succeeds(&mut force);

@@ -83,7 +83,17 @@ fn a_node_with_unread_sectors_votes_in_a_forced_start_only_while_an_order_names_
         node.force(naming(&[0]));
         assert!(node.votes(4, true) && !node.votes(Force::LAPSE_MS, true));
     }
-    assert!(both(false).iter_mut().all(|node| node.votes(1, true)));
+}
+
+#[test]
+fn a_node_votes_in_a_forced_start_only_while_it_holds_the_order_and_for_a_log_that_obeys_it() {
+    for mut node in both(false) {
+        assert!(!node.votes(1, true));
+        node.force(Order { archived: LogId { index: LAST.index + 1, ..LAST }, ..naming(&[]) });
+        assert!(!node.votes(2, true));
+        node.force(naming(&[]));
+        assert!(node.votes(3, true) && !node.votes(Force::LAPSE_MS, true));
+    }
 }
 
 #[test]
