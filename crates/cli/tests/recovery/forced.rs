@@ -385,8 +385,8 @@ fn an_order_that_was_not_needed_names_no_blocks_as_given_up() {
     }
     let (orders, mut again) =
         (|| cluster.said(0).matches("request=Force").count(), force(&cluster));
-    // Without that word, a silent majority gets no order.
-    again.arg("--lost-are-stopped");
+    // No order is given unless the silent are named, with that word.
+    again.args(["--lost", "2,3", "--lost-are-stopped"]);
     let before = orders();
     let said = std::thread::scope(|scope| {
         let said = scope.spawn(|| succeeds(&mut again));

@@ -1,7 +1,10 @@
 //! Files of which the device fails reads.
 
-use std::process::Stdio;
 use std::time::{Duration, Instant};
+
+use forewarn_admin::Request;
+use forewarn_config::OperatorFolder;
+use forewarn_peers::{Authority, Operator};
 
 use super::*;
 
@@ -262,10 +265,23 @@ fn a_node_that_cannot_read_votes_again_after_a_forced_start_has_been_abandoned()
     let status = || cluster.devnet.client(1).try_call("forewarn_status", json!([])).ok();
     eventually("node 2 answers polls", || status()?["alarm"].as_str()?.find("members [5] do not"));
     // The order does not reach node 2, which withholds its vote.
-    let mut force = cluster.devnet.command(&["resume", "--lost", "5", "--members", "0,1,3,5"]);
-    let mut force = force.stderr(Stdio::null()).spawn().unwrap();
-    eventually("the terms leap", || status()?["term"].as_u64().filter(|term| *term >= 1 << 24));
-    force.kill().and_then(|()| force.wait()).unwrap();
+    let folder = OperatorFolder::new(cluster.devnet.dir());
+    let operator = Operator::new(&Authority::load(&folder.keys()).unwrap()).unwrap();
+    let order = Request::Force {
+        members: vec![0, 1, 3, 5],
+        lost: vec![5],
+        running: Vec::new(),
+        archived: Default::default(),
+        promoted: Vec::new(),
+        decrees: None,
+    };
+    let hosts = folder.load_roster().unwrap().nodes;
+    eventually("the terms leap", || {
+        for host in hosts.iter().filter(|it| [0, 1, 3].contains(&it.id)) {
+            let _ = forewarn_admin::ask::<()>(&operator, host.id, &host.admin, &order);
+        }
+        status()?["term"].as_u64().filter(|term| *term >= 1 << 24)
+    });
     assert!((0..4).all(|id| cluster.devnet.client(id).role().unwrap() == "recovering"));
     cluster.devnet.start_node(5);
     MEMBERS.into_iter().for_each(|id| cluster.devnet.wait_until_serving(id));
