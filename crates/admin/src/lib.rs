@@ -6,6 +6,8 @@
 
 #![forbid(unsafe_code)]
 
+pub mod holders;
+
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
@@ -58,6 +60,7 @@ pub enum Request {
     /// lapses within seconds unless it is repeated.
     Force {
         members: Vec<NodeId>,
+        /// Nodes, and the ids of archives.
         lost: Vec<NodeId>,
         /// Named as lost too, but they run. Only what they cannot read is done without.
         running: Vec<NodeId>,
@@ -177,7 +180,7 @@ pub struct BackupNotes {
 }
 
 /// One node's account of itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub role: Role,
     pub head: u64,
@@ -246,6 +249,15 @@ pub struct Report {
     /// It cannot read sectors of its log's end, which may hold entries that nothing else names.
     #[serde(default)]
     pub has_unread: bool,
+    /// The term and index that its log once reached, while it repairs that.
+    #[serde(default)]
+    pub claimed: Option<(u64, u64)>,
+    /// The replicas that it has heard of in any way, even with no data open.
+    #[serde(default)]
+    pub known_replicas: Members,
+    /// The nodes with which it has a link of consensus, be they members by its log or not.
+    #[serde(default)]
+    pub linked: Members,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.
@@ -281,12 +293,13 @@ impl fmt::Debug for Scan {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Leader,
     Follower,
     Replica,
+    #[default]
     Recovering,
 }
 

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use forewarn_types::{LogId, Member, NodeId};
+use forewarn_types::{LogId, Member, NodeId, planted};
 
 use crate::message::{Answer, Body};
 use crate::{DiskReport, Force, Message, Origin};
@@ -163,7 +163,16 @@ impl Voter {
             // A node that is behind cannot know who has been removed, so one peer's word may come from a
             // removed node's keys. One that has really been removed asks every member, and all tell it.
             Body::Dismissed => *self.dismissed_by.get_or_insert(from) != from,
-            Body::RequestVote { forced: true, .. } => !self.abstains(now_ms),
+            // Only the order shows that this node's archives have been weighed. The candidate's may be from
+            // before that.
+            Body::RequestVote { forced: true, last, .. } => {
+                let is_kept = |it: &Order| {
+                    *last >= it.archived || planted("forced-start-ignores-the-archive")
+                };
+                let is_ordered =
+                    self.order(now_ms).map_or(planted("vote-without-the-order"), is_kept);
+                is_ordered && !self.abstains(now_ms)
+            }
             _ => true,
         }
     }

@@ -179,6 +179,7 @@ impl Node {
             .or_else(|| Some((self.site.recovery.waits_at()?, self.site.recovery.is_emptied())));
         let last_entry =
             last.map(|(id, emptied)| LastEntry { term: id.term, index: id.index, emptied });
+        let claimed = self.site.recovery.claimed().filter(|_| consensus.is_none());
         let version = env!("CARGO_PKG_VERSION").into();
         Report {
             role,
@@ -219,6 +220,9 @@ impl Node {
             started_ms: self.started_ms,
             wall_ms: Moment::now().wall_ms,
             has_unread: self.site.recovery.has_unread(),
+            claimed: claimed.map(|it| (it.term, it.index)),
+            known_replicas: self.known_replicas(),
+            linked: self.peers.linked(),
             has_room: self
                 .replica
                 .get()

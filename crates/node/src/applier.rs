@@ -40,6 +40,7 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     #[cfg(feature = "planted-bugs")]
     replica.caught_up.store(forewarn_types::planted("serve-while-recovering"), Ordering::Release);
     node.tree.start(node, replica)?;
+    crate::replica_list::follow(node);
     if !node.peers.is_replica() {
         crate::canvass::start(node.clone())?;
     }

@@ -6,20 +6,15 @@
 //!
 //! ```text
 //! a call for news   nothing, and then `News` as JSON
-//! replicas          "FWREPL\0" and 1, the replicas in CBOR, CRC-32 of both; absent while there never were any
 //! ```
-//!
-//! That file is needed since a node applies nothing until it has a leader, and its store may be long behind.
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
-use forewarn_config::replace_file;
 use forewarn_peers::Service;
-use forewarn_types::{LogId, Member, Members, NodeId, tagged};
+use forewarn_types::{LogId, Member, Members, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -28,8 +23,6 @@ use crate::replica::Replica;
 
 /// A cold start waits at most this long for the first answers.
 pub(crate) const PATIENCE_MS: u64 = 5_000;
-const FILE: &str = "replicas";
-const MAGIC: &[u8; 8] = b"FWREPL\0\x01";
 const PERIOD: Duration = Duration::from_secs(1);
 const NEWS_BYTES_MAX: usize = 64 << 10;
 /// Of the members that replicas name, so many are asked in a round, in no fixed order.
@@ -56,17 +49,11 @@ pub(crate) fn serve(node: &Arc<Node>) {
 
 /// With no leader it asks every replica. A follower asks them in turn, in case none could be reached then.
 pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
-    let noted = keep_list(&node);
     let run = move || {
-        let Replica { replication, ledger, caught_up, .. } = &**node.replica.wait();
+        let Replica { replication, .. } = &**node.replica.wait();
         let (own, mut had_leader) = (node.peers.id(), false);
         for turn in (usize::from(rand::random::<u16>())..).take_while(|_| !node.is_removed()) {
-            let (leader, mut replicas) =
-                (replication.status().leader, ledger.cluster().replicas().0.clone());
-            if !caught_up.load(Relaxed) {
-                replicas.retain(|it| !noted.0.contains(it));
-                replicas.extend_from_slice(&noted.0);
-            }
+            let (leader, replicas) = (replication.status().leader, node.listed_replicas().0);
             match leader {
                 None if !had_leader => node.canvass(&replicas),
                 Some(leader) if leader != own && !replicas.is_empty() => {
@@ -80,24 +67,6 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("canvass".into()).spawn(run).map(drop)
-}
-
-/// Keeps the file in step with the cluster's state. Returns what the last run left there.
-fn keep_list(node: &Arc<Node>) -> Members {
-    let path = node.folder.dir().join(FILE);
-    let left: Members =
-        fs::read(&path).ok().and_then(|it| tagged::unseal(MAGIC, &it).ok()).unwrap_or_default();
-    let (replica, mut saved) = (node.replica.wait().clone(), left.clone());
-    node.replica.wait().orders.pursue(move |state| {
-        if replica.caught_up.load(Relaxed)
-            && saved != *state.replicas()
-            && replace_file(&path, &tagged::seal(MAGIC, state.replicas())).is_ok()
-        {
-            saved = state.replicas().clone();
-        }
-        None
-    });
-    left
 }
 
 impl Node {

@@ -14,7 +14,7 @@ use forewarn_cluster::Decrees;
 use forewarn_cluster::archives::Archives;
 use forewarn_config::Location;
 use forewarn_log::LogReader;
-use forewarn_recovery::{ARCHIVE_IDS, archive_id};
+use forewarn_recovery::{ARCHIVE_IDS, archive_id, is_archive};
 use forewarn_rejoin::{History, PathList, Place, Places};
 use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::wire::Wire;
@@ -78,39 +78,48 @@ impl Node {
         let all = places.histories(lost, self.replica.get().map(|it| &it.log));
         let refusal = |number, failure| {
             Declined::ForGood(format!(
-                "{failure}. It may hold later blocks than the members do, so no order was given. Repair it, \
+                "{failure}. It may hold later blocks than the members do. Repair it, \
                  or give up what only it holds with --lost-archive {number}"
             ))
         };
         all.into_iter().map(|(number, it)| it.map_err(|it| refusal(number, it))).collect()
     }
 
-    /// The volumes of those `absent` members that are beside this node's.
-    fn neighbours(&self, absent: &[NodeId]) -> impl Iterator<Item = (PathBuf, Places)> {
-        absent.iter().filter_map(|id| {
-            let dir = self.site.volume.as_ref()?.neighbour(*id)?;
-            let opened = self.open(&dir.clone().into());
-            let place = Place { number: ARCHIVE_IDS.into(), opened, may_be_empty: true };
-            Some((dir, self.these_places(vec![place])))
-        })
+    /// The volumes of those `absent` members that are beside this node's, unless they are among the `lost`.
+    fn attached(&self, absent: &[NodeId], lost: &[NodeId]) -> Vec<PathBuf> {
+        let is_lost = [1, ARCHIVE_IDS.into()].iter().any(|it| lost.contains(&archive_id(*it)));
+        let volume = self.site.volume.as_ref().filter(|_| !is_lost);
+        absent
+            .iter()
+            .filter(|id| !is_archive(**id))
+            .filter_map(|id| volume?.neighbour(*id))
+            .collect()
     }
 
-    /// Whether an archive in reach has that `end`. If only the volume of an `absent` member does, it becomes a
-    /// former volume. So a start copies from it, and the node has an alarm until it holds that history itself.
-    fn reach(&self, end: Archived, absent: &[NodeId]) -> io::Result<bool> {
-        let has_it = |places: Places| {
-            let all = places.histories(&[], self.replica.get().map(|it| &it.log));
-            // The operator has given up any that fails.
-            all.into_iter().flat_map(|it| it.1).any(|it| end_of(&it) == end)
-        };
-        if has_it(self.places()) {
+    /// Makes former volumes of those that are attached, and returns whether any is new. Wherever one ends, it may
+    /// have the only copy of old blocks. So the node copies from it, and has an alarm until it holds all history.
+    fn adopt_attached(&self, lost: &[NodeId]) -> io::Result<bool> {
+        let (formers, attached) =
+            (PathList(self.folder.archive_folders_file()), self.attached(lost, lost));
+        if attached.is_empty() {
+            return Ok(false);
+        }
+        let noted = formers.read()?;
+        let is_new = attached.iter().any(|it| !noted.contains(it));
+        if is_new {
+            formers.write(&self.disk, &noted.into_iter().chain(attached).collect())?;
+        }
+        Ok(is_new)
+    }
+
+    /// Whether an archive of this node's has that `end`.
+    fn reaches(&self, end: Archived, lost: &[NodeId]) -> Result<bool, Declined> {
+        let all = self.places().histories(lost, self.replica.get().map(|it| &it.log));
+        if all.iter().flat_map(|it| &it.1).any(|it| end_of(it) == end) {
             return Ok(true);
         }
-        let found = self.neighbours(absent).find_map(|(dir, it)| has_it(it).then_some(dir));
-        let Some(dir) = found else { return Ok(false) };
-        let formers = PathList(self.folder.archive_folders_file());
-        formers.write(&self.disk, &formers.read()?.into_iter().chain([dir]).collect())?;
-        Ok(true)
+        let failure = all.into_iter().find_map(|it| it.1.err());
+        failure.map_or(Ok(false), |it| Err(Declined::ForNow(it.to_string())))
     }
 
     pub(crate) fn archived(
@@ -119,11 +128,12 @@ impl Node {
         absent: &[NodeId],
     ) -> Result<(Archived, Option<Encoded>), Declined> {
         let mut all = self.histories(self.places(), lost)?;
-        if !lost.contains(&archive_id(1)) {
-            for (_, places) in self.neighbours(absent) {
-                all.extend(self.histories(places, lost)?);
-            }
-        }
+        let attached = self.attached(absent, lost).into_iter().map(|dir| Place {
+            number: ARCHIVE_IDS.into(),
+            opened: self.open(&dir.into()),
+            may_be_empty: true,
+        });
+        all.extend(self.histories(self.these_places(attached.collect()), lost)?);
         let decrees = Decrees::latest(all.iter().filter_map(History::decrees));
         let end = all.iter().map(end_of).max().unwrap_or_default();
         Ok((end, decrees.map(|it| Encoded(it.to_bytes().into()))))
@@ -142,11 +152,24 @@ impl Node {
         promoted: &[Member],
         end @ Archived { term, index, block }: Archived,
     ) -> Result<(), Declined> {
+        let has_adopted = self.adopt_attached(lost).map_err(|error| {
+            Declined::ForNow(format!(
+                "cannot note a lost member's volume: {error}. Repair that, or do without those volumes \
+                 with --lost-archive {ARCHIVE_IDS}"
+            ))
+        })?;
+        if has_adopted {
+            tracing::warn!("a lost member's volume is attached, and this node restarts to use it");
+            self.damaged.send_replace(true);
+        }
+        // This run would vote, and serve, without that alarm.
+        if *self.damaged.borrow() {
+            return Err(Declined::ForNow("it is restarting".into()));
+        }
         let (archived, replica) = (LogId { term, index }, self.replica.get());
         let may_lack = index > 0 && replica.is_none_or(|it| !it.log.shape().covers(archived));
-        let reach = || self.reach(end, lost).map_err(|it| Declined::ForNow(it.to_string()));
         // A start sees for itself whether its archives will do.
-        let may_copy = may_lack && (reach()? || replica.is_none());
+        let may_copy = may_lack && (replica.is_none() || self.reaches(end, lost)?);
         let force = Force { members: members.into(), lost: lost.into() };
         let order = Order { force, running: running.into(), archived, promoted: promoted.into() };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));

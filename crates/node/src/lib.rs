@@ -32,6 +32,7 @@ mod planted;
 mod remembered;
 mod removal;
 mod replica;
+mod replica_list;
 mod restart;
 mod retry;
 mod router;
@@ -102,6 +103,7 @@ struct Node {
     /// Holds the node's voter until replication takes it over.
     voting: Arc<EarlyVoting>,
     owed: Arc<owed::Owed>,
+    replica_list: replica_list::ReplicaList,
     pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
@@ -212,6 +214,7 @@ impl Node {
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             owed: owed::Owed::load(&folder),
+            replica_list: replica_list::ReplicaList::load(&folder),
             folder,
             config,
             disk,

@@ -32,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Shutdown, TcpListener};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 pub use authority::Authority;
@@ -57,6 +57,8 @@ use parking_lot::RwLock;
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// A link that stays silent, or leaves data unacknowledged, for this long is dead.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A replica with no source tries every node that it knows well within this time.
+const REPLICA_CALLS_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
@@ -164,8 +166,8 @@ struct Registry {
     replicas: Members,
     /// Where each node that has dialled this one last said that it listens.
     advertised: BTreeMap<NodeId, String>,
-    /// The same for replicas. They are dialled there only to keep their calls across a new key.
-    replicas_advertised: BTreeMap<NodeId, String>,
+    /// The same for replicas, with the time. They are dialled there only to keep their calls across a new key.
+    replicas_advertised: BTreeMap<NodeId, (Member, Instant)>,
     /// What else each last said of itself.
     profiles: BTreeMap<NodeId, Profile>,
     gate: Gate,
@@ -300,6 +302,22 @@ impl Peers {
         heard_of.filter(|&id| id != self.id() && !registry.gate.is_removed(id)).collect()
     }
 
+    /// The nodes with which [`Channel::Control`] is up.
+    pub fn linked(&self) -> Members {
+        let all = self.0.registry.read().advertised.clone().into_iter();
+        let linked = all.filter(|it| self.is_connected(it.0, Channel::Control));
+        Members(linked.map(|(id, address)| Member::new(id, address)).collect())
+    }
+
+    /// The replicas that have dialled this node lately.
+    pub fn calling_replicas(&self) -> Members {
+        let registry = self.0.registry.read();
+        let all = registry.replicas_advertised.values();
+        Members(
+            all.filter(|it| it.1.elapsed() < REPLICA_CALLS_WITHIN).map(|it| it.0.clone()).collect(),
+        )
+    }
+
     pub fn is_removed(&self, id: NodeId) -> bool {
         self.0.registry.read().gate.is_removed(id)
     }
@@ -386,7 +404,7 @@ impl Shared {
         let registry = self.registry.read();
         let is_renewal = purpose == Purpose::Call(Service::Renewal);
         let caller = registry.replicas_advertised.get(&to).filter(|_| is_renewal);
-        let replica = caller.or(registry.replicas.get(to).map(|it| &it.address));
+        let replica = caller.map(|it| &it.0).or(registry.replicas.get(to)).map(|it| &it.address);
         let (members, advertised) =
             (registry.members.clone(), registry.advertised.get(&to).or(replica).cloned());
         drop(registry);

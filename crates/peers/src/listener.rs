@@ -2,7 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
+use forewarn_types::Member;
 use forewarn_types::wire::Wire;
 
 use crate::Shared;
@@ -27,7 +29,9 @@ fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
         let has_room = registry.gate.admit(hello.from, hello.purpose, &connection)?;
         // So no member ever copies from a replica, or waits for one.
         if is_replica {
-            registry.replicas_advertised.insert(hello.from, hello.address.clone());
+            let (address, key) = (hello.address.clone(), connection.peer_key());
+            let caller = Member { id: hello.from, address, key };
+            registry.replicas_advertised.insert(hello.from, (caller, Instant::now()));
             return Ok(has_room.then_some(hello));
         }
         // Even if this node is not ready: to become so, it may need a copy from the dialler.

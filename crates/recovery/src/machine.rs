@@ -99,6 +99,7 @@ pub(crate) struct Outlook {
     pub unnoted: u64,
     pub waiting: Option<Alarm>,
     pub waits_at: Option<LogId>,
+    pub claimed: Option<LogId>,
 }
 
 impl Outlook {

@@ -60,6 +60,11 @@ impl Shared {
         self.outlook.lock().0.waits_at
     }
 
+    /// What the disk then showed that the log had reached.
+    pub fn claimed(&self) -> Option<LogId> {
+        self.outlook.lock().0.claimed
+    }
+
     /// What the node votes by in a cold start, until its data is open. `None` while it may not vote.
     pub fn shown(&self) -> Option<Shown> {
         let outlook = self.outlook.lock();

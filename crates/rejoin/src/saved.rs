@@ -71,8 +71,15 @@ impl Places {
     ) -> Vec<(usize, Result<History>)> {
         let each = self.all.into_iter().map(|it| (archive_id(it.number), it));
         let read = |id, place: Place| -> Result<Option<History>> {
-            let found = History::find(id, &place.opened.map_err(Failure::other)?, &self.cluster)?;
+            let objects = place.opened.map_err(Failure::other)?;
+            let found = History::find(id, &objects, &self.cluster)?;
             ensure!(found.is_some() || place.may_be_empty, "it holds nothing of this cluster");
+            let periods = || objects.folders(&format!("{}/periods", self.cluster));
+            ensure!(
+                found.is_some() || periods().map_err(Failure::other)?.is_empty(),
+                "{objects} has periods, and no head that says where they end. To do without this one \
+                 folder, move what is in it aside"
+            );
             found.as_ref().zip(log).map_or(Ok(()), |(it, log)| it.check_against(log))?;
             Ok(found)
         };

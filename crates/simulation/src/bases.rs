@@ -125,9 +125,10 @@ impl World {
     }
 
     /// The operator's command has asked the nodes where the archives end.
-    pub fn order(&self) -> Option<Order> {
+    pub fn order(&self, id: NodeId) -> Option<Order> {
         let promoted = self.promoted.iter().copied().map(Self::member).collect();
-        self.force.clone().map(|it| Order { archived: self.archived(), promoted, ..it.into() })
+        let force = self.force.clone().filter(|_| !self.untold.contains(&id));
+        force.map(|it| Order { archived: self.archived(), promoted, ..it.into() })
     }
 
     /// The archive's entries, and its checkpoint. `None` if it has none yet.

@@ -305,7 +305,11 @@ impl State {
                 // Loyalty to a leader rests on a clock, so the model does without it.
                 for peer in (0..self.nodes.len() as NodeId).filter(|&peer| inside(peer)) {
                     let leader = self.nodes[usize::from(peer)].core.status().leader;
-                    self.feed(peer, &mut wave, |core| core.link_reset(0, leader.unwrap_or(peer)));
+                    let force = self.force.clone();
+                    self.feed(peer, &mut wave, |core| {
+                        core.link_reset(0, leader.unwrap_or(peer));
+                        force.into_iter().for_each(|force| core.force(0, force));
+                    });
                 }
                 // The operator is prompt, and knows the members.
                 let (members, force) = (self.members.ids().collect(), self.force.clone());
@@ -322,6 +326,7 @@ impl State {
                 let Node { copying, nonce, .. } = *self.nodes[usize::from(to)];
                 if copying {
                     let mut voter = Voter::new(to, nonce, Default::default());
+                    self.force.iter().for_each(|it| voter.force(0, it.clone().into()));
                     if let Some(Reply::Send(reply)) =
                         voter.receive(0, from, &message, Some(Default::default()))
                     {

@@ -160,7 +160,7 @@ impl World {
             }
             _ => {}
         }
-        let order = self.order().filter(|_| matches!(input, Input::Timer));
+        let order = self.order(id).filter(|_| matches!(input, Input::Timer));
         let Node { disk, run, process: Some(process), .. } = &mut self.nodes[usize::from(id)]
         else {
             return Ok(());

@@ -125,7 +125,7 @@ impl World {
 
     /// Lets a start go on until it next waits.
     pub fn wake(&mut self, id: NodeId) -> Checked {
-        let order = self.order();
+        let order = self.order(id);
         let before = self.setup.trace.then(|| self.describe(id));
         let run = self.nodes[usize::from(id)].run.as_mut().expect("it runs");
         let (mut start, host, shared) =

@@ -117,6 +117,8 @@ pub struct World {
     pub overridden: bool,
     /// The operator repeats it to every node until one leads.
     pub force: Option<Force>,
+    /// The nodes that the operator does not reach.
+    pub untold: Vec<NodeId>,
     /// Spares that take the places of the lost in that order.
     pub promoted: Vec<NodeId>,
     pub messages: u64,
@@ -165,6 +167,7 @@ impl World {
             damaged: BTreeSet::new(),
             overridden: false,
             force: None,
+            untold: Vec::new(),
             promoted: Vec::new(),
             messages: 0,
             agenda: BTreeMap::new(),

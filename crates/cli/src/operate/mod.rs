@@ -2,6 +2,7 @@
 //! over their admin ports with the keys in its `operator/`.
 
 pub mod backup;
+mod census;
 pub mod clients;
 pub mod halt;
 pub mod history;

@@ -7,19 +7,23 @@ use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
+use forewarn_admin::holders::{Census, Stake};
 use forewarn_admin::{Archived, Declined, Encoded, Error, Report, Request};
 use forewarn_cluster::Decrees;
-use forewarn_config::Host;
+use forewarn_config::{Host, Roster};
 use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
 use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
 
 use super::keys::Lifetime;
-use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, retry};
+use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, promotion, retry};
 use crate::process::{print, say};
 
+const NO_ORDER: &str = "No order was given";
+
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("force").multiple(true)))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterDir,
@@ -28,7 +32,7 @@ pub struct Args {
     members: Vec<NodeId>,
     /// Force the start without these nodes, whose machines or disks are lost. Every other member and replica
     /// must be running. Receipted blocks that none of those can read, and none of their archives holds, are lost
-    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    #[arg(long, value_name = "IDS", value_delimiter = ',', group = "force")]
     lost: Vec<NodeId>,
     /// Your word that the lost members are powered off, and not just cut off from here. It is needed
     /// if any of their machines is silent
@@ -36,121 +40,180 @@ pub struct Args {
     lost_are_stopped: bool,
     /// Do without these archives, numbered from 1 as upkeep.archive lists them, from 5 for folders
     /// that it used to name, and 8 for lost members' volumes. Receipted blocks that only they hold are lost
-    #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "lost")]
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',', requires = "force")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ARCHIVE_IDS)))]
     lost_archive: Vec<u8>,
     /// Make these replicas, or new nodes, members in place of the lost ones, which are removed. At least
     /// four members must result
-    #[arg(long, value_name = "IDS", value_delimiter = ',', requires = "lost")]
+    #[arg(long, value_name = "IDS", value_delimiter = ',', group = "force")]
     promote: Vec<NodeId>,
     #[command(flatten)]
     lifetime: Lifetime,
 }
 
-pub fn run(args: &Args) -> Result<()> {
-    let mut cluster = Cluster::open(&args.cluster)?;
-    let listed = cluster.roster.members().ids().collect();
-    let mut members = if args.members.is_empty() { listed } else { args.members.clone() };
-    for id in &args.lost {
-        let is_known = members.contains(id) || cluster.roster.retired.contains(id);
-        ensure!(is_known || cluster.host(*id).is_ok(), "the cluster has no node {id}");
+/// One run of the command.
+struct Resumption<'a> {
+    cluster: &'a Cluster,
+    args: &'a Args,
+    /// The roster, and every node that has been heard of since.
+    found: Roster,
+    /// By the operator's word, with the promoted.
+    members: Vec<NodeId>,
+    promoted: Vec<Host>,
+    lost_archives: Vec<NodeId>,
+    /// The named members that have been seen to run. They are waited for like any other, even if their peers do
+    /// not hear them yet, or the order has them restart.
+    kept: BTreeSet<NodeId>,
+    /// The term in which each node's log ended when it was first seen.
+    terms: BTreeMap<NodeId, u64>,
+    /// The furthest that each node has found in its archives.
+    ends: BTreeMap<NodeId, Archived>,
+    decrees: Option<Decrees>,
+    has_forced: bool,
+}
+
+impl Args {
+    fn forces(&self) -> bool {
+        !self.lost.is_empty() || !self.promote.is_empty()
     }
-    let promoted = cluster.choose_promoted(&args.promote, &args.lost, &mut members)?;
-    let is_replica = |id: &NodeId| cluster.host(*id).is_ok_and(|it| it.is_replica);
-    let lost_members = Vec::from_iter(args.lost.iter().copied().filter(|id| !is_replica(id)));
-    if !promoted.is_empty()
-        && let survey = cluster.survey()
-        && survey.leader().is_none()
-    {
-        // What would stop the start anyway must not end the replicas' service first.
-        if !args.lost_are_stopped {
-            survey.check_stopped(&lost_members, &cluster.roster.retired)?;
+}
+
+impl<'a> Resumption<'a> {
+    fn new(cluster: &'a Cluster, args: &'a Args) -> Self {
+        let listed = cluster.roster.members().ids().collect();
+        let members = if args.members.is_empty() { listed } else { args.members.clone() };
+        let members = BTreeSet::from_iter(members.into_iter().chain(args.promote.clone()));
+        Self {
+            cluster,
+            args,
+            found: cluster.roster.clone(),
+            members: members.into_iter().collect(),
+            promoted: Vec::new(),
+            lost_archives: args.lost_archive.iter().map(|it| archive_id((*it).into())).collect(),
+            kept: BTreeSet::new(),
+            terms: BTreeMap::new(),
+            ends: BTreeMap::new(),
+            decrees: None,
+            has_forced: false,
         }
-        cluster.restart_as_newcomers(&promoted, &args.lifetime)?;
     }
-    let (mut has_warned, mut has_forced, mut have_run) = (false, false, BTreeSet::<NodeId>::new());
-    // The term in which each node's log ended when it was first seen.
-    let mut terms = BTreeMap::new();
-    let lost_archives = Vec::from_iter(args.lost_archive.iter().map(|it| archive_id((*it).into())));
-    // The furthest that each node has found.
-    let mut ends = BTreeMap::<NodeId, Archived>::new();
-    let mut decrees = None;
-    let leader = retry("resuming", LEADER_PATIENCE, || {
-        let survey = cluster.survey();
-        let running: Vec<_> = survey.reports().map(|(host, _)| host.id).collect();
-        let mut told: Vec<_> = members.iter().copied().filter(|id| running.contains(id)).collect();
+
+    fn look(&mut self) -> (Survey, Census) {
+        let survey = self.cluster.survey_all(&mut self.found);
+        let census = Census { members: self.members.clone(), ..self.cluster.census(&survey) };
+        (survey, census)
+    }
+
+    /// Checks the arguments, and restarts the promoted as members. Returns the members that are named as lost.
+    fn prepare(&mut self) -> Result<Vec<NodeId>> {
+        let ((survey, census), Args { lost, promote, lifetime, .. }) = (self.look(), self.args);
+        let (members, replicas) = (census.all_members(), census.all_replicas());
+        for id in lost {
+            let is_known =
+                members.contains(id) || replicas.contains(id) || census.removed.contains(id);
+            ensure!(
+                is_known || self.found.ids().any(|it| it == *id),
+                "the cluster has no node {id}"
+            );
+        }
+        self.promoted = promotion::choose(&self.found, promote, lost)?;
+        if !self.promoted.is_empty() && survey.leader().is_none() {
+            let stays = |id: &&NodeId| !lost.contains(id) || census.voters().contains(id);
+            promotion::check_size(members.iter().filter(stays).count())?;
+            // What would stop the start anyway must not end the replicas' service first.
+            let is_needed = retry("resuming", LEADER_PATIENCE, || match self.look() {
+                (survey, _) if survey.leader().is_some() => Ok(false),
+                (survey, census) => self.weigh(&survey, &census).map(|()| true),
+            });
+            if is_needed.map_err(|error| anyhow!("{error:#}. {NO_ORDER}"))? {
+                self.cluster.restart_as_newcomers(&self.promoted, lifetime)?;
+                // As members, they may have volumes.
+                self.ends.retain(|id, _| !promote.contains(id));
+            }
+        }
+        Ok(lost.iter().copied().filter(|id| !replicas.contains(id)).collect())
+    }
+
+    /// The named nodes that the start does without.
+    fn absent(&mut self, census: &Census) -> Vec<NodeId> {
+        let before = self.kept.len();
+        self.kept.extend(census.voters().into_iter().filter(|id| self.args.lost.contains(id)));
+        if self.kept.len() > before {
+            say(format_args!(
+                "the nodes {:?} run, so they are waited for, and what they can read is kept; stop any \
+                 that must be left out, and run this again",
+                Vec::from_iter(&self.kept)
+            ));
+        }
+        self.args.lost.iter().copied().filter(|id| !self.kept.contains(id)).collect()
+    }
+
+    /// Passes if a forced start would give up only what the operator has named. It changes nothing on any node.
+    fn weigh(&mut self, survey: &Survey, census: &Census) -> Result<(), Error> {
+        let (absent, voters) = (self.absent(census), census.voters());
+        if !self.args.lost_are_stopped {
+            survey.check_stopped(census, &absent)?;
+        }
+        let request = Request::Archived { lost: self.lost_archives.clone(), absent };
+        for (host, _) in survey.reports().filter(|it| voters.contains(&it.0.id)) {
+            if let Entry::Vacant(end) = self.ends.entry(host.id) {
+                let (furthest, found): (_, Option<Encoded>) = self.cluster.ask(host, &request)?;
+                let found = found.map(|it| Decrees::from_bytes(&it.0.into())).transpose();
+                let found = found.map_err(|it| Declined::ForGood(it.to_string()))?;
+                self.decrees = Decrees::latest(self.decrees.take().into_iter().chain(found));
+                end.insert(furthest);
+            }
+        }
+        let verdict = census.check(Stake::End(&self.ends), &self.args.lost);
+        Ok(verdict.map_err(|it| Declined::ForNow(it.to_string()))?)
+    }
+
+    /// Returns the leader, or gives the word or the order once more.
+    fn attempt(&mut self) -> Result<NodeId, Error> {
+        let (survey, census) = self.look();
+        let (mut told, mut archived) = (census.voters(), Archived::default());
         if let Some((leader, _)) = survey.leader() {
             // A node with a damaged log may need the order although the rest go on.
-            let asks =
-                |id: &NodeId| survey.reports().any(|it| it.0.id == *id && asks_for_force(it.1));
-            told.retain(|id| !args.lost.is_empty() && asks(id));
+            told.retain(|id| self.args.forces() && asks_for_force(&census.reports[id]));
             if told.is_empty() {
                 return Ok(leader.id);
             }
-        }
-        // One that runs is waited for like any other, even if its peers do not hear it yet, or the
-        // order has it restart.
-        have_run.extend(&running);
-        let (kept, lost): (Vec<NodeId>, _) =
-            lost_members.iter().partition(|id| have_run.contains(*id));
-        if !kept.is_empty() && !std::mem::replace(&mut has_warned, true) {
-            say(format_args!(
-                "the nodes {kept:?} run, so they are waited for, and what they can read is kept; \
-                 stop any that must be left out, and run this again"
-            ));
-        }
-        if !args.lost_are_stopped && survey.leader().is_none() {
-            survey.check_stopped(&lost, &cluster.roster.retired)?;
-        }
-        if !args.lost.is_empty() && survey.leader().is_none() {
-            let unread = survey.reports().filter(|it| it.1.has_unread).map(|it| it.0.id);
-            let unread =
-                Vec::from_iter(unread.filter(|id| told.contains(id) && !args.lost.contains(id)));
-            if !unread.is_empty() {
-                return Err(Declined::ForNow(format!(
-                    "the members {unread:?} cannot read sectors of their logs, which may hold \
-                     receipted blocks, and keep trying. To go on without those, name them too"
-                ))
-                .into());
-            }
-            survey.check_replicas(&members, &args.lost)?;
-            let request = Request::Archived { lost: lost_archives.clone(), absent: lost.clone() };
-            for (host, _) in survey.reports().filter(|it| told.contains(&it.0.id)) {
-                if let Entry::Vacant(end) = ends.entry(host.id) {
-                    let (furthest, found): (_, Option<Encoded>) = cluster.ask(host, &request)?;
-                    let found = found.map(|it| Decrees::from_bytes(&it.0.into())).transpose();
-                    let found = found.map_err(|it| Declined::ForGood(it.to_string()))?;
-                    decrees = Decrees::latest(decrees.take().into_iter().chain(found));
-                    end.insert(furthest);
-                }
-            }
-            has_forced = true;
-            for (id, last) in
-                survey.reports().filter_map(|(host, it)| Some((host.id, it.last_entry?)))
-            {
-                terms.entry(id).or_insert(last.term);
+        } else if self.args.forces() {
+            self.weigh(&survey, &census)?;
+            (self.has_forced, archived) = (true, self.furthest());
+            for (id, last) in census.running().filter_map(|(id, it)| Some((id, it.last_entry?))) {
+                self.terms.entry(id).or_insert(last.term);
             }
         }
-        let archived =
-            ends.values().copied().max().filter(|_| survey.leader().is_none()).unwrap_or_default();
-        let request = match args.lost.is_empty() {
-            true => Request::Resume { members: members.clone() },
-            false => Request::Force {
-                members: members.clone(),
-                lost,
-                running: kept,
+        let request = match self.args.forces() {
+            false => Request::Resume { members: self.members.clone() },
+            true => Request::Force {
+                members: self.members.clone(),
+                lost: [self.absent(&census), self.lost_archives.clone()].concat(),
+                running: self.kept.iter().copied().collect(),
                 archived,
-                decrees: decrees.as_ref().map(|it| Encoded(it.to_bytes().into())),
-                promoted: promoted.iter().map(Host::keyed_member).collect(),
+                decrees: self.decrees.as_ref().map(|it| Encoded(it.to_bytes().into())),
+                promoted: self.promoted.iter().map(Host::keyed_member).collect(),
             },
         };
-        let refusals = cluster.tell(&told, &request);
-        let why = refusals.into_iter().chain(survey.waits()).next();
+        let hosts = survey.reports().map(|it| it.0).filter(|it| told.contains(&it.id));
+        let why = self.cluster.tell(hosts, &request).into_iter().chain(survey.waits()).next();
         Err(Declined::ForNow(why.unwrap_or_else(|| survey.why_leaderless())).into())
-    });
-    if let Some(Archived { block, .. }) =
-        ends.into_values().max().filter(|it| it.index > 0 && leader.is_err() && has_forced)
-    {
+    }
+
+    fn furthest(&self) -> Archived {
+        self.ends.values().copied().max().unwrap_or_default()
+    }
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let mut cluster = Cluster::open(&args.cluster)?;
+    let mut resumption = Resumption::new(&cluster, args);
+    let lost_members = resumption.prepare()?;
+    let leader = retry("resuming", LEADER_PATIENCE, || resumption.attempt());
+    let (Archived { index, block, .. }, Resumption { has_forced, terms, promoted, .. }) =
+        (resumption.furthest(), resumption);
+    if index > 0 && leader.is_err() && has_forced {
         say(format_args!(
             "the archives reach block {block}. A member that lacks those blocks copies them first, and \
              goes on with that if this command ends. Run it again once `forewarn status` shows that all have"
@@ -161,10 +224,11 @@ pub fn run(args: &Args) -> Result<()> {
             "{error:#}. The order was given, and may yet take effect. If `forewarn status` then shows \
              a leader, run this again to learn which blocks were kept"
         ),
+        false if args.forces() => anyhow!("{error:#}. {NO_ORDER}"),
         false => error,
     })?;
     print(format_args!("node {leader} leads"));
-    if args.lost.is_empty() {
+    if !args.forces() {
         return Ok(());
     }
     let is_new = |term| has_forced && terms.values().all(|seen| *seen < term);
@@ -191,24 +255,27 @@ fn asks_for_force(report: &Report) -> bool {
 pub fn vouch_for_roster(dir: &Path) -> Result<()> {
     let cluster = Cluster::open(&ClusterDir { dir: dir.into() })?;
     let members: Vec<_> = cluster.roster.members().ids().collect();
-    cluster.tell(&members, &Request::Resume { members: members.clone() });
+    cluster.tell(
+        cluster.roster.nodes.iter().filter(|it| !it.is_replica),
+        &Request::Resume { members },
+    );
     Ok(())
 }
 
 impl Survey {
     /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
     /// One such is enough: any node that has restarted may be a snapshot, whose original runs beside it.
-    fn check_stopped(&self, lost: &[NodeId], retired: &[NodeId]) -> Result<(), Declined> {
-        let logs = self.reports().map(|(_, it)| it).filter(|it| !it.members.0.is_empty());
-        let newest = logs.max_by_key(|it| it.last_entry.map(|last| (last.term, last.index)));
-        let logged = newest.map(|it| it.members.clone()).unwrap_or_default();
+    fn check_stopped(&self, census: &Census, lost: &[NodeId]) -> Result<(), Declined> {
+        let (logged, replicas) = (census.logged(), census.all_replicas());
         let refuses = |id| {
             self.0.iter().any(|(host, answer)| {
                 let Err(Error::Unreachable(error)) = answer else { return false };
                 host.id == id && !host.has_rival(&logged) && error.kind() == ConnectionRefused
             })
         };
-        let may_count = |id: &NodeId| logged.contains(*id) || !retired.contains(id);
+        let may_count = |id: &NodeId| {
+            logged.contains(*id) || !census.removed.contains(id) && !replicas.contains(id)
+        };
         let answers = |id| self.reports().any(|(host, _)| host.id == id);
         let silent =
             lost.iter().copied().filter(|id| may_count(id) && !refuses(*id) && !answers(*id));
@@ -226,8 +293,7 @@ impl Survey {
 
 impl Cluster {
     /// Tells every node, since any may have the best log. Returns the reasons of those that decline.
-    fn tell(&self, members: &[NodeId], request: &Request) -> Vec<String> {
-        let hosts = self.roster.nodes.iter().filter(|host| members.contains(&host.id));
+    fn tell<'a>(&self, hosts: impl Iterator<Item = &'a Host>, request: &Request) -> Vec<String> {
         let tell = |host: &Host| {
             Some(format!("node {}: {}", host.id, self.ask::<()>(host, request).err()?))
         };

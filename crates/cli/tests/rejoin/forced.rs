@@ -178,6 +178,55 @@ fn a_forced_start_keeps_what_the_volume_of_a_lost_member_holds() {
 }
 
 #[test]
+fn a_member_that_starts_just_after_a_failed_command_has_its_volume_weighed() {
+    let (mut chain, [one, other, late, lost @ ..], archived) = left_behind(with_own_volume);
+    [late, lost[0]].into_iter().for_each(|id| fs::remove_dir_all(chain.data(id)).unwrap());
+    lost.into_iter().for_each(|id| fs::remove_dir_all(chain.detach_volume(id).unwrap().1).unwrap());
+    [one, other, lost[0]].into_iter().for_each(|id| chain.devnet.start_node(id));
+    assert!(harness::fails(&mut chain.resume(lost)).contains("do not answer"));
+    let log = fs::read_to_string(chain.devnet.node_dir(one).join("node.log")).unwrap();
+    assert!(!log.contains("request=Force"), "an order stands that knows nothing of its volume");
+    chain.devnet.start_node(late);
+    let kept = chain.force(lost, &[]);
+    assert!(kept >= archived, "it kept {kept} blocks, and the volume had over {archived}");
+}
+
+#[test]
+fn a_volume_with_periods_and_no_head_is_not_taken_for_empty() {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_own_volume);
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    lost.into_iter().for_each(|id| _ = chain.detach_volume(id).unwrap());
+    let homes = fs::read_dir(chain.devnet.scratch().join(format!("own/node-{emptied}"))).unwrap();
+    let heads = homes.map(|it| it.unwrap().path().join("heads")).find(|it| it.exists()).unwrap();
+    let away = chain.devnet.scratch().join("heads");
+    fs::rename(&heads, &away).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let refusal = harness::fails(&mut chain.resume(lost));
+    assert!(refusal.contains("has periods, and no head"), "{refusal}");
+    fs::rename(away, heads).unwrap();
+    assert!(chain.force(lost, &[]) >= archived);
+}
+
+#[test]
+fn an_attached_volume_gives_its_old_blocks_though_a_log_ends_later() {
+    let (mut chain, [one, other, current, lost @ ..], _) = left_behind(with_own_volume);
+    [current, lost[0]].into_iter().for_each(|id| _ = chain.detach_volume(id).unwrap());
+    // Only the node with the newest log has the lost member's volume beside its own.
+    let apart = chain.devnet.scratch().join("apart");
+    fs::create_dir(&apart).unwrap();
+    for id in [one, other] {
+        configure(&chain.devnet, id, |upkeep| upkeep.archive = vec![apart.clone().into()]);
+    }
+    [one, other, current].into_iter().for_each(|id| chain.devnet.start_node(id));
+    eventually("all wait", || chain.devnet.problems().matches("members-silent").nth(2).map(drop));
+    let head = chain.head();
+    assert!(chain.force(lost, &[]) >= head);
+    eventually("it may go", || (!chain.devnet.problems().contains("archive-moving")).then_some(()));
+    chain.detach_volume(lost[1]).unwrap();
+    chain.await_history(current);
+}
+
+#[test]
 fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
     let run = |chain: &Chain, args: &[&str]| succeeds(&mut chain.devnet.command(args));
     let mut clients = String::new();

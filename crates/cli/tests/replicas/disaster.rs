@@ -5,24 +5,26 @@ use std::process::Command;
 use std::time::Duration;
 
 use alloy_primitives::{Address, U256};
+use forewarn_config::NodeFolder;
 use serde_json::json;
 
-use crate::harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use crate::harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, objects, succeeds};
+use crate::read_faults::ReadFaults;
 use crate::{cluster, run, try_send};
 
-const PAYEE: Address = Address::repeat_byte(0x77);
+pub const PAYEE: Address = Address::repeat_byte(0x77);
 
 /// With its keys, of which the operator keeps no copy.
-fn destroy(devnet: &mut Devnet, id: u8) {
+pub fn destroy(devnet: &mut Devnet, id: u8) {
     devnet.end_node(id, Signal::KILL);
     fs::remove_dir_all(devnet.node_dir(id)).unwrap();
 }
 
-fn refusal(devnet: &Devnet, line: &str) -> String {
+pub fn refusal(devnet: &Devnet, line: &str) -> String {
     fails(&mut devnet.command(&Vec::from_iter(line.split(' '))))
 }
 
-fn assert_paid(devnet: &Devnet, ids: &[u8], wei: u64) {
+pub fn assert_paid(devnet: &Devnet, ids: &[u8], wei: u64) {
     for &id in ids {
         devnet.wait_until_serving(id);
         let read = || devnet.client(id).try_call("eth_getBalance", json!([PAYEE, "pending"])).ok();
@@ -85,6 +87,46 @@ fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
     (4..8).chain([9]).for_each(|id| devnet.end_node(id, Signal::KILL));
     (4..8).chain([9]).for_each(|id| devnet.start_node(id));
     assert_paid(&devnet, &[4, 5, 6, 7, 9], 2);
+}
+
+#[test]
+fn what_a_replica_cannot_read_for_now_is_not_given_up() {
+    let mut devnet = cluster(5, 1, &[]);
+    (3..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
+    [0, 1, 2, 5].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    (0..3).for_each(|id| fs::remove_dir_all(devnet.node_dir(id).join("data")).unwrap());
+    (0..5).for_each(|id| devnet.start_node(id));
+    let mut faults = ReadFaults::new(&mut devnet);
+    let last = objects(&devnet.node_dir(5).join("data/log"), "log").pop().unwrap();
+    faults.spoil(&last, 0..1 << 40);
+    devnet.start_node(5);
+    eventually("it waits", || devnet.problems().contains("no-sound-copy").then_some(()));
+    let said = refusal(&devnet, "resume --lost 0,1,2");
+    assert!(said.contains("the replicas [5] cannot read"), "{said}");
+    faults.end();
+    assert!(refusal(&devnet, "resume --lost 0,1,2").contains("with --promote 5"));
+    // The named run, so they count towards the four.
+    run(&devnet, "resume --lost 0,1,2 --promote 5");
+    assert_paid(&devnet, &[0, 1, 2, 3, 4, 5], 1);
+}
+
+#[test]
+fn a_promotion_that_is_refused_leaves_the_replicas_serving() {
+    let mut devnet = cluster(5, 1, &[]);
+    let (folder, archive) = (NodeFolder::new(devnet.node_dir(2)), devnet.scratch().join("away"));
+    let receipt = devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
+    (0..3).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let mut config = folder.load_config().unwrap();
+    config.upkeep.archive = vec![archive.join("one").into(), archive.join("other").into()];
+    folder.save_config(&config).unwrap();
+    devnet.start_node(2);
+    let said = refusal(&devnet, "resume --lost 0,1 --promote 5");
+    assert!(said.contains("--lost-archive 1"), "{said}");
+    let hash = json!([receipt["transactionHash"]]);
+    assert_eq!(devnet.client(5).call("eth_getTransactionReceipt", hash), receipt);
+    run(&devnet, "resume --lost 0,1 --promote 5 --lost-archive 1,2");
+    assert_paid(&devnet, &[2, 3, 4, 5], 1);
 }
 
 /// The members 0 to 4 are stopped, and have paid 1 wei. The members 5 to 8 have paid another, and 9 follows them.

@@ -4,7 +4,10 @@ mod clients;
 mod disaster;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod old_folders;
 mod operations;
+#[path = "../harness/read_faults.rs"]
+mod read_faults;
 mod tree;
 
 use std::time::{Duration, Instant};

@@ -57,6 +57,7 @@ impl Recovery {
     /// Goes on with `action` after a pause. If it `votes`, that is as an emptied disk.
     pub(super) fn wait(&mut self, failure: Failure, votes: bool, action: Action) -> Action {
         self.outlook.waits_at = Some(self.last());
+        self.outlook.claimed = Some(self.log.claim.best());
         self.stall(Retry { action, failure, votes, may_blank: false })
     }
 

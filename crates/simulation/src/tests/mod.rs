@@ -1,4 +1,5 @@
 mod bases;
+mod holders;
 mod learners;
 mod polls;
 mod promotions;

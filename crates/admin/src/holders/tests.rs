@@ -1,0 +1,60 @@
+use forewarn_types::Member;
+
+use super::*;
+use crate::LastEntry;
+
+fn list(ids: impl IntoIterator<Item = NodeId>) -> Members {
+    Members(ids.into_iter().map(|id| Member::new(id, String::new())).collect())
+}
+
+fn ending_at(index: u64) -> Report {
+    let last_entry = Some(LastEntry { term: 1, index, emptied: false });
+    Report { last_entry, members: list(0..5), ..Report::default() }
+}
+
+/// The members 2 to 4 run. The operator's folder knows of no replica, and node 3 has heard of node 5.
+fn survivors() -> Census {
+    let mut reports = BTreeMap::from_iter((2..5).map(|id| (id, ending_at(10))));
+    reports.insert(3, Report { known_replicas: list([5]), ..ending_at(9) });
+    Census { members: (0..5).collect(), reports, ..Census::default() }
+}
+
+fn force(census: &Census, named: &[NodeId]) -> Result<(), Objection> {
+    let ends = census.voters().into_iter().map(|id| (id, Archived::default()));
+    census.check(Stake::End(&ends.collect()), named)
+}
+
+#[test]
+fn a_replica_that_any_node_knows_must_show_that_it_is_no_further_or_be_named() {
+    let cases = [
+        (None, Err(Objection::SilentReplicas(vec![5]))),
+        (Some(Report::default()), Err(Objection::SilentReplicas(vec![5]))),
+        (Some(ending_at(11)), Err(Objection::ReplicaAhead(5))),
+        (Some(Report { claimed: Some((1, 11)), ..ending_at(3) }), Err(Objection::ReplicaAhead(5))),
+        (
+            Some(Report { has_unread: true, ..ending_at(3) }),
+            Err(Objection::Unread("replicas", vec![5])),
+        ),
+        (Some(ending_at(10)), Ok(())),
+    ];
+    for (report, verdict) in cases {
+        let mut census = survivors();
+        census.reports.extend(report.map(|it| (5, it)));
+        assert_eq!(force(&census, &[0, 1]), verdict);
+        assert_eq!(force(&census, &[0, 1, 5]), Ok(()));
+    }
+}
+
+#[test]
+fn every_member_of_the_newest_log_must_have_read_its_archives_or_be_named() {
+    let mut census = survivors();
+    assert_eq!(force(&census, &[0, 5]), Err(Objection::SilentMembers(vec![1])));
+    let unasked = census.check(Stake::End(&[(2, Archived::default())].into()), &[0, 1, 5]);
+    assert_eq!(unasked, Err(Objection::SilentMembers(vec![3, 4])));
+
+    // It has been promoted since the folder was made.
+    census.replicas.push(5);
+    census.reports.insert(2, Report { members: list(0..6), ..ending_at(11) });
+    assert_eq!(force(&census, &[0, 1]), Err(Objection::SilentMembers(vec![5])));
+    assert_eq!(force(&census, &[0, 1, 5]), Ok(()));
+}
