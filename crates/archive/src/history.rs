@@ -12,7 +12,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{ArchiveId, Archives, Digest, Holding, SealId, Summary};
+use forewarn_cluster::archives::{
+    ArchiveId, Archives, Beginning, Digest, Holding, SealId, Summary,
+};
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Payload};
 use parking_lot::Mutex;
@@ -25,14 +27,16 @@ use crate::{Archive, Error, Result, Seal};
 /// Of each kind. A seal or a part's table takes 48 KiB at most, and most often half of that.
 const CACHED_MAX: usize = 256;
 /// Longer reads of the index are scans, and are not kept.
-const CACHED_PAGES_BYTES_MAX: u64 = 8 << 10;
+const CACHED_PAGES_BYTES_MAX: u64 = 12 << 10;
 const MISPLACED: DecodeError = DecodeError("something is not where its seal says");
 
 #[derive(Default)]
 pub struct History {
-    seals: Recent<Seal>,
+    /// Each with the beginning of history at the time. A new one begins another chain of seals.
+    seals: Recent<(Option<Beginning>, Arc<Seal>)>,
     tables: Recent<(Name, Vec<Row>)>,
-    pages: Recent<Bytes>,
+    /// Each with its table's id.
+    pages: Recent<(Digest, Bytes)>,
     /// It is asked first, so that one which hangs costs only one read its deadline.
     last_to_answer: Mutex<Option<ArchiveId>>,
     doubts: Mutex<BTreeSet<(ArchiveId, u64)>>,
@@ -79,7 +83,7 @@ impl Holders<'_> {
             let (answer, mut doubts) = (request(archive), self.history.doubts.lock());
             match answer {
                 Ok(_) => *self.history.last_to_answer.lock() = Some(archive.id()),
-                Err(Error::Damaged(_)) if doubts.len() < CACHED_MAX => {
+                Err(ref error) if error.needs_repair() && doubts.len() < CACHED_MAX => {
                     _ = doubts.insert((archive.id(), period))
                 }
                 Err(_) => {}
@@ -90,18 +94,18 @@ impl Holders<'_> {
 
     /// The first seal that `is_late_enough`.
     fn seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Arc<Seal>> {
-        let seals = &self.history.seals;
-        let id = |(digest, it): &(Digest, Arc<Seal>)| SealId {
-            period: it.period,
-            last_block: it.last_block,
-            digest: *digest,
+        let (seals, beginning) = (&self.history.seals, self.all[0].1.beginning);
+        let id = |(digest, it): &(Digest, Arc<(_, Arc<Seal>)>)| {
+            let Seal { period, last_block, .. } = *it.1;
+            (it.0 == beginning).then_some(SealId { period, last_block, digest: *digest })
         };
         // One that was reached before is as good a start as the newest.
-        let cached = Vec::from_iter(seals.0.lock().iter().map(id));
+        let cached = Vec::from_iter(seals.0.lock().iter().filter_map(id));
         let starts = self.all.iter().filter_map(|it| it.1.tip).chain(cached);
         let start = starts.filter(&is_late_enough).min_by_key(|it| it.period).ok_or(MISPLACED)?;
         walk(start, is_late_enough, |id| {
-            seals.get(id.digest, || self.ask(id.period, |it| it.seal(id)))
+            let read = || Ok((beginning, self.ask(id.period, |it| it.seal(id))?.into()));
+            Ok(seals.get(id.digest, read)?.1.clone())
         })
     }
 }
@@ -174,12 +178,20 @@ impl History {
         };
         let read_as = |archive: &Archive, is_thin| {
             let (mut all, places) = (Vec::new(), table.places(archive, &bytes, is_thin));
+            let mut is_there = true;
             for (path, range) in &places {
-                all.extend_from_slice(&archive.get(path, range.clone())?.unwrap_or_default());
+                let read = archive.get(path, range.clone())?;
+                is_there &= read.is_some();
+                all.extend_from_slice(&read.unwrap_or_default());
             }
             let path = &places.first().ok_or(MISPLACED)?.0;
-            let damaged = || Error::Damaged(format!("{}/{path}", archive.objects));
-            is_sound(&all).then(|| all.into()).ok_or_else(damaged)
+            match is_sound(&all) {
+                true => Ok(all.into()),
+                false if is_thin && is_there && (all.len() as u64) < bytes.end - bytes.start => {
+                    Err(Error::Thinned(table.period()))
+                }
+                false => Err(Error::Damaged(format!("{}/{path}", archive.objects))),
+            }
         };
         let read = |archive: &Archive| match table {
             Table::Piece(seal) => {
@@ -187,11 +199,29 @@ impl History {
             }
             Table::Shard(..) => read_as(archive, false),
         };
-        if bytes.end - bytes.start > CACHED_PAGES_BYTES_MAX {
+        // An ancestor may rewrite its shards at any time.
+        let is_inherited = matches!(table, Table::Shard(summary, _) if summary.maker.is_some());
+        if is_inherited || bytes.end - bytes.start > CACHED_PAGES_BYTES_MAX {
             return holders.ask(table.period(), read);
         }
-        let key = digest(format!("{:?}", table.places(holders.all[0].0, &bytes, false)).as_bytes());
-        self.pages.get(key, || holders.ask(table.period(), read)).map(|it| Bytes::clone(&it))
+        let id = table.id();
+        let key = digest(format!("{id:?} {bytes:?} {:?}", state.beginning()).as_bytes());
+        Ok(self.pages.get(key, || Ok((id, holders.ask(table.period(), read)?)))?.1.clone())
+    }
+
+    /// Drops a table's cached pages. True if there were any.
+    pub fn forget(&self, table: &Table) -> bool {
+        let (id, mut all) = (table.id(), self.pages.0.lock());
+        let before = all.len();
+        all.retain(|it| it.1.0 != id);
+        all.len() < before
+    }
+
+    /// Has every archive's copy of a table scrubbed.
+    pub fn doubt(&self, state: &Archives, table: &Table) {
+        let mut doubts = self.doubts.lock();
+        let room = CACHED_MAX.saturating_sub(doubts.len());
+        doubts.extend(state.iter().map(|it| (*it.0, table.period())).take(room));
     }
 
     fn holders_of_period<'a>(
@@ -228,12 +258,22 @@ fn thin_or_full<T>(
 ) -> Result<T> {
     let is_thin = state.thinned().is_some_and(|it| period <= it.period);
     match read(is_thin) {
-        Err(damage @ Error::Damaged(_)) => read(!is_thin).inspect(|_| on_other()).or(Err(damage)),
+        Err(damage @ Error::Damaged(_)) => match read(!is_thin) {
+            Err(thin @ Error::Thinned(_)) => Err(thin),
+            other => other.inspect(|_| on_other()).or(Err(damage)),
+        },
         outcome => outcome,
     }
 }
 
 impl Table {
+    fn id(&self) -> Digest {
+        match self {
+            Self::Piece(seal) => digest(&seal.index_header),
+            Self::Shard(summary, shard) => digest(format!("{summary:?} {shard}").as_bytes()),
+        }
+    }
+
     /// The one with which it is scrubbed.
     fn period(&self) -> u64 {
         match self {

@@ -6,12 +6,16 @@
 //!
 //! A reader must find a shard among millions with no list, so it is named by what it holds. It has checksums
 //! of its own, which cover that name.
+//!
+//! A shard leaves out the periods that are lost. Readers learn which from shard 0, so that is written first.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{ArchiveId, Batch, Finding, Holding, Shards, Summary, Work};
+use forewarn_cluster::archives::{
+    ArchiveId, Archives, Batch, Finding, Holding, Shards, Summary, Work,
+};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -31,6 +35,9 @@ pub trait Summariser: Sync {
     -> io::Result<Bytes>;
 
     fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool;
+
+    /// Whether a sound one has all that its periods' pieces can give. Another cluster may have made it.
+    fn is_complete(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> io::Result<bool>;
 
     /// How much of the start of that piece serves every search but that for a key.
     fn bytes_without_keys(&self, period: u64) -> io::Result<u64>;
@@ -63,23 +70,48 @@ impl Archive {
 struct Workshop<'a> {
     target: &'a Archive,
     archives: &'a [Archive],
+    state: &'a Archives,
     index: &'a dyn Summariser,
 }
 
 impl<'a> Workshop<'a> {
     fn new(visit: &Visit<'a>, target: &'a Archive) -> Result<Self> {
         let index = visit.source.summariser().ok_or(io::Error::from(io::ErrorKind::Unsupported))?;
-        Ok(Self { target, archives: visit.archives, index })
+        Ok(Self { target, archives: visit.archives, state: visit.state, index })
     }
 
     fn sound(&self, archive: &Archive, summary: &Summary, shard: u64) -> Result<Option<Bytes>> {
-        Ok(archive.shard(summary, shard)?.filter(|it| self.index.is_sound(summary, shard, it)))
+        // A piece that fails says nothing against it. Readers and merges ask that piece for themselves.
+        let is_sound = |it: &Bytes| {
+            self.index.is_sound(summary, shard, it)
+                && !matches!(self.index.is_complete(summary, shard, it), Ok(false))
+        };
+        Ok(archive.shard(summary, shard)?.filter(is_sound))
+    }
+
+    fn has_lost_period(&self, summary: &Summary) -> bool {
+        self.state.lost().iter().any(|it| summary.range().contains(it))
+    }
+
+    /// Takes the lost periods out of shard 0. True if it had any.
+    fn declare_losses(&self, summary: &Summary) -> Result<bool> {
+        if !self.has_lost_period(summary) || summary.maker.is_some() {
+            return Ok(false);
+        }
+        let (old, is_repaired) = self.repaired(summary, 0)?;
+        match self.index.make(summary, 0, &[(*summary, old.clone())])? {
+            new if new == old => Ok(is_repaired),
+            new => self.target.put_shard(summary, 0, new).map(|()| true),
+        }
     }
 
     /// Making a shard reads some of every piece, so with many lost it is quicker to merge the summary anew.
     fn has_lost_much(&self, summary: &Summary, shard: u64) -> Result<bool> {
         let others = [1, 2].map(|bit| shard ^ bit).map(|it| self.sound(self.target, summary, it));
-        others.into_iter().try_fold(summary.shards() >= 4, |all, it| Ok(all && it?.is_none()))
+        others.into_iter().try_fold(summary.shards() >= 4, |all, it| match it {
+            Err(Error::Unreadable(..)) => Ok(false),
+            read => Ok(all && read?.is_none()),
+        })
     }
 
     /// A shard that the target should have, and whether it had to be repaired: from another archive, or else
@@ -87,15 +119,21 @@ impl<'a> Workshop<'a> {
     fn repaired(&self, summary: &Summary, shard: u64) -> Result<(Bytes, bool)> {
         let check_kept =
             || self.index.is_kept(self.target.id(), summary).then_some(()).ok_or(Error::Overtaken);
-        if let Some(bytes) = self.sound(self.target, summary, shard)? {
-            return Ok((bytes, false));
+        match self.sound(self.target, summary, shard) {
+            Ok(Some(bytes)) => return Ok((bytes, false)),
+            Err(error) if !error.needs_repair() => return Err(error),
+            _ => check_kept()?,
         }
-        check_kept()?;
         tracing::warn!(
             "an archive's {} is missing or damaged",
             self.target.shard_path(summary, shard)
         );
         counter!("forewarn_archive_damaged_objects_total").increment(1);
+        // What this cluster has given up, its ancestor still needs.
+        let is_thin = self.state.thinned().is_some_and(|it| it.period >= summary.periods.0);
+        if summary.maker.is_some() && (is_thin || self.has_lost_period(summary)) {
+            return Err(Error::Unsummarised(*summary));
+        }
         let mut others = self.archives.iter().filter(|it| it.id() != self.target.id());
         let bytes = match others.find_map(|it| self.sound(it, summary, shard).ok()?) {
             Some(bytes) => bytes,
@@ -104,6 +142,9 @@ impl<'a> Workshop<'a> {
             }
             None => self.index.make(summary, shard, &[])?,
         };
+        if shard > 0 {
+            self.declare_losses(summary)?;
+        }
         check_kept()?;
         self.target.put_shard(summary, shard, bytes.clone()).map(|()| (bytes, true))
     }
@@ -126,6 +167,9 @@ pub(crate) fn work(visit: &Visit, target: &Archive, holding: &Holding) -> Result
             return Ok(Finding::Summarised(batch, false));
         }
     };
+    if shards.start > 0 {
+        shop.declare_losses(&summary)?;
+    }
     // Each with its last shard, since that of a small input serves many.
     let inputs = holding.summaries.inputs(&summary.range()).into_iter();
     let inputs = Vec::from_iter(inputs.map(|it| (it, Mutex::new(None::<(u64, Bytes)>))));
@@ -164,6 +208,10 @@ pub(crate) fn scrub(visit: &Visit, target: &Archive, holding: &Holding) -> Resul
         let shop = Workshop::new(visit, target)?;
         let [start, end] = [period, period + 1]
             .map(|it| ((it - summary.periods.0) * summary.shards() / summary.length()).min(*done));
+        // 0.5.0 could leave a period out of a later shard alone.
+        if (start..end).contains(&1) {
+            has_written |= shop.declare_losses(summary)?;
+        }
         for shard in start..end {
             let (bytes, is_new) = shop.repaired(summary, shard)?;
             has_written |= is_new;

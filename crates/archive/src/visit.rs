@@ -96,7 +96,7 @@ fn or_given_up(outcome: Result<Finding>) -> Result<Finding> {
 /// Reads all of a period's object, or of what thinning has left. `None` if it is missing or wrong.
 fn held_bytes(archive: &Archive, name: &Name) -> Result<Option<usize>> {
     match archive.read_either(name) {
-        Err(Error::Damaged(_)) => Ok(None),
+        Err(error) if error.needs_repair() => Ok(None),
         read => read.map(|it| Some(it.1.len())),
     }
 }
@@ -113,7 +113,7 @@ impl Visitor<'_> {
             Some(Err(Error::Damaged(_))) if self.visit.state.lost().contains(&(job.period - 1)) => {
                 return self.copy().map(Ok);
             }
-            Some(Err(damage @ Error::Damaged(_))) => return Ok(Err(damage)),
+            Some(Err(damage)) if damage.needs_repair() => return Ok(Err(damage)),
             read => read.transpose()?,
         };
         let made = self.ensure(|push| {
@@ -157,7 +157,7 @@ impl Visitor<'_> {
         };
         // The seals on the way are repaired too, since without them the archive cannot give this period.
         let step = |id: SealId| match self.target.read(&id.into()) {
-            Err(Error::Damaged(_)) => {
+            Err(error) if error.needs_repair() => {
                 note(&id.into());
                 let found = from_any(self.visit.archives, Name::from(id), |it| it.seal(id));
                 let bytes = found.map(|it| it.encode()).or_else(|_| self.remake(id))?;

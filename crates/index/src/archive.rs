@@ -18,6 +18,11 @@ pub trait Archive: Send + Sync {
     /// The periods that are lost for good, which summaries leave out. Ascending.
     fn lost(&self) -> Vec<u64>;
 
+    /// The periods that may be damaged in every archive.
+    fn doubted(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// Nothing before it is in any archive.
     fn beginning(&self) -> Beginning {
         Beginning::default()
@@ -36,8 +41,17 @@ pub trait Archive: Send + Sync {
 
 /// A table that is in no file of the node's.
 pub trait Pages: Send + Sync {
-    /// `is_sound` tells a copy that is damaged there, so that another can be tried.
+    /// `is_sound` tells a copy that is damaged there, so that another can be tried. The pages that thinning has
+    /// dropped are [`io::ErrorKind::Unsupported`].
     fn read(&self, bytes: Range<u64>, is_sound: &dyn Fn(&[u8]) -> bool) -> io::Result<Bytes>;
+
+    /// Drops the pages that are kept in memory. True if there were any.
+    fn forget(&self) -> bool {
+        false
+    }
+
+    /// Has the table scrubbed soon.
+    fn doubt(&self) {}
 }
 
 impl Pages for Bytes {

@@ -17,6 +17,7 @@ use crate::filter::Filter;
 use crate::folder::{Draft, Folder};
 use crate::pieces::Pieces;
 use crate::posting::Span;
+use crate::shards::Timeless;
 use crate::table::{PAGE_BYTES, Plan, Role, Table};
 use crate::view::{Run, View};
 use crate::{Archive, Edge, Error, Kind, Posted, Result};
@@ -82,6 +83,7 @@ pub struct Shared {
     pub(crate) freezing: Mutex<()>,
     view: RwLock<Arc<View>>,
     pub(crate) pieces: Mutex<Pieces>,
+    pub(crate) timeless: Mutex<Timeless>,
     pub(crate) head: Mutex<Head>,
     /// Held while a buffer is written. Taken before `head`.
     flushing: Mutex<()>,
@@ -123,6 +125,7 @@ impl Index {
             freezing: Mutex::default(),
             view: RwLock::new(view.into()),
             pieces: Mutex::default(),
+            timeless: Mutex::default(),
             head: Mutex::new(Head { edge, active, after: edge, log_bytes: 0 }),
             flushing: Mutex::default(),
             spare: Mutex::default(),

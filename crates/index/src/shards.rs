@@ -4,19 +4,22 @@
 //! also has the periods' times. Hashes are left out, and nonces take their place in the buckets. All of a
 //! summary's shards have as many buckets, so a nonce takes one read, with none for the header.
 
+mod omissions;
+
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_cluster::archives::Summary;
-use forewarn_disk::Priority::{Background, Query};
+use forewarn_disk::Priority::Background;
+pub use omissions::{Timeless, Told};
 
 use crate::cover::Family;
 use crate::merge::summarise_tags;
 use crate::pieces::foreign;
 use crate::posting::{Span, VALUE_MAX, top};
 use crate::table::{Plan, Role, Sink, Slice, Table, Writer};
-use crate::{Edge, Error, Index, Kind, Order, Pages, Posting, Result};
+use crate::{Edge, Error, Index, Kind, Pages, Posting, Result};
 
 /// In the order of a shard.
 const KINDS: [Kind; 6] =
@@ -90,6 +93,11 @@ impl Index {
             (inputs.iter().map(open).collect::<Result<Vec<_>>>()?, plan(summary, number));
         let slices = KINDS.iter().filter_map(|&kind| tags_of(kind, plan.slice));
         let mut slices = Vec::from_iter(slices.map(|tags| (tags, Vec::new())));
+        // An ancestor may have thinned more than this cluster knows. Keys are only ever lacking at the start.
+        let (lost, mut thinned) = (self.archive()?.lost(), self.archive()?.thinned());
+        for table in &tables {
+            thinned = thinned.max(self.thin_start(table)?);
+        }
         let mut period = summary.periods.0;
         while period <= summary.periods.1 {
             if let Some((input, _)) = inputs.iter().find(|it| it.0.periods.0 == period) {
@@ -97,10 +105,14 @@ impl Index {
                 continue;
             }
             self.check_open()?;
-            self.persist(|| self.add_piece(period, &mut slices))?;
+            if !lost.contains(&period)
+                && !self.persist(|| self.add_piece(period, period >= thinned, &mut slices))?
+            {
+                thinned = thinned.max(period + 1);
+            }
             period += 1;
         }
-        let (mut bytes, thinned) = (Vec::new(), self.archive()?.thinned());
+        let mut bytes = Vec::new();
         let mut out = Writer::new(&self.folder.medium, Sink::Memory(&mut bytes), plan);
         for (tags, mut postings) in slices {
             postings.iter_mut().for_each(|it| it.tag = as_stored(it.tag));
@@ -109,6 +121,7 @@ impl Index {
                 self.heed(table, table.scan_tags(tags, |it| postings.push(it)))?;
             }
             postings.retain(|it| it.at >= thinned || !Kind::Key.marks(it.tag));
+            postings.retain(|it| lost.binary_search(&it.at).is_err());
             // A stable sort merges what is already in order.
             postings.sort();
             postings.dedup();
@@ -129,25 +142,27 @@ impl Index {
         table.is_ok_and(|it| it.verify(drop).is_ok())
     }
 
+    /// True if it has added the keys.
     fn add_piece(
         &self,
         period: u64,
+        wants_keys: bool,
         slices: &mut [(RangeInclusive<u64>, Vec<Posting>)],
-    ) -> Result<()> {
-        let archive = self.archive()?;
-        if archive.lost().contains(&period) {
-            return Ok(());
-        }
+    ) -> Result<bool> {
         let piece = self.piece_for_archive(period)?;
         for (tags, postings) in slices {
+            let is_keys = Kind::Key.marks(*tags.start());
             if Kind::Time.marks(*tags.start()) {
                 postings
                     .push(Posting { tag: Kind::Time.exact(piece.header.last_time_ms), at: period });
-            } else if !Kind::Key.marks(*tags.start()) || period >= archive.thinned() {
-                self.heed(&piece, summarise_tags(&piece, tags.clone(), postings))?;
+            } else if !is_keys || wants_keys {
+                match self.heed(&piece, summarise_tags(&piece, tags.clone(), postings)) {
+                    Err(error) if is_keys && omissions::is_thin(&error) => return Ok(false),
+                    added => added?,
+                }
             }
         }
-        Ok(())
+        Ok(wants_keys)
     }
 
     fn piece_for_archive(&self, period: u64) -> Result<Arc<Table>> {
@@ -157,7 +172,7 @@ impl Index {
         }
     }
 
-    fn open_shard(
+    pub(crate) fn open_shard(
         &self,
         summary: &Summary,
         number: u64,
@@ -168,26 +183,5 @@ impl Index {
             table => table,
         }
         .map_err(Error::Archive)
-    }
-
-    /// [`Table::find`] in an archive's summary, for one tag, or for times.
-    pub(crate) fn find_archived(
-        &self,
-        summary: &Summary,
-        range: RangeInclusive<Posting>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<u64>> {
-        let (tag, archive) = (range.start().tag, self.archive()?);
-        let number = shard_of(summary, tag);
-        let pages = archive.shard(summary, number);
-        let table = match Kind::Nonce.marks(tag) {
-            true => Table::buckets_of(&self.folder.medium, plan(summary, number), pages),
-            false => self.open_shard(summary, number, pages)?,
-        };
-        let [low, high] =
-            [range.start(), range.end()].map(|it| Posting { tag: as_stored(it.tag), ..*it });
-        let found = self.heed(&table, table.find(low..=high, order, limit, Query))?;
-        Ok(found.iter().map(|it| it.at).collect())
     }
 }

@@ -119,6 +119,10 @@ impl Summariser for Chain {
         self.make(summary, shard, &[]).is_ok_and(|it| it == bytes)
     }
 
+    fn is_complete(&self, _: &Summary, _: u64, _: &Bytes) -> io::Result<bool> {
+        Ok(true)
+    }
+
     fn bytes_without_keys(&self, period: u64) -> io::Result<u64> {
         Ok(self.bounds(period)?.index_bytes / 2)
     }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
-use forewarn_cluster::archives::{Ancestor, Inheritance};
-use forewarn_cluster::{Command, Order, Orderer};
+use forewarn_archive::{Archive, Summariser, Visit};
+use forewarn_cluster::archives::{Ancestor, Beginning, Inheritance, Job, Keeping, Task};
+use forewarn_cluster::{ClusterState, Command, Order, Orderer};
 use forewarn_types::alarm::Code;
+use forewarn_types::tagged::Raw;
 
-use crate::world::{TIMING, World};
+use crate::world::{CLUSTER, TIMING, World};
 
 const PERIODS: u64 = 80;
 const BLOCKS: u64 = 20;
@@ -68,6 +70,30 @@ fn a_restored_cluster_reads_the_summaries_that_it_inherits_and_deletes_none() {
     world.log_members(9);
     let summaries = &world.state.archives().get(&id).unwrap().summaries;
     assert!(summaries.periods() == 72 && summaries.whole().all(|it| it.maker == Some(0xab)));
+}
+
+#[test]
+fn a_restored_cluster_that_has_dropped_write_sets_writes_no_shard_for_its_ancestor() {
+    let (mut world, stores) = settled(1, 1);
+    order(&mut world, Command::DropWriteSets(3 * BLOCKS)).unwrap();
+    world.run_until(|it| it.state.archives().thinned().is_some());
+    let id = *world.state.archives().iter().next().unwrap().0;
+    let ancestors = vec![Ancestor { cluster: "00000000000000ab".into(), periods: PERIODS }];
+    let tips = [(id, world.truth[PERIODS as usize - 1].0)].into();
+    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, beginning: None })).unwrap();
+    world.log_members(9);
+    let summaries = |it: &World| it.state.archives().get(&id).unwrap().summaries.clone();
+    let first = summaries(&world).inputs(&(0..PERIODS))[0];
+    // All but one.
+    for shard in 1..first.shards() {
+        let name = format!("00000000000000ab/summaries/000/0-39-{:x}-{shard}.shard", first.link);
+        stores[0].shelf().objects.insert(name, world.chain.make(&first, shard, &[]).unwrap());
+    }
+    let before = named(&stores[0], "00000000000000ab/");
+    world.run_until(|it| {
+        assert_eq!(named(&stores[0], "00000000000000ab/"), before);
+        summaries(it).periods() == PERIODS && summaries(it).whole().all(|it| it.maker.is_none())
+    });
 }
 
 #[test]
@@ -140,5 +166,38 @@ fn thinning_loses_no_block_at_any_moment_and_stops_short_of_what_a_restore_needs
             .objects
             .insert(named(&stores[1], ".thin").pop_first().unwrap().0, "rot".into());
         world.run_until(|it| named(&stores[0], "/periods/") == sound && it.is_settled());
+    }
+}
+
+#[test]
+fn seals_that_were_read_before_a_loss_was_accepted_lead_no_read_astray() {
+    let (world, stores) = settled(3, 1);
+    world.nodes[0].block(76 * BLOCKS).unwrap();
+    lose(&stores[0], |_| true);
+    let archives = &[Archive::reach(stores[0].clone(), CLUSTER, Raw([7; 16])).unwrap()];
+    let (archive, mut state, mut index) = (archives[0].id(), (*world.state).clone(), world.entries);
+    let mut apply = |state: &mut ClusterState, by, command| {
+        index += 1;
+        state.apply(index, &Order { by, at_ms: 0, command }).unwrap();
+    };
+    for id in 1..=5 {
+        let reach = Command::ReachArchives([(archive, Keeping::Durable)].into());
+        apply(&mut state, Orderer::Node(id), reach);
+    }
+    let beginning = Beginning { period: 70, after: world.chain.position(70 * BLOCKS) };
+    apply(&mut state, Orderer::Operator, Command::BeginHistory(beginning));
+    // One node stores each period, and another reads it back.
+    for (period, id) in (70..PERIODS).flat_map(|it| [(it, 1), (it, 2)]) {
+        let step = state.archives().get(&archive).unwrap().lane(Task::Add).step;
+        let (job, source) = (Job { archive, task: Task::Add, period, step }, &*world.chain);
+        let visit = Visit { job, state: state.archives(), archives, source, pace: &|_| Ok(()) };
+        let note = Command::NotePeriod(job, visit.run().unwrap().0);
+        apply(&mut state, Orderer::Node(id), note);
+    }
+    for (number, block) in (1..).zip(&world.chain.blocks).skip(70 * BLOCKS as usize) {
+        assert_eq!(
+            world.nodes[0].history.block(state.archives(), archives, number).unwrap(),
+            block
+        );
     }
 }

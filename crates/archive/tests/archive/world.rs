@@ -70,7 +70,7 @@ pub struct Node {
     pub visits: u64,
     machine: Retention,
     state: Rc<ClusterState>,
-    history: History,
+    pub history: History,
 }
 
 #[derive(Default)]

@@ -6,9 +6,9 @@ use std::ops::{Range, RangeInclusive};
 
 use forewarn_cluster::archives::{Beginning, Summary};
 
-use super::{PERIODS_AT_ONCE, Walk};
-use crate::shards::shard_of;
-use crate::{Error, Index, Kind, Order, Posting, Result};
+use super::Walk;
+use crate::shards::{Told, shard_of};
+use crate::{Error, Index, Kind, Order, Result};
 
 /// In one search, of periods that no summary covers. Each takes up to three requests.
 const PIECES_ASKED_MAX: u64 = 64;
@@ -33,21 +33,29 @@ impl Index {
         mut periods: Range<u64>,
         time_ms: u64,
     ) -> Result<Range<u64>> {
-        let later = Kind::Time.from(time_ms);
         let oldest = self.beginning().period;
         periods.start = periods.start.max(oldest.min(periods.end));
+        let (mut lost, mut failed) = (self.archive()?.lost(), Vec::new());
         while !periods.is_empty()
-            && let Some(summary) = self.summary_of(periods.start, later.start().tag, &[])
+            && let Some(summary) = self.summary_of(periods.start, Kind::Time.exact(0), &failed)
         {
-            match self.find_archived(&summary, later.clone(), Order::Ascending, 1)?[..] {
-                [period] => {
-                    periods = period..period + 1;
-                    break;
+            let found = self.period_reaching(&summary, time_ms);
+            match found.and_then(|it| self.left_out(&summary).map(|more| (it, more))) {
+                Ok((found, left_out)) => {
+                    lost.extend(left_out);
+                    if let Some(period) = found {
+                        periods = period..period + 1;
+                        break;
+                    }
+                    periods.start = periods.end.min(summary.range().end);
                 }
-                _ => periods.start = periods.end.min(summary.range().end),
+                Err(error) => {
+                    failed.push(summary);
+                    // It may just have been merged into another.
+                    self.summary_of(periods.start, Kind::Time.exact(0), &failed).ok_or(error)?;
+                }
             }
         }
-        let lost = self.archive()?.lost();
         while periods.start.checked_sub(1).is_some_and(|it| lost.contains(&it) || it + 1 == oldest)
         {
             periods.start -= 1;
@@ -110,57 +118,110 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         // A nonce is in one period, and the oldest summary has most of them.
         let is_any = Kind::Nonce.marks(self.tag) && self.is_unordered;
         let order = if is_any { Order::Ascending } else { self.order };
-        let (mut failed, mut failure, mut asked) = (Vec::new(), None, 0);
-        while !periods.is_empty() {
-            let next = if order == Order::Ascending { periods.start } else { periods.end - 1 };
-            let summary = self.index.summary_of(next, self.tag, &failed);
-            let (found, through) = match summary.filter(|_| periods.end - periods.start > 1) {
-                Some(summary) => match self.ask(&summary, &periods, order) {
-                    Ok(answer) => answer,
-                    Err(Error::Archive(cause)) if cause.kind() != ErrorKind::WouldBlock => {
-                        // It may just have been merged into another. Else its pieces stand in.
-                        failed.push(summary);
-                        failure = Some(Error::Archive(cause));
-                        continue;
-                    }
-                    Err(error) => return Err(error),
-                },
-                None if asked == PIECES_ASKED_MAX => {
-                    return Err(failure.unwrap_or(Error::Lacking(blocks.clone())));
-                }
-                None => {
-                    asked += 1;
-                    (vec![next], next)
+        let mut search = Search { order, failed: Vec::new(), failure: None, asked: 0 };
+        // So a nonce that is found costs no evidence of what the summaries cover.
+        let mut unproven = is_any.then(Vec::new);
+        let mut flow = self.search_periods(&mut search, periods, blocks, unproven.as_mut())?;
+        for (summary, periods) in unproven.into_iter().flatten() {
+            if flow.is_break() {
+                break;
+            }
+            flow = match self.index.left_out(&summary) {
+                Ok(all) => (all.into_iter().filter(|it| periods.contains(it)))
+                    .try_for_each(|it| self.piece(it, blocks)),
+                Err(error) => {
+                    search.fail(summary, error)?;
+                    self.search_periods(&mut search, periods, blocks, None)?
                 }
             };
-            if found.into_iter().try_for_each(|period| self.piece(period, blocks)).is_break() {
+        }
+        Ok(flow)
+    }
+
+    /// Given `unproven`, it notes there the summaries that it has asked, and passes over what they leave out.
+    fn search_periods(
+        &mut self,
+        search: &mut Search,
+        mut periods: Range<u64>,
+        blocks: &RangeInclusive<u64>,
+        mut unproven: Option<&mut Vec<(Summary, Range<u64>)>>,
+    ) -> Result<ControlFlow<()>> {
+        let (order, mut untold) = (search.order, 0..0);
+        while !periods.is_empty() {
+            let next = if order == Order::Ascending { periods.start } else { periods.end - 1 };
+            let summary = self.index.summary_of(next, self.tag, &search.failed);
+            let is_wanted = periods.end - periods.start > 1 && !untold.contains(&next);
+            let (found, told) = match summary.filter(|_| is_wanted) {
+                Some(summary) => {
+                    let first = if next < untold.start { 0 } else { untold.end };
+                    let first = periods.start.max(summary.periods.0).max(first);
+                    let asked = first..periods.end.min(summary.range().end);
+                    match self.ask(&summary, &asked, unproven.is_none()) {
+                        Ok(Told { untold: None, periods }) => {
+                            unproven.iter_mut().for_each(|it| it.push((summary, asked.clone())));
+                            (periods, asked)
+                        }
+                        Ok(Told { untold: Some(hole), .. }) => {
+                            untold = hole.periods;
+                            continue;
+                        }
+                        Err(error) => {
+                            search.fail(summary, error)?;
+                            continue;
+                        }
+                    }
+                }
+                None if search.asked == PIECES_ASKED_MAX => {
+                    return Err(search.failure.take().unwrap_or(Error::Lacking(blocks.clone())));
+                }
+                None => {
+                    search.asked += 1;
+                    (vec![next], next..next + 1)
+                }
+            };
+            if order.arrange(found).into_iter().try_for_each(|it| self.piece(it, blocks)).is_break()
+            {
                 return Ok(ControlFlow::Break(()));
             }
             match order {
-                Order::Ascending => periods.start = through + 1,
-                Order::Descending => periods.end = through,
+                Order::Ascending => periods.start = told.end,
+                Order::Descending => periods.end = told.start,
             }
         }
         Ok(Continue(()))
     }
 
-    /// The first few of `periods` that have the tag, and the last period that this says anything of.
-    fn ask(
-        &self,
-        summary: &Summary,
-        periods: &Range<u64>,
-        order: Order,
-    ) -> Result<(Vec<u64>, u64)> {
-        let (first, last) =
-            (periods.start.max(summary.periods.0), (periods.end - 1).min(summary.periods.1));
-        let postings = Posting::of(self.tag, &(first..=last));
-        let mut found = self.index.find_archived(summary, postings, order, PERIODS_AT_ONCE)?;
-        let end = if order == Order::Ascending { last } else { first };
-        let through = found.get(PERIODS_AT_ONCE - 1).copied().unwrap_or(end);
-        let told = if order == Order::Ascending { first..=through } else { through..=last };
-        found.extend(self.index.archive()?.lost().into_iter().filter(|it| told.contains(it)));
-        found.sort_unstable();
-        found.dedup();
-        Ok((order.arrange(found), through))
+    /// Those of `periods` whose pieces are to be asked.
+    fn ask(&self, summary: &Summary, periods: &Range<u64>, adds_left_out: bool) -> Result<Told> {
+        let mut told =
+            self.index.ask_shard(summary, self.tag, &(periods.start..=periods.end - 1))?;
+        if adds_left_out {
+            let left_out = self.index.left_out(summary)?.into_iter();
+            told.periods.extend(left_out.filter(|it| periods.contains(it)));
+            told.periods.sort_unstable();
+            told.periods.dedup();
+        }
+        Ok(told)
+    }
+}
+
+/// What one search has met in the archive.
+struct Search {
+    order: Order,
+    failed: Vec<Summary>,
+    failure: Option<Error>,
+    /// Pieces that no summary led to.
+    asked: u64,
+}
+
+impl Search {
+    /// The summary may just have been merged into another. Else its pieces stand in.
+    fn fail(&mut self, summary: Summary, error: Error) -> Result<()> {
+        if !matches!(&error, Error::Archive(cause) if cause.kind() != ErrorKind::WouldBlock) {
+            return Err(error);
+        }
+        self.failed.push(summary);
+        self.failure = Some(error);
+        Ok(())
     }
 }

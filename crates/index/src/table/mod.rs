@@ -11,6 +11,7 @@
 //! A checksum also covers the table's id and the page's number. Every read checks it.
 
 mod absent;
+mod excerpt;
 mod header;
 mod leaf;
 mod write;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+pub use excerpt::Excerpt;
 use forewarn_disk::{Disk, Fault, Priority, ReadFile};
 use forewarn_types::wire::DecodeError;
 pub use header::{Header, Plan, Role, Slice};
@@ -380,7 +382,10 @@ impl Table {
             fences = held.ok_or(DecodeError("an inner page is missing"))?.into();
             Ok(())
         })?;
-        *place.lock() = Some((self.header.digest, number, fences.clone()));
+        // A shard's page may be of another version than its header.
+        if !self.is_archived() || self.plan().role == Role::Piece {
+            *place.lock() = Some((self.header.digest, number, fences.clone()));
+        }
         Ok(fences)
     }
 

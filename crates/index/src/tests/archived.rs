@@ -1,5 +1,7 @@
 //! Nodes whose logs have a base, beside an archive in memory that counts its requests.
 
+mod omissions;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,6 +28,9 @@ struct Shelf {
     summaries: Mutex<Summaries>,
     shards: Mutex<BTreeMap<ShardName, Bytes>>,
     lost: Mutex<Vec<u64>>,
+    thinned: AtomicU64,
+    /// Other versions of shards. Each request gets either, by lot.
+    twins: Mutex<BTreeMap<ShardName, Bytes>>,
     line: Arc<Line>,
 }
 
@@ -35,7 +40,8 @@ struct Line {
     is_away: AtomicBool,
 }
 
-struct Object(Arc<Line>, Option<Bytes>);
+/// With its versions.
+struct Object(Arc<Line>, Vec<Bytes>);
 
 impl Line {
     fn reach(&self) -> io::Result<()> {
@@ -46,8 +52,9 @@ impl Line {
 impl Pages for Object {
     fn read(&self, bytes: Range<u64>, is_sound: &dyn Fn(&[u8]) -> bool) -> io::Result<Bytes> {
         self.0.reach()?;
-        self.0.requests.fetch_add(1, Relaxed);
-        let read = self.1.as_ref().ok_or(io::ErrorKind::NotFound)?.read(bytes, is_sound)?;
+        let lot = SmallRng::seed_from_u64(self.0.requests.fetch_add(1, Relaxed)).random::<u8>();
+        let version = self.1.iter().cycle().nth(lot.into());
+        let read = version.ok_or(io::ErrorKind::NotFound)?.read(bytes, is_sound)?;
         if is_sound(&read) { Ok(read) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }
@@ -60,7 +67,7 @@ impl Archive for Shelf {
     }
 
     fn thinned(&self) -> u64 {
-        0
+        self.thinned.load(Relaxed)
     }
 
     fn lost(&self) -> Vec<u64> {
@@ -74,7 +81,7 @@ impl Archive for Shelf {
     fn piece(&self, period: u64) -> io::Result<(Vec<u8>, Arc<dyn Pages>)> {
         self.line.reach()?;
         let bytes = self.pieces.lock()[period as usize].1.clone();
-        Ok((bytes[..4096].into(), Arc::new(Object(self.line.clone(), Some(bytes)))))
+        Ok((bytes[..4096].into(), Arc::new(Object(self.line.clone(), vec![bytes]))))
     }
 
     fn summaries(&self) -> Vec<Shards> {
@@ -82,8 +89,9 @@ impl Archive for Shelf {
     }
 
     fn shard(&self, summary: &Summary, number: u64) -> Arc<dyn Pages> {
-        let bytes = self.shards.lock().get(&(summary.periods, number)).cloned();
-        Arc::new(Object(self.line.clone(), bytes))
+        let both = [&self.shards, &self.twins].into_iter();
+        let versions = both.filter_map(|it| it.lock().get(&(summary.periods, number)).cloned());
+        Arc::new(Object(self.line.clone(), versions.collect()))
     }
 }
 

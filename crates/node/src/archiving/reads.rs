@@ -55,6 +55,10 @@ impl Reads {
         answer.map_err(|error| match error {
             Error::Io(error) => error,
             Error::NotHeld(_) => io::Error::new(ErrorKind::NotFound, error),
+            Error::Thinned(period) => io::Error::new(
+                ErrorKind::Unsupported,
+                format!("the write sets of period {period} were dropped"),
+            ),
             _ => io::Error::other(error),
         })
     }
@@ -75,6 +79,14 @@ impl IndexArchive for Reads {
         Summaries::lead_in(self.beginning().period)
             .chain(state.archives().lost().iter().copied())
             .collect()
+    }
+
+    fn doubted(&self) -> Vec<u64> {
+        let state = self.0.own.ledger.cluster();
+        let reached = || state.archives().iter().map(|it| it.1).filter(|it| !it.nodes.is_empty());
+        let is_doubted =
+            |period: &u64| reached().all(|it| !it.has(*period) || it.suspects.contains_key(period));
+        reached().flat_map(|it| it.suspects.keys().copied()).filter(is_doubted).collect()
     }
 
     fn beginning(&self) -> Beginning {
@@ -112,6 +124,14 @@ impl Pages for Archived {
             history.pages((state, archives), &self.1, bytes.clone(), is_sound)
         })
     }
+
+    fn forget(&self) -> bool {
+        Leave::check().is_ok() && self.0.0.history.forget(&self.1) | self.0.1.forget(&self.1)
+    }
+
+    fn doubt(&self) {
+        self.0.0.history.doubt(self.0.0.own.ledger.cluster().archives(), &self.1);
+    }
 }
 
 impl Summariser for Own {
@@ -131,6 +151,11 @@ impl Summariser for Own {
 
     fn is_sound(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> bool {
         self.ledger.index().is_shard(summary, shard, bytes)
+    }
+
+    fn is_complete(&self, summary: &Summary, shard: u64, bytes: &Bytes) -> io::Result<bool> {
+        let ask = || self.ledger.index().is_complete(summary, shard, bytes);
+        Leave::Always.during(ask).map_err(io::Error::other)
     }
 
     fn bytes_without_keys(&self, period: u64) -> io::Result<u64> {
