@@ -30,7 +30,7 @@ pub use lock::FolderLock;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use packing::KeysNote;
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
-pub use volumes::is_mount_point;
+pub use volumes::{is_mount_point, is_unmounted};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, AtFlags, CWD, StatxAttributes, StatxFlags, fadvise, statx, syncfs};
@@ -23,7 +23,7 @@ impl NodeFolder {
         for dir in self.data_folders() {
             let mark = self.mount_mark(&dir);
             if mark.try_exists().map_err(failed(&mark))?
-                && !is_mount_point(&dir).map_err(failed(&dir))?
+                && is_unmounted(&dir).map_err(failed(&dir))?
             {
                 return Err(ConfigError::NotMounted { dir, mark });
             }
@@ -81,8 +81,30 @@ pub fn is_mount_point(dir: &Path) -> io::Result<bool> {
     let device = |path: &Path| path.metadata().map(|folder| folder.dev());
     let above = std::path::absolute(dir)?.parent().map(device).transpose()?;
     // A bind mount may be of the same device.
+    Ok(is_mount_root(dir)? && !is_bound_to_itself(dir)? || above != Some(device(dir)?))
+}
+
+/// Whether a folder that was noted as a mount point lacks its volume. 0.5.0 and earlier also noted one that was
+/// only bound to itself, so such a one passes unless it is empty.
+pub fn is_unmounted(dir: &Path) -> io::Result<bool> {
+    let was_never_one =
+        || Ok::<_, io::Error>(is_bound_to_itself(dir)? && dir.read_dir()?.next().is_some());
+    Ok(!(dir.try_exists()? && (is_mount_point(dir)? || was_never_one()?)))
+}
+
+/// As systemd does with each of a unit's `ReadWritePaths`. The parent's entry names the folder beneath a mount.
+fn is_bound_to_itself(dir: &Path) -> io::Result<bool> {
+    let (real, own) = (dir.canonicalize()?, dir.metadata()?);
+    let (Some(parent), true) = (real.parent(), is_mount_root(dir)?) else { return Ok(false) };
+    let is_own = |it: fs::DirEntry| it.ino() == own.ino() && it.path() == real;
+    // A node may not be allowed to list the parent.
+    Ok(parent.metadata()?.dev() == own.dev()
+        && parent.read_dir().is_ok_and(|all| all.flatten().any(is_own)))
+}
+
+fn is_mount_root(dir: &Path) -> io::Result<bool> {
     let attributes = statx(CWD, dir, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
-    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) || above != Some(device(dir)?))
+    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// It follows no link below `paths`, since the archive may hang.

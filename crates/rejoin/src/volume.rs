@@ -5,13 +5,12 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use forewarn_config::is_mount_point;
 use forewarn_disk::Disk;
 use forewarn_log::Far;
 use forewarn_types::NodeId;
 use metrics::gauge;
 
-use crate::PathList;
+use crate::Mounts;
 
 #[derive(Clone)]
 pub struct Volume {
@@ -19,8 +18,7 @@ pub struct Volume {
     pub dir: PathBuf,
     /// The same with no symbolic link, once it has been seen.
     pub real_dir: Arc<OnceLock<PathBuf>>,
-    /// A mount point whose volume is away looks like a new volume, so each that is seen mounted is noted.
-    mounts: PathList,
+    mounts: Mounts,
     disk: Disk,
     far: Arc<Far>,
 }
@@ -33,7 +31,7 @@ impl Volume {
             root: root.into(),
             dir,
             real_dir: Arc::default(),
-            mounts: PathList(data.with_file_name("archive-mount")),
+            mounts: Mounts::of_archives(&data.with_file_name("")),
             disk: disk.clone(),
             far: far.clone(),
         }
@@ -45,7 +43,9 @@ impl Volume {
 
     /// Another node's, if they share the volume, or the operator has mounted or linked it there.
     pub fn neighbour(&self, id: NodeId) -> Option<PathBuf> {
-        Some(folder_of(&self.root, id)).filter(|it| it.symlink_metadata().is_ok())
+        let is_absent =
+            |it: &PathBuf| it.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        Some(folder_of(&self.root, id)).filter(|it| !is_absent(it))
     }
 
     /// Makes the node's folder, once the volume has shown within a deadline that it is there.
@@ -58,20 +58,8 @@ impl Volume {
     }
 
     fn ensure_mounted(&self) -> io::Result<()> {
-        let mut noted = self.mounts.read()?;
         // It must be there, mounted or not.
-        if self.root.metadata().and_then(|_| is_mount_point(&self.root))? {
-            if noted.insert(self.root.clone()) {
-                // A full disk is no reason not to archive.
-                let _ = self.mounts.write(&self.disk, &noted);
-            }
-        } else if noted.contains(&self.root) {
-            return Err(io::Error::other(format!(
-                "its volume is not mounted. If it is a plain folder from now on, remove {}",
-                self.mounts.0.display()
-            )));
-        }
-        Ok(())
+        self.root.metadata().and_then(|_| self.mounts.check(&self.disk, &self.root))
     }
 
     fn enter(&self) -> io::Result<()> {

@@ -6,16 +6,20 @@ mod notes;
 mod place;
 mod restore;
 
+use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
 use forewarn_admin::{Declined, Encoded, Report, Request, Role};
 use forewarn_archive::{Error, Objects, Saved};
 use forewarn_cluster::Command;
+use forewarn_cluster::archives::ArchiveId;
 use forewarn_config::{ByteSize, FolderLock, Host, Location, Logging, NodeFolder, make_folder};
+use forewarn_disk::Disk;
+use forewarn_rejoin::{Mounts, PathList};
 use forewarn_types::wire::Wire;
 use forewarn_types::{NodeId, Version, Versions};
 use humantime_serde::re::humantime;
@@ -247,10 +251,20 @@ impl Cluster {
         Ok(version)
     }
 
+    /// Notes the volumes on the way to `dir`. Fails if a new backup would begin on the disk beneath one.
+    fn check_volume(&self, dir: &Path) -> io::Result<()> {
+        let mounts = Mounts(PathList(self.folder.cluster_dir().join("backup-mount")));
+        let (dir, disk) = (std::path::absolute(dir)?, Disk::plain());
+        let mut points = dir.ancestors().filter(|it| it.parent().is_some());
+        let checked = points.try_for_each(|it| mounts.check(&disk, it));
+        checked.or_else(|why| if dir.join("backup").try_exists()? { Ok(()) } else { Err(why) })
+    }
+
     /// Locks a folder, and finds any earlier release's backup in it. Every migration comes after this.
     fn claim_folder(&self, to: &Location) -> Result<Option<(FolderLock, Option<Outdated>)>> {
         self.version()?;
         let Location::Folder(dir) = to else { return Ok(None) };
+        self.check_volume(dir).with_context(|| format!("{to} holds no backup"))?;
         make_folder(dir).with_context(|| format!("cannot make {to}"))?;
         let lock = FolderLock::take(dir)?;
         NodeFolder::new(dir).clear_scratch();

@@ -25,11 +25,11 @@ use forewarn_archive::{Archive, Error, History, Retention, Saved, Timing, View, 
 use forewarn_audit::Auditor;
 use forewarn_cluster::archives::{Cover, Job, Keeping, LANES, Task};
 use forewarn_cluster::{ClusterState, Periods};
-use forewarn_config::Upkeep;
+use forewarn_config::{Location, Upkeep};
 use forewarn_disk::Priority;
 use forewarn_ledger::{Leave, Ledger};
 use forewarn_log::{Far, LogReader};
-use forewarn_rejoin::{Archived, Pace, Volume};
+use forewarn_rejoin::{Archived, Mounts, Pace, Volume};
 use forewarn_replication::Replication;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
@@ -73,6 +73,7 @@ pub(crate) struct Archiver {
     /// What is in each place.
     reached: Arc<Mutex<Vec<Option<Reached>>>>,
     volume: Option<Volume>,
+    mounts: Mounts,
     far: Arc<Far>,
     formers: Formers,
     lenders: Arc<Lenders>,
@@ -126,6 +127,7 @@ impl Archiver {
             machine: Retention::new(id, places.len(), keeping, timing(upkeep)).into(),
             reached,
             volume,
+            mounts: Mounts::of_archives(node.folder.dir()),
             far: node.site.far.clone(),
             lenders: Lenders::start(&node.peers, lend),
             history: History::default(),
@@ -260,7 +262,14 @@ impl Archiver {
             return;
         }
         let found = place.reach(self.key_file.as_deref(), |objects| {
-            self.volume.iter().try_for_each(Volume::prepare)?;
+            match (&self.volume, &self.upkeep.archive[number]) {
+                (Some(volume), _) => volume.prepare()?,
+                // The listing has a deadline, in case the volume hangs.
+                (None, Location::Folder(dir)) => {
+                    objects.folders("").and_then(|_| self.mounts.check(&self.own.disk, dir))?
+                }
+                (None, Location::Bucket { .. }) => {}
+            }
             self.formers.note_present()?;
             Archive::reach_as_heir(objects, &self.cluster, state.archives(), Raw(rand::random()))
         });
