@@ -22,7 +22,8 @@ use forewarn_disk::Fault;
 use forewarn_types::tagged;
 use metrics::counter;
 
-use crate::{Error, Objects, Result, cipher};
+use crate::objects::bound;
+use crate::{Error, Objects, Result, Saved, cipher};
 
 pub(crate) const MAGIC: &[u8; 8] = b"FWARCHV\x01";
 pub(crate) const BACKUP_HOME: &str = "backup";
@@ -109,8 +110,9 @@ impl Name {
 
 impl Archive {
     /// Learns which archive is in that place. If none is, it starts one, and `fresh` must be random.
+    /// It stays [bound](Objects::bound) to the folder in which it was found.
     pub fn reach(objects: Arc<dyn Objects>, cluster: &str, fresh: ArchiveId) -> Result<Self> {
-        Self::at(objects, cluster, cluster, &[], fresh).marked()
+        Self::at(bound(objects), cluster, cluster, &[], fresh).marked()
     }
 
     /// The same for a cluster that may have been restored. An archive that it has inherited keeps its id,
@@ -121,13 +123,13 @@ impl Archive {
         state: &Archives,
         fresh: ArchiveId,
     ) -> Result<Self> {
-        let archive = Self::known(objects, cluster, state, fresh);
+        let archive = Self::known(bound(objects), cluster, state, fresh);
         Self { id: archive.inherited_id(state)?.unwrap_or(fresh), ..archive }.marked()
     }
 
     /// The archive that is in that place already, or that the cluster has inherited there. It writes nothing.
     pub fn find(objects: Arc<dyn Objects>, cluster: &str, state: &Archives) -> Result<Self> {
-        let unknown = Self::known(objects, cluster, state, ArchiveId::default());
+        let unknown = Self::known(bound(objects), cluster, state, ArchiveId::default());
         let id = match unknown.read_id()? {
             Some(id) => id,
             None => unknown.inherited_id(state)?.ok_or_else(|| unknown.replaced())?,
@@ -178,20 +180,35 @@ impl Archive {
     /// With the id that its place has, which is its own if that had none.
     fn marked(self) -> Result<Self> {
         let marker = self.read_marker()?;
-        if let Some(id) = marker.and_then(|it| tagged::unseal(MAGIC, &it).ok()) {
+        if let Some(id) = marker.as_ref().and_then(|it| tagged::unseal(MAGIC, it).ok()) {
             return Ok(Self { id, ..self });
         }
-        // A place that has a head was not emptied. Under a new id, periods that no node has would not count.
-        let heads = crate::head::list(&*self.objects, &self.home)?.into_values();
-        if let Some(head) = heads.filter_map(|it| it.head).next_back() {
-            self.objects.replace(&self.marker(), tagged::seal(MAGIC, &head.id).into())?;
+        let marked = |id| Bytes::from(tagged::seal(MAGIC, &id));
+        match (marker, self.id_of_history()?) {
+            (Some(_), Some(id)) => self.objects.replace(&self.marker(), marked(id))?,
+            (Some(_), None) => {}
+            (None, id) => {
+                self.objects.put_if_absent(&self.marker(), marked(id.unwrap_or(self.id)))?;
+            }
         }
-        if let Some(id) = self.read_id()? {
-            return Ok(Self { id, ..self });
-        }
-        self.objects.put_if_absent(&self.marker(), tagged::seal(MAGIC, &self.id).into())?;
         let id = self.read_id()?.ok_or_else(|| self.replaced())?;
         Ok(Self { id, ..self })
+    }
+
+    /// A place that has lost only its marker keeps its id. Under a new one, periods that no node has would not
+    /// count. A head alone does not show that, since it may have been written just after the place was emptied.
+    fn id_of_history(&self) -> Result<Option<ArchiveId>> {
+        let heads = crate::head::list(&*self.objects, &self.home)?.into_values();
+        for head in heads.rev().filter_map(|it| it.head) {
+            let Saved { archive, head, .. } = Saved::new(self.objects.clone(), &self.home, head);
+            let seals = head.tip.into_iter().flat_map(crate::seal::copies);
+            for name in seals.chain(head.checkpoints.into_iter().map(Name::from)) {
+                if archive.get(&archive.path(&name), 0..1)?.is_some() {
+                    return Ok(Some(head.id));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The same archive through other connections, such as those with a shorter deadline.
@@ -300,15 +317,31 @@ impl Archive {
         Err(damaged())
     }
 
-    /// Reads all of it, and returns its length. `None` if it is missing or wrong.
-    pub(crate) fn check(&self, name: &Name) -> Result<Option<usize>> {
+    /// Reads again an object that was found damaged, since storage may miss one for a while. True only if its
+    /// bytes are wrong again, or a listing lacks it too.
+    pub(crate) fn is_lost(&self, name: &Name) -> Result<bool> {
         match self.read(name) {
-            Err(Error::Damaged(_)) => Ok(None),
-            read => read.map(|it| Some(it.len())),
+            Err(Error::Damaged(shown)) => {
+                let path = self.path(name);
+                let (folder, file) = path.rsplit_once('/').expect("it is in a folder");
+                let is_listed = self.objects.list(folder)?.iter().any(|it| it == file);
+                if is_listed == self.fetch(&path, 0..1)?.is_some() && !self.is_read(name)? {
+                    return Ok(true);
+                }
+                Err(Error::Unreadable(shown, io::Error::other("it is there only at times")))
+            }
+            read => read.map(|_| false),
         }
     }
 
-    /// Like [`Self::check`], but an object that cannot be read counts as damaged.
+    fn is_read(&self, name: &Name) -> Result<bool> {
+        match self.read(name) {
+            Err(Error::Damaged(_)) => Ok(false),
+            read => read.map(|_| true),
+        }
+    }
+
+    /// Reads all of it. An object that cannot be read counts as damaged, so this may only lead to a write.
     pub(crate) fn is_sound(&self, name: &Name) -> Result<bool> {
         match self.read(name) {
             Err(Error::Io(error)) if cipher::is_refusal(&error) => Err(error.into()),

@@ -17,7 +17,7 @@ use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Position, Value};
 
-use crate::archive::{Kind, Name};
+use crate::archive::{Kind, Name, OBJECT_BYTES_MAX};
 use crate::part::OBJECT_BYTES;
 use crate::seal::Object;
 use crate::tail::{self, Piece};
@@ -151,7 +151,9 @@ impl Checkpoint {
 
 pub(crate) fn entries(part: &[u8], mut take: impl FnMut(Key, Value)) -> Result<(), DecodeError> {
     let frame = part.strip_prefix(PART_MAGIC).ok_or(DecodeError::TOO_NEW)?;
-    let plain = zstd::bulk::decompress(frame, 2 * OBJECT_BYTES)
+    // A part ends with a whole entry, and a genesis may have code of any size.
+    let length = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten().unwrap_or(0);
+    let plain = zstd::bulk::decompress(frame, length.min(OBJECT_BYTES_MAX) as usize)
         .map_err(|_| DecodeError("its compressed entries are malformed"))?;
     let mut reader = Reader::new(&plain);
     while reader.remaining() > 0 {
@@ -183,7 +185,11 @@ pub(crate) fn cut(scan: Scan, mut take: impl FnMut(Bytes) -> Result<()>) -> Resu
 /// that is safe however late it happens.
 pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Result<CheckpointId> {
     let Visit { job, source, pace, .. } = *visit;
-    head::collect(archive, job.step, holding.checkpoints.kept())?;
+    // An archive has a head from its first period or checkpoint on.
+    let is_new = holding.tip.is_none() && holding.checkpoints.newest.is_none();
+    head::collect(archive, job.step, holding.checkpoints.kept(), |heads| {
+        is_new || heads.values().any(|it| it.id == archive.id())
+    })?;
     let write = |kind, bytes: Bytes| {
         let object = Object::of(&bytes);
         pace(object.bytes.into())?;
@@ -220,10 +226,15 @@ pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Resul
 
 pub(crate) fn review(visit: &Visit, archive: &Archive, holding: &Holding) -> Result<Finding> {
     for id in holding.checkpoints.kept() {
-        let read = |name| (visit.pace)(archive.read(&name)?.len() as u64);
-        match Checkpoint::open(archive, id)
-            .and_then(|it| it.names(id).into_iter().try_for_each(read))
-        {
+        let read = |name: Name| match archive.read(&name) {
+            Err(Error::Damaged(_)) if !archive.is_lost(&name)? => Ok(()),
+            read => (visit.pace)(read?.len() as u64),
+        };
+        let outcome = match read(id.into()) {
+            Ok(()) => Checkpoint::open(archive, id)?.names(id).into_iter().try_for_each(read),
+            failure => failure,
+        };
+        match outcome {
             Err(damage @ Error::Damaged(_)) => {
                 tracing::warn!("{damage}; its checkpoint will be replaced");
                 metrics::counter!("forewarn_archive_damaged_objects_total").increment(1);

@@ -56,6 +56,18 @@ pub(crate) struct Head {
     pub grown: u64,
     #[n(11)]
     pub beginning: Option<Beginning>,
+    /// In a backup: random for each run, so that it can tell its own head from another run's.
+    #[n(12)]
+    pub writer: Option<ArchiveId>,
+    /// In a backup: the last block of the last period that lacks blocks or write sets, or 0. 0.5.0 did not say.
+    #[n(13)]
+    pub gaps_through: Option<u64>,
+    /// In a backup: the Unix time of the last run that scrubbed.
+    #[n(14)]
+    pub scrubbed_ms: Option<u64>,
+    /// In a backup: the period whose objects are listed next.
+    #[n(15)]
+    pub list_next: Option<u64>,
 }
 
 /// What is kept beside the chain.
@@ -103,13 +115,18 @@ impl Head {
         self.marks.last().map(|it| it.at).unwrap_or_default()
     }
 
+    /// It is read back, since older ones are deleted on its word, and a put that is repeated meets itself.
     pub fn write(&self, archive: &Archive, number: u64) -> Result<()> {
-        let [first, second] = paths(&archive.home, number);
+        let ([first, second], objects) = (paths(&archive.home, number), &archive.objects);
         let bytes = Bytes::from(tagged::seal(MAGIC, self));
-        if !archive.objects.put_if_absent(&first, bytes.clone())? {
-            return Err(Error::Contended(archive.objects.to_string()));
+        let is_new = objects.put_if_absent(&first, bytes.clone())?;
+        if objects.get(&first, 0..OBJECT_BYTES_MAX)?.as_ref() == Some(&bytes) {
+            Ok(objects.replace(&second, bytes)?)
+        } else if is_new && numbers(&**objects, &archive.home)?.last() <= Some(&number) {
+            Err(Error::NotShown(format!("{objects}/{first}")))
+        } else {
+            Err(Error::Contended(objects.to_string()))
         }
-        Ok(archive.objects.replace(&second, bytes)?)
     }
 }
 
@@ -135,6 +152,15 @@ pub(crate) fn list(objects: &dyn Objects, home: &str) -> Result<BTreeMap<u64, Fo
         }
     }
     Err(Error::Contended(objects.to_string()))
+}
+
+/// The same by two listings, for a caller that deletes what no head names: one may be short.
+pub(crate) fn list_twice(objects: &dyn Objects, home: &str) -> Result<BTreeMap<u64, Found>> {
+    let mut all = list(objects, home)?;
+    if numbers(objects, home)?.iter().any(|it| !all.contains_key(it)) {
+        all.extend(list(objects, home)?);
+    }
+    Ok(all)
 }
 
 /// `None` if it has been deleted. A writer leaves one copy alone for a moment, so that is no damage.
@@ -167,6 +193,7 @@ pub(crate) fn delete(archive: &Archive, number: u64) -> Result<()> {
 
 /// Makes an archive's head say what the cluster's log does. Any node may, at any time. It deletes only heads
 /// that lie on this node's chain and reach no further, so one of a history that was given up stays.
+/// So does one that is damaged, which may have been such a one. That is an error, once all else is done.
 pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Notes) -> Result<()> {
     // First, so that a head which is written meanwhile is not taken for an older one.
     let found = list(&*archive.objects, &archive.home)?;
@@ -174,7 +201,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
     let sealed = saved.sealed()?;
     for id in holding.checkpoints.kept().filter(|it| it.needs_block <= sealed.block) {
         let Checkpoint { tail, .. } = match Checkpoint::open(archive, id) {
-            Err(Error::Damaged(_)) => continue,
+            Err(error) if error.needs_repair() => continue,
             opened => opened?,
         };
         if saved.head.tail.is_empty() {
@@ -202,7 +229,8 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
         }
     };
     let newest = |it: &Head| it.checkpoints.last().map(|it| it.block);
-    for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
+    let mut outcome = Ok(());
+    for (&other, Found { head, damaged }) in found.iter().filter(|it| *it.0 != number) {
         // Two nodes must not each delete the other's, so equals are ranked by number.
         let is_behind = |it: &Head| {
             (it.end().index, newest(it), ordered(it), other)
@@ -211,22 +239,29 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
                 && (it.beginning == own.beginning || it.tip.is_none())
                 && (newest(it).is_none() || newest(&own).is_some())
         };
-        match head {
-            Some(head)
-                if !is_behind(head)
-                    || !tail::has(source, std::slice::from_ref(&saved), &head.marks)? => {}
-            _ => delete(archive, other)?,
+        let has = |it: &Head| tail::has(source, std::slice::from_ref(&saved), &it.marks);
+        match head.as_ref().filter(|it| is_behind(it)).map(has) {
+            Some(Ok(true)) => delete(archive, other)?,
+            Some(Err(error)) if error.is_unknown() => outcome = Err(error),
+            None if head.is_none() => {
+                outcome = Err(Error::LostHead(damaged.clone().unwrap_or_default()))
+            }
+            // One whose last block is thin or lost by now cannot be compared.
+            _ => {}
         }
     }
-    Ok(())
+    outcome
 }
 
 /// Deletes the checkpoints and tails that neither a head nor `kept` names. Those of `step` and later may be
 /// in the making, and stay. A period's objects are never deleted: a restored cluster may be reading them.
+///
+/// It deletes nothing if a head is damaged, or unless the heads that it finds are `as_expected`.
 pub(crate) fn collect(
     archive: &Archive,
     step: u64,
     kept: impl IntoIterator<Item = CheckpointId>,
+    as_expected: impl FnOnce(&BTreeMap<u64, Head>) -> bool,
 ) -> Result<()> {
     let (objects, top) = (&archive.objects, format!("{}/checkpoints", archive.home));
     let mut unnamed = BTreeSet::new();
@@ -234,19 +269,22 @@ pub(crate) fn collect(
         objects.tidy(&folder)?;
         let is_over = |file: &String| {
             let made = file.split_once('-').and_then(|it| it.0.parse::<u64>().ok());
-            made.is_some_and(|made| made < step || folder != archive.checkpoints())
+            // A backup has one id for good, so another is that of a backup whose heads are lost or unseen.
+            let is_own = folder == archive.checkpoints();
+            made.is_some_and(|it| if is_own { it < step } else { &*archive.home != BACKUP_HOME })
         };
         let files = objects.list(&folder)?.into_iter().filter(is_over);
         unnamed.extend(files.map(|file| format!("{folder}/{file}")));
     }
     // An archive that has since taken this one's place may be making its first checkpoint.
-    if &*archive.home != BACKUP_HOME
-        && unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints()))
-    {
+    if unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints())) {
         archive.confirm()?;
     }
+    let found = list_twice(&**objects, &archive.home)?.into_iter();
+    let sound: Option<BTreeMap<_, _>> = found.map(|it| Some((it.0, it.1.head?))).collect();
+    let Some(heads) = sound.filter(as_expected) else { return Ok(()) };
     let own = Head { checkpoints: kept.into_iter().collect(), ..Head::empty(archive) };
-    for head in list(&**objects, &archive.home)?.into_values().flat_map(|it| it.head).chain([own]) {
+    for head in heads.into_values().chain([own]) {
         let Saved { archive, head, .. } = Saved::new(objects.clone(), &archive.home, head);
         head.tail.iter().for_each(|it| _ = unnamed.remove(&archive.path(&it.name())));
         for id in head.checkpoints {

@@ -71,6 +71,13 @@ pub enum Error {
     Replaced(String),
     #[error("the archive did not keep what this node wrote for period {0}")]
     NotKept(u64),
+    #[error("{0} has just been written, and the storage does not show it")]
+    NotShown(String),
+    #[error(
+        "{0} and its other copy are damaged. They may be of a history that was given up, so no checkpoint is \
+         deleted there. Put them back, or delete both"
+    )]
+    LostHead(String),
     #[error("no archive that this node reaches holds {0}")]
     NotHeld(String),
     #[error("this node's log does not give the seal that the cluster recorded for period {0}")]
@@ -104,6 +111,20 @@ pub enum Error {
          unchanged: keep it, and choose a new folder"
     )]
     BeginsLater(u64),
+    #[error(
+        "the cluster has lost blocks of period {0}, or dropped their write sets, so this backup cannot be \
+         continued. It is unchanged, and may be the only copy: keep it, and choose a new folder"
+    )]
+    Discontinued(u64),
+    #[error(
+        "{0} no longer holds the backup that this command was following. Mount its volume, or run the command \
+         again to begin a new backup there"
+    )]
+    Vanished(String),
+    #[error(
+        "the cluster's periods have a newer form than this executable knows; run the nodes' release"
+    )]
+    TooOld,
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,
@@ -121,6 +142,13 @@ impl Error {
 
     /// Whether it leaves open what the storage holds.
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Self::Io(_) | Self::Unreadable(..) | Self::Replaced(_) | Self::Contended(_))
+        matches!(
+            self,
+            Self::Io(_)
+                | Self::Unreadable(..)
+                | Self::Replaced(_)
+                | Self::NotShown(_)
+                | Self::Contended(_)
+        )
     }
 }

@@ -40,6 +40,10 @@ pub trait Objects: Display + Send + Sync {
     }
 }
 
+pub(crate) fn bound(objects: Arc<dyn Objects>) -> Arc<dyn Objects> {
+    objects.bound().unwrap_or(objects)
+}
+
 type Get = dyn Fn(&str, Range<u64>) -> io::Result<Option<Bytes>> + Send + Sync;
 
 struct ReadOnly(String, Box<Get>);

@@ -17,7 +17,16 @@ pub enum Presence {
 impl Archive {
     /// Compares a period's listing with its seal. An error says nothing of the period.
     pub fn presence(&self, seal: &Seal) -> Result<Presence> {
-        let folder = self.folder_of(seal.period);
+        self.presence_of(seal.period, seal.names())
+    }
+
+    /// The same for some of its objects.
+    pub(crate) fn presence_of(
+        &self,
+        period: u64,
+        names: impl Iterator<Item = Name>,
+    ) -> Result<Presence> {
+        let folder = self.folder_of(period);
         let listed = self.objects.list(&folder)?;
         let has = |name: Name| -> Result<bool> {
             let path = self.path(&name);
@@ -25,7 +34,7 @@ impl Archive {
             Ok(is_listed || self.get(&path, 0..1)?.is_some())
         };
         let mut presence = Presence::Whole;
-        for name in seal.names() {
+        for name in names {
             // Once a read has shown that the period is thin, the listing will do.
             let is_thin = || name.thin().map_or(Ok(false), has);
             if presence == Presence::Thin && is_thin()? || has(name)? {

@@ -7,6 +7,7 @@
 //!        of the index: its start, as far as searches for anything but keys need
 //! ```
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -16,11 +17,11 @@ use forewarn_cluster::archives::{Digest, Finding, Holding, Limit};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, Payload};
 
-use crate::archive::{Kind, Name};
+use crate::archive::{BACKUP_HOME, Kind, Name, is_home};
 use crate::parallel::in_parallel;
 use crate::part::{self, OBJECT_BYTES, Row};
 use crate::seal::{Part, walk};
-use crate::{Archive, Error, Result, Seal, Visit};
+use crate::{Archive, Error, Result, Saved, Seal, Visit, cipher, head};
 
 const HASH_BYTES: usize = 32;
 /// A cluster that is restored from a checkpoint reads so many blocks before it, and so many pieces.
@@ -86,22 +87,7 @@ pub(crate) fn work(
 ) -> Result<Finding> {
     let (period, Some(tip)) = (visit.job.period, holding.tip) else { return Ok(Finding::Sound) };
     let seal = |period| walk(tip, |it| it.period >= period, |id| target.seal(id));
-    // An earlier cluster may still be restored from its own folder.
-    let stays = |period| {
-        visit.state.ancestors().iter().any(|it| period < it.periods)
-            || visit.state.lost().contains(&period)
-            || period < holding.first_period()
-    };
-    if let Some(before) = period.checked_sub(1).filter(|&it| !stays(it)) {
-        for (full, thin) in seal(before)?.names().filter_map(|it| Some((it, it.thin()?))) {
-            match target.read(&thin) {
-                // The whole one then stays. If that has gone too, the scrub finds it.
-                Err(Error::Damaged(_)) => continue,
-                read => (visit.pace)(read?.len() as u64)?,
-            }
-            target.objects.delete(&target.path(&full))?;
-        }
-    }
+    period.checked_sub(1).map_or(Ok(()), |it| release(visit, target, holding, it))?;
     if period + WHOLE_PERIODS > tip.period
         || seal(period + WHOLE_PERIODS)?.last_block + WHOLE_BLOCKS > limit.checkpoint
     {
@@ -109,9 +95,88 @@ pub(crate) fn work(
     }
     Ok(match seal(period)? {
         own if own.last_block > limit.ordered => Finding::Sound,
-        own if !stays(period) && make(visit, target, &own)? => Finding::Written(own.id()),
+        own if !stays(visit, holding, period) && make(visit, target, &own)? => {
+            Finding::Written(own.id())
+        }
         own => Finding::Whole(own.id()),
     })
+}
+
+/// An earlier cluster may still be restored from its own folder.
+fn stays(visit: &Visit, holding: &Holding, period: u64) -> bool {
+    visit.state.ancestors().iter().any(|it| period < it.periods)
+        || visit.state.lost().contains(&period)
+        || period < holding.first_period()
+}
+
+/// Deletes the full objects of a period that is thin, unless another history in the place needs them.
+pub(crate) fn release(
+    visit: &Visit,
+    target: &Archive,
+    holding: &Holding,
+    period: u64,
+) -> Result<()> {
+    let is_thin = period < holding.thinning.periods && !stays(visit, holding, period);
+    let Some(tip) = holding.tip.filter(|_| is_thin) else { return Ok(()) };
+    let seal = walk(tip, |it| it.period >= period, |id| target.seal(id))?;
+    let listed = target.objects.list(&target.folder_of(period))?;
+    let left = Vec::from_iter(seal.objects().filter(|it| listed.contains(&it.to_string())));
+    if left.is_empty() {
+        return Ok(());
+    } else if let Some(head) = needed_by(target, period)? {
+        tracing::warn!("period {period} keeps its write sets for as long as {head} is there");
+        return Ok(());
+    }
+    for (full, thin) in left.into_iter().filter_map(|it| Some((it, it.thin()?))) {
+        match target.read(&thin) {
+            // The whole one then stays.
+            Err(error) if error.needs_repair() => continue,
+            read => (visit.pace)(read?.len() as u64)?,
+        }
+        target.objects.delete(&target.path(&full))?;
+    }
+    Ok(())
+}
+
+/// A head that needs all of the target's `period`, or may: that of a backup in the same place, of a restored
+/// cluster, or of a history that was given up.
+fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
+    let objects = &target.objects;
+    let homes = BTreeSet::from_iter([objects.folders("")?, objects.folders("")?].concat());
+    if !homes.contains(&*target.home) {
+        return Err(Error::Replaced(objects.to_string()));
+    }
+    for home in homes.iter().filter(|it| is_home(it) || ***it == *target.home) {
+        let is_own = **home == *target.home;
+        let heads = match head::list_twice(&**objects, home) {
+            // With another key it could not read them.
+            Err(Error::Io(error)) if cipher::is_refusal(&error) && !is_own => continue,
+            heads => heads?,
+        };
+        if heads.is_empty() && home == BACKUP_HOME {
+            return Ok(Some(format!("{objects}/{home}")));
+        }
+        for (number, found) in heads {
+            let is_needed = match found.head.map(|it| Saved::new(objects.clone(), home, it)) {
+                None => true,
+                Some(it) if is_own => needs_for_a_restore(&it, period)?,
+                Some(it) => it.archive.folder_of(period) == target.folder_of(period),
+            };
+            if is_needed {
+                return Ok(Some(format!("{objects}/{home}/heads/{number}.*")));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// From its oldest checkpoint. The cluster's own head needs nothing that may be thinned.
+fn needs_for_a_restore(saved: &Saved, period: u64) -> Result<bool> {
+    let (Some(oldest), true) = (saved.checkpoints().first(), period < saved.periods()) else {
+        return Ok(false);
+    };
+    Ok(period + WHOLE_PERIODS
+        >= saved.periods_through(oldest.block.saturating_sub(WHOLE_BLOCKS))?)
 }
 
 /// True if it wrote any.

@@ -391,11 +391,20 @@ fn an_operator_gives_up_write_sets_and_a_lost_period_and_all_else_stays() {
         succeeds(cluster.devnet.command(&["backup"]).arg("--to").arg(&backup));
     }
     assert_eq!(objects(&backup, 0, "thin").len(), 2);
+    assert_an_earlier_releases_backup_is_not_replaced(&cluster);
 
     let _old = restore_with_gaps(&mut cluster, &backup);
     cluster.await_answers(0);
     cluster.await_metric(0, r#"forewarn_archive_summarised_periods{archive="1"}"#, 32);
     cluster.await_calm();
+}
+
+fn assert_an_earlier_releases_backup_is_not_replaced(cluster: &Cluster) {
+    let (earlier, node) = (cluster.devnet.scratch().join("earlier"), cluster.devnet.node_dir(0));
+    fs::create_dir_all(earlier.join("data")).unwrap();
+    fs::copy(node.join("keys/authority.pem"), earlier.join("cluster.pem")).unwrap();
+    assert!(fails(&mut back_up(cluster, "earlier")).contains("may be their only copy"));
+    assert!(earlier.join("data").exists());
 }
 
 /// Returns the old cluster, in whose folder the backup is.

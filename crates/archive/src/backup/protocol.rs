@@ -1,6 +1,7 @@
 //! What a run of `backup` asks of a node, its *donor*. A call has one question, and any number of gifts.
 //! So the asker may take as long as it likes between two calls, and the donor keeps nothing for it.
 
+use std::any::Any;
 use std::io;
 
 use bytes::Bytes;
@@ -84,6 +85,11 @@ pub trait Donor {
         false
     }
 
+    /// Keeps all of its log until the result is dropped.
+    fn pin_log(&self) -> Box<dyn Any> {
+        Box::new(())
+    }
+
     fn describe(&self, is_leaderless: bool) -> io::Result<Description>;
 
     /// `None` if it has no such block.
@@ -107,13 +113,19 @@ fn answer(
     question: &Bytes,
     send: &mut dyn FnMut(Gift) -> Result<()>,
 ) -> Result<()> {
-    let source = donor.source();
-    match Question::from_bytes(question)? {
+    let (source, question) = (donor.source(), Question::from_bytes(question)?);
+    // These may take longer than the log keeps its blocks, and no archive can stand in for it.
+    let _pin = matches!(question, Question::Tail(..) | Question::State(_)).then(|| donor.pin_log());
+    match question {
         Question::Describe(marks, is_leaderless) => {
             let description = donor.describe(is_leaderless)?;
             let is_lost =
                 |it: &Mark| description.beginning.is_some_and(|first| it.at <= first.after);
-            let has = !marks.iter().any(is_lost) && tail::has(source, &donor.archives(), &marks)?;
+            let has = !marks.iter().any(is_lost)
+                && match tail::has(source, &donor.archives(), &marks) {
+                    Err(Error::Thinned(period)) => return Err(Error::Discontinued(period)),
+                    has => has?,
+                };
             send(Gift::Description(description, has))
         }
         Question::Hash(block) => donor.hash(block)?.map_or(Ok(()), |it| send(Gift::Hash(Raw(it)))),
@@ -171,7 +183,10 @@ impl Line<'_> {
     ) -> Result<Option<Gift>> {
         let (mut next, mut last) = (self.0(question.to_bytes()).map_err(failed)?, None);
         loop {
-            match Gift::from_bytes(&next().map_err(failed)?).map_err(failed)? {
+            let message = next().map_err(failed)?;
+            match Gift::from_bytes(&message).map_err(failed)? {
+                // Stored without the fields that this executable skips, it would not be the cluster's.
+                seal @ Gift::Seal(_) if seal.to_bytes() != message => return Err(Error::TooOld),
                 Gift::End => return Ok(last),
                 Gift::Failure(why) => return Err(failed(why)),
                 gift => take(last.insert(gift))?,

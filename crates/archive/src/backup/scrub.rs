@@ -1,105 +1,231 @@
-//! Each run reads a bounded share of what the backup holds, going on where the last one stopped, and
-//! fetches again what is damaged or unreadable. Nothing is deleted for that: reads may only fail for a while.
+//! Each run reads a share of what the backup holds, going on where the last one stopped, and fetches again what
+//! is damaged or unreadable. What the cluster cannot give again stays as it is, and is reported.
 
-use forewarn_cluster::archives::SealId;
+use forewarn_cluster::archives::{CheckpointId, SealId};
 
-use super::Update;
+use super::{RECENT_BLOCKS, Update};
 use crate::archive::Name;
 use crate::seal::walk;
-use crate::{Checkpoint, Error, Result, Seal};
+use crate::{Checkpoint, Error, Presence, Result, Seal};
 
+/// The scrub reads everything in about this time, however rare the runs are.
+pub const SCRUB_DAYS: u64 = 30;
+const SCRUB_MS: u64 = SCRUB_DAYS * 24 * 3_600_000;
 /// What a request counts as, so that small objects take no longer than large ones.
 const REQUEST_BYTES: u64 = 256 << 10;
-/// A check of what is new begins this far before it, at most.
-const RECENT_BLOCKS: u64 = 512;
+/// For so much of its budget, a run also lists one period. That finds a lost object a thousand times sooner.
+const BYTES_PER_LISTING: u64 = 1 << 20;
+
+fn cost(bytes: u64) -> u64 {
+    bytes.max(REQUEST_BYTES)
+}
 
 impl Update<'_> {
-    /// Reads the object, out of `budget`.
-    fn is_whole(&self, name: &Name, budget: &mut u64) -> bool {
-        let read = self.saved.archive.read_either(name).map(|it| it.1);
-        *budget =
-            budget.saturating_sub(REQUEST_BYTES.max(read.as_ref().map_or(0, |it| it.len() as u64)));
-        read.inspect_err(|error| tracing::warn!("{error}; it is copied again")).is_ok()
+    /// For the periods, or for the other objects, given what it costs to read them all.
+    fn budget(&self, whole: u64) -> u64 {
+        let (head, run) = (&self.saved.head, &self.run);
+        let last_ms = head.scrubbed_ms.unwrap_or(head.notes.at_ms);
+        let due_ms = match run.scrub_bytes == 0 || self.is_new {
+            true => 0,
+            false => run.now_ms.saturating_sub(last_ms).min(SCRUB_MS),
+        };
+        run.scrub_bytes / 2 + (u128::from(whole) * u128::from(due_ms) / u128::from(SCRUB_MS)) as u64
     }
 
-    /// Leaves a damaged checkpoint, and the tail from any damage on, out of the new head.
+    /// Reads the object, out of `budget`. Returns what is wrong with it, and fails if the storage does not say.
+    fn fault_of(&self, name: &Name, budget: &mut u64) -> Result<Option<Error>> {
+        let read = self.saved.archive.read_either(name).map(|it| it.1.len() as u64);
+        *budget = budget.saturating_sub(cost(*read.as_ref().unwrap_or(&0)));
+        match read {
+            Err(fault) if fault.needs_repair() => Ok(Some(fault)),
+            read => read.map(|_| None),
+        }
+    }
+
+    /// The same for an object that would be given up.
+    fn lasting_fault_of(&self, name: &Name, budget: &mut u64) -> Result<Option<Error>> {
+        match self.fault_of(name, budget)? {
+            Some(damage @ Error::Damaged(_)) => match self.saved.archive.is_lost(name) {
+                Err(fault @ Error::Unreadable(..)) => Ok(Some(fault)),
+                is_lost => Ok(is_lost?.then_some(damage)),
+            },
+            fault => Ok(fault),
+        }
+    }
+
+    /// Leaves a faulty checkpoint, and the tail from any fault on, out of the new head. Others take their place.
     pub(super) fn scrub_the_recent(&mut self) -> Result<()> {
         let (archive, head) = (&self.saved.archive, &self.saved.head);
         let mut names = Vec::from_iter(head.tail.iter().map(|it| (it.name(), None)));
-        let mut lost = Vec::new();
+        let mut faults = Vec::new();
         for &id in &head.checkpoints {
-            match Checkpoint::open(archive, id) {
-                Ok(opened) => names.extend(opened.names(id).into_iter().map(|it| (it, Some(id)))),
-                Err(_) => lost.push((id.into(), Some(id))),
+            match self.lasting_fault_of(&id.into(), &mut 0)? {
+                Some(fault) => faults.push(((id.into(), Some(id)), fault)),
+                None => {
+                    let own = Checkpoint::open(archive, id)?.names(id);
+                    names.extend(own.into_iter().map(|it| (it, Some(id))));
+                }
             }
         }
-        let mut budget = if self.run.doubts { u64::MAX } else { self.run.scrub_bytes / 2 };
-        let mut next = head.scrub_next[1].1;
-        for _ in 0..names.len() {
-            if budget > 0 {
-                next = (next + 1) % names.len();
-                lost.extend(Some(names[next]).filter(|it| !self.is_whole(&it.0, &mut budget)));
+        let pieces = head.tail.iter().map(|it| u64::from(it.part.object.bytes));
+        let bytes: u64 = head.checkpoints.iter().map(|it| it.bytes).chain(pieces).sum();
+        let whole = bytes + REQUEST_BYTES * names.len() as u64;
+        let mut budget = if self.run.doubts { u64::MAX } else { self.budget(whole) };
+        let (mut next, mut unread) = (head.scrub_next[1].1, names.len());
+        while unread > 0 && budget > 0 {
+            (next, unread) = ((next + 1) % names.len(), unread - 1);
+            let fault = self.lasting_fault_of(&names[next].0, &mut budget)?;
+            faults.extend(fault.map(|it| (names[next], it)));
+        }
+        self.findings.has_unread_objects |= unread > 0;
+        let oldest = head.checkpoints.first().copied().filter(|_| !self.has_genesis);
+        let mut goes_on = true;
+        for ((name, checkpoint), fault) in faults {
+            match checkpoint {
+                Some(id) if checkpoint == oldest => goes_on &= self.give_up_the_oldest(id, fault),
+                _ => {
+                    tracing::warn!("{fault}; it is copied again");
+                    let head = &mut self.saved.head;
+                    head.checkpoints.retain(|it| Some(*it) != checkpoint);
+                    head.tail.truncate(head.tail.iter().take_while(|it| it.name() != name).count());
+                }
             }
         }
-        // The oldest cannot always be had again, so it is given up only for damage that is certain.
-        let oldest = lost.iter().filter(|it| it.1.as_ref() == head.checkpoints.first());
-        oldest.filter(|_| !self.has_genesis).try_for_each(|it| archive.check(&it.0).map(drop))?;
+        // Otherwise the next run meets the same fault, and reports it again.
+        if goes_on {
+            self.saved.head.scrub_next[1].1 = next;
+        }
+        Ok(())
+    }
 
-        let head = &mut self.saved.head;
-        head.scrub_next[1].1 = next;
-        head.checkpoints.retain(|id| lost.iter().all(|it| it.1 != Some(*id)));
-        let sound = head.tail.iter().take_while(|piece| lost.iter().all(|it| it.0 != piece.name()));
-        head.tail.truncate(sound.count());
+    /// No node has that state any more, so it goes only for damage that is certain. False if it stays.
+    fn give_up_the_oldest(&mut self, id: CheckpointId, fault: Error) -> bool {
+        let is_certain = !fault.is_unknown();
+        self.saved.head.checkpoints.retain(|it| *it != id || !is_certain);
+        if is_certain && self.gaps_through() == 0 {
+            tracing::warn!("{fault}; old states will be made from a later checkpoint");
+        } else {
+            self.findings.damage = Some(fault);
+        }
+        is_certain
+    }
+
+    /// Finds the gaps of a backup whose head does not say.
+    pub(super) fn find_gaps(&mut self) -> Result<()> {
+        if self.saved.head.gaps_through.is_none() {
+            let (mut periods, mut last) = (self.saved.beginning().period..self.saved.periods(), 0);
+            while let Some(period) =
+                periods.next_back().filter(|_| self.cluster_has_gaps && last == 0)
+            {
+                let seal = self.seal_of(period)?;
+                last = if self.has_gap(&seal)? { seal.last_block } else { 0 };
+            }
+            self.saved.head.gaps_through = Some(last);
+        }
         Ok(())
     }
 
     pub(super) fn scrub_periods(&mut self, added: u64) -> Result<()> {
-        let Some(tip) = self.saved.head.tip else { return Ok(()) };
-        if self.run.doubts {
-            let from = self.unchecked().0.saturating_sub(RECENT_BLOCKS).min(tip.last_block);
-            let first = walk(tip, |it| it.last_block >= from, |id| self.seal(id))?.period;
-            for period in first..=tip.period {
-                self.scrub_period(tip, (period, 0), &mut { u64::MAX })?;
+        if let Some(tip) = self.saved.head.tip {
+            if self.run.doubts {
+                let from = self.unchecked().0.saturating_sub(RECENT_BLOCKS).min(tip.last_block);
+                let first = walk(tip, |it| it.last_block >= from, |id| self.seal(id))?.period;
+                for period in first..=tip.period {
+                    self.scrub_period((period, 0), &mut { u64::MAX })?;
+                }
             }
+            let Seal { parts, index, .. } = self.seal(tip)?;
+            let objects = parts.iter().map(|it| &it.object).chain(&index);
+            let each = objects.map(|it| cost(it.bytes.into())).sum::<u64>() + 2 * REQUEST_BYTES;
+            let count = self.saved.periods() - self.saved.beginning().period;
+            let budget = self.budget(each * count);
+            self.list_periods(count.min(budget / BYTES_PER_LISTING))?;
+            self.read_periods(count, budget + added)?;
         }
-        let mut budget = self.run.scrub_bytes / 2 + added;
+        if self.run.scrub_bytes > 0 {
+            self.saved.head.scrubbed_ms = Some(self.run.now_ms);
+        }
+        Ok(())
+    }
+
+    /// The first, if `period` is past the last.
+    fn in_turn(&self, period: u64) -> u64 {
+        self.saved.beginning().period.max(period % self.saved.periods())
+    }
+
+    fn list_periods(&mut self, count: u64) -> Result<()> {
+        for _ in 0..count {
+            let period = self.in_turn(self.saved.head.list_next.unwrap_or(0));
+            let seal = self.seal_of(period)?;
+            match self.saved.archive.presence(&seal)? {
+                Presence::Lacks(path) => self.mend(&seal, Error::Damaged(path))?,
+                Presence::Thin
+                    if seal.last_block > self.gaps_through() && self.has_gap(&seal)? =>
+                {
+                    self.mend(&seal, Error::Thinned(period))?
+                }
+                Presence::Thin | Presence::Whole => {}
+            }
+            self.saved.head.list_next = Some(period + 1);
+        }
+        Ok(())
+    }
+
+    fn read_periods(&mut self, count: u64, mut budget: u64) -> Result<()> {
         let mut next = self.saved.head.scrub_next[0];
         // One more than a pass, for the start of the period in which it began.
-        let first = self.saved.beginning().period;
-        for _ in first..=tip.period + u64::from(next.1 > 0) {
-            if budget == 0 {
-                break;
-            }
-            next = self.scrub_period(
-                tip,
-                (first.max(next.0 % (tip.period + 1)), next.1),
-                &mut budget,
-            )?;
+        let mut unread = count + u64::from(next.1 > 0);
+        while unread > 0 && budget > 0 {
+            next = self.scrub_period((self.in_turn(next.0), next.1), &mut budget)?;
+            unread -= u64::from(next.1 == 0);
         }
         self.saved.head.scrub_next[0] = next;
+        self.findings.has_unread_objects |= unread > 0 && !self.is_new;
         Ok(())
     }
 
     /// From that object of that period. Returns the next.
     fn scrub_period(
-        &self,
-        tip: SealId,
+        &mut self,
         (period, first): (u64, usize),
         budget: &mut u64,
     ) -> Result<(u64, usize)> {
-        let seal = walk(tip, |it| it.period >= period, |id| self.seal(id))?;
+        let seal = self.seal_of(period)?;
         self.saved.archive.tidy(period)?;
         for (nth, name) in seal.names().enumerate().skip(first) {
             if *budget == 0 {
                 return Ok((period, nth));
-            } else if !self.is_whole(&name, budget) {
-                let previous = seal.earlier.last().map(|it| self.seal(*it)).transpose()?;
-                if self.fetch_period(period, previous.as_ref())? != seal {
-                    return Err(Error::Differs(period));
-                }
+            } else if let Some(fault) = self.fault_of(&name, budget)? {
+                self.mend(&seal, fault)?;
             }
         }
         Ok((period + 1, 0))
+    }
+
+    /// Fetches the period again. If the cluster has a gap there, the backup may now have one too.
+    fn mend(&mut self, seal: &Seal, fault: Error) -> Result<()> {
+        let previous = seal.earlier.last().map(|it| self.seal(*it)).transpose()?;
+        let (fetched, has_gap) = self.fetch_period(seal.period, previous.as_ref())?;
+        if fetched != *seal {
+            return Err(Error::Differs(seal.period));
+        } else if !has_gap {
+            tracing::warn!("{fault}; its period was copied again");
+        } else if seal.last_block > self.gaps_through() {
+            match self.read_blocks(seal) {
+                Err(damage @ Error::Damaged(_)) => {
+                    self.saved.head.gaps_through = Some(seal.last_block);
+                    self.findings.damage = Some(damage);
+                }
+                Err(unknown @ Error::Unreadable(..)) => self.findings.damage = Some(unknown),
+                read => read?,
+            }
+        }
+        Ok(())
+    }
+
+    fn seal_of(&self, period: u64) -> Result<Seal> {
+        let tip = self.saved.head.tip.expect("it holds the period");
+        walk(tip, |it| it.period >= period, |id| self.seal(id))
     }
 
     /// A lost seal is made again from the last one before it that is stored.
@@ -114,7 +240,9 @@ impl Update<'_> {
                 None => vec![None],
             };
             for previous in &stored {
-                let fetch = |last: Option<Seal>, it| self.fetch_period(it, last.as_ref()).map(Some);
+                let fetch = |last: Option<Seal>, it| {
+                    self.fetch_period(it, last.as_ref()).map(|it| Some(it.0))
+                };
                 let made = (first..=id.period).try_fold(previous.clone(), fetch)?;
                 if let Some(seal) = made.filter(|it| it.id() == id) {
                     return Ok(seal);

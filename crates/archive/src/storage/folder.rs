@@ -2,8 +2,10 @@
 //! come to lead elsewhere. So the root is never made, and a folder that is away never passes for an empty one.
 //! Nothing stays open between calls, so its volume can be unmounted.
 
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -72,11 +74,15 @@ impl Folder {
     }
 }
 
-/// Durably. The root is open, so this ends there at the latest.
-fn make_folder(volume: &dyn Volume, dir: &Path) -> io::Result<()> {
+/// Durably. Other users cannot enter one that is made at the top, unless an operator lets them.
+fn make_folder(volume: &dyn Volume, root: &Path, dir: &Path) -> io::Result<()> {
     let (false, Some(parent)) = (volume.exists(dir)?, dir.parent()) else { return Ok(()) };
-    make_folder(volume, parent)?;
-    unless(ErrorKind::AlreadyExists, volume.create_dir(dir))?;
+    make_folder(volume, root, parent)?;
+    if unless(ErrorKind::AlreadyExists, volume.create_dir(dir))?.is_some() && parent == root {
+        // Some file systems have no modes.
+        let closed = dir.metadata().map(|it| Permissions::from_mode(it.mode() & !0o007));
+        let _ = closed.and_then(|it| fs::set_permissions(dir, it));
+    }
     volume.sync_dir(parent)
 }
 
@@ -101,10 +107,11 @@ impl Backend for Folder {
     }
 
     async fn put(self, name: String, bytes: Bytes, replaces: bool) -> io::Result<bool> {
-        let draft = self.root.join(format!("{name}{DRAFT_MARK}{}", rand::random::<u64>()));
+        let root = self.root.clone();
+        let draft = root.join(format!("{name}{DRAFT_MARK}{}", rand::random::<u64>()));
         let write = move |volume: &dyn Volume, path: &Path| {
             let dir = path.parent().expect("it is in the root");
-            make_folder(volume, dir)?;
+            make_folder(volume, &root, dir)?;
             let file = volume.open(&draft, Access::Create)?;
             let written = file.write_all_at(&bytes, 0).and_then(|()| file.sync());
             drop(file);

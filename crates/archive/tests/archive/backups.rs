@@ -8,13 +8,14 @@ use bytes::Bytes;
 use forewarn_archive::backup::{Description, Donor, Line, Replies, Run, give};
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{Error, Objects, Result, Saved, SecretKey, Source, Stored, encrypted};
+use forewarn_cluster::archives::ArchiveId;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Key, Value};
 
 use crate::heads::read;
 use crate::world::Log;
 
-const PERIOD: u64 = 20;
+pub const PERIOD: u64 = 20;
 
 impl Donor for Log {
     fn source(&self) -> &dyn Source {
@@ -39,30 +40,39 @@ impl Donor for Log {
     }
 }
 
-struct Place {
-    memory: Arc<Memory>,
-    objects: Arc<dyn Objects>,
+pub struct Place {
+    pub memory: Arc<Memory>,
+    pub objects: Arc<dyn Objects>,
+    pub follows: Cell<Option<ArchiveId>>,
+    pub now_ms: Cell<u64>,
     sent_bytes: Cell<usize>,
 }
 
 impl Place {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let memory = Arc::<Memory>::default();
         Self {
             objects: encrypted(memory.clone(), &SecretKey([1; 32])),
             memory,
+            follows: None.into(),
+            now_ms: 0.into(),
             sent_bytes: 0.into(),
         }
     }
 
-    fn copy(&self) -> Self {
+    pub fn copy(&self) -> Self {
         let copy = Self::new();
         copy.memory.shelf().objects.clone_from(&self.memory.shelf().objects);
         copy
     }
 
     /// `meanwhile` comes between the copy and its head.
-    fn run_with(&self, donor: &Log, scrub_bytes: u64, meanwhile: impl FnOnce()) -> Result<Saved> {
+    pub fn run_with(
+        &self,
+        donor: &dyn Donor,
+        scrub_bytes: u64,
+        meanwhile: impl FnOnce(),
+    ) -> Result<Saved> {
         let call = |question: Bytes| {
             let mut gifts = Vec::new();
             give(donor, &question, |it| {
@@ -77,22 +87,25 @@ impl Place {
             objects,
             cluster: "tag",
             fresh,
+            follows: self.follows.get(),
             donor,
             is_leaderless: false,
             scrub_bytes,
+            now_ms: self.now_ms.get(),
             doubts: false,
         };
         let mut update = run.begin(None)?;
         update.copy()?;
         meanwhile();
-        update.keep(Default::default(), true)
+        let (saved, findings) = update.keep(Default::default(), true)?;
+        findings.damage.map_or(Ok(saved), Err)
     }
 
-    fn run(&self, donor: &Log) -> Result<Saved> {
+    pub fn run(&self, donor: &dyn Donor) -> Result<Saved> {
         self.run_with(donor, u64::MAX, || ())
     }
 
-    fn end(&self, chain: &Chain) -> Result<Option<u64>> {
+    pub fn end(&self, chain: &Chain) -> Result<Option<u64>> {
         Saved::find(&self.objects)?.pop().map(|it| read(&it?, chain)).transpose()
     }
 
@@ -101,7 +114,7 @@ impl Place {
     }
 }
 
-fn at(chain: &Chain, head: u64) -> Log {
+pub fn at(chain: &Chain, head: u64) -> Log {
     Log { chain: chain.clone().into(), first_period: 0, head }
 }
 

@@ -1,8 +1,11 @@
+mod backup_faults;
 mod backups;
 mod checkpoints;
+mod deletions;
 mod formats;
 mod heads;
 mod losses;
+mod moves;
 mod objects;
 mod replies;
 mod retention;

@@ -76,6 +76,8 @@ struct Backup<'a> {
     objects: Arc<dyn Objects>,
     /// What 0.4.0 or earlier left in the folder.
     earlier: Option<Outdated>,
+    /// Once a run has ended. No later one begins a new backup, as it would on a bare mount point.
+    id: Option<ArchiveId>,
     scrub_bytes: u64,
     /// Of the runs that follow the chain, only the first says what it does.
     is_first: bool,
@@ -93,7 +95,8 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
     Saved::find(&objects).with_context(|| args.to.to_string())?;
     let (earlier, scrub_bytes) =
         (earlier.flatten(), if args.scrub { u64::MAX } else { SCRUB_BYTES });
-    let mut backup = Backup { args, cluster, objects, earlier, scrub_bytes, is_first: true };
+    let mut backup =
+        Backup { args, cluster, objects, earlier, id: None, scrub_bytes, is_first: true };
     let end = backup.run(head)?;
     backup.tell(end, head.map(|_| began));
     args.follow.map_or(Ok(()), |interval| backup.follow(interval))

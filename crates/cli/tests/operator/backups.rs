@@ -371,3 +371,27 @@ fn a_backups_volume_needs_no_symbolic_links() {
         succeeds(forewarn(["verify", "--dir"]).arg(backup_dir(&devnet)));
     }
 }
+
+#[test]
+fn an_operators_own_files_beside_a_backup_stay() {
+    let devnet = Devnet::start(4, &[]);
+    let kept = ["data.old/log", "notes.json"].map(|it| backup_dir(&devnet).join(it));
+    fs::create_dir_all(kept[0].parent().unwrap()).unwrap();
+    kept.iter().for_each(|it| fs::write(it, "{}").unwrap());
+    succeeds(&mut backup(&devnet, &[]));
+    assert!(kept.iter().all(|it| it.exists()));
+}
+
+/// A link to another file system stands in for a mount.
+#[test]
+fn no_new_backup_begins_where_a_volume_is_missing() {
+    let (devnet, volume) = (Devnet::start(4, &[]), tempfile::tempdir_in("/dev/shm").unwrap());
+    let point = backup_dir(&devnet);
+    std::os::unix::fs::symlink(volume.path(), &point).unwrap();
+    succeeds(&mut backup(&devnet, &[]));
+    fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
+    let refusal = fails(&mut backup(&devnet, &[]));
+    assert!(refusal.contains("is not mounted") && point.read_dir().unwrap().next().is_none());
+    fs::remove_file(refusal.trim().rsplit_once("remove ").unwrap().1).unwrap();
+    succeeds(&mut backup(&devnet, &[]));
+}

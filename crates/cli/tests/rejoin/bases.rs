@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use alloy_primitives::{B256, TxKind};
+use alloy_primitives::{B256, Bytes, TxKind};
+use rustix::process::{Pid, kill_process};
 
 use super::*;
 
@@ -18,7 +19,11 @@ pub struct Chain {
 impl Chain {
     /// Its periods are 1 MiB.
     pub fn start(nodes: u8, adjust: impl Fn(&mut Upkeep, &Path)) -> Self {
-        let mut devnet = Devnet::start(nodes, &[]);
+        Self::start_from(nodes, &[], adjust)
+    }
+
+    fn start_from(nodes: u8, flags: &[&str], adjust: impl Fn(&mut Upkeep, &Path)) -> Self {
+        let mut devnet = Devnet::start(nodes, flags);
         devnet.stop();
         for id in 0..nodes {
             configure(&devnet, id, |upkeep| {
@@ -237,6 +242,31 @@ fn a_dead_node_whose_history_is_needed_is_replaced_once_its_heir_has_a_copy() {
     chain.start_with(4, ByteSize::mib(200));
     assert!(replaced.join().unwrap().contains(&format!("node {old} is removed")));
     assert_eq!(chain.base(4), Some(0));
+}
+
+#[test]
+fn a_donor_keeps_the_log_that_a_backups_state_needs_however_long_that_takes() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (state, backup) = (scratch.path().join("state"), scratch.path().join("backup"));
+    // Three parts, which no socket's buffers hold.
+    let mut noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
+    let account = |_| {
+        let code = Vec::from_iter([0].into_iter().chain(noise.by_ref().take(750).flatten()));
+        let (address, code) = (Address::from_word(keccak256(&code)), Bytes::from(code));
+        format!("{}\n", json!({"address": address, "code": code}))
+    };
+    fs::write(&state, (0..2000).map(account).collect::<String>()).unwrap();
+    let mut chain = Chain::start_from(4, &["--state", state.to_str().unwrap()], with_two_archives);
+
+    let mut command = chain.devnet.command(&["backup", "--node", "1", "--rate", "4MB", "--to"]);
+    let mut run = command.arg(&backup).spawn().unwrap();
+    let signal = |it| kill_process(Pid::from_child(&run), it).unwrap();
+    let has_begun = || backup.exists() && !harness::objects(&backup, "state").is_empty();
+    eventually("it copies the state", || has_begun().then_some(()));
+    signal(Signal::STOP);
+    chain.outgrow(&[0, 2, 3]);
+    signal(Signal::CONT);
+    assert!(run.wait().unwrap().success());
 }
 
 #[test]

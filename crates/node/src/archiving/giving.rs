@@ -1,5 +1,6 @@
 //! This node as a backup's donor. The asker sets the pace, and reads queue behind the node's own work.
 
+use std::any::Any;
 use std::io::{self, Error};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -42,6 +43,10 @@ impl Donor for Giver<'_> {
 
     fn is_lost(&self, period: u64) -> bool {
         self.archiver.own.ledger.cluster().archives().lost().contains(&period)
+    }
+
+    fn pin_log(&self) -> Box<dyn Any> {
+        Box::new(self.archiver.log_pins.add(self.archiver.own.log.base()))
     }
 
     fn describe(&self, is_leaderless: bool) -> io::Result<Description> {

@@ -5,9 +5,9 @@ use std::io;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forewarn_admin::{BackupNotes, Request};
-use forewarn_archive::backup::{Line, Replies, Run, Update};
+use forewarn_archive::backup::{Findings, Line, Replies, Run, SCRUB_DAYS, Update};
 use forewarn_archive::{Error, Notes};
 use forewarn_audit::Archived;
 use forewarn_config::Host;
@@ -34,6 +34,8 @@ impl Backup<'_> {
         doubts: bool,
     ) -> Result<u64> {
         let cluster = &self.cluster;
+        // It may have been raised since a run that follows the chain was started.
+        cluster.version()?;
         let (pace, shown) =
             (RefCell::new(Pace::new(self.args.rate.as_u64())), RefCell::new(ProgressLine::new()));
         let copied = Cell::new(0);
@@ -67,12 +69,17 @@ impl Backup<'_> {
             objects: &self.objects,
             cluster: &certificate_stamp(cluster.roots.cluster().as_bytes()),
             fresh: Raw(rand::random()),
+            follows: self.id,
             donor: line,
             is_leaderless: head.is_none(),
             scrub_bytes: self.scrub_bytes,
+            now_ms: Moment::now().wall_ms,
             doubts,
         };
         let mut update = run.begin(wrong_block)?;
+        if update.is_new() && self.earlier.is_none() && !doubts {
+            say(format_args!("{} holds no backup yet, so a new one begins", self.args.to));
+        }
         let fetched = update.copy();
         drop(shown.replace(ProgressLine::new()));
         let (notes, is_checked) =
@@ -80,10 +87,36 @@ impl Backup<'_> {
                 Ok(judged) => judged,
                 Err(error) => return Err(update.abandon().map_or_else(Into::into, |()| error)),
             };
-        let end = update.keep(notes, is_checked)?.end().block;
+        let gaps_through = update.gaps_through();
+        let (saved, findings) = update.keep(notes, is_checked)?;
+        let end = saved.end().block;
+        self.id = Some(saved.archive().id());
+        self.report(end, gaps_through, findings)?;
         let is_replaced =
             |it: &mut super::earlier::Outdated| is_checked && it.tips.iter().all(|it| it.0 <= end);
         self.earlier.take_if(is_replaced).map_or(Ok(()), |it| it.delete()).map(|()| end)
+    }
+
+    /// Says what stands between the backup and a plain restore. Fails if that is damage.
+    fn report(&self, end: u64, gaps_through: u64, findings: Findings) -> Result<()> {
+        if gaps_through > 0 && self.is_first {
+            say(format_args!(
+                "some blocks up to {gaps_through} are lost or lack their write sets, so restore it with --as-archive"
+            ));
+        }
+        if let Some(damage) = findings.damage {
+            bail!(
+                "{damage}, and the cluster cannot give it again. The backup now reaches block {end}, but not all \
+                 its earlier blocks can be restored. Put the object back from a copy, or keep this backup and \
+                 choose a new folder"
+            );
+        } else if findings.has_unread_objects && self.is_first {
+            say(format_args!(
+                "this run read only a share of the older objects: each is read within about {SCRUB_DAYS} days, \
+                 or at once with --scrub"
+            ));
+        }
+        Ok(())
     }
 
     /// Checks what is new, unless it may not. Returns the notes to keep, and whether it did.
@@ -97,6 +130,12 @@ impl Backup<'_> {
             (&self.cluster, update.saved(), update.unchecked());
         let short = format!("it gave only the blocks up to {}", saved.end().block);
         ensure!(head.is_none_or(|it| it.0 <= saved.end().block), Error::Donor(short));
+        ensure!(
+            self.earlier.is_none() || update.gaps_through() == 0,
+            "the cluster has lost old blocks, or dropped their write sets, so the earlier release's backup in {} \
+             may be their only copy. It is unchanged: keep it, and choose a new folder",
+            self.args.to
+        );
         // Only a leader's word shows that a halt is over.
         let old_halt = saved.notes().wrong_block.filter(|_| head.is_none());
         // A halted cluster's newest state may not match its root. `restore` checks what it takes.

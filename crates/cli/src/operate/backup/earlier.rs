@@ -2,10 +2,10 @@
 //! in today's form beside them, and has checked that. `verify` passes none that `restore` would refuse.
 //!
 //! ```text
-//! BACKUP/data/          as in a node's folder
-//! BACKUP/cluster.pem    the certificate of the cluster that it is a backup of; no key
-//! BACKUP/notes.json     its last block, its node's settings, the retired programs, and any wrong block
-//! BACKUP/data.old/      `data/`, while it is being deleted
+//! BACKUP/data/                as in a node's folder
+//! BACKUP/cluster.pem          the certificate of the cluster that it is a backup of; no key
+//! BACKUP/notes.json           its last block, its node's settings, the retired programs, and any wrong block
+//! BACKUP/forewarn-replaced/   `data/`, while it is being deleted
 //! ```
 
 use std::fs;
@@ -25,7 +25,8 @@ use super::restore::{Kept, Source};
 use crate::process::say;
 
 const CLUSTER_FILE: &str = "cluster.pem";
-const DOOMED: &str = "data.old";
+/// No operator would give this name to something that is to be kept.
+const DOOMED: &str = "forewarn-replaced";
 
 /// One that a run of `backup` is to replace.
 pub struct Outdated {

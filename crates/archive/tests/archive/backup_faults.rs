@@ -1,0 +1,221 @@
+//! Runs of a backup against storage that errs, and donors that trim or have lost history.
+
+use std::cell::Cell;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forewarn_archive::backup::{Description, Donor};
+use forewarn_archive::testing::{Chain, Memory, Mishap, Verb};
+use forewarn_archive::{Archive, Bounds, Logged, Result, Saved, Source, Stored};
+use forewarn_cluster::archives::Holding;
+use forewarn_types::{Entry, Key, Position, Value};
+
+use crate::backups::{PERIOD, Place, at};
+use crate::world::Log;
+
+/// A donor that has no genesis state, and whose periods are only in an archive.
+pub struct Trimmed {
+    log: Log,
+    archive: Arc<Memory>,
+    /// Its last block. It is that of `log` from the next description on.
+    head: Cell<u64>,
+}
+
+impl Trimmed {
+    pub fn at(chain: &Chain, head: u64) -> Self {
+        let archive = Arc::<Memory>::default();
+        archive.shelf().objects.extend(chain.objects("tag").into_iter().flat_map(|it| it.1));
+        Self { log: at(chain, head), archive, head: head.into() }
+    }
+
+    fn without_blocks_of(self, period: u64) -> Self {
+        lose_blocks(&self.archive, period);
+        self
+    }
+}
+
+fn lose_blocks(store: &Memory, period: u64) {
+    let folder = format!("/0000/{period:03}/");
+    store.shelf().objects.retain(|it, _| !(it.contains(&folder) && it.ends_with(".blocks")));
+}
+
+impl Source for Trimmed {
+    fn bounds(&self, _: u64) -> io::Result<Bounds> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn entries(&self, first: u64) -> io::Result<Vec<Entry>> {
+        let base = self.log.chain.position(self.log.head / PERIOD * PERIOD).index;
+        if first > base { self.log.entries(first) } else { Err(io::ErrorKind::NotFound.into()) }
+    }
+
+    fn is_withdrawn(&self, index: u64, number: u64) -> bool {
+        self.log.is_withdrawn(index, number)
+    }
+
+    fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes> {
+        self.log.index(period, range)
+    }
+
+    fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        self.log.scan(take)
+    }
+
+    fn logged(&self, position: Position) -> io::Result<Logged> {
+        self.log.logged(position)
+    }
+}
+
+impl Donor for Trimmed {
+    fn source(&self) -> &dyn Source {
+        self
+    }
+
+    fn archives(&self) -> Vec<Saved> {
+        let archive = Archive::reach(self.archive.clone(), "tag", Default::default()).unwrap();
+        let tip = Some(self.log.chain.objects("tag")[(self.log.head / PERIOD - 1) as usize].0);
+        vec![Saved::periods_of(&archive, &Holding { tip, ..Holding::default() })]
+    }
+
+    fn is_lost(&self, _: u64) -> bool {
+        true
+    }
+
+    fn describe(&self, _: bool) -> io::Result<Description> {
+        let own = at(&self.log.chain, self.head.replace(self.log.head)).describe(false)?;
+        Ok(Description { has_genesis: false, has_gaps: true, ..own })
+    }
+
+    fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>> {
+        self.log.hash(block)
+    }
+
+    fn scan_genesis(&self, _: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        unreachable!("it has none")
+    }
+}
+
+fn chain() -> Chain {
+    Chain::new(4, PERIOD, 30)
+}
+
+#[test]
+fn no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint() {
+    let (chain, before) = (chain(), Place::new());
+    let oldest = before.run(&Trimmed::at(&chain, 30)).unwrap().checkpoints()[0];
+    let mishaps = [Mishap::Blank, Mishap::Refused, Mishap::Unanswered];
+    for (mishap, burst) in mishaps.into_iter().flat_map(|it| [1, 2, 3].map(|burst| (it, burst))) {
+        for first in 1.. {
+            let (place, mut nth) = (before.copy(), 0);
+            place.memory.shelf().mishap = Some(Box::new(move |_, _, _| {
+                nth += 1;
+                (first..first + burst).contains(&nth).then_some(mishap)
+            }));
+            let outcome = place.run(&Trimmed::at(&chain, 45));
+            if place.memory.shelf().requests < first {
+                break;
+            }
+            place.memory.shelf().mishap = None;
+            let case = format!("{burst} times {mishap:?} from request {first}");
+            let end = place.end(&chain).expect(&case);
+            assert!(end == Some(45) || end == Some(30) && outcome.is_err(), "{case}");
+            let next = place.run(&Trimmed::at(&chain, 45)).expect(&case);
+            assert_eq!(next.checkpoints()[0], oldest, "{case}");
+        }
+    }
+}
+
+#[test]
+fn an_oldest_checkpoint_that_cannot_be_read_stays_and_fails_each_run() {
+    for mishap in [Mishap::Refused, Mishap::Blank] {
+        let (chain, place) = (chain(), Place::new());
+        let oldest = place.run(&Trimmed::at(&chain, 30)).unwrap().checkpoints()[0];
+        place.memory.shelf().mishap = Some(Box::new(move |verb, name, _| {
+            (verb == Verb::Get && name.contains("/1-") && name.ends_with(".state"))
+                .then_some(mishap)
+        }));
+        assert!([45, 46].into_iter().all(|it| place.run(&Trimmed::at(&chain, it)).is_err()));
+        place.memory.shelf().mishap = None;
+        assert_eq!(place.end(&chain).unwrap(), Some(46));
+        assert_eq!(place.run(&Trimmed::at(&chain, 47)).unwrap().checkpoints()[0], oldest);
+    }
+}
+
+#[test]
+fn a_tail_does_not_give_way_to_a_period_that_lacks_its_blocks() {
+    let (chain, place) = (Chain::new(2, PERIOD, 1 << 20), Place::new());
+    place.run(&Trimmed::at(&chain, 39)).unwrap();
+    // The period's second part has the backup's last block.
+    let donor = Trimmed::at(&chain, 40);
+    donor
+        .archive
+        .shelf()
+        .objects
+        .retain(|name, it| !name.contains("/001/") || it.len() <= 16 << 20);
+    let refused = place.run(&donor);
+    assert_eq!(place.end(&chain).unwrap(), Some(39));
+    assert!(refused.is_err_and(|it| it.to_string().contains("choose a new folder")));
+    Place::new().run(&donor).unwrap();
+}
+
+#[test]
+fn damage_that_the_cluster_cannot_mend_fails_the_run_that_finds_it() {
+    let (chain, place) = (chain(), Place::new());
+    place.run(&at(&chain, 65)).unwrap();
+    let donor = Trimmed::at(&chain, 70).without_blocks_of(1);
+    place.run(&donor).unwrap();
+    lose_blocks(&place.memory, 1);
+    assert!(place.run(&donor).is_err_and(|it| it.to_string().contains("/001/")));
+}
+
+#[test]
+fn a_tail_that_the_donor_has_trimmed_meanwhile_is_taken_from_its_periods() {
+    let (chain, place) = (chain(), Place::new());
+    place.run(&Trimmed { head: 30.into(), ..Trimmed::at(&chain, 70) }).unwrap();
+    assert_eq!(place.end(&chain).unwrap(), Some(70));
+}
+
+#[test]
+fn a_run_that_follows_a_backup_begins_no_new_one() {
+    let (chain, place) = (chain(), Place::new());
+    place.follows.set(Some(place.run(&at(&chain, 30)).unwrap().archive().id()));
+    let volume = std::mem::take(&mut place.memory.shelf().objects);
+    assert!(place.run(&at(&chain, 31)).is_err() && place.memory.shelf().objects.is_empty());
+    place.memory.shelf().objects = volume;
+    assert_eq!(place.run(&at(&chain, 32)).unwrap().end().block, 32);
+}
+
+#[test]
+fn nightly_runs_mend_any_old_object_within_a_month() {
+    let chain = Chain::new(200, PERIOD, 30);
+    let (donor, place) = (at(&chain, 200 * PERIOD), Place::new());
+    place.run(&donor).unwrap();
+    for (_, bytes) in place.memory.shelf().objects.iter_mut().filter(|it| it.0.ends_with(".index"))
+    {
+        *bytes = "rot".into();
+    }
+    for night in 1..=30 {
+        place.now_ms.set(night * 24 * 3_600_000);
+        place.run_with(&donor, 1 << 10, || ()).unwrap();
+    }
+    assert_eq!(place.end(&chain).unwrap(), Some(200 * PERIOD));
+}
+
+#[test]
+fn a_lost_object_is_found_long_before_the_scrub_would_read_it() {
+    let chain = Chain::new(8, PERIOD, 100 << 10);
+    let (donor, place) = (at(&chain, 8 * PERIOD), Place::new());
+    place.run(&donor).unwrap();
+    lose_blocks(&place.memory, 6);
+    place.run_with(&donor, 16 << 20, || ()).unwrap();
+    assert_eq!(place.end(&chain).unwrap(), Some(8 * PERIOD));
+}
+
+#[test]
+fn a_state_with_a_very_large_entry_is_read_back() {
+    let (chain, place) = (Chain::new(1, 1, 40 << 20), Place::new());
+    place.run(&at(&chain, 1)).unwrap();
+    assert_eq!(place.end(&chain).unwrap(), Some(1));
+}

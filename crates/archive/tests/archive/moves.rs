@@ -1,0 +1,71 @@
+//! An archive's folder that is moved, unmounted or emptied while nodes write to it.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use forewarn_archive::testing::Chain;
+use forewarn_archive::{Archive, folder};
+use forewarn_types::tagged::Raw;
+
+use crate::heads::gives_all;
+use crate::objects::DEADLINE;
+use crate::world::{CLUSTER, World};
+
+#[test]
+fn a_folder_that_is_moved_under_its_writers_is_not_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let [root, away] = ["root", "away"].map(|it| dir.path().join(it));
+    fs::create_dir(&root).unwrap();
+    let (objects, is_over) = (folder(&root, DEADLINE).unwrap(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for nth in (0..1000).take_while(|_| !is_over.load(Relaxed)) {
+                let _ = objects.replace(&format!("home/{nth}/object"), "x".into());
+            }
+        });
+        while !writer.is_finished() && !is_over.load(Relaxed) {
+            fs::rename(&root, &away).unwrap();
+            std::thread::yield_now();
+            is_over.store(root.exists() || fs::rename(&away, &root).is_err(), Relaxed);
+        }
+    });
+    assert!(!is_over.into_inner(), "the folder was made again");
+}
+
+#[test]
+fn an_archive_does_not_write_into_a_folder_that_has_taken_its_place() {
+    let dir = tempfile::tempdir().unwrap();
+    let [root, away] = ["root", "away"].map(|it| dir.path().join(it));
+    fs::create_dir(&root).unwrap();
+    let stores = vec![folder(&root, DEADLINE).unwrap()];
+    let mut world = World::new(1, 4, (stores, true), Chain::new(1, 3, 10));
+    world.run_until(World::is_settled);
+    // With the objects that a head's writer reads first, as if it had gone just after those reads.
+    fs::rename(&root, &away).unwrap();
+    assert!(
+        std::process::Command::new("cp").arg("-r").args([&away, &root]).status().unwrap().success()
+    );
+    world.pin(0, 0);
+    assert!(!root.join(CLUSTER).join("heads").exists());
+    world.pins = true;
+    world.run_until(|it| gives_all(it, 0));
+}
+
+#[test]
+fn a_head_alone_does_not_give_a_place_the_old_id() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(3, 3, 10));
+    world.pins = true;
+    world.run_until(|it| it.is_settled() && gives_all(it, 0));
+    stores[0].shelf().objects.retain(|name, _| name.contains("/heads/"));
+    let fresh = Raw([9; 16]);
+    assert_eq!(Archive::reach(stores[0].clone(), CLUSTER, fresh).unwrap().id(), fresh);
+}
+
+#[test]
+fn other_users_cannot_enter_what_is_stored_in_a_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    folder(dir.path(), DEADLINE).unwrap().replace("home/a/b", "x".into()).unwrap();
+    assert_eq!(dir.path().join("home").metadata().unwrap().mode() & 0o007, 0);
+}
