@@ -10,7 +10,6 @@ use alloy_primitives::{Address, B256, TxKind, U256, hex, keccak256};
 use forewarn_archive::testing::S3Server;
 use forewarn_config::{ByteSize, Location, NodeFolder, Upkeep};
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 
@@ -265,9 +264,8 @@ fn a_folder_gives_all_that_nodes_have_dropped_and_its_absence_only_errors() {
     let away = archive.with_extension("away");
     cluster.restart(|_, _| fs::rename(&archive, &away).unwrap());
     cluster.assert_only_old_history_fails();
-    // As a mount does, this hides what a job that was under way has written there since.
-    fs::create_dir_all(&archive).unwrap();
-    renameat_with(CWD, &away, CWD, &archive, RenameFlags::EXCHANGE).unwrap();
+    assert!(!archive.exists(), "the folder was made again");
+    fs::rename(&away, &archive).unwrap();
     cluster.await_answers(0);
 
     cluster.restart(|it, _| it.configure(0, |it| it.hash_span = Duration::ZERO));

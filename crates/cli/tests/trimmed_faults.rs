@@ -38,10 +38,8 @@ fn harm(turn: usize, server: &mut S3Server, folder: &Path) {
         2 => {
             fs::rename(folder, folder.with_extension("away")).unwrap();
             sleep(2 * SECOND);
-            // A write that was under way may have made it again.
-            while fs::rename(folder.with_extension("away"), folder).is_err() {
-                let _ = fs::remove_dir_all(folder);
-            }
+            assert!(!folder.exists(), "the folder was made again");
+            fs::rename(folder.with_extension("away"), folder).unwrap();
         }
         _ => {
             server.kill();

@@ -308,7 +308,7 @@ fn nothing_more_is_dropped_while_one_of_two_archives_is_away() {
     let held = || chain.devnet.client(0).metric(r#"forewarn_archive_last_block{archive="2"}"#);
     eventually("the other has it", || (held() as u64 > head + 360).then_some(()));
     assert!((0..5).all(|id| chain.base(id).unwrap() < head));
-    fs::remove_dir_all(&archive).ok();
+    assert!(!archive.exists(), "the folder was made again");
     fs::rename(archive.with_extension("away"), &archive).unwrap();
     chain.outgrow(&[0, 1, 2, 3, 4]);
 }
