@@ -24,7 +24,7 @@ pub fn has_the_state(world: &World, place: usize) -> bool {
 
 fn start() -> (World, Arc<Memory>) {
     let (mut world, mut stores) = World::in_memory(1, 5, (1, true), Chain::new(60, 2, 10));
-    world.ready_periods = 1;
+    (world.ready_periods, world.pins) = (1, true);
     (world, stores.remove(0))
 }
 

@@ -166,7 +166,7 @@ fn a_run_that_is_killed_at_any_step_leaves_the_old_backup_or_the_new() {
             succeeds(&mut run);
             succeeds(&mut verify(&backup));
             assert_eq!(
-                ["data", "data.old", "notes.json"].map(|it| backup.join(it).exists()),
+                ["data", "forewarn-replaced", "notes.json"].map(|it| backup.join(it).exists()),
                 [false; 3]
             );
             if output.status.success() {

@@ -329,7 +329,7 @@ fn a_run_that_fails_or_is_killed_as_it_repairs_leaves_the_blocks_before_the_dama
             "inject=/^link:error=EIO:signal=KILL",
             "-P",
         ]);
-        killed.arg(head.with_file_name(format!("{}.head", number + later)));
+        killed.arg(format!("backup/heads/{}.head", number + later));
         let said =
             killed.arg(command.get_program()).args(command.get_args()).output().unwrap().stderr;
         assert!(String::from_utf8(said).unwrap().contains("killed by SIGKILL"));
