@@ -1,6 +1,6 @@
 # An archive's folder that was made again regained its id
 
-**Open.** A test moved the archive's folder away from running nodes, and they made it again. The test's rename back then failed.
+**Since [fixed](L25-moved-folder-is-made-again.md).** A test moved the archive's folder away from running nodes, and they made it again. The test's rename back then failed.
 It was [changed](T-two-tests-race-their-clusters.md) to exchange the folders, and the checker of that change found that it hides this bug.
 
 In the log, the archive's confirmation failed, and passed again 34 ms later. The likely cause is that `pin` writes a head with no `confirm()`, and `Archive::marked` makes the marker again from any head.

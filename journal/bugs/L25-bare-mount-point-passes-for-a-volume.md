@@ -1,0 +1,13 @@
+# L25: a bare mount point passed for its volume
+
+Status: fixed
+
+**Found by** the tester of outside services. Under the unit, a node whose archive's volume was missing copied all history to the system disk.
+
+**Cause.** systemd binds each of `ReadWritePaths` onto itself, and that counted as a mount. So it did for `data/`. Shared archives had no check at all.
+
+**Fix.** A mount whose root is the very folder beneath it is no mount point: the parent's entry gives that inode. Shared folders are noted in `archive-mount` too.
+
+0.5.0 noted plain folders that were only bound to themselves, and those must go on working. So such a folder is refused only while it is empty. One that 0.5.0 has already filled cannot be told from a plain one.
+
+**Test.** Both in `crates/cli/tests/mounts.rs`. They make the bind mount by hand, and run no systemd.
