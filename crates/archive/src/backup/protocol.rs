@@ -198,3 +198,22 @@ impl Line<'_> {
 pub(crate) fn failed(why: impl ToString) -> Error {
     Error::Donor(why.to_string())
 }
+
+#[test]
+fn a_seal_with_a_field_that_is_unknown_is_refused() {
+    let seal = period::make(&crate::testing::Chain::new(1, 3, 10), 0, |_, _| Ok(())).unwrap();
+    let fields = minicbor::to_vec(&seal).unwrap();
+    let known = Gift::Seal(seal.into()).to_bytes();
+    // Its array gains an element.
+    let mut newer = [&known[..], &[7]].concat();
+    newer[known.len() - fields.len()] += 1;
+    let ask = |gift: &[u8]| {
+        let call = |_| {
+            let mut gifts = vec![Gift::End.to_bytes(), gift.to_vec().into()];
+            Ok(Box::new(move || Ok(gifts.pop().unwrap())) as Replies)
+        };
+        Line(&call).ask(&Question::Period(0), |_| Ok(())).map(drop)
+    };
+    ask(&known).unwrap();
+    assert!(matches!(ask(&newer), Err(Error::TooOld)), "{:?}", ask(&newer));
+}

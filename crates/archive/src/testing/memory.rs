@@ -48,6 +48,8 @@ pub enum Mishap {
     Refused,
     /// It takes effect, and its answer is lost.
     Unanswered,
+    /// It is made again, as after a lost answer, and the second answer comes.
+    Repeated,
     /// It is answered as if nothing were stored: a false 404, an empty listing, or a write that is not kept.
     Blank,
 }
@@ -66,7 +68,7 @@ impl Memory {
         &self,
         verb: Verb,
         name: &str,
-        request: impl FnOnce(&mut Shelf) -> io::Result<T>,
+        request: impl Fn(&mut Shelf) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut shelf = self.shelf();
         shelf.requests += 1;
@@ -80,6 +82,7 @@ impl Memory {
             Some(Mishap::Unanswered) => {
                 request(&mut shelf).and(Err(ErrorKind::ConnectionReset.into()))
             }
+            Some(Mishap::Repeated) => request(&mut shelf).and_then(|_| request(&mut shelf)),
             Some(Mishap::Blank) => request(&mut Shelf::default()),
         };
         if shelf.requests == shelf.fails_at { Err(ErrorKind::TimedOut.into()) } else { answer }
@@ -110,12 +113,12 @@ impl Objects for Memory {
         self.wait(bytes.len());
         self.call(Verb::Put, name, |shelf| match shelf.objects.contains_key(name) {
             true => Ok(false),
-            false => shelf.put(name, bytes).map(|()| true),
+            false => shelf.put(name, bytes.clone()).map(|()| true),
         })
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.call(Verb::Put, name, |shelf| shelf.put(name, bytes))
+        self.call(Verb::Put, name, |shelf| shelf.put(name, bytes.clone()))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

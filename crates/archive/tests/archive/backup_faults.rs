@@ -219,3 +219,11 @@ fn a_state_with_a_very_large_entry_is_read_back() {
     place.run(&at(&chain, 1)).unwrap();
     assert_eq!(place.end(&chain).unwrap(), Some(1));
 }
+
+#[test]
+fn a_head_that_was_put_twice_is_the_runs_own() {
+    let (chain, place) = (chain(), Place::new());
+    place.memory.shelf().mishap = Some(Box::new(|_, _, _| Some(Mishap::Repeated)));
+    place.run(&at(&chain, 30)).unwrap();
+    assert_eq!(place.end(&chain).unwrap(), Some(30));
+}

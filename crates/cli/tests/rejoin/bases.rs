@@ -258,8 +258,8 @@ fn a_donor_keeps_the_log_that_a_backups_state_needs_however_long_that_takes() {
     fs::write(&state, (0..2000).map(account).collect::<String>()).unwrap();
     let mut chain = Chain::start_from(4, &["--state", state.to_str().unwrap()], with_two_archives);
 
-    let mut command = chain.devnet.command(&["backup", "--node", "1", "--rate", "4MB", "--to"]);
-    let mut run = command.arg(&backup).spawn().unwrap();
+    let mut command = chain.devnet.command(&["backup", "--node", "1", "--rate", "4MB"]);
+    let mut run = command.arg("--to").arg(&backup).spawn().unwrap();
     let signal = |it| kill_process(Pid::from_child(&run), it).unwrap();
     let has_begun = || backup.exists() && !harness::objects(&backup, "state").is_empty();
     eventually("it copies the state", || has_begun().then_some(()));
