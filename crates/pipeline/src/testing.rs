@@ -8,7 +8,7 @@ use alloy_primitives::B256;
 use forewarn_disk::Priority;
 use forewarn_evm::{MemoryState, Programs, Rehearser, StateView};
 use forewarn_state::{Backing, Reader, State, Use, Want};
-use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Value, Warming, Witnesses};
+use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Rules, Value, Warming, Witnesses};
 use slab::Slab;
 
 use crate::cost::Tier;
@@ -41,6 +41,9 @@ pub struct Desk<B: Backing> {
     pub unix_ms: u64,
     pub is_halted: bool,
     pub members: Vec<NodeId>,
+    pub rules: Option<Rules>,
+    /// No second record agrees with this key's value.
+    pub disputed: Option<Key>,
     pub cuts: VecDeque<Cut>,
     pub sent: Vec<(NodeId, Downward)>,
     pub wants_confirmation: bool,
@@ -127,6 +130,8 @@ impl<B: Backing> Rig<B> {
                 unix_ms: env.timestamp.saturating_mul(1000),
                 is_halted: false,
                 members: vec![0],
+                rules: None,
+                disputed: None,
                 cuts: VecDeque::new(),
                 sent: Vec::new(),
                 wants_confirmation: false,
@@ -301,7 +306,11 @@ impl<B: Backing> Host for Desk<B> {
     }
 
     fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
-        Some(vec![true; premises.len()])
+        Some(premises.iter().map(|it| Some(it.key) != self.disputed).collect())
+    }
+
+    fn rules_at(&mut self, _: u64) -> Option<Rules> {
+        self.rules
     }
 
     fn members(&mut self) -> Vec<NodeId> {

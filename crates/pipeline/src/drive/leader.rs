@@ -323,11 +323,8 @@ fn start_voucher(shared: &Arc<Shared>) -> io::Result<Pool<Vec<Premise>>> {
             for premises in batches {
                 let start = |it: Premise| (shared.ledger.confirm_at(it.block, it.key), it.value);
                 let reads = Vec::from_iter(premises.into_iter().map(start));
-                let are_true = reads.into_iter().map(|(read, taken)| match read() {
-                    Ok(value) => value == taken,
-                    // Or a node with a very short history could refuse nothing.
-                    Err(error) => matches!(error, forewarn_ledger::Error::OutsideWindow { .. }),
-                });
+                let are_true =
+                    reads.into_iter().map(|(read, taken)| read().is_ok_and(|it| it == taken));
                 shared.tell(Input::Vouched(are_true.collect()));
             }
             0

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
+use alloy_primitives::KECCAK256_EMPTY;
 use forewarn_block::Included;
 use forewarn_evm::{Checks, Conclusion, Executed, Failure, StateView, check_funds};
 use forewarn_types::{Key, Refusal, Right, SystemCall, Value, Warming, prefetch};
@@ -133,10 +134,8 @@ fn take_next(jobs: &mut VecDeque<Box<Job>>, (windows, pending): Tables) -> Optio
 enum Attempt {
     /// With the index of its means among the tallies of executions.
     Done(Executed, usize),
-    /// With the sender's account, unless that had no part in it.
-    Refused(Refusal, Option<Value>),
-    /// With the sender's slot of the allowlist.
-    Unlisted(Refusal, Value),
+    /// With every value that it read. Even a refusal for lateness says that the nonce is unused.
+    Refused(Refusal, Vec<(Key, Value)>),
     /// Its sender's next nonce is this, and it must wait: for that, or behind a rival.
     Early(u64),
     /// Its values must be read again, all together.
@@ -228,7 +227,7 @@ impl Leader {
                 self.advance(seat.window, next);
                 self.hold(job);
             }
-            Attempt::Refused(refusal, account) => {
+            Attempt::Refused(refusal, reads) => {
                 if let Refusal::NonceTooLow { expected, .. }
                 | Refusal::NonceTooHigh { expected, .. } = refusal
                 {
@@ -237,11 +236,7 @@ impl Leader {
                 if let Refusal::Expired { deadline_ms } = refusal {
                     self.pending.owe_block_after(deadline_ms);
                 }
-                self.judge(&job.label, refusal, account.map(|it| (Key::Account(job.sender), it)));
-                self.conclude(&mut job);
-            }
-            Attempt::Unlisted(refusal, rights) => {
-                self.judge(&job.label, refusal, Some((Right::key(job.sender), rights)));
+                self.judge(&job.label, refusal, reads);
                 self.conclude(&mut job);
             }
             Attempt::Cold => self.cool(job),
@@ -303,32 +298,29 @@ impl Leader {
             };
         };
         let (nonce, expected) = (transaction.nonce(), account.account().nonce);
+        let refused = |refusal, more: Option<(Key, Value)>| {
+            let reads = [(Key::Account(sender), account.clone())].into_iter().chain(more);
+            Attempt::Refused(refusal, reads.collect())
+        };
         if nonce < expected {
-            return Attempt::Refused(
-                Refusal::NonceTooLow { sender, nonce, expected },
-                Some(account),
-            );
+            return refused(Refusal::NonceTooLow { sender, nonce, expected }, None);
         } else if let Err(refusal) = transaction.check_deadline(self.pending.time_ms())
             && !planted::has(Bug::IgnoreDeadlines)
         {
-            return Attempt::Refused(refusal, None);
+            return refused(refusal, None);
         } else if nonce > expected
             && (nonce - expected >= NONCES_MAX || job.label.overdue_for == Some(expected))
         {
-            return Attempt::Refused(
-                Refusal::NonceTooHigh { sender, nonce, expected },
-                Some(account),
-            );
+            return refused(Refusal::NonceTooHigh { sender, nonce, expected }, None);
         } else if nonce > expected || !self.windows.is_first(job.label.seat) {
             return Attempt::Early(expected);
         } else if transaction.is_system(&env) && !view.host.is_ordered(transaction) {
-            return Attempt::Refused(SystemCall::refusal(), None);
+            return refused(SystemCall::refusal(), None);
         }
         // Warming leaves them out if the sender could not pay, since they can take milliseconds.
         if transaction.unrecovered_authorities() > 0 {
             let funds = check_funds(transaction, sender, account.account().balance);
-            return funds
-                .map_or_else(|why| Attempt::Refused(why, Some(account)), |()| Attempt::Cold);
+            return funds.map_or_else(|why| refused(why, None), |()| Attempt::Cold);
         }
         let is_slow = job.tier == Tier::Slow;
         if job.pack.is_none() && !is_slow {
@@ -409,10 +401,16 @@ impl Leader {
                 Attempt::Done(executed, 1)
             }
             Err(Failure::Refused(refusal)) if view.trace.is_real() => {
-                Attempt::Refused(refusal, Some(account))
+                // revm has read the sender's code, which says whether it is a wallet.
+                let hash = account.account().code_hash;
+                let key = (hash != KECCAK256_EMPTY).then_some(Key::Code(hash));
+                match key.map(|key| view.get(&key).map(|code| (key, code))).transpose() {
+                    Ok(code) if view.trace.is_real() => refused(refusal, code),
+                    _ => Attempt::Cold,
+                }
             }
             Err(Failure::Unlisted(refusal, rights)) if view.trace.is_real() => {
-                Attempt::Unlisted(refusal, Value::slot(rights))
+                refused(refusal, Some((Right::key(sender), Value::slot(rights))))
             }
             // Or a read or a block's hash failed, as happens when leadership ends.
             _ if is_slow || view.trace.is_out_of_time || view.trace.is_real() => {

@@ -374,7 +374,7 @@ impl Leader {
             Prepared::Warm(job, tally) => (job, tally),
             Prepared::Spoiled(node) => return self.origins.get(node).spoiled(self.now),
             Prepared::Invalid(mut label, refusal) => {
-                self.judge(&label, refusal, None);
+                self.judge(&label, refusal, Vec::new());
                 if label.charged > 0 {
                     self.origins.get(label.source.node).refund(label.charged);
                 }

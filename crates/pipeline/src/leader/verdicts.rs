@@ -2,7 +2,7 @@
 //!
 //! 1. **A commit** of an entry appended after it. A deposed leader's state is committed but old, and it would
 //!    tell a client "insufficient funds" for a payment that its successor has receipted.
-//! 2. **A second record** of the sender's account, in case the leader's cache or store is wrong. Without one
+//! 2. **A second record** of each value that it read, in case the leader's cache or store is wrong. Without one
 //!    the job is dropped instead, and its client tries again.
 
 use std::mem::take;
@@ -26,7 +26,7 @@ pub struct Premise {
 pub(super) struct Verdict {
     source: Source,
     reply: Reply,
-    premise: Option<Premise>,
+    premises: Vec<Premise>,
 }
 
 /// Verdicts that have had their commit.
@@ -44,15 +44,15 @@ impl Unvouched {
 }
 
 impl Leader {
-    /// `read` is what the refusal rests on, if not on the transaction's own bytes.
-    pub(super) fn judge(&mut self, label: &Label, refusal: Refusal, read: Option<(Key, Value)>) {
+    /// `reads` are what the refusal rests on, if not on the transaction's own bytes.
+    pub(super) fn judge(&mut self, label: &Label, refusal: Refusal, reads: Vec<(Key, Value)>) {
         if self.windows.place(label.seat).is_some() {
             let (reply, block) =
                 (Reply::Judged(refusal, self.pending.basis()), self.pending.last_cut());
             // What this term wrote is checked with its block.
-            let read = read.filter(|(key, _)| !self.pending.has_written(key));
-            let premise = read.map(|(key, value)| Premise { block, key, value });
-            self.verdicts.push(Verdict { source: label.source, reply, premise });
+            let reads = reads.into_iter().filter(|(key, _)| !self.pending.has_written(key));
+            let premises = reads.map(|(key, value)| Premise { block, key, value }).collect();
+            self.verdicts.push(Verdict { source: label.source, reply, premises });
             self.end(label.seat, Outcome::Judged);
         }
     }
@@ -60,9 +60,9 @@ impl Leader {
     /// They have had their commit.
     pub(super) fn release(&mut self, verdicts: Vec<Verdict>) {
         for verdict in verdicts {
-            match verdict.premise {
-                Some(_) => self.unvouched.waiting.push(verdict),
-                None => self.origins.reply(verdict.source, verdict.reply),
+            match verdict.premises.is_empty() {
+                false => self.unvouched.waiting.push(verdict),
+                true => self.origins.reply(verdict.source, verdict.reply),
             }
         }
     }
@@ -71,15 +71,17 @@ impl Leader {
         let Unvouched { asked, waiting } = &mut self.unvouched;
         if asked.is_empty() && !waiting.is_empty() {
             *asked = take(waiting);
-            let premises = asked.iter_mut().filter_map(|it| it.premise.take()).collect();
+            let premises = asked.iter().flat_map(|it| it.premises.iter().cloned()).collect();
             host.vouch(premises).inspect(|are_true| self.vouched(are_true));
         }
     }
 
     /// Answers [`Host::vouch`].
-    pub fn vouched(&mut self, are_true: &[bool]) {
-        for (verdict, is_true) in take(&mut self.unvouched.asked).into_iter().zip(are_true) {
-            let reply = if *is_true { verdict.reply } else { Reply::Dropped(Refusal::Overloaded) };
+    pub fn vouched(&mut self, mut are_true: &[bool]) {
+        for verdict in take(&mut self.unvouched.asked) {
+            let own = are_true.split_off(..verdict.premises.len());
+            let is_true = own.is_some_and(|own| !own.contains(&false));
+            let reply = if is_true { verdict.reply } else { Reply::Dropped(Refusal::Overloaded) };
             self.origins.reply(verdict.source, reply);
         }
     }

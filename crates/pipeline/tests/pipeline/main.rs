@@ -17,6 +17,7 @@ mod interval;
 mod levelling;
 mod overdue;
 mod overload;
+mod premises;
 mod protocol;
 mod relayers;
 mod room;
