@@ -248,7 +248,9 @@ impl<'a> AccountWriter<'a> {
             _ => {}
         }
         let is_delegation = |code: &Bytes| code.starts_with(&[0xef, 0x01]);
-        if self.file.spec.fork < Fork::Prague && fields.code.as_ref().is_some_and(is_delegation) {
+        if self.file.spec.first_rules().fork < Fork::Prague
+            && fields.code.as_ref().is_some_and(is_delegation)
+        {
             return Err(Error::EarlyDelegation(address));
         }
         let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());

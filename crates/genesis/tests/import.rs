@@ -182,7 +182,7 @@ fn the_fork_is_the_latest_that_is_named() {
         (r#""cancunTime": 1710338135, "pragueTime": 1746612311"#, Fork::Prague),
         (r#""osakaTime": "0x0""#, Fork::Osaka),
     ] {
-        assert_eq!(with_config(times).unwrap().spec.fork, fork, "{times}");
+        assert_eq!(with_config(times).unwrap().spec.first_rules().fork, fork, "{times}");
     }
 }
 
@@ -211,7 +211,7 @@ fn a_setting_is_honoured_or_refused() {
         "qbft": {"blockperiodseconds": 2, "blockreward": "0"}, "blobSchedule": {"cancun": {}},
         "terminalTotalDifficulty": 0, "grayGlacierBlock": 7, "zeroBaseFee": false"#;
     assert_eq!(with_config(harmless), with_config(r#""cancunTime": 0"#));
-    assert_eq!(with_config(r#""zerobasefee": true"#).unwrap().spec.base_fee, 0);
+    assert_eq!(with_config(r#""zerobasefee": true"#).unwrap().spec.first_rules().base_fee, 0);
     let both = r#"{"config": {"chainId": 5, "zeroBaseFee": true}, "baseFeePerGas": 7}"#;
     assert!(parse(both).unwrap_err().contains("contradicts"));
 }

@@ -47,8 +47,8 @@ impl Fork {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainSpec {
     pub chain_id: u64,
-    pub fork: Fork,
-    pub base_fee: u64,
+    fork: Fork,
+    base_fee: u64,
     block_gas_limit: u64,
     /// Receives the priority fees.
     pub coinbase: Address,

@@ -87,7 +87,7 @@ pub fn write_genesis(path: &Path) {
         |index| (Wallet::new(index).address.to_string(), json!({"balance": BALANCE.to_string()}));
     let genesis = json!({
         "config": {"chainId": SPEC.chain_id, "osakaTime": 0},
-        "baseFeePerGas": SPEC.base_fee,
+        "baseFeePerGas": SPEC.first_rules().base_fee,
         "alloc": (0..WALLETS).map(account).collect::<serde_json::Map<_, _>>(),
     });
     fs::write(path, genesis.to_string()).unwrap();

@@ -33,7 +33,7 @@ pub fn fields(to: Address, selector: u32, arguments: &[U256]) -> TxEip1559 {
     TxEip1559 {
         chain_id: SPEC.chain_id,
         gas_limit: 200_000,
-        max_fee_per_gas: SPEC.base_fee.into(),
+        max_fee_per_gas: SPEC.first_rules().base_fee.into(),
         to: to.into(),
         input: selector.to_be_bytes().into_iter().chain(arguments).collect(),
         ..TxEip1559::default()

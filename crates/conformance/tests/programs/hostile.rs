@@ -35,7 +35,7 @@ fn send(arguments: &[U256], gas_limit: u64, listed: &[AccessListItem]) -> Sent {
     let transaction = TxEip1559 {
         chain_id: SPEC.chain_id,
         gas_limit,
-        max_fee_per_gas: u128::from(SPEC.base_fee) + 3,
+        max_fee_per_gas: u128::from(SPEC.first_rules().base_fee) + 3,
         max_priority_fee_per_gas: 2,
         to: OUTER.into(),
         input: [0; 4].into_iter().chain(arguments).collect(),

@@ -121,7 +121,9 @@ fn next_call(world: &mut World, plan: &Plan, nonce: &mut u64) -> Transaction {
         (call.to, call.value) = (dice.address().into(), U256::from(dice.below(3)));
         call.input.clear();
     }
-    let Some(&to) = call.to.to().filter(|_| spec.fork != Fork::Cancun && dice.one_in(30)) else {
+    let Some(&to) =
+        call.to.to().filter(|_| spec.first_rules().fork != Fork::Cancun && dice.one_in(30))
+    else {
         return signed(plan.sender, call);
     };
     let address = if dice.one_in(4) { Address::ZERO } else { dice.address() };

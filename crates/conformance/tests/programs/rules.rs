@@ -27,7 +27,7 @@ fn programs_give_no_result_under_old_rules_and_cover_the_calls_again_under_the_n
             env.rules = (revision > 0).then(|| Rules {
                 revision,
                 fork: Fork::ALL[revision as usize % 3],
-                base_fee: SPEC.base_fee / u64::from(1 + revision),
+                base_fee: SPEC.first_rules().base_fee / u64::from(1 + revision),
                 senders: if revision > 2 { Allowed::Listed } else { Allowed::Anyone },
                 ..SPEC.first_rules()
             });

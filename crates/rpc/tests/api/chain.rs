@@ -43,7 +43,7 @@ async fn a_client_can_check_a_block_against_its_hash_and_roots() {
     }
     assert_eq!(receipts[0]["contractAddress"], json!(wallet.address.create(0)));
     assert_eq!(receipts[1]["status"], "0x0");
-    assert_eq!(receipts[3]["effectiveGasPrice"], quantity(SPEC.base_fee + 1));
+    assert_eq!(receipts[3]["effectiveGasPrice"], quantity(SPEC.first_rules().base_fee + 1));
     assert_eq!(receipts[4]["logs"][0]["logIndex"], "0x1");
     let receipts: Vec<TransactionReceipt> = from_value(receipts).unwrap();
     let receipts: Vec<_> =
@@ -134,7 +134,7 @@ async fn fee_history_reports_the_fixed_base_fee_and_the_tips_paid() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     cluster.commit([Wallet::new(0).register(1, 1)]);
-    assert_eq!(node.ask("eth_gasPrice", json!([])).await, quantity(SPEC.base_fee));
+    assert_eq!(node.ask("eth_gasPrice", json!([])).await, quantity(SPEC.first_rules().base_fee));
     for count in [json!("0x5"), json!(5)] {
         let history = node.ask("eth_feeHistory", json!([count, "latest", [0, 100]])).await;
         assert_eq!(history["oldestBlock"], "0x0");

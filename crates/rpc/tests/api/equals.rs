@@ -15,7 +15,7 @@ const EQUAL: &str = "an equal transaction";
 /// With its gas and its price.
 fn fixed(value: u8) -> Value {
     let (from, to) = (Wallet::new(0).address, Wallet::new(1).address);
-    let (value, price) = (quantity(value), quantity(SPEC.base_fee));
+    let (value, price) = (quantity(value), quantity(SPEC.first_rules().base_fee));
     json!([{"from": from, "to": to, "value": value, "gas": "0x5208", "gasPrice": price}])
 }
 
@@ -26,7 +26,9 @@ async fn no_nodes_give_the_same_transaction_twice_however_few_values_it_has() {
     (legacy[0]["gasPrice"], legacy[0]["type"]) = (Value::Null, json!("0x0"));
     let mut numbered = fixed(3);
     numbered[0]["nonce"] = json!("0x4");
-    for (payment, values) in [(fixed(1), 1), (legacy, SPEC.base_fee as usize), (numbered, 1)] {
+    for (payment, values) in
+        [(fixed(1), 1), (legacy, SPEC.first_rules().base_fee as usize), (numbered, 1)]
+    {
         let nodes = cluster.nodes.iter().cycle().take(20);
         let mut raws = HashSet::new();
         for answer in join_all(nodes.map(|node| node.try_ask(FILL, payment.clone()))).await {

@@ -25,7 +25,7 @@ async fn fills(node: &Node, params: Value, most: usize) -> Vec<Value> {
             Ok(mut filled) => all.push(filled["tx"].take()),
             Err(error) => {
                 assert_error(&error, 3, "an equal transaction");
-                assert_eq!(all.len() as u64, SPEC.base_fee);
+                assert_eq!(all.len() as u64, SPEC.first_rules().base_fee);
                 break;
             }
         }
@@ -37,7 +37,7 @@ async fn fills(node: &Node, params: Value, most: usize) -> Vec<Value> {
 async fn equal_payments_are_filled_in_differently_by_any_nodes_and_cost_the_same() {
     let cluster = Cluster::start(3).await;
     let (mut wallet, to, price) =
-        (Wallet::new(0), Wallet::new(1).address, u128::from(SPEC.base_fee));
+        (Wallet::new(0), Wallet::new(1).address, u128::from(SPEC.first_rules().base_fee));
     cluster.commit([wallet.pay(to, 1)]);
     for given in [
         json!({}),
@@ -76,7 +76,7 @@ async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
     let cluster = Cluster::start(1).await;
     let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
     for spare in [0, 1, 21_000, 1 << 30] {
-        let value = BALANCE - 21_000 * u128::from(SPEC.base_fee) - spare;
+        let value = BALANCE - 21_000 * u128::from(SPEC.first_rules().base_fee) - spare;
         let call = json!([{"from": from, "to": to, "value": quantity(value)}]);
         for tx in fills(node, call, 20).await {
             assert!(number(&tx["gas"]) * number(&tx["maxFeePerGas"]) + value <= BALANCE, "{tx}");
@@ -93,7 +93,7 @@ async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
 async fn a_payment_that_follows_others_on_their_way_needs_at_most_twice_its_fee() {
     let cluster = Cluster::start(1).await;
     let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
-    let price = u128::from(SPEC.base_fee);
+    let price = u128::from(SPEC.first_rules().base_fee);
     for mut call in [json!({}), json!({"gas": "0x5208"}), json!({"gasPrice": quantity(price)})] {
         (call["from"], call["to"], call["nonce"]) = (json!(from), json!(to), json!("0x9"));
         for tx in fills(node, json!([call]), 100).await {
@@ -108,7 +108,7 @@ async fn a_payment_that_follows_others_on_their_way_needs_at_most_twice_its_fee(
 async fn with_one_price_and_a_given_gas_the_price_differs_a_little() {
     let cluster = Cluster::start(1).await;
     let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
-    let least = u128::from(SPEC.base_fee);
+    let least = u128::from(SPEC.first_rules().base_fee);
     for kind in ["0x0", "0x1"] {
         let call = json!([{"from": from, "to": to, "gas": "0x5208", "type": kind}]);
         let mut prices = HashSet::new();
@@ -130,7 +130,7 @@ async fn a_payment_that_follows_others_and_has_no_equal_needs_hardly_more_than_i
         let call = json!([{"from": from, "to": to, "nonce": quantity(nonce)}]);
         let tx = node.ask(FILL, call).await["tx"].take();
         assert!(number(&tx["gas"]) <= 21_016, "{tx}");
-        assert_eq!(number(&tx["maxFeePerGas"]), u128::from(SPEC.base_fee));
+        assert_eq!(number(&tx["maxFeePerGas"]), u128::from(SPEC.first_rules().base_fee));
     }
 }
 
@@ -138,7 +138,7 @@ async fn a_payment_that_follows_others_and_has_no_equal_needs_hardly_more_than_i
 async fn equal_payments_differ_whatever_is_filled_in_between_and_whichever_field_is_left() {
     let cluster = Cluster::start(1).await;
     let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
-    let least = u128::from(SPEC.base_fee);
+    let least = u128::from(SPEC.first_rules().base_fee);
     let all = quantity(BALANCE - 21_000 * least);
     for mut call in [
         json!({"gas": "0x5208", "type": "0x0"}),
@@ -215,7 +215,8 @@ async fn a_payer_with_code_gets_hardly_more_gas_than_it_needs() {
     let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
     let one_stop = alloy_primitives::hex!("60015ff3");
     cluster.commit([wallet.sign(None.into(), U256::from(BALANCE / 2), &one_stop)]);
-    let (from, price) = (wallet.address.create(0), quantity(u128::from(SPEC.base_fee)));
+    let (from, price) =
+        (wallet.address.create(0), quantity(u128::from(SPEC.first_rules().base_fee)));
     let call =
         json!([{"from": from, "to": from, "maxFeePerGas": price, "maxPriorityFeePerGas": "0x0"}]);
     let mut limits = HashSet::new();
