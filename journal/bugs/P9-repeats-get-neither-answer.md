@@ -39,3 +39,14 @@ at its rules, and a wrong guess gives a second success in place of a true answer
 **Test**, expected to fail: `a_late_repeat_that_waits_behind_other_bytes_is_known_to_be_late` in `rpc/src/server/arrival.rs`. It checks the date that a real socket's bytes get, from which the answer follows.
 [The fix for a brief hold-up](W11-second-success-after-a-brief-hold-up.md) added about 10 ms of the same doubt to every call. No date is exact, and an error the other way is a second success.
 An expected failure for that was deleted: it wanted a lower bound to be exact, which no fix could give. The tests beside it hold the date to two beats.
+
+## A credit outlasts a change of leader
+All three causes are mended, with no new message.
+
+- A question waits up to 1.5 s for a leader.
+- For its first 0.5 s, a leader drops a question for a gateway that has yet to write, where it denied it. The question comes again.
+- A question that follows a credit arrives after the letter with that credit, or not at all. So a gateway that has never had the credit knows that the letter was lost, and takes it. For that it remembers the credits that it has spent.
+
+A credit is still lost with its node, or on its way back to a gateway that has had it before.
+`a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile` now passes. `no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting` demanded that some credits be lost. It now demands that none is, which a copy of it failed before the fix.
+The second cause has no test of its own. The cost is that a dead leader's clients may get `duplicate` 0.5 s later.

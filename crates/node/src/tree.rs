@@ -60,19 +60,19 @@ pub(crate) fn submit(
 ) -> impl Future<Output = Answer> + use<> {
     let (uplink, router, at) = (uplink.clone(), router.clone(), Instant::now());
     let answer = async move {
-        let applied = uplink.submit(&raw, batch, arrival, at + timeout).await?;
-        router
-            .gateway()
-            .applied_elsewhere(raw, applied, (arrival, at))
-            .await
-            .ok_or(SubmitError::Unknown)?
+        let (through, is_first) = uplink.submit(&raw, batch, arrival, at + timeout).await?;
+        let applied = (through, is_first == Some(true));
+        match router.gateway().applied_elsewhere(raw, applied, (arrival, at)).await {
+            Some(Err(SubmitError::Duplicate)) if is_first.is_none() => Err(SubmitError::Undated),
+            answer => answer.ok_or(SubmitError::Unknown)?,
+        }
     };
     async move { tokio::time::timeout(timeout, answer).await.unwrap_or(Err(SubmitError::Unknown)) }
 }
 
 impl Host for Node {
-    fn settled(&self) -> u64 {
-        self.replica.wait().router.gateway().settled()
+    fn settled(&self, at: Instant) -> u64 {
+        self.replica.wait().router.gateway().settled(at)
     }
 
     fn audit_briefing(&self) -> Vec<Bytes> {

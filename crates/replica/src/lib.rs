@@ -24,7 +24,7 @@ mod post;
 mod source;
 mod uplink;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_rpc::Backend;
@@ -38,8 +38,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The node. No method may block.
 pub trait Host: Backend {
-    /// The newest block for which a repeated call would get the original answer.
-    fn settled(&self) -> u64;
+    /// The newest block for which a repeated call that came `at` that time gets the original answer.
+    fn settled(&self, at: Instant) -> u64;
 
     /// What the audit tells each replica, again and again.
     fn audit_briefing(&self) -> Vec<Bytes>;

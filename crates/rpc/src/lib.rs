@@ -32,6 +32,7 @@ mod limits;
 mod methods;
 mod objects;
 mod pool;
+mod postage;
 mod process;
 mod prometheus;
 mod protocol;
@@ -52,6 +53,7 @@ pub use limits::Limits;
 #[cfg(feature = "fuzzing")]
 pub use methods::live_claims;
 pub use pool::tidy_pools_with;
+pub use postage::MAIL_PER_SECOND_MAX;
 pub use prometheus::install_metrics;
 #[cfg(feature = "fuzzing")]
 pub use server::fuzzing::Fuzzed;

@@ -18,12 +18,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Backend;
 use crate::api::Api;
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::postage::Postage;
 use crate::protocol::Body;
 use crate::request::{Origin, Request};
 
@@ -41,6 +42,9 @@ pub(crate) struct Relay {
     backend: Arc<dyn Backend>,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Result<Json>>>>,
     serving: Arc<Semaphore>,
+    /// When each node last answered a call.
+    answered: Mutex<HashMap<NodeId, Instant>>,
+    pub postage: Postage,
 }
 
 impl Relay {
@@ -51,7 +55,17 @@ impl Relay {
                 receive(api, &runtime, from, message);
             }
         }));
-        Self { backend, waiting: Mutex::default(), serving: Arc::new(Semaphore::new(CALLS_MAX)) }
+        Self {
+            backend,
+            waiting: Mutex::default(),
+            serving: Arc::new(Semaphore::new(CALLS_MAX)),
+            answered: Mutex::default(),
+            postage: Postage::new(),
+        }
+    }
+
+    pub fn has_answered(&self, node: NodeId, within: Duration) -> bool {
+        self.answered.lock().get(&node).is_some_and(|at| at.elapsed() < within)
     }
 
     /// `None` if the node cannot be reached, or does not answer within `wait`.
@@ -172,6 +186,9 @@ fn receive(api: Arc<Api>, runtime: &Handle, from: NodeId, mut message: Bytes) {
             drop(permit);
         });
     } else if let Some(waiter) = api.relay.waiting.lock().remove(&ticket) {
+        if kind == RESULT {
+            api.relay.answered.lock().insert(from, Instant::now());
+        }
         let _ = waiter.send(match kind {
             RESULT => Ok(Json(message.into())),
             _ => Err(serde_json::from_slice(&message).unwrap_or_else(Error::internal)),

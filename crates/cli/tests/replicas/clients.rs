@@ -94,6 +94,27 @@ fn a_repeat_is_dated_by_when_the_replica_learnt_of_the_commit() {
     assert!(error["message"].as_str().unwrap().contains("applied as"), "{error}");
 }
 
+/// The replica misses a commit for longer than the members count a repeat as early.
+#[test]
+fn a_payment_that_was_sent_once_succeeds_however_late_its_replica_hears_of_it() {
+    let (devnet, mut wallet) = (cluster(4, 1, &[]), Wallet::new(0));
+    let [first, second] = [1, 2].map(|wei| wallet.pay(PAYEE, wei));
+    devnet.signal(4, Signal::STOP);
+    let call = write_call(&devnet, 4, &second);
+    // This stands for the copy of a session that has ended: it is applied, and nobody is told.
+    let abandoned = json!([alloy_primitives::hex::encode_prefixed(&second), 1]);
+    devnet.client(0).try_call("eth_sendRawTransactionSync", abandoned).unwrap_err();
+    devnet.client(0).send(&first);
+    let last = wallet.pay(PAYEE, 3);
+    devnet.client(0).send(&last);
+    (0..4).for_each(|id| {
+        _ = eventually("it is settled", || try_send(&devnet.client(id), &last).ok())
+    });
+    devnet.signal(4, Signal::CONT);
+    let answer = read_answer(call);
+    assert!(answer.get("result").is_some(), "{answer}");
+}
+
 #[test]
 fn a_filter_is_polled_through_any_node() {
     let (devnet, mut wallet) = (cluster(4, 2, &[]), Wallet::new(0));

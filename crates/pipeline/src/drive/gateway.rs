@@ -418,8 +418,8 @@ impl GatewayDriver {
     }
 
     /// See [`Gateway::settled`].
-    pub fn settled(&self) -> u64 {
-        self.shared.gateway.lock().settled(self.shared.now())
+    pub fn settled(&self, at: Instant) -> u64 {
+        self.shared.gateway.lock().settled(at.saturating_duration_since(self.shared.started))
     }
 
     /// The number and hash of the last block that it knows to be committed.

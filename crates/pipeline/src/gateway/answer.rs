@@ -27,7 +27,7 @@ pub enum SubmitError {
     /// It is committed, and another call with the same bytes may have been told so.
     Duplicate,
     /// It is committed, but this node has just started or was held up, and cannot tell for how long it
-    /// had known that when the call came.
+    /// had known that when the call came. Or it is a replica, and cannot tell whether this call made it.
     Undated,
     /// It may still be applied.
     Unknown,

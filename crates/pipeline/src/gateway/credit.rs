@@ -3,8 +3,8 @@
 //! A block gives each transaction's *credit* to the gateway whose copy it holds. If that has no call left to
 //! spend it on, it keeps it, and hands it to the first gateway that asks. So a call is told that it is a duplicate
 //! only once its gateway has asked in vain. A gateway that has handed a credit over sends later questions after it,
-//! since the calls that it went to may have ended. No letter with a credit is sent again: a failure can lose
-//! the credit, but nothing can double it.
+//! since the calls that it went to may have ended. No letter with a credit is sent again. But such a question comes
+//! after that letter or not at all, so a gateway that has never had the credit then knows that it was lost, and takes it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_block::Block;
 
-use super::{Client, Committed, Effects, Gateway, Search, SubmitError, Verdict};
+use super::{Client, Committed, Effects, Gateway, Search, SubmitError, UNLED_MAX, Verdict};
 use crate::planted::{self, Bug};
 use crate::protocol::{Letter, Word};
 
@@ -25,19 +25,20 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// Of claims, of the calls in each, and of others' claims that wait for their block. One beyond gets no credit.
 const WAITING_MAX: usize = 4096;
 /// The oldest go first.
-const UNSPENT_MAX: usize = 1 << 14;
+const PLACES_MAX: usize = 1 << 14;
 /// Twice the most members. A question goes round in a circle if the credit was lost on its way back.
 const HOPS_MAX: u8 = 64;
 
 /// A block's number, and a transaction's hash.
 type Name = (u64, B256);
 
-/// Where an unspent credit is, as far as this gateway knows.
+/// Where a credit is, as far as this gateway knows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Place {
     Here,
     /// By its [`crate::protocol::Round::boot`].
     With(u64),
+    Spent,
 }
 
 struct Claim<C> {
@@ -45,12 +46,17 @@ struct Claim<C> {
     question: Letter,
     since: Duration,
     asked_at: Duration,
+    /// When it last had a leader to ask through, or began.
+    led_at: Duration,
     /// Each with what it is told if the claim fails.
     calls: Vec<(C, SubmitError)>,
 }
 
 pub(super) struct Credits<C> {
-    unspent: BTreeMap<Name, Place>,
+    /// Of those that no call took with its block.
+    places: BTreeMap<Name, Place>,
+    /// The newest block of which a place has been dropped.
+    forgotten: u64,
     claims: BTreeMap<Name, Claim<C>>,
     /// Others' claims to credits in blocks that have yet to come here.
     early: Vec<Letter>,
@@ -59,8 +65,8 @@ pub(super) struct Credits<C> {
 
 impl<C> Default for Credits<C> {
     fn default() -> Self {
-        let (unspent, claims, early, swept_at) = Default::default();
-        Self { unspent, claims, early, swept_at }
+        let (places, claims, early, swept_at) = Default::default();
+        Self { places, forgotten: 0, claims, early, swept_at }
     }
 }
 
@@ -70,9 +76,11 @@ impl<C> Credits<C> {
     }
 
     pub fn put(&mut self, name: Name, place: Place) {
-        self.unspent.insert(name, place);
-        if self.unspent.len() > UNSPENT_MAX {
-            self.unspent.pop_first();
+        self.places.insert(name, place);
+        if self.places.len() > PLACES_MAX
+            && let Some(((block, _), _)) = self.places.pop_first()
+        {
+            self.forgotten = self.forgotten.max(block);
         }
     }
 }
@@ -119,19 +127,27 @@ impl<C: Client> Gateway<C> {
     ) {
         let (block, index) = (&committed.0, committed.1);
         let (name, from) = ((block.number(), block.transactions[index].hash), self.round.boot);
-        let (is_led, credits) = (self.is_led(now), &mut self.credits);
-        let holder = match credits.unspent.get(&name) {
+        let credits = &mut self.credits;
+        let holder = match credits.places.get(&name) {
             Some(Place::Here) => return credits.spend(name, [call], &committed, out),
             Some(Place::With(holder)) => Some(*holder),
+            Some(Place::Spent) => None,
             None => block.gateways.get(index).copied().filter(|holder| *holder != from),
         };
         match holder {
-            Some(to) if is_led && !call.0.has_gone() && credits.claims.len() < WAITING_MAX => {
+            Some(to) if !call.0.has_gone() && credits.claims.len() < WAITING_MAX => {
                 let claim = credits.claims.entry(name).or_insert_with(|| {
                     let (block, hash) = name;
                     let question = Letter { from, to, block, hash, word: Word::Ask, hops: 0 };
                     self.outbox.letters.push(question);
-                    Claim { committed, question, since: now, asked_at: now, calls: Vec::new() }
+                    Claim {
+                        committed,
+                        question,
+                        since: now,
+                        asked_at: now,
+                        led_at: now,
+                        calls: Vec::new(),
+                    }
                 });
                 call.0.note_error(&call.1);
                 match claim.calls.len() < WAITING_MAX {
@@ -151,11 +167,15 @@ impl<C: Client> Gateway<C> {
                     credits.early.push(letter);
                 }
             }
-            Word::Ask => self.outbox.letters.extend(credits.reply(letter)),
-            Word::Give => match credits.claims.remove(&name) {
-                Some(claim) => credits.spend(name, claim.calls, &claim.committed, out),
-                None => credits.put(name, Place::Here),
-            },
+            Word::Ask => {
+                let is_new =
+                    letter.block > credits.forgotten && !credits.places.contains_key(&name);
+                if letter.hops > 0 && is_new {
+                    credits.receive(name, out);
+                }
+                self.outbox.letters.extend(credits.reply(letter));
+            }
+            Word::Give => credits.receive(name, out),
             Word::Deny => credits.claims.remove(&name).into_iter().for_each(|it| it.fail(out)),
         }
     }
@@ -176,13 +196,17 @@ impl<C: Client> Gateway<C> {
         }
         *swept_at = now;
         let ended = claims.extract_if(.., |_, claim| {
+            if is_led {
+                claim.led_at = now;
+            }
             if now < claim.asked_at + ASK_INTERVAL {
                 return false;
             }
             let is_awaited = claim.calls.iter().any(|(client, _)| !client.has_gone());
-            let is_renewed = is_led && is_awaited && now < claim.since + CLAIM_WAIT_MAX;
+            let is_renewed =
+                now < claim.led_at + UNLED_MAX && is_awaited && now < claim.since + CLAIM_WAIT_MAX;
             claim.asked_at = now;
-            self.outbox.letters.extend(is_renewed.then_some(claim.question));
+            self.outbox.letters.extend((is_renewed && is_led).then_some(claim.question));
             !is_renewed
         });
         ended.for_each(|(_, claim)| claim.fail(out));
@@ -190,6 +214,13 @@ impl<C: Client> Gateway<C> {
 }
 
 impl<C: Client> Credits<C> {
+    fn receive(&mut self, name: Name, out: &mut Effects<C>) {
+        match self.claims.remove(&name) {
+            Some(claim) => self.spend(name, claim.calls, &claim.committed, out),
+            None => self.put(name, Place::Here),
+        }
+    }
+
     /// Answers `calls` with a credit that is here, and keeps it if none takes it.
     fn spend(
         &mut self,
@@ -200,13 +231,13 @@ impl<C: Client> Credits<C> {
     ) {
         match answer(calls, (block, *index), true, out) {
             true => self.put(name, Place::Here),
-            false => _ = self.unspent.remove(&name),
+            false => self.put(name, Place::Spent),
         }
     }
 
     fn reply(&mut self, question: Letter) -> Option<Letter> {
         let name = (question.block, question.hash);
-        Some(match self.unspent.get(&name) {
+        Some(match self.places.get(&name) {
             // Its own repeated question has followed the credit here.
             Some(Place::Here) if question.from == question.to => return None,
             Some(Place::Here) => {

@@ -264,7 +264,7 @@ impl<C: Client> Gateway<C> {
     }
 
     /// Sends the calls that have no copy to another node, once the first has waited for [`UNLED_MAX`].
-    /// Those that have asked for a credit [`ASK_INTERVAL`] ago ask again, or go without if there is no leader.
+    /// Those that have asked for a credit [`ASK_INTERVAL`] ago ask again, or go without after that long with no leader.
     pub fn end_waits(&mut self, now: Duration, out: &mut Effects<C>) {
         self.renew_claims(now, out);
         if self.unled_since.is_some_and(|since| now > since + UNLED_MAX) {

@@ -14,6 +14,7 @@ use super::queue::Queue;
 use super::windows::{Seat, Source};
 use super::{Host, Leader, Prepared, Stage, Task};
 use crate::cost::{Cost, Function, Tier};
+use crate::gateway::ASK_INTERVAL;
 use crate::planted::{self, Bug};
 use crate::protocol::{Forward, Hint, Hinting, Recall, Reply, Stranded, Upward};
 use crate::room::{Room, Shares, Tenant};
@@ -159,7 +160,8 @@ impl Leader {
                 self.end(seat, Outcome::Dropped(Cause::EarlierNonce));
             }
         }
-        message.letters.into_iter().for_each(|letter| self.origins.relay(letter));
+        let is_new = self.now < self.began + ASK_INTERVAL;
+        message.letters.into_iter().for_each(|letter| self.origins.relay(letter, is_new));
         for Recall { ticket, sender, nonce } in message.recalls {
             let Some(seat) = self.windows.seat_of(&sender, nonce, source(ticket)) else { continue };
             // A slow job that has had its turn ends by itself, however long its call waited.

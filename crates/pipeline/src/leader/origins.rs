@@ -249,15 +249,17 @@ impl Origins {
         }
     }
 
-    /// Passes a letter on. A question that cannot be delivered is denied.
-    pub fn relay(&mut self, letter: Letter) {
+    /// Passes a letter on. A question that cannot be delivered is denied. But while the term `is_new`, its
+    /// receiver may have yet to write, and the question will come again.
+    pub fn relay(&mut self, letter: Letter, is_new: bool) {
         let is_receiver = |it: &&mut Origin| it.round.boot == letter.to && it.epoch.is_some();
         match self.by_node.values_mut().find(is_receiver) {
             Some(origin) if !origin.is_cut_off && origin.letters.len() < ITEMS_MAX => {
                 origin.letters.push(letter);
                 self.has_replies = true;
             }
-            _ if letter.word == Word::Ask => self.relay(letter.answer(Word::Deny)),
+            None if is_new => {}
+            _ if letter.word == Word::Ask => self.relay(letter.answer(Word::Deny), is_new),
             _ => {}
         }
     }

@@ -256,7 +256,6 @@ fn a_credit_that_came_too_late_for_its_call_is_there_for_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "known bug P9")]
 fn a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile() {
     let mut cluster = Cluster::new(&[0], 1);
     cluster.lagging = Some(1);
@@ -265,7 +264,6 @@ fn a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile() {
     cluster.gateways[1].leader_lost();
     cluster.lagging = None;
     cluster.settle();
-    assert_ne!(cluster.fates[1].error(), Some(&Duplicate), "known bug P9: no call succeeds");
     assert!(cluster.fates[1].receipt().is_some());
 }
 

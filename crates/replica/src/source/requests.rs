@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use forewarn_peers::Connection;
-use forewarn_rpc::{Arrival, Batch, SubmitError};
+use forewarn_rpc::{Arrival, Batch, MAIL_PER_SECOND_MAX, SubmitError};
 use forewarn_types::Refusal;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
@@ -19,8 +19,6 @@ use crate::post::Hop;
 
 /// Undecided calls of one replica. The gateway bounds their bytes, as it does its own clients'.
 const CALLS_MAX: usize = 1 << 16;
-/// Mail may reach the leader.
-const MAIL_PER_SECOND_MAX: usize = 4_000;
 /// Each may cost this node a read.
 const INQUIRIES_PER_SECOND_MAX: usize = 10_000;
 
@@ -69,14 +67,9 @@ impl<'a> Requests<'a> {
         let (Source { post, host, .. }, replica) = (self.source, self.session.replica);
         let [mut mailed, mut asked] = [(); 2].map(|()| Allowance(Instant::now(), 0));
         loop {
-            let mut settled = None;
             Message::receive(call, OUTBOX_BYTES_MAX, |message| {
                 match message {
-                    Message::Pay(payment) => {
-                        // In this order, so that it covers what was settled when any of these calls came.
-                        let now = || (Instant::now(), host.settled());
-                        return self.pay(payment, *settled.get_or_insert_with(now));
-                    }
+                    Message::Pay(payment) => return self.pay(payment),
                     Message::Cancel(call) => {
                         _ = self.calls.lock().end(call).inspect(AbortHandle::abort)
                     }
@@ -95,7 +88,7 @@ impl<'a> Requests<'a> {
         }
     }
 
-    fn pay(&self, payment: Payment, (now, settled): (Instant, u64)) -> io::Result<()> {
+    fn pay(&self, payment: Payment) -> io::Result<()> {
         let Payment { call, raw, batch, earliest_us, timeout_ms } = payment;
         let (host, outbox, all) =
             (self.source.host.clone(), self.session.outbox.clone(), self.calls.clone());
@@ -109,8 +102,9 @@ impl<'a> Requests<'a> {
             (self.session.began, Duration::from_micros(earliest_us.unsigned_abs()));
         let earliest =
             if earliest_us < 0 { began.checked_sub(distance) } else { began.checked_add(distance) };
-        let arrival =
-            Arrival { earliest: earliest.ok_or_else(out_of_place)?.min(now), is_relayed: true };
+        let earliest = earliest.ok_or_else(out_of_place)?.min(Instant::now());
+        // Only the credit lets it succeed for a later block, however old that is by now.
+        let (arrival, settled) = (Arrival { earliest, is_relayed: true }, host.settled(earliest));
         let mut calls = self.calls.lock();
         if calls.open.contains_key(&call) {
             return Err(out_of_place());

@@ -22,8 +22,9 @@ const SOURCE_WAIT: Duration = Duration::from_millis(1_500);
 const RECALL_INTERVAL: Duration = Duration::from_millis(250);
 const RECALLS: usize = 4;
 
-/// The transaction is in a block up to this one, and whether this call is the first to be told.
-pub type Applied = (u64, bool);
+/// The transaction is in a block up to this one, and whether this call is the first to be told. That is unknown
+/// if a source which had a copy of the call is silent.
+pub type Applied = (u64, Option<bool>);
 
 impl Uplink {
     /// The caller gives up at the `deadline`.
@@ -69,7 +70,7 @@ impl Uplink {
                 && matches!(outcome, Outcome::Repeat(_))
                 && let Some(block) = self.recall(&copies).await
             {
-                return Ok((block, true));
+                return Ok((block, Some(true)));
             }
             return judge(outcome, has_copy);
         }
@@ -93,8 +94,8 @@ impl Uplink {
 
 fn judge(outcome: Outcome, has_copy: bool) -> Result<Applied, SubmitError> {
     match outcome {
-        Outcome::First(block) => Ok((block, true)),
-        Outcome::Repeat(through) => Ok((through, false)),
+        Outcome::First(block) => Ok((block, Some(true))),
+        Outcome::Repeat(through) => Ok((through, (!has_copy).then_some(false))),
         Outcome::Refused(refusal) if !has_copy || refusal.is_final() => {
             Err(SubmitError::Refused(refusal))
         }
@@ -111,4 +112,10 @@ fn a_call_is_not_refused_while_its_first_copy_may_be_applied() {
         assert_ne!(judge(outcome.clone(), false), Err(SubmitError::Unknown));
         assert_eq!(judge(outcome, true), Err(SubmitError::Unknown));
     }
+}
+
+#[test]
+fn a_call_whose_first_copy_may_have_made_the_payment_is_no_duplicate() {
+    assert_eq!(judge(Outcome::Repeat(7), false), Ok((7, Some(false))));
+    assert_eq!(judge(Outcome::Repeat(7), true), Ok((7, None)));
 }

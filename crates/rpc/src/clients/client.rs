@@ -46,6 +46,8 @@ pub(crate) struct Client {
     pub watches: Arc<Semaphore>,
     /// Held by the one of its feeds that renders: how long they have done so since others had a turn.
     pub rendering: Mutex<Duration>,
+    /// Held by the one of its polls that is next for a replica's [mail](crate::postage).
+    pub mailing: Mutex<()>,
     /// Room among the reads that are made together. Any more wait in its own queue of a pool.
     pub cold_reads: Arc<Semaphore>,
     /// By the method's row, and last for any other name. A series begins with its first call.
@@ -71,6 +73,7 @@ impl Client {
             lanes: Arc::default(),
             watches: Arc::new(Semaphore::new(WATCHES_MAX)),
             rendering: Mutex::default(),
+            mailing: Mutex::default(),
             cold_reads: Arc::new(Semaphore::new(COLD_READS_MAX)),
             calls: [const { OnceLock::new() }; _],
             refusals: Default::default(),

@@ -25,6 +25,7 @@ use super::cursors::{Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, no
 use super::logs::{self, Portion};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
+use crate::clients::Client;
 use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::POLL_BYTES_MAX;
@@ -90,8 +91,17 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
     request.api.filters.install(request.client, id, topic, head).map(|()| Json::of(id))
 }
 
-/// Has the filter's keeper carry out `order`.
+/// Has the filter's keeper carry out a call's first order.
+async fn begin(request: &Request<'_>, id: Handle, order: Order) -> Result<Outcome> {
+    send(request.api, id, order, Some(request.client)).await
+}
+
+/// The same for an order that follows from another.
 async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
+    send(api, id, order, None).await
+}
+
+async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> Result<Outcome> {
     let keeper = id.0.wrapping_to::<NodeId>();
     if keeper == api.id || !id.0.bit(127) {
         return api.filters.obey(id, order);
@@ -99,8 +109,19 @@ async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
     if !api.backend.has_peer(keeper) {
         return Err(not_found());
     }
-    let answer = api.relay.insist(keeper, ORDER, (id, order), KEEPER_WAIT).await;
-    serde_json::from_slice(&answer.ok_or_else(not_found)??.0).map_err(Error::internal)
+    match waiter {
+        _ if api.backend.members().contains(&api.id) => {}
+        Some(client) => api.relay.postage.await_turn(client).await?,
+        None => _ = api.relay.postage.charge(),
+    }
+    match api.relay.insist(keeper, ORDER, (id, order), KEEPER_WAIT).await {
+        Some(answer) => serde_json::from_slice(&answer?.0).map_err(Error::internal),
+        None if api.relay.has_answered(keeper, KEEPER_WAIT / 2) => {
+            Err(Error::limit("server busy: messages to the filter's node were lost; poll again"))
+        }
+        // Its node cannot be reached, so its client must make another.
+        None => Err(not_found()),
+    }
 }
 
 pub(super) fn obey(request: &Request, params: &Params) -> Result<Json> {
@@ -109,12 +130,15 @@ pub(super) fn obey(request: &Request, params: &Params) -> Result<Json> {
 }
 
 pub(super) async fn uninstall(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
-    Ok(Json::of(give(request.api, handle(request, params)?, Order::Remove).await.is_ok()))
+    match begin(request, handle(request, params)?, Order::Remove).await {
+        Err(error) if error.is_limit() => Err(error),
+        removed => Ok(Json::of(removed.is_ok())),
+    }
 }
 
 pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (id, head) = (handle(request, params)?, request.current().await?);
-    let found = give(request.api, id, Order::LookAtAll(request.attempt)).await?;
+    let found = begin(request, id, Order::LookAtAll(request.attempt)).await?;
     let Outcome::Found { topic: Topic::Logs(filter), next: unread, .. } = found else {
         return Err(not_found());
     };
@@ -132,7 +156,7 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
     let head = request.identify(request.current().await?).await?;
     let deadline = Instant::now() + TURN_WAIT;
     loop {
-        let found = give(api, id, Order::Look(request.attempt)).await?;
+        let found = begin(request, id, Order::Look(request.attempt)).await?;
         if let Outcome::Found { topic, next: Some(from), head: followed } = found {
             // A forced start may have given it up, and the blocks in its place would be skipped.
             if !request.is_kept(followed).await? {

@@ -204,7 +204,7 @@ fn explain(error: SubmitError, raw: &[u8], method: Method) -> Error {
         SubmitError::Undated => {
             let hash = hash();
             let message = format_args!(
-                "undated: applied as {hash}; do not sign again. This node has just started or was held up, \
+                "undated: applied as {hash}; do not sign again. This node has just started, was held up or lost its source, \
                  and cannot tell whether the same bytes came twice within seconds; ask for the receipt"
             );
             Error::new(UNSETTLED, message).with_data(hash)

@@ -1,5 +1,7 @@
 //! Polled filters, when nodes and links fail, and when a balancer sends a poll again.
 
+use std::time::{Duration, Instant};
+
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use futures::future::join_all;
@@ -173,4 +175,43 @@ async fn a_removed_node_is_not_asked_for_its_filters() {
     let before = cluster.script().messages;
     assert_error(&cluster.nodes[0].error(CHANGES, id).await, -32000, "filter not found");
     assert_eq!(cluster.script().messages, before);
+}
+
+#[tokio::test]
+async fn a_lost_order_ends_no_filter_whose_node_answers_others() {
+    let cluster = Cluster::start(2).await;
+    let nodes = &cluster.nodes;
+    let addresses = Vec::from_iter((0..100).map(alloy_primitives::Address::repeat_byte));
+    let large = json!([nodes[0].ask("eth_newFilter", json!([{"address": addresses}])).await]);
+    let small = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.script().message_bytes_max = Some(1 << 10);
+    let others = async {
+        loop {
+            nodes[1].ask(CHANGES, small.clone()).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        error = nodes[1].error(CHANGES, large) => assert_error(&error, -32005, "poll again"),
+        () = others => {}
+    }
+}
+
+#[tokio::test]
+async fn a_replicas_polls_stay_within_the_mail_that_its_source_passes_on() {
+    let cluster = Cluster::start(2).await;
+    let nodes = &cluster.nodes;
+    let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    // It is no member.
+    cluster.script().removed = vec![1];
+    let batch = Value::from_iter((0..100).map(|number| call(number, CHANGES, id.clone())));
+    let began = Instant::now();
+    for _ in 0..60 {
+        let replies = nodes[1].exchange(&batch).await;
+        assert!(
+            replies.as_array().unwrap().iter().all(|it| it["result"] == json!([])),
+            "{replies}"
+        );
+    }
+    assert!(began.elapsed() > Duration::from_millis(1500), "6,000 orders in {:?}", began.elapsed());
 }
