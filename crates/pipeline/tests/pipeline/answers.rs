@@ -170,7 +170,6 @@ fn of_repeats_after_a_commit_that_nobody_was_told_of_one_succeeds() {
 
 #[test]
 fn no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting() {
-    let mut lost = 0;
     for (ticks, node) in (0..14).flat_map(|ticks| (0..3).map(move |node| (ticks, node))) {
         let mut cluster = Cluster::new(&[0], 1);
         let payment = abandon(&mut cluster, &[1, 2]);
@@ -179,12 +178,8 @@ fn no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting() {
         assert!(ms(cluster.settle() as u64) < ASK_INTERVAL + ms(150));
         (0..GATEWAYS).for_each(|node| _ = cluster.submit(node, payment.clone()));
         cluster.settle();
-        match cluster.fates.iter().all(|fate| fate.error() == Some(&Duplicate)) {
-            true => lost += 1,
-            false => assert_one_success(&cluster, cluster.fates.len()),
-        }
+        assert_one_success(&cluster, cluster.fates.len());
     }
-    assert!((1..10).contains(&lost), "a credit is lost only on its way: {lost}");
 }
 
 #[test]
