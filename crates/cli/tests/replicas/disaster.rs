@@ -197,14 +197,25 @@ fn lost_members_that_all_return_find_the_present_ones_through_a_replica() {
     await_dismissals(&devnet, || assert_no_second_chain(&devnet));
 }
 
+/// While no replica is in reach, by an operator who does not know of the promotion.
+pub fn start_a_second_chain(devnet: &mut Devnet) {
+    (5..10).for_each(|id| devnet.signal(id, Signal::STOP));
+    (0..5).for_each(|id| devnet.start_node(id));
+    eventually("they ask for the operator's word", || {
+        assert_no_second_chain(devnet);
+        let status = |id| devnet.client(id).try_call("forewarn_status", json!([])).ok();
+        (0..5).filter_map(status).find(|it| it.to_string().contains("none of the replicas"))
+    });
+    // Silent replicas must not keep a cluster down against that word.
+    succeeds(forewarn(["resume", "--dir"]).arg(devnet.scratch().join("earlier")));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    (5..10).for_each(|id| devnet.signal(id, Signal::CONT));
+}
+
 #[test]
 fn a_second_chain_ends_once_it_reaches_a_promoted_replica() {
     let mut devnet = superseded();
-    (5..10).for_each(|id| devnet.signal(id, Signal::STOP));
-    (0..5).for_each(|id| devnet.start_node(id));
-    // Silent replicas must not keep a cluster down.
-    (0..5).for_each(|id| devnet.wait_until_serving(id));
-    (5..10).for_each(|id| devnet.signal(id, Signal::CONT));
+    start_a_second_chain(&mut devnet);
     await_dismissals(&devnet, || {});
     for id in 0..5 {
         assert!(devnet.client(id).health_problem().is_some());
