@@ -11,7 +11,7 @@ use forewarn_types::{LogId, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
 use crate::muster::Muster;
-use crate::{Force, Shown, Wait};
+use crate::{Doubt, Force, Shown, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 /// The longest must outlast a term's two syncs on a disk that is only just not stalled.
@@ -39,6 +39,7 @@ pub(crate) struct Campaign {
     strangers: BTreeMap<NodeId, (LogId, u64)>,
     /// The latest entry that such a node was found to have committed. Only a forced start goes on without it.
     elsewhere: Option<(LogId, NodeId)>,
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

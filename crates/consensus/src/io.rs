@@ -250,6 +250,33 @@ pub enum Wait {
          up what only it holds, stop it, and name it in `forewarn resume --lost`"
     )]
     Stranger(NodeId),
+    #[error(
+        "replica {0} has seen entries commit that no member has. Keep what it holds with \
+         `forewarn resume --promote {0}`, or give that up with `forewarn resume --lost {0}`"
+    )]
+    ReplicaAhead(NodeId),
+    #[error(
+        "an archive has entries that no member has. If other nodes have taken these members' places, \
+         stop these. If these were put back from snapshots, `forewarn resume --lost {0}` goes on from \
+         the archive"
+    )]
+    ArchiveAhead(NodeId),
+    #[error(
+        "a node of this cluster refuses this node's keys or version, so the cluster may have gone on \
+         without these members. If it has, stop them, or give them new keys and its executable. To give \
+         up what only such nodes hold, stop those, and run `forewarn resume --lost {0}`"
+    )]
+    Refused(NodeId),
+    #[error(
+        "none of the replicas {0:?} answers, and they may have taken these members' places. Start one, \
+         or repair the network. If none was promoted, run `forewarn resume`"
+    )]
+    ReplicasSilent(Vec<NodeId>),
+    #[error(
+        "no member can read its list of the replicas, which may have taken these members' places. If \
+         none was promoted, run `forewarn resume`"
+    )]
+    ReplicasUnknown,
 }
 
 impl Public for Wait {}
@@ -262,10 +289,12 @@ impl Wait {
             Self::Unable(_) | Self::NewestUnable(_) => Code::MembersUnable,
             Self::Rival { .. } => Code::RivalLogs,
             Self::EmptyDisks(_) | Self::Unattested { .. } => Code::DisksLost,
-            Self::Forgotten { .. } => Code::EntryLost,
-            Self::Word => Code::ResumeNeeded,
+            Self::Forgotten { .. } | Self::ReplicaAhead(_) | Self::ArchiveAhead(_) => {
+                Code::EntryLost
+            }
+            Self::Word | Self::ReplicasSilent(_) | Self::ReplicasUnknown => Code::ResumeNeeded,
             Self::OtherHistory { .. } => Code::OtherHistory,
-            Self::Stranger(_) => Code::StrangerAhead,
+            Self::Stranger(_) | Self::Refused(_) => Code::StrangerAhead,
         };
         alarm!(code = code, "no leader: {}", *self)
     }

@@ -50,6 +50,7 @@ macro_rules! planted {
 
 mod config;
 mod core;
+mod doubt;
 mod election;
 mod follower;
 mod io;
@@ -71,6 +72,7 @@ pub use self::core::Core;
 #[cfg(feature = "planted-bugs")]
 pub use config::Bug;
 pub use config::Config;
+pub use doubt::Doubt;
 pub use io::{
     Alarm, Boot, ChangeError, DiskReport, Event, FollowerStatus, LogWrite, Origin, Output, Role,
     Status, Wait,

@@ -292,6 +292,9 @@ impl Core {
         {
             return Err(Wait::Stranger(node));
         }
+        if !forced {
+            self.check_doubts()?;
+        }
         let patience_ms = if forced {
             self.config.forced_patience_ms
         } else if trusted >= voters.majority() {

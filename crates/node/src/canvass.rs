@@ -1,30 +1,35 @@
-//! A member asks its replicas whether the cluster has gone on without it.
+//! A member asks its replicas and its archives whether the cluster has gone on without it.
 //!
-//! A forced start can put replicas in the places of *all* the members. Those would then hear of it from nobody,
-//! and start a second chain. Only a node that shows a member's certificate is believed, so a replica can do no
-//! more than say where its members are, and delay a cold start by [`PATIENCE_MS`].
+//! A forced start can put replicas in the places of *all* the members, and all can go back to snapshots. They would
+//! then hear of it from nobody, and start a second chain. Only a node that shows a member's certificate can dismiss
+//! one. Any other sign is a [`Doubt`], which holds up a cold start until the operator has settled it.
 //!
 //! ```text
 //! a call for news   nothing, and then `News` as JSON
 //! ```
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use forewarn_peers::Service;
+use forewarn_peers::{Rebuff, Service};
+use forewarn_replication::{Doubt, Force};
 use forewarn_types::{LogId, Member, Members, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::replica::Replica;
+use crate::replica_list::union;
 
 /// A cold start waits at most this long for the first answers.
 pub(crate) const PATIENCE_MS: u64 = 5_000;
 const PERIOD: Duration = Duration::from_secs(1);
-const NEWS_BYTES_MAX: usize = 64 << 10;
+/// Between looks at who has called. It is a small part of the time for which a cold start listens.
+const LOOK: Duration = Duration::from_millis(25);
+/// A dialler that still runs has tried again by then.
+const REBUFF_LASTS: Duration = Duration::from_secs(10);
+const NEWS_BYTES_MAX: usize = 256 << 10;
 /// Of the members that replicas name, so many are asked in a round, in no fixed order.
 const NAMED_MAX: usize = 4 * Members::VOTERS_MAX;
 
@@ -37,6 +42,33 @@ struct News {
     members: Members,
     /// The node has caught up, and has seen the caller's removal from the members commit.
     has_removed: bool,
+    /// Those in its file, if that is sound.
+    #[serde(default)]
+    replicas: Option<Members>,
+}
+
+/// What has been found since the node last had a leader. A later silence takes none of it back.
+#[derive(Default)]
+struct Findings {
+    /// What each node that was asked has seen commit, or `None` if it turned this node away.
+    answers: BTreeMap<NodeId, Option<LogId>>,
+    /// The other members' lists of replicas, for want of its own.
+    borrowed: Option<Members>,
+    /// A member has shown that a start was forced without this node.
+    is_superseded: bool,
+}
+
+impl Findings {
+    fn doubts(&self, listed: Option<Members>) -> Vec<Doubt> {
+        let each = self.answers.iter();
+        let shown = each.map(|(id, it)| it.map_or(Doubt::Refused, |it| Doubt::Replica(*id, it)));
+        let unheard = match listed.as_ref().or(self.borrowed.as_ref()) {
+            None => Some(Doubt::ReplicasUnknown),
+            Some(it) if it.0.is_empty() || !self.answers.is_empty() => None,
+            Some(it) => Some(Doubt::ReplicasSilent(it.ids().collect())),
+        };
+        shown.chain(unheard).collect()
+    }
 }
 
 /// From the process's start, since the new members may be starting too.
@@ -49,24 +81,75 @@ pub(crate) fn serve(node: &Arc<Node>) {
 
 /// With no leader it asks every replica. A follower asks them in turn, in case none could be reached then.
 pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
+    let archived = read_archives(node.clone())?;
     let run = move || {
-        let Replica { replication, .. } = &**node.replica.wait();
-        let (own, mut had_leader) = (node.peers.id(), false);
+        let replication = &node.replica.wait().replication;
+        let (own, mut had_leader, mut found) = (node.peers.id(), false, Findings::default());
+        let known = |found: &Findings| {
+            union([node.known_replicas()].into_iter().chain(found.borrowed.clone()))
+        };
+        let tell_doubts = |found: &Findings| {
+            let is_rebuffed =
+                node.peers.keyring().rebuffed().is_some_and(|at| at.elapsed() < REBUFF_LASTS);
+            let mut doubts = Vec::from_iter(is_rebuffed.then_some(Doubt::Refused));
+            doubts.extend(archived.lock().map(Doubt::Archive));
+            doubts.extend(found.doubts(node.replica_list.saved()));
+            replication.set_doubts(doubts);
+        };
         for turn in (usize::from(rand::random::<u16>())..).take_while(|_| !node.is_removed()) {
-            let (leader, replicas) = (replication.status().leader, node.listed_replicas().0);
+            let (leader, replicas) = (replication.status().leader, known(&found));
             match leader {
-                None if !had_leader => node.canvass(&replicas),
-                Some(leader) if leader != own && !replicas.is_empty() => {
-                    node.canvass(&replicas[turn % replicas.len()..][..1])
+                None if !had_leader => {
+                    tell_doubts(&found);
+                    node.canvass(&replicas.0, &mut found);
+                    if node.replica_list.saved().is_none() && found.borrowed.is_none() {
+                        found.borrowed = node.borrow_list();
+                    }
+                }
+                Some(leader) if leader != own && !replicas.0.is_empty() => {
+                    node.canvass(&replicas.0[turn % replicas.0.len()..][..1], &mut found)
                 }
                 _ => {}
             }
-            replication.end_canvass();
             had_leader = leader.is_some();
+            if had_leader {
+                found = Findings::default();
+            }
+            node.peers.withhold_copies(found.is_superseded || node.is_removed());
+            let next = Instant::now() + PERIOD;
+            while Instant::now() < next && known(&found) == replicas {
+                let has_read_archives = archived.lock().is_some();
+                tell_doubts(&found);
+                if has_read_archives {
+                    replication.end_canvass();
+                }
+                thread::sleep(if had_leader { PERIOD } else { LOOK });
+            }
+        }
+        node.peers.withhold_copies(true);
+    };
+    thread::Builder::new().name("canvass".into()).spawn(run).map(drop)
+}
+
+/// Gives the last entry that they know of, once each has been tried. Those that fail are tried until the node serves.
+fn read_archives(node: Arc<Node>) -> io::Result<Arc<Mutex<Option<LogId>>>> {
+    if node.config.upkeep.archive.is_empty() {
+        return Ok(Arc::new(Some(LogId::default()).into()));
+    }
+    let archived = Arc::new(Mutex::new(None));
+    let found = archived.clone();
+    let read = move || {
+        loop {
+            let (last, have_all_answered) = node.last_archived();
+            let before = *found.lock();
+            *found.lock() = before.max(Some(last));
+            if have_all_answered || node.serving().is_some() || node.is_removed() {
+                return;
+            }
             thread::sleep(PERIOD);
         }
     };
-    thread::Builder::new().name("canvass".into()).spawn(run).map(drop)
+    thread::Builder::new().name("canvass".into()).spawn(read).map(|_| archived)
 }
 
 impl Node {
@@ -83,55 +166,102 @@ impl Node {
             has_removed: self.serving().is_some()
                 && self.peers.is_removed(caller)
                 && replica.log.shape().has_listed(caller),
+            replicas: self.replica_list.saved().filter(|_| !self.peers.is_replica()),
         }
     }
 
     /// Asks the `replicas`, and then any other members that they follow.
-    fn canvass(&self, replicas: &[Member]) {
-        let heard = self.ask_each(replicas);
+    fn canvass(&self, replicas: &[Member], found: &mut Findings) {
+        let listed = self.listed_replicas();
+        let heard = self.gather(replicas, found);
         let mut named = Vec::from_iter(heard.iter().map(|it| &it.members));
         named.retain(|it| !it.contains(self.peers.id()));
         let mut named = Vec::from_iter(HashSet::<_>::from_iter(named.iter().flat_map(|it| &it.0)));
-        named.retain(|it| !replicas.contains(it));
+        named.retain(|it| !replicas.contains(it) || !listed.contains(it.id));
         named.truncate(NAMED_MAX);
-        // This node's own log chose the replicas. A node that another names may be a removed node's keys.
+        // This node's own log chose the listed replicas. Any other node may be a removed node's keys.
         let are_two_agreed = || {
-            let heard = self.ask_each(named).into_iter().filter(|it| it.has_removed);
+            let heard = self.gather(named, found).into_iter().filter(|it| it.has_removed);
             HashSet::<_>::from_iter(heard.map(|it| it.teller)).len() >= 2
         };
-        if heard.iter().any(|it| it.has_removed) || are_two_agreed() {
+        if heard.iter().any(|it| it.has_removed && listed.contains(it.teller)) || are_two_agreed() {
             self.take_dismissal();
         }
     }
 
+    /// Notes what the `nodes` show, and returns the news of those that answer.
+    fn gather<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a Member>,
+        found: &mut Findings,
+    ) -> Vec<News> {
+        let (replication, mut heard) = (&self.replica.wait().replication, Vec::new());
+        for (node, answer) in self.ask_each(nodes) {
+            match answer {
+                Ok((news @ News { committed: (term, index), .. }, is_member)) => {
+                    let (committed, last) = (LogId { term, index }, replication.status().last);
+                    found.answers.insert(node.id, Some(committed));
+                    if is_member {
+                        replication.hear_of(node.id, committed);
+                        found.is_superseded |= Force::came_between(last.term, term);
+                    }
+                    let has_removed = news.has_removed && is_member && committed > last;
+                    heard.push(News { teller: node.id, has_removed, ..news });
+                }
+                Err(error) if Rebuff::of(&error).is_some() => {
+                    if found.answers.insert(node.id, None).is_none()
+                        && replication.status().leader.is_none()
+                    {
+                        tracing::warn!("node {} turns this node away: {error}", node.id);
+                    }
+                    // Its own leader would refuse these keys too, if that were of the same chain. The first call
+                    // may have crossed a renewal.
+                    let is_proven = |it: &io::Error| Rebuff::of(it).is_some_and(Rebuff::is_proven);
+                    let has_removed = is_proven(&error)
+                        && self.ask(node).is_err_and(|it| is_proven(&it))
+                        && replication.status().leader.is_some();
+                    heard.push(News { teller: node.id, has_removed, ..News::default() });
+                }
+                Err(_) => {}
+            }
+        }
+        heard
+    }
+
+    /// The other members' lists, once all have answered, if any is sound.
+    fn borrow_list(&self) -> Option<Members> {
+        let members = self.peers.members();
+        let answers = self.ask_each(&members.0).into_iter().map(|it| it.1.ok());
+        let answers: Vec<_> = answers.collect::<Option<_>>()?;
+        answers.into_iter().filter_map(|it| it.0.replicas).reduce(|all, it| union([all, it]))
+    }
+
     /// At once, since any may be silent.
-    fn ask_each<'a>(&self, nodes: impl IntoIterator<Item = &'a Member>) -> Vec<News> {
-        let heard = Mutex::new(Vec::new());
+    fn ask_each<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a Member>,
+    ) -> Vec<(&'a Member, io::Result<(News, bool)>)> {
+        let heard = &Mutex::new(Vec::new());
+        // The lost may be that second chain, and have removed this node in their turn.
+        let is_heeded = |it: &&Member| it.id != self.peers.id() && !self.peers.is_removed(it.id);
         thread::scope(|scope| {
-            for node in nodes {
-                let ask = || self.ask(node).into_iter().for_each(|it| heard.lock().push(it));
+            for node in nodes.into_iter().filter(is_heeded) {
+                let ask = move || {
+                    let answer = self.ask(node);
+                    heard.lock().push((node, answer));
+                };
                 if thread::Builder::new().spawn_scoped(scope, ask).is_err() {
                     ask();
                 }
             }
         });
-        heard.into_inner()
+        std::mem::take(&mut heard.lock())
     }
 
-    /// Consensus hears of a member's log.
-    fn ask(&self, node: &Member) -> io::Result<News> {
-        // The lost may be that second chain, and have removed this node in their turn.
-        if self.peers.is_removed(node.id) {
-            return Ok(News::default());
-        }
+    /// With whether it has shown a member's certificate.
+    fn ask(&self, node: &Member) -> io::Result<(News, bool)> {
         let mut call = self.peers.call_at(Service::News, node)?;
-        let news: News = serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?;
-        if call.peer()?.is_replica {
-            return Ok(News { members: news.members, ..News::default() });
-        }
-        let (replication, (term, index)) = (&self.replica.wait().replication, news.committed);
-        replication.hear_of(node.id, LogId { term, index });
-        let is_ahead = LogId { term, index } > replication.status().last;
-        Ok(News { teller: node.id, has_removed: news.has_removed && is_ahead, ..news })
+        let news = serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?;
+        Ok((news, !call.peer()?.is_replica))
     }
 }

@@ -139,6 +139,14 @@ impl Node {
         Ok((end, decrees.map(|it| Encoded(it.to_bytes().into()))))
     }
 
+    /// The last entry that its archives know to have committed, and whether all could be read.
+    pub(crate) fn last_archived(&self) -> (LogId, bool) {
+        let all = self.places().histories(&[], None);
+        let last = |it: &History| it.decrees().map_or(it.last, |orders| orders.last.max(it.last));
+        let known = all.iter().flat_map(|it| &it.1).map(last).max();
+        (known.unwrap_or_default(), all.iter().all(|it| it.1.is_ok()))
+    }
+
     pub(crate) fn note_decrees(&self, Encoded(decrees): &Encoded) -> Result<(), Declined> {
         let decrees = Decrees::from_bytes(&decrees.clone().into());
         decrees.map(|it| self.owed.note(it)).map_err(|it| Declined::ForGood(it.to_string()))

@@ -19,6 +19,7 @@ impl Node {
         if !self.removed.swap(true, Ordering::SeqCst) {
             tracing::error!("{REMOVED}");
         }
+        self.peers.withhold_copies(true);
         self.voting.with(|voter, _| voter.retire());
         self.replica.get().inspect(|replica| replica.replication.retire());
         self.folder.note_removed().context("cannot record the removal")

@@ -17,6 +17,7 @@ use rustls::ServerConnection;
 
 use crate::connection::{Connection, Socket};
 use crate::handshake::explain;
+use crate::rebuff::Ear;
 use crate::{Keyring, SILENCE_MAX};
 
 /// Room for every link of the largest cluster to be made at once. Past it the oldest handshake is
@@ -30,6 +31,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 struct Handshake {
     tls: ServerConnection,
+    ear: Arc<Ear>,
     stream: TcpStream,
     from: SocketAddr,
     began: Instant,
@@ -58,7 +60,7 @@ pub(crate) fn accept_until(
         let ready: Vec<_> = polled.iter().map(|it| !it.revents().is_empty()).collect();
         for (mut handshake, is_ready) in std::mem::take(&mut handshakes).into_iter().zip(ready) {
             let from = handshake.from;
-            let outcome = match handshake.advance(is_ready) {
+            let outcome = match handshake.advance(is_ready, keyring) {
                 Ok(true) => handshake.hand_to(serve.clone(), endings.clone()),
                 Ok(false) => {
                     handshakes.push_back(handshake);
@@ -101,8 +103,9 @@ impl Handshake {
         let (stream, from) = accept_live(listener)?;
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
-        let tls = ServerConnection::new(keyring.tls().server).map_err(io::Error::other)?;
-        Ok(Self { tls, stream, from, began: Instant::now() })
+        let (ear, tls) = Ear::on(&keyring.tls().server);
+        let tls = ServerConnection::new(tls).map_err(io::Error::other)?;
+        Ok(Self { tls, ear, stream, from, began: Instant::now() })
     }
 
     fn interest(&self) -> PollFd<'_> {
@@ -111,7 +114,7 @@ impl Handshake {
     }
 
     /// Whether it is complete. It reads once, so no sender can keep the thread.
-    fn advance(&mut self, is_ready: bool) -> io::Result<bool> {
+    fn advance(&mut self, is_ready: bool, keyring: &Keyring) -> io::Result<bool> {
         let moved = if !is_ready {
             Err(ErrorKind::WouldBlock.into())
         } else if self.tls.wants_write() {
@@ -125,6 +128,13 @@ impl Handshake {
             _ => {}
         }
         if let Err(error) = self.tls.process_new_packets() {
+            if self.ear.is_rebuff(
+                &error,
+                keyring.subject().validity.issued,
+                &keyring.roots().trust.cluster,
+            ) {
+                keyring.note_rebuff();
+            }
             // The alert tells the other side why.
             let _ = self.tls.write_tls(&mut self.stream);
             return Err(explain(io::Error::new(ErrorKind::InvalidData, error)));

@@ -21,6 +21,7 @@ use rustls::{AlertDescription, CertificateError};
 
 use crate::certificate::node_name;
 use crate::connection::{Connection, Socket};
+use crate::rebuff::{Rebuff, introducing};
 use crate::{Channel, Credentials, Keyring, SILENCE_MAX, Service};
 
 /// Up to 0.4.0, the last byte was lower.
@@ -95,8 +96,9 @@ impl Identity {
         own_address: String,
         admit: impl FnOnce(&Connection) -> Result<bool, String>,
     ) -> io::Result<Connection> {
-        let tls = rustls::ClientConnection::new(self.keyring.tls().client, node_name(to))
-            .map_err(io::Error::other)?;
+        let issued = self.keyring.subject().validity.issued;
+        let tls = introducing(&self.keyring.tls().client, issued, &self.cluster);
+        let tls = rustls::ClientConnection::new(tls, node_name(to)).map_err(io::Error::other)?;
         let mut connection =
             Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
         self.keyring.watch(&connection)?;
@@ -112,13 +114,17 @@ impl Identity {
             address: own_address,
             cluster: Some(self.cluster.clone()),
         };
-        connection.send(&[hello.to_bytes()])?;
-        match receive(&mut connection).map_err(explain)? {
-            Answer::Accepted => Ok(connection),
+        // A node that refuses the certificate hangs up, but has said why.
+        let (sent, is_member) =
+            (connection.send(&[hello.to_bytes()]), !connection.peer()?.is_replica);
+        match receive(&mut connection)
+            .map_err(|error| Rebuff::given_by(explain(error), is_member))?
+        {
+            Answer::Accepted => sent.map(|()| connection),
             Answer::NotReady => {
                 Err(io::Error::other("it is still starting, or has no room for that"))
             }
-            Answer::Refused(reason) => Err(refused(reason)),
+            Answer::Refused(reason) => Err(Rebuff::error(reason, false)),
         }
     }
 
@@ -138,10 +144,15 @@ impl Identity {
                 "another genesis: node {} has {}, and node {} has {}",
                 hello.from, hello.genesis, self.id, self.genesis
             )),
-            Ok(hello) if hello.profile.versions.shared_with(versions).is_none() => Err(format!(
-                "no common cluster version: node {} runs at {}, and node {} at {versions}",
-                hello.from, hello.profile.versions, self.id
-            )),
+            Ok(hello) if hello.profile.versions.shared_with(versions).is_none() => {
+                if hello.profile.versions.oldest > versions.newest {
+                    self.keyring.note_rebuff();
+                }
+                Err(format!(
+                    "no common cluster version: node {} runs at {}, and node {} at {versions}",
+                    hello.from, hello.profile.versions, self.id
+                ))
+            }
             Ok(hello) => Ok(hello),
         })
     }
@@ -173,16 +184,17 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
     use rustls::Error::{AlertReceived, InvalidCertificate};
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(
-            InvalidCertificate(CertificateError::UnknownIssuer)
+            InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
             | AlertReceived(AlertDescription::UnknownCA),
-        ) => refused(
+        ) => Rebuff::error(
             "another cluster: the two nodes' keys come from different authorities, or from one that has been replaced",
+            false,
         ),
         Some(InvalidCertificate(CertificateError::Revoked)) => {
             refused("its certificate has been replaced or revoked")
         }
         Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
-            refused("the certificate shown to it has been replaced or revoked")
+            Rebuff::error("the certificate shown to it has been replaced or revoked", true)
         }
         Some(InvalidCertificate(cause @ CertificateError::NotValidForNameContext { .. })) => {
             refused(format!("another node answers at that address: {cause}"))

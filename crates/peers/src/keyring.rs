@@ -7,6 +7,7 @@ use std::io;
 use std::net::TcpStream;
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use forewarn_cluster::{Holder, Trust};
 use forewarn_types::NodeId;
@@ -38,6 +39,7 @@ struct Current {
     open: Vec<Open>,
     /// The peers have yet to hear of the certificate.
     is_renewing: bool,
+    rebuffed: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -59,8 +61,15 @@ impl Keyring {
         let (subject, tls) = (credentials.check(id)?, credentials.tls()?);
         let files =
             Files { saved: credentials.roots.trust.clone(), next_key: String::new() }.into();
-        let current =
-            Current { credentials, subject, tls, open: Vec::new(), is_renewing: false }.into();
+        let current = Current {
+            credentials,
+            subject,
+            tls,
+            open: Vec::new(),
+            is_renewing: false,
+            rebuffed: None,
+        }
+        .into();
         Ok(Self(Arc::new(Shared { id, current, files })))
     }
 
@@ -73,6 +82,15 @@ impl Keyring {
     pub fn settled_subject(&self) -> Option<Subject> {
         let current = self.0.current.lock();
         (!current.is_renewing).then(|| current.subject.clone())
+    }
+
+    /// When a dialler last gave this node a [rebuff](crate::Rebuff).
+    pub fn rebuffed(&self) -> Option<Instant> {
+        self.0.current.lock().rebuffed
+    }
+
+    pub(crate) fn note_rebuff(&self) {
+        self.0.current.lock().rebuffed = Some(Instant::now());
     }
 
     pub fn roots(&self) -> Roots {

@@ -25,6 +25,7 @@ mod keyring;
 mod link;
 mod listener;
 mod operator;
+mod rebuff;
 mod renewal;
 mod verifier;
 
@@ -52,6 +53,7 @@ use link::Link;
 pub use link::REDIAL_DELAY_MAX;
 pub use operator::{Operator, serve_operators};
 use parking_lot::RwLock;
+pub use rebuff::Rebuff;
 
 /// Far above any block, and small enough that a wrong length cannot exhaust memory.
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
@@ -174,6 +176,7 @@ struct Registry {
     handlers: BTreeMap<Channel, Handler>,
     servers: BTreeMap<Service, Server>,
     links: BTreeMap<(NodeId, Channel), Arc<Link>>,
+    withholds_copies: bool,
     stopped: bool,
 }
 
@@ -344,6 +347,11 @@ impl Peers {
     /// removed node, which keeps only [`Channel::Control`], to hear of its removal.
     pub fn set_register(&self, register: Register) {
         self.0.registry.write().gate.set_register(register);
+    }
+
+    /// For a node whose chain the cluster may have given up. An emptied node would not know that.
+    pub fn withhold_copies(&self, withholds: bool) {
+        self.0.registry.write().withholds_copies = withholds;
     }
 
     /// [`Self::call_for`] copies.

@@ -7,10 +7,10 @@ use std::time::Instant;
 use forewarn_types::Member;
 use forewarn_types::wire::Wire;
 
-use crate::Shared;
 use crate::connection::Connection;
 use crate::door::accept_until;
 use crate::handshake::{Answer, Purpose, refused};
+use crate::{Service, Shared};
 
 pub(crate) fn accept_until_stopped(shared: &Arc<Shared>) {
     let server = shared.clone();
@@ -57,6 +57,7 @@ fn serve(shared: &Arc<Shared>, mut connection: Connection) -> io::Result<()> {
                 return Ok(());
             }
         }
+        Purpose::Call(Service::Copies) if shared.registry.read().withholds_copies => {}
         Purpose::Call(service) => {
             let server = shared.registry.read().servers.get(&service).cloned();
             if let Some(server) = server {

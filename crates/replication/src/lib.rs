@@ -36,7 +36,7 @@ pub use events::Events;
 #[cfg(feature = "planted-bugs")]
 pub use forewarn_consensus::Bug;
 pub use forewarn_consensus::{
-    Alarm, ChangeError, Config, DiskReport, FollowerStatus, Force, Order, Past, Role, Shown,
+    Alarm, ChangeError, Config, DiskReport, Doubt, FollowerStatus, Force, Order, Past, Role, Shown,
     Status, Voter, Wait,
 };
 use forewarn_consensus::{Boot, Core};
@@ -282,6 +282,11 @@ impl Replication {
     pub fn hear_of(&self, node: NodeId, committed: LogId) {
         let core = &mut self.driver.state.lock().core;
         core.hear_of(self.driver.now_ms(), node, committed);
+    }
+
+    /// See [`Core::set_doubts`].
+    pub fn set_doubts(&self, doubts: Vec<Doubt>) {
+        self.driver.state.lock().core.set_doubts(doubts);
     }
 
     /// See [`Core::end_canvass`].

@@ -227,6 +227,27 @@ fn an_attached_volume_gives_its_old_blocks_though_a_log_ends_later() {
 }
 
 #[test]
+fn members_that_were_all_put_back_wait_for_an_archive_that_is_ahead() {
+    let mut chain = Chain::start(5, with_two_archives);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    let (dir, saved) = (chain.devnet.dir(), chain.devnet.scratch().join("saved"));
+    succeeds(std::process::Command::new("cp").arg("-a").args([&dir, &saved]));
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
+    let before = chain.head();
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    eventually("they wait", || {
+        assert_eq!(chain.devnet.client(0).role()?, "recovering");
+        chain.devnet.problems().find("an archive has entries that no member has")
+    });
+    assert!(chain.force([0, 0], &[]) > before);
+    chain.await_history(0);
+}
+
+#[test]
 fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
     let run = |chain: &Chain, args: &[&str]| succeeds(&mut chain.devnet.command(args));
     let mut clients = String::new();

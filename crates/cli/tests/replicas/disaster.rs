@@ -130,7 +130,7 @@ fn a_promotion_that_is_refused_leaves_the_replicas_serving() {
 }
 
 /// The members 0 to 4 are stopped, and have paid 1 wei. The members 5 to 8 have paid another, and 9 follows them.
-fn superseded() -> Devnet {
+pub fn superseded() -> Devnet {
     superseded_but(&[])
 }
 
@@ -155,14 +155,14 @@ fn superseded_but(stopped: &[u8]) -> Devnet {
     devnet
 }
 
-fn await_dismissals(devnet: &Devnet, mut meanwhile: impl FnMut()) {
+pub fn await_dismissals(devnet: &Devnet, mut meanwhile: impl FnMut()) {
     eventually("all the lost know", || {
         meanwhile();
         (0..5).all(|id| devnet.node_dir(id).join("keys/removed").exists()).then_some(())
     });
 }
 
-fn assert_no_second_chain(devnet: &Devnet) {
+pub fn assert_no_second_chain(devnet: &Devnet) {
     for id in 0..5 {
         let role = devnet.client(id).role();
         assert!(role.as_ref().is_none_or(|it| it == "recovering"), "node {id} is {role:?}");

@@ -8,6 +8,7 @@ mod old_folders;
 mod operations;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
+mod second_chains;
 mod tree;
 
 use std::time::{Duration, Instant};

@@ -1,0 +1,102 @@
+//! A node whose keys have been ended, or whose version is too old, gets no word from the rest of its cluster.
+//! That it is turned away is then its only sign that they have gone on, so that is not taken for silence.
+//!
+//! A dialler that refuses the certificate which it is shown never gets to show its own. So its first flight
+//! says which cluster it is of, and when its certificate was issued, as the name of an application protocol:
+//!
+//! ```text
+//! introduction   the time of issue in decimal, a space, and the cluster as its trust names it
+//! ```
+//!
+//! Nothing proves that, so it may only make a node wait.
+
+use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
+
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{AlertDescription, ClientConfig, ServerConfig};
+
+/// Within the error of a call that was turned away so.
+#[derive(Debug)]
+pub struct Rebuff {
+    reason: String,
+    is_revocation: bool,
+    is_from_member: bool,
+}
+
+/// Hears the introduction in one handshake.
+#[derive(Debug)]
+pub(crate) struct Ear {
+    certificate: Arc<dyn ResolvesServerCert>,
+    heard: OnceLock<(u64, String)>,
+}
+
+impl Rebuff {
+    pub(crate) fn error(reason: impl Into<String>, is_revocation: bool) -> io::Error {
+        let rebuff = Self { reason: reason.into(), is_revocation, is_from_member: false };
+        io::Error::new(io::ErrorKind::PermissionDenied, rebuff)
+    }
+
+    /// For an `error` from a node whose own certificate has been accepted.
+    pub(crate) fn given_by(mut error: io::Error, is_member: bool) -> io::Error {
+        if let Some(rebuff) = error.get_mut().and_then(|it| it.downcast_mut::<Self>()) {
+            rebuff.is_from_member = is_member;
+        }
+        error
+    }
+
+    /// Whether the other node has shown a member's certificate, and has called this node's revoked.
+    pub fn is_proven(&self) -> bool {
+        self.is_revocation && self.is_from_member
+    }
+
+    pub fn of(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl fmt::Display for Rebuff {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.reason)
+    }
+}
+
+impl std::error::Error for Rebuff {}
+
+pub(crate) fn introducing(tls: &ClientConfig, issued: u64, cluster: &str) -> Arc<ClientConfig> {
+    let mut tls = tls.clone();
+    tls.alpn_protocols = vec![format!("{issued} {cluster}").into()];
+    tls.into()
+}
+
+impl Ear {
+    pub fn on(tls: &ServerConfig) -> (Arc<Self>, Arc<ServerConfig>) {
+        let mut tls = tls.clone();
+        let ear = Arc::new(Self { certificate: tls.cert_resolver, heard: OnceLock::new() });
+        tls.cert_resolver = ear.clone();
+        (ear, tls.into())
+    }
+
+    /// Whether the handshake's `error` shows that a dialler of this `cluster` knows better than the node whose
+    /// certificate was `issued` then. Across a change of authority each refuses the other, and the later is right.
+    pub fn is_rebuff(&self, error: &rustls::Error, issued: u64, cluster: &str) -> bool {
+        use AlertDescription::{CertificateRevoked, DecryptError, UnknownCA};
+        self.heard.get().filter(|it| it.1 == cluster).is_some_and(|(theirs, _)| match error {
+            rustls::Error::AlertReceived(CertificateRevoked) => true,
+            rustls::Error::AlertReceived(UnknownCA | DecryptError) => *theirs >= issued,
+            _ => false,
+        })
+    }
+}
+
+impl ResolvesServerCert for Ear {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        let read = || {
+            let (issued, cluster) = str::from_utf8(hello.alpn()?.next()?).ok()?.split_once(' ')?;
+            self.heard.set((issued.parse().ok()?, cluster.into())).ok()
+        };
+        read();
+        self.certificate.resolve(hello)
+    }
+}
