@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use forewarn_cluster::archives::Archives;
 use forewarn_types::alarm::Code;
 use forewarn_types::{Members, NodeId};
 
-use crate::{Archived, Report};
+use crate::{Archived, Held, Report, Role};
 
 #[derive(Clone, Debug, Default)]
 pub struct Census {
@@ -28,6 +29,12 @@ pub struct Census {
 pub enum Stake<'a> {
     /// All that is past the members' logs, and past these ends of their archives.
     End(&'a BTreeMap<NodeId, Archived>),
+    /// All that is before the members' logs.
+    Beginning,
+    /// One period. The archives are left out on the operator's word that those which no node reaches are lost.
+    Period(u64, Option<&'a Archives>),
+    /// What the `old` node has, and the `new` one that replaces it lacks.
+    Node { old: NodeId, new: NodeId },
 }
 
 /// Why a command may not go on. Each says how it could.
@@ -54,6 +61,31 @@ pub enum Objection {
          name them in --lost"
     )]
     SilentReplicas(Vec<NodeId>),
+    #[error(
+        "the nodes {0:?} do not serve, or run an earlier release, and may have the old blocks. Start \
+         them, upgrade them, or name them in --lost"
+    )]
+    HistoryUnknown(Vec<NodeId>),
+    #[error(
+        "replica {0} has old blocks that no member has. `forewarn promote-node {0}` lets the members copy \
+         them. To do without them, name it in --lost"
+    )]
+    ReplicaHasHistory(NodeId),
+    #[error(
+        "the nodes {0:?} cannot reach an archive that their upkeep.archive names, and it may have the \
+         blocks. Bring it back, or name an empty one in its place if it is lost"
+    )]
+    ArchiveAway(Vec<NodeId>),
+    #[error(
+        "an archive that is no longer used held period {0}, with no damage known. If it still exists, copy \
+         the period from it. If not, add --unused-are-lost"
+    )]
+    UnusedArchive(u64),
+    #[error(
+        "{why}. Node {old} stays until then. To do without what only that holds, run \
+         `forewarn remove-node {old} --lost`"
+    )]
+    Heir { old: NodeId, why: &'static str },
 }
 
 impl Report {
@@ -92,42 +124,129 @@ impl Census {
     /// Those that run, and whose votes a muster may need. That can be a node whose removal is in doubt.
     pub fn voters(&self) -> Vec<NodeId> {
         let members = self.all_members();
-        let of_members = self.running().filter(|it| members.contains(&it.0));
-        let linked = BTreeSet::from_iter(of_members.flat_map(|it| it.1.linked.ids()));
+        let linked = BTreeSet::from_iter(self.of_members().flat_map(|it| it.1.linked.ids()));
         let ids = self.running().map(|it| it.0);
         ids.filter(|id| members.contains(id) || linked.contains(id)).collect()
     }
 
     /// Passes if no holder but the `named` has, or may have, any of the `stake`.
     pub fn check(&self, stake: Stake, named: &[NodeId]) -> Result<(), Objection> {
-        let (members, replicas) = (self.all_members(), self.all_replicas());
-        // Fails with the unnamed among those that `may_hold` it.
-        let none_of = |ids: &BTreeSet<NodeId>,
-                       may_hold: &dyn Fn(NodeId, Option<&Report>) -> bool| {
-            let ids = ids.iter().copied().filter(|id| !named.contains(id));
-            let ids = Vec::from_iter(ids.filter(|id| may_hold(*id, self.reports.get(id))));
-            if ids.is_empty() { Ok(()) } else { Err(ids) }
-        };
+        let unnamed =
+            |ids: BTreeSet<_>| Suspects(ids.into_iter().filter(|id| !named.contains(id)).collect());
+        let (members, replicas) = (unnamed(self.all_members()), unnamed(self.all_replicas()));
         match stake {
-            Stake::End(archived) => {
-                for (kind, ids) in [("members", &members), ("replicas", &replicas)] {
-                    none_of(ids, &|_, it| it.is_some_and(|it| it.has_unread))
-                        .map_err(|ids| Objection::Unread(kind, ids))?;
+            Stake::End(archived) => self.check_end(&members, &replicas, archived),
+            Stake::Beginning => self.check_history(&members, &replicas, u64::MAX),
+            Stake::Period(period, archives) => {
+                self.check_history(&members, &replicas, period)?;
+                // The order itself is refused for a sound one that is in use.
+                let is_used = |nodes: usize, is_volume| {
+                    is_volume && nodes == 1 || nodes >= self.logged().majority()
+                };
+                let mut all = archives.into_iter().flat_map(Archives::iter).map(|it| it.1);
+                match all.any(|it| {
+                    it.has(period)
+                        && !is_used(it.nodes.len(), it.is_volume)
+                        && it.suspects.get(&period) != Some(&None)
+                }) {
+                    true => Err(Objection::UnusedArchive(period)),
+                    false => Ok(()),
                 }
-                none_of(&members, &|id, _| !archived.contains_key(&id))
-                    .map_err(Objection::SilentMembers)?;
-                let logs = self.running().filter(|it| members.contains(&it.0));
-                let archives = archived.values().map(|it| (it.term, it.index));
-                let kept = logs.filter_map(|it| it.1.end()).chain(archives).max();
-                // A replica has only committed entries, also past any damage.
-                let end =
-                    |id: &NodeId| self.reports.get(id).and_then(|it| it.end().max(it.claimed));
-                none_of(&replicas, &|id, _| end(&id) > kept).map_err(|ids| {
-                    Objection::ReplicaAhead(ids.into_iter().max_by_key(end).unwrap_or_default())
-                })?;
-                none_of(&replicas, &|id, _| end(&id).is_none()).map_err(Objection::SilentReplicas)
+            }
+            Stake::Node { old, new } => {
+                self.check_heir(old, new).map_err(|why| Objection::Heir { old, why })
             }
         }
+    }
+
+    fn check_end(
+        &self,
+        members: &Suspects,
+        replicas: &Suspects,
+        archived: &BTreeMap<NodeId, Archived>,
+    ) -> Result<(), Objection> {
+        for (kind, all) in [("members", members), ("replicas", replicas)] {
+            all.clear(|id| self.reports.get(id).is_some_and(|it| it.has_unread))
+                .map_err(|ids| Objection::Unread(kind, ids))?;
+        }
+        members.clear(|id| !archived.contains_key(id)).map_err(Objection::SilentMembers)?;
+        let archives = archived.values().map(|it| (it.term, it.index));
+        let kept = self.of_members().filter_map(|it| it.1.end()).chain(archives).max();
+        // A replica has only committed entries, also past any damage.
+        let end = |id: &NodeId| self.reports.get(id).and_then(|it| it.end().max(it.claimed));
+        replicas.clear(|id| end(id) > kept).map_err(|ids| {
+            Objection::ReplicaAhead(ids.into_iter().max_by_key(end).unwrap_or_default())
+        })?;
+        replicas.clear(|id| end(id).is_none()).map_err(Objection::SilentReplicas)
+    }
+
+    /// For what the members' logs lack, up to the end of that `period`.
+    fn check_history(
+        &self,
+        members: &Suspects,
+        replicas: &Suspects,
+        period: u64,
+    ) -> Result<(), Objection> {
+        let held = |id: &NodeId| self.reports.get(id)?.history;
+        for all in [members, replicas] {
+            all.clear(|id| held(id).is_none()).map_err(Objection::HistoryUnknown)?;
+        }
+        members
+            .clear(|id| held(id).is_some_and(|it| it.archives_reached < it.archives))
+            .map_err(Objection::ArchiveAway)?;
+        let kept = self.of_members().filter_map(|it| Some(it.1.history?.base)).min();
+        // A log that keeps all history may be ahead of its index.
+        let has_some = |it: Held| {
+            kept.is_none_or(|base| it.base < base)
+                && (it.first_period <= period || it.archives == 0)
+        };
+        replicas.clear(|id| held(id).is_some_and(has_some)).map_err(|ids| {
+            let oldest = ids.into_iter().min_by_key(|id| held(id).map(|it| it.base));
+            Objection::ReplicaHasHistory(oldest.unwrap_or_default())
+        })
+    }
+
+    fn check_heir(&self, old_id: NodeId, new: NodeId) -> Result<(), &'static str> {
+        let serving = |id| self.reports.get(&id).filter(|it| it.role != Role::Recovering);
+        let (old, new) = (serving(old_id), serving(new).ok_or("it has yet to serve")?);
+        let is_whole = |it: &Report| it.alarms.get(Code::HistoryIncomplete).is_none();
+        let gap = |it: &Report| it.history.map_or(0, |it| it.lacks_through);
+        let is_needed = match old {
+            Some(old) => is_whole(old) && !is_whole(new) || gap(old) < gap(new),
+            // It may have anything, and is spared only if a majority have all without it.
+            None => {
+                let others = Vec::from_iter(new.members.ids().filter(|id| *id != old_id));
+                let holders = others.iter().filter(|id| serving(**id).is_some_and(is_whole));
+                let is_scarce = new.members.contains(old_id)
+                    && holders.count() < Members::majority_of(others.len());
+                !is_whole(new) && (is_scarce || new.is_replica)
+            }
+        };
+        if is_needed {
+            Err("it serves, and is copying history")
+        } else if new.alarms.is_indexing()
+            && old.is_some_and(|it| it.alarms.get(Code::IndexIncomplete).is_none())
+        {
+            Err("it serves, and is making its index")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn of_members(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        let members = self.all_members();
+        self.running().filter(move |it| members.contains(&it.0))
+    }
+}
+
+/// Possible holders that the operator has not named.
+struct Suspects(Vec<NodeId>);
+
+impl Suspects {
+    /// Fails with those that `may_hold` the stake.
+    fn clear(&self, may_hold: impl Fn(&NodeId) -> bool) -> Result<(), Vec<NodeId>> {
+        let ids = Vec::from_iter(self.0.iter().copied().filter(may_hold));
+        if ids.is_empty() { Ok(()) } else { Err(ids) }
     }
 }
 

@@ -258,6 +258,24 @@ pub struct Report {
     /// The nodes with which it has a link of consensus, be they members by its log or not.
     #[serde(default)]
     pub linked: Members,
+    /// `None` until it has caught up.
+    #[serde(default)]
+    pub history: Option<Held>,
+}
+
+/// What a node has of the old blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// Its log begins after this block.
+    pub base: u64,
+    /// The same, or 0 if archives keep all before that.
+    pub lacks_through: u64,
+    /// The oldest in its own index.
+    pub first_period: u64,
+    /// How many its settings name.
+    pub archives: usize,
+    /// How many of those it has told the log that it reaches. A replica tells nothing.
+    pub archives_reached: usize,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.

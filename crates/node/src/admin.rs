@@ -6,8 +6,10 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Context;
-use forewarn_admin::{Declined, Encoded, LastEntry, Report, Request, Role};
+use forewarn_admin::{Declined, Encoded, Held, LastEntry, Report, Request, Role};
 use forewarn_peers::{Connection, Subject, serve_operators};
+use forewarn_recovery::holds;
+use forewarn_rejoin::Archived;
 use forewarn_rpc::Backend;
 use forewarn_types::alarm::{Audience, Effect};
 use forewarn_types::wire::Wire;
@@ -15,6 +17,7 @@ use forewarn_types::{Moment, Versions};
 use serde_json::{Value, json};
 
 use crate::operators::orderer;
+use crate::replica::Replica;
 use crate::restart::Restart;
 use crate::strength::{Absence, spare};
 use crate::{Node, workers};
@@ -163,6 +166,18 @@ impl Node {
         }
     }
 
+    fn held(&self) -> Option<Held> {
+        let Replica { log, ledger, archiver, .. } = self.serving()?;
+        let base = log.base();
+        Some(Held {
+            base: base.block,
+            lacks_through: if holds(base, archiver.cover().stored) { 0 } else { base.block },
+            first_period: ledger.index().first_period(),
+            archives: self.config.upkeep.archive.len(),
+            archives_reached: ledger.cluster().archives().reach_of(self.config.id).len(),
+        })
+    }
+
     fn report(&self) -> Report {
         let forewarn_rpc::Status { role, head, term, lag, leader, nodes, is_away, .. } =
             self.status();
@@ -222,6 +237,7 @@ impl Node {
             has_unread: self.site.recovery.has_unread(),
             claimed: claimed.map(|it| (it.term, it.index)),
             known_replicas: self.known_replicas(),
+            history: self.held(),
             linked: self.peers.linked(),
             has_room: self
                 .replica

@@ -58,3 +58,52 @@ fn every_member_of_the_newest_log_must_have_read_its_archives_or_be_named() {
     assert_eq!(force(&census, &[0, 1]), Err(Objection::SilentMembers(vec![5])));
     assert_eq!(force(&census, &[0, 1, 5]), Ok(()));
 }
+
+fn serving(held: Held) -> Report {
+    Report { role: Role::Follower, history: Some(held), ..ending_at(10) }
+}
+
+const TRIMMED: Held =
+    Held { base: 900, lacks_through: 0, first_period: 9, archives: 2, archives_reached: 2 };
+
+#[test]
+fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
+    let cases = [
+        (4, None, Err(Objection::HistoryUnknown(vec![4]))),
+        (5, None, Err(Objection::HistoryUnknown(vec![5]))),
+        (4, Some(Held { archives_reached: 1, ..TRIMMED }), Err(Objection::ArchiveAway(vec![4]))),
+        (5, Some(Held::default()), Err(Objection::ReplicaHasHistory(5))),
+        (
+            5,
+            Some(Held { base: 200, first_period: 2, ..TRIMMED }),
+            Err(Objection::ReplicaHasHistory(5)),
+        ),
+        (5, Some(TRIMMED), Ok(())),
+    ];
+    for stake in [Stake::Beginning, Stake::Period(3, None)] {
+        for (id, history, verdict) in cases.clone() {
+            let mut reports = BTreeMap::from_iter((0..6).map(|id| (id, serving(TRIMMED))));
+            reports.insert(id, Report { history, ..serving(TRIMMED) });
+            let census = Census { replicas: vec![5], reports, ..Census::default() };
+            assert_eq!(census.check(stake, &[]), verdict);
+            assert_eq!(census.check(stake, &[id]), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_node_is_replaced_only_by_one_that_says_that_it_has_as_much() {
+    let lacking = serving(Held { lacks_through: 900, ..TRIMMED });
+    let cases = [
+        (None, false),
+        (Some(ending_at(10)), false),
+        (Some(lacking), false),
+        (Some(serving(TRIMMED)), true),
+    ];
+    for (new, may_go) in cases {
+        let old = (0..5).map(|id| (id, serving(Held::default())));
+        let census =
+            Census { reports: old.chain(new.map(|it| (5, it))).collect(), ..Census::default() };
+        assert_eq!(census.check(Stake::Node { old: 4, new: 5 }, &[]).is_ok(), may_go);
+    }
+}

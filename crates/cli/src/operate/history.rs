@@ -1,9 +1,11 @@
 //! `forewarn drop-write-sets` and `forewarn accept-loss`, which give up parts of history for good.
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_admin::{Declined, Encoded, Error, Oldest, Report, Request, Role};
+use forewarn_admin::holders::{Census, Stake};
+use forewarn_admin::{Declined, Encoded, Error, Oldest, Request};
 use forewarn_cluster::Command;
 use forewarn_cluster::archives::Beginning;
+use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 
 use super::{Cluster, ClusterDir};
@@ -28,6 +30,12 @@ pub struct LossArgs {
     /// Instead, give up all history before the nodes' logs, unless it reaches past this block
     #[arg(long, value_name = "BLOCK", conflicts_with = "period")]
     through: Option<u64>,
+    /// Do without what only these nodes hold. Every other member and replica must be running
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    lost: Vec<NodeId>,
+    /// Your word that the archives which no node uses any more are gone, or lack the period
+    #[arg(long, requires = "period")]
+    unused_are_lost: bool,
 }
 
 pub fn drop_write_sets(&DropArgs { ref dir, through }: &DropArgs) -> Result<()> {
@@ -47,9 +55,20 @@ pub fn drop_write_sets(&DropArgs { ref dir, through }: &DropArgs) -> Result<()> 
     Ok(())
 }
 
-pub fn accept_loss(&LossArgs { ref dir, period, through }: &LossArgs) -> Result<()> {
-    let mut cluster = Cluster::open(dir)?;
-    let Some(period) = period else { return begin_anew(&mut cluster, through.unwrap_or(0)) };
+pub fn accept_loss(args: &LossArgs) -> Result<()> {
+    let mut cluster = Cluster::open(&args.dir)?;
+    let members = Vec::from_iter(cluster.follow_leader(None)?.1.members.ids());
+    let (state, survey) = (cluster.state()?, cluster.survey_all(&mut cluster.roster.clone()));
+    let archives = Some(state.archives()).filter(|_| !args.unused_are_lost);
+    let stake = args.period.map_or(Stake::Beginning, |it| Stake::Period(it, archives));
+    if args.period.is_none_or(|it| !state.archives().lost().contains(&it)) {
+        let census = Census { members: members.clone(), ..cluster.census(&survey) };
+        census.check(stake, &args.lost).context("nothing is given up")?;
+    }
+    let Some(period) = args.period else {
+        let asked = members.into_iter().filter(|id| !args.lost.contains(id));
+        return begin_anew(&cluster, asked, args.through.unwrap_or(0));
+    };
     give(&cluster, &Command::AcceptLoss(period))?;
     print(format_args!(
         "period {period} raises no more alarms. Reads of what it has lost give errors"
@@ -58,17 +77,14 @@ pub fn accept_loss(&LossArgs { ref dir, period, through }: &LossArgs) -> Result<
 }
 
 /// Every member is asked, since any one may have the blocks.
-fn begin_anew(cluster: &mut Cluster, through: u64) -> Result<()> {
-    let (members, mut all, mut excuse) =
-        (cluster.follow_leader(None)?.1.members, Vec::new(), String::new());
-    for id in members.ids() {
-        let host = cluster.host(id)?;
-        let report = cluster.ask::<Report>(host, &Request::Status);
-        ensure!(
-            report.is_ok_and(|it| it.role != Role::Recovering),
-            "node {id} does not serve, and may have the old blocks. Start it, or remove it"
-        );
-        match cluster.ask(host, &Request::Oldest) {
+fn begin_anew(
+    cluster: &Cluster,
+    members: impl Iterator<Item = NodeId>,
+    through: u64,
+) -> Result<()> {
+    let (mut all, mut excuse) = (Vec::new(), String::new());
+    for id in members {
+        match cluster.ask(cluster.host(id)?, &Request::Oldest) {
             Ok(Oldest { beginning, is_invented }) => {
                 all.push((is_invented, Beginning::from_bytes(&beginning.0.into())?));
             }

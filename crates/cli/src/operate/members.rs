@@ -7,10 +7,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use forewarn_admin::holders::Stake;
 use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::{Access, Command};
 use forewarn_config::{Host, Roster};
-use forewarn_types::alarm::Code;
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
@@ -115,48 +115,14 @@ pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
     if new.create_only {
         return Ok(());
     }
-    await_history(&cluster, &host, *id)?;
-    await_index(&cluster, &host, *id)?;
+    let mut found = cluster.roster.clone();
+    retry(&format!("waiting for node {}", host.id), Duration::MAX, || {
+        let census = cluster.census(&cluster.survey_all(&mut found));
+        Ok(census
+            .check(Stake::Node { old: *id, new: host.id }, &[])
+            .map_err(|it| Declined::ForNow(it.to_string()))?)
+    })?;
     dismiss(&mut cluster, *id, drain, false)
-}
-
-/// For as long as the `new` node has no copy of history, and the `old` one has, or is silent and may
-/// have one that is needed.
-fn await_history(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
-    let report = |id| cluster.ask::<Report>(cluster.host(id).ok()?, &Request::Status).ok();
-    let is_whole = |report: &Report| report.alarms.get(Code::HistoryIncomplete).is_none();
-    let has_history = |id| report(id).as_ref().map(is_whole);
-    retry(&format!("waiting for node {}", new.id), Duration::MAX, || {
-        let Some(Report { members, .. }) = report(new.id).filter(|it| !is_whole(it)) else {
-            return Ok(());
-        };
-        let is_needed = || {
-            let holders = members.ids().filter(|&id| id != old && has_history(id) == Some(true));
-            members.contains(old) && holders.count() < Members::majority_of(members.0.len() - 1)
-        };
-        let advice = match has_history(old) {
-            Some(true) => String::new(),
-            None if is_needed() => format!(
-                ". Node {old} stays a member until then, or until `forewarn remove-node {old} --lost`"
-            ),
-            _ => return Ok(()),
-        };
-        Err(Declined::ForNow(format!("it serves, and is copying history{advice}")).into())
-    })
-}
-
-/// For as long as the `old` node answers for hashes that the `new` one cannot yet.
-fn await_index(cluster: &Cluster, new: &Host, old: NodeId) -> Result<()> {
-    let alarms = |host| Some(cluster.ask::<Report>(host, &Request::Status).ok()?.alarms);
-    let has_index = |host| alarms(host).is_some_and(|it| it.get(Code::IndexIncomplete).is_none());
-    retry(&format!("waiting for node {}", new.id), Duration::MAX, || {
-        match alarms(new).is_some_and(|it| it.is_indexing())
-            && cluster.host(old).is_ok_and(has_index)
-        {
-            true => Err(Declined::ForNow("it serves, and is making its index".into()).into()),
-            false => Ok(()),
-        }
-    })
 }
 
 fn join(

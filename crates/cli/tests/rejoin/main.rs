@@ -10,6 +10,7 @@ mod grafts;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod history;
+mod holders;
 mod last_copies;
 mod links;
 mod members;

@@ -1,0 +1,101 @@
+//! `accept-loss` and `replace-node` give up no holder of history unawares.
+
+use std::process::Stdio;
+
+use super::bases::{Chain, with_two_archives};
+use super::own_volumes::with_own_volume;
+use super::*;
+
+impl Chain {
+    #[track_caller]
+    fn await_refusal(&self, line: &str, words: &str) {
+        eventually(words, || {
+            harness::fails(&mut self.devnet.command(&Vec::from_iter(line.split(' ')))).find(words)
+        });
+    }
+}
+
+#[test]
+fn old_blocks_that_a_replica_holds_are_not_given_up_and_its_promotion_brings_them_back() {
+    let mut chain = Chain::start(5, with_own_volume);
+    chain.devnet.add_replica(5);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    chain.await_history(5);
+    chain.await_calm();
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::TERM));
+    for id in 0..5 {
+        fs::remove_dir_all(chain.devnet.scratch().join(format!("own/node-{id}"))).unwrap();
+        chain.devnet.start_node(id);
+    }
+    chain.await_refusal("accept-loss --through 999999", "`forewarn promote-node 5`");
+    succeeds(&mut chain.devnet.command(&["promote-node", "5"]));
+    chain.await_history(0);
+}
+
+#[test]
+fn a_period_is_not_given_up_while_an_archive_that_held_it_is_away_or_unused() {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let [one, other] = ["one", "other"].map(|it| chain.devnet.scratch().join(it));
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::TERM));
+    fs::rename(&other, other.with_extension("away")).unwrap();
+    let is_of_period = |it: &PathBuf| it.parent().unwrap().ends_with("periods/0000/002");
+    harness::objects(&one, "blocks")
+        .into_iter()
+        .filter(is_of_period)
+        .for_each(|it| fs::remove_file(it).unwrap());
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    eventually("it is missed", || {
+        for receipt in chain.receipts[..200].iter().step_by(8) {
+            let _ = chain
+                .devnet
+                .client(0)
+                .try_call("eth_getBlockByNumber", json!([receipt["blockNumber"], false]));
+        }
+        chain.devnet.problems().find("in doubt from period 2")
+    });
+    chain.await_refusal("accept-loss --period 2", "cannot reach an archive");
+
+    // An empty one takes its place.
+    fs::create_dir(&other).unwrap();
+    chain.await_refusal("accept-loss --period 2", "add --unused-are-lost");
+    succeeds(&mut chain.devnet.command(&["accept-loss", "--period", "2", "--unused-are-lost"]));
+}
+
+/// The new node is killed once in its slow copy, and the command must then say that it waits.
+fn keeps_the_old_node_until_the_new_has_history(mut chain: Chain) {
+    let replace = ["replace-node", "4", "--host", &chain.devnet.host(5)];
+    succeeds(chain.devnet.command(&replace).arg("--create-only"));
+    configure(&chain.devnet, 5, |upkeep| upkeep.copy_rate = ByteSize::kib(100));
+    chain.devnet.start_node(5);
+    let said = chain.devnet.scratch().join("said");
+    let mut command = chain.devnet.command(&replace);
+    let mut command =
+        command.stdout(Stdio::null()).stderr(fs::File::create(&said).unwrap()).spawn().unwrap();
+    let mut await_words = |words: &str| {
+        let before = fs::read(&said).unwrap().len();
+        eventually(words, || {
+            assert!(command.try_wait().unwrap().is_none(), "the old node is gone");
+            fs::read_to_string(&said).unwrap()[before..].find(words)
+        })
+    };
+    await_words("is copying history");
+    chain.devnet.end_node(5, Signal::KILL);
+    await_words("it has yet to serve");
+    chain.start_with(5, ByteSize::mib(200));
+    assert!(eventually("it ends", || command.try_wait().unwrap()).success());
+    assert_eq!(chain.base(5), Some(0));
+}
+
+#[test]
+fn a_new_node_that_is_silent_does_not_pass_for_whole() {
+    keeps_the_old_node_until_the_new_has_history(Chain::start(5, |_, _| {}));
+}
+
+#[test]
+fn a_new_node_must_have_the_history_that_only_one_of_two_archives_holds() {
+    keeps_the_old_node_until_the_new_has_history(Chain::start(5, |upkeep, scratch| {
+        with_two_archives(upkeep, scratch);
+        fs::remove_dir(scratch.join("other")).unwrap();
+    }));
+}
