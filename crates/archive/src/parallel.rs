@@ -1,34 +1,71 @@
 //! Several objects at once. One request to S3-compatible storage moves some tens of megabytes a second.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::thread::{self, ScopedJoinHandle};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Each may hold two objects in memory.
 const WIDTH: usize = 6;
 
 /// Does `work` for each thing that `feed` gives, and gives `take` the results in order. `feed` says of each
 /// whether it is worth a thread. The first error ends it.
-pub(crate) fn in_parallel<T: Send, U: Send, R>(
+///
+/// Requests that share a slow link may all time out, though each would end by itself. So work that times out
+/// beside other work is done again alone, and so is all that follows.
+pub(crate) fn in_parallel<T: Clone + Send, U: Send, R>(
     work: impl Fn(T) -> Result<U> + Sync,
-    mut take: impl FnMut(U) -> Result<()>,
+    take: impl FnMut(U) -> Result<()>,
     feed: impl FnOnce(&mut dyn FnMut(T, bool) -> Result<()>) -> Result<R>,
 ) -> Result<R> {
-    let work = &work;
+    let (work, taker, is_slow) = (&work, RefCell::new(take), Cell::new(false));
+    let take = |it| taker.borrow_mut()(it);
     thread::scope(|scope| {
-        let mut running = VecDeque::new();
-        let join = |it: ScopedJoinHandle<Result<U>>| it.join().expect("it does not panic");
-        let fed = feed(&mut |item, is_large| {
-            if running.is_empty() && !is_large {
-                return take(work(item)?);
-            } else if running.len() == WIDTH {
-                take(join(running.pop_front().expect("there are some"))?)?;
+        let mut running = VecDeque::<(T, ScopedJoinHandle<Result<U>>)>::new();
+        let finish = |running: &mut VecDeque<_>, left: usize| {
+            let join = |(item, thread): (T, ScopedJoinHandle<Result<U>>)| match thread
+                .join()
+                .expect("it does not panic")
+            {
+                Err(Error::Io(error)) if error.kind() == ErrorKind::TimedOut => Err(item),
+                outcome => Ok(outcome),
+            };
+            while running.len() > left {
+                let mut ended = Vec::from_iter(running.pop_front().map(join));
+                if ended[0].is_err() {
+                    is_slow.set(true);
+                    ended.extend(running.drain(..).map(join));
+                }
+                ended.into_iter().try_for_each(|it| take(it.unwrap_or_else(work)?))?;
             }
-            let thread = thread::Builder::new().name("archive".into());
-            running.push_back(thread.spawn_scoped(scope, move || work(item))?);
+            Ok(())
+        };
+        let fed = feed(&mut |item, is_large| {
+            finish(&mut running, WIDTH - 1)?;
+            if running.is_empty() && (!is_large || is_slow.get()) {
+                return take(work(item)?);
+            }
+            let (own, thread) = (item.clone(), thread::Builder::new().name("archive".into()));
+            running.push_back((item, thread.spawn_scoped(scope, move || work(own))?));
             Ok(())
         })?;
-        running.into_iter().try_for_each(|it| take(join(it)?)).map(|()| fed)
+        finish(&mut running, 0).map(|()| fed)
     })
+}
+
+#[test]
+fn work_that_times_out_in_company_is_done_alone() {
+    let (caller, mut done) = (thread::current().id(), Vec::new());
+    let work = |item: usize| match item == 1 || thread::current().id() == caller {
+        true => Ok(item),
+        false => Err(Error::Io(ErrorKind::TimedOut.into())),
+    };
+    let take = |item| {
+        done.push(item);
+        Ok(())
+    };
+    in_parallel(work, take, |push| (0..20).try_for_each(|it| push(it, true))).unwrap();
+    assert!(done.into_iter().eq(0..20));
 }

@@ -30,19 +30,16 @@ pub fn bucket(
 ) -> io::Result<Arc<dyn Objects>> {
     // The library would not repeat a put whose connection was reset.
     let once = RetryConfig { max_retries: 0, ..Default::default() };
-    let builder = settings(variables, deadline)?.with_bucket_name(name).with_retry(once);
+    let builder = settings(variables)?.with_bucket_name(name).with_retry(once);
     let store = builder.with_http_connector(Checking).build()?;
     let prefix = Path::parse(prefix).map_err(io::Error::other)?;
     let place = format!("s3://{name}/{prefix}").trim_end_matches('/').into();
     Storage::start(place, Bucket { store, prefix }, deadline)
 }
 
-fn settings(
-    variables: impl IntoIterator<Item = (String, String)>,
-    deadline: Duration,
-) -> io::Result<AmazonS3Builder> {
-    // Plain HTTP is used only for an endpoint that is written with it.
-    let options = ClientOptions::new().with_timeout(deadline).with_allow_http(true);
+fn settings(variables: impl IntoIterator<Item = (String, String)>) -> io::Result<AmazonS3Builder> {
+    // Plain HTTP is used only for an endpoint that is written with it. `Storage` keeps the deadline.
+    let options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
     let mut builder = AmazonS3Builder::new().with_client_options(options);
     for (name, value) in variables {
         if let (true, Ok(key)) = (name.starts_with("AWS_"), name.to_lowercase().parse())
@@ -156,7 +153,7 @@ fn variables_that_are_missing_or_mistyped_are_refused_by_name() {
         ]);
         all.insert(name, value);
         let all = all.into_iter().map(|(name, value)| (name.into(), value.into()));
-        settings(all, Duration::from_secs(1)).map_err(|it| it.to_string())
+        settings(all).map_err(|it| it.to_string())
     };
     for (name, value) in [
         ("AWS_ACCESS_KEY_ID", ""),
