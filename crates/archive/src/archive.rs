@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, Archives, Digest};
-use forewarn_disk::Fault;
 use forewarn_types::tagged;
 use metrics::counter;
 
@@ -261,7 +260,7 @@ impl Archive {
     }
 
     /// Tells an object that is [`Error::Unreadable`] from an archive that is away.
-    fn fetch(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+    pub(crate) fn get(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let may_be_its_own =
             |it: &io::Error| it.kind() != ErrorKind::TimedOut && !cipher::is_refusal(it);
         let answers = || self.objects.get(&self.marker(), 0..MARKER_BYTES_MAX).is_ok();
@@ -277,17 +276,6 @@ impl Archive {
         }
     }
 
-    /// For an object that can be repaired. That replaces it only with a whole one, so a bad sector may count as
-    /// a loss, even if it would pass.
-    pub(crate) fn get(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        match self.fetch(path, range) {
-            Err(Error::Unreadable(_, why)) if Fault::of(&why) == Some(Fault::Unreadable) => {
-                Ok(None)
-            }
-            read => read,
-        }
-    }
-
     pub(crate) fn read(&self, name: &Name) -> Result<Bytes> {
         self.read_range(name, 0..OBJECT_BYTES_MAX, &name.digest)
     }
@@ -299,11 +287,7 @@ impl Archive {
         range: Range<u64>,
         expected: &[u8],
     ) -> Result<Bytes> {
-        let bytes = match name.kind {
-            // A checkpoint that is damaged is given up.
-            Kind::State | Kind::Checkpoint | Kind::Tail => self.fetch(&self.path(name), range)?,
-            _ => self.get(&self.path(name), range)?,
-        };
+        let bytes = self.get(&self.path(name), range)?;
         let length = bytes.as_ref().map_or(0, Bytes::len);
         counter!("forewarn_archive_read_bytes_total").increment(length as u64);
         let damaged = || Error::Damaged(format!("{}/{}", self.objects, self.path(name)));
@@ -320,25 +304,21 @@ impl Archive {
     /// Reads again an object that was found damaged, since storage may miss one for a while. True only if its
     /// bytes are wrong again, or a listing lacks it too.
     pub(crate) fn is_lost(&self, name: &Name) -> Result<bool> {
-        match self.read(name) {
-            Err(Error::Damaged(shown)) => {
-                let path = self.path(name);
-                let (folder, file) = path.rsplit_once('/').expect("it is in a folder");
-                let is_listed = self.objects.list(folder)?.iter().any(|it| it == file);
-                if is_listed == self.fetch(&path, 0..1)?.is_some() && !self.is_read(name)? {
-                    return Ok(true);
-                }
-                Err(Error::Unreadable(shown, io::Error::other("it is there only at times")))
-            }
+        let is_damaged = || match self.read(name) {
+            Err(Error::Damaged(_)) => Ok(true),
             read => read.map(|_| false),
+        };
+        if !is_damaged()? {
+            return Ok(false);
         }
-    }
-
-    fn is_read(&self, name: &Name) -> Result<bool> {
-        match self.read(name) {
-            Err(Error::Damaged(_)) => Ok(false),
-            read => read.map(|_| true),
+        let path = self.path(name);
+        let (folder, file) = path.rsplit_once('/').expect("it is in a folder");
+        let is_listed = self.objects.list(folder)?.iter().any(|it| it == file);
+        if is_listed != self.get(&path, 0..1)?.is_some() {
+            let why = io::Error::other("a listing and a read disagree on whether it is there");
+            return Err(Error::Unreadable(format!("{}/{path}", self.objects), why));
         }
+        is_damaged()
     }
 
     /// Reads all of it. An object that cannot be read counts as damaged, so this may only lead to a write.

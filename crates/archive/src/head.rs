@@ -59,7 +59,7 @@ pub(crate) struct Head {
     /// In a backup: random for each run, so that it can tell its own head from another run's.
     #[n(12)]
     pub writer: Option<ArchiveId>,
-    /// In a backup: the last block of the last period that lacks blocks or write sets, or 0. 0.5.0 did not say.
+    /// In a backup: the last block of the last period that lacks an object or write sets, or 0. 0.5.0 did not say.
     #[n(13)]
     pub gaps_through: Option<u64>,
     /// In a backup: the Unix time of the last run that scrubbed.
@@ -216,7 +216,9 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
         |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block, ordered(it));
     let is_current =
         |it: &Found| it.damaged.is_none() && it.head.as_ref().map(gist) == Some(gist(own));
-    let current = found.iter().rfind(|it| is_current(it.1));
+    let files = archive.objects.list(&format!("{}/heads", archive.home))?;
+    let has_both = |number| COPIES.iter().all(|copy| files.contains(&format!("{number}.{copy}")));
+    let current = found.iter().rfind(|it| is_current(it.1) && has_both(it.0));
     let (number, own) = match current.and_then(|(number, it)| Some((*number, it.head.clone()?))) {
         Some(current) => current,
         None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(()),

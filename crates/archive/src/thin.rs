@@ -52,7 +52,7 @@ impl Archive {
     /// One of a period's objects, or else what is left of it, with the name that it has.
     pub(crate) fn read_either(&self, name: &Name) -> Result<(Name, Bytes)> {
         match (self.read(name), name.thin()) {
-            (Err(damage @ Error::Damaged(_)), Some(thin)) => match self.read(&thin) {
+            (Err(damage), Some(thin)) if damage.needs_repair() => match self.read(&thin) {
                 Err(Error::Damaged(_)) => Err(damage),
                 read => Ok((thin, read?)),
             },

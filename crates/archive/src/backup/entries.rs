@@ -58,9 +58,14 @@ impl Update<'_> {
         blocks_of(seal).try_for_each(|it| self.saved.archive.read(&it).map(drop))
     }
 
-    /// Whether some of the period's blocks are missing, or lack their write sets.
+    /// Whether some of the period's objects are missing, or its blocks lack their write sets.
     pub(super) fn has_gap(&self, seal: &Seal) -> Result<bool> {
-        Ok(self.saved.archive.presence_of(seal.period, blocks_of(seal))? != Presence::Whole)
+        let archive = &self.saved.archive;
+        let presence = match archive.presence(seal)? {
+            Presence::Thin => archive.presence_of(seal.period, blocks_of(seal))?,
+            presence => presence,
+        };
+        Ok(presence != Presence::Whole)
     }
 
     /// Returns the bytes of their entries.
@@ -109,7 +114,7 @@ impl Update<'_> {
     }
 
     /// An object that is there already is read, and written only if it is damaged. The seal comes last.
-    /// Returns it, and whether the donor lacked any of the blocks or their write sets.
+    /// Returns it, and whether the donor lacked any object, or the blocks' write sets.
     pub(super) fn fetch_period(
         &self,
         period: u64,
@@ -124,8 +129,9 @@ impl Update<'_> {
         let Some(Gift::Seal(seal)) = last else { return Err(failed("it sent no seal")) };
         let seal = seal.after(previous);
         copies(seal.id()).iter().try_for_each(|it| archive.write(it, seal.encode()))?;
-        let has_gap = blocks_of(&seal).any(|it| !sent.contains(&it));
-        // No check reads the index, or the blocks before a gap.
+        let has_gap = blocks_of(&seal).any(|it| !sent.contains(&it))
+            || seal.objects().any(|own| sent.iter().all(|it| it.digest != own.digest));
+        // No check reads what comes before a gap.
         let written = sent.into_iter().chain(copies(seal.id()));
         match archive.presence_of(period, written)? {
             Presence::Lacks(path) => Err(Error::NotShown(path)),

@@ -137,7 +137,7 @@ fn answer(
                     let seal = saved.seal(period)?;
                     for name in seal.objects() {
                         match saved.archive.read_either(&name) {
-                            Err(Error::Damaged(_)) if donor.is_lost(period) => {}
+                            Err(error) if error.needs_repair() && donor.is_lost(period) => {}
                             read => {
                                 read.and_then(|(name, it)| send(Gift::Object(name.kind, it)))?
                             }

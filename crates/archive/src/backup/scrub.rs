@@ -4,7 +4,7 @@
 use forewarn_cluster::archives::{CheckpointId, SealId};
 
 use super::{RECENT_BLOCKS, Update};
-use crate::archive::Name;
+use crate::archive::{Kind, Name};
 use crate::seal::walk;
 use crate::{Checkpoint, Error, Presence, Result, Seal};
 
@@ -33,8 +33,11 @@ impl Update<'_> {
     }
 
     /// Reads the object, out of `budget`. Returns what is wrong with it, and fails if the storage does not say.
-    fn fault_of(&self, name: &Name, budget: &mut u64) -> Result<Option<Error>> {
-        let read = self.saved.archive.read_either(name).map(|it| it.1.len() as u64);
+    fn fault_of(&self, name: &Name, may_be_thin: bool, budget: &mut u64) -> Result<Option<Error>> {
+        let archive = &self.saved.archive;
+        let read =
+            if may_be_thin { archive.read_either(name).map(|it| it.1) } else { archive.read(name) };
+        let read = read.map(|it| it.len() as u64);
         *budget = budget.saturating_sub(cost(*read.as_ref().unwrap_or(&0)));
         match read {
             Err(fault) if fault.needs_repair() => Ok(Some(fault)),
@@ -44,7 +47,7 @@ impl Update<'_> {
 
     /// The same for an object that would be given up.
     fn lasting_fault_of(&self, name: &Name, budget: &mut u64) -> Result<Option<Error>> {
-        match self.fault_of(name, budget)? {
+        match self.fault_of(name, false, budget)? {
             Some(damage @ Error::Damaged(_)) => match self.saved.archive.is_lost(name) {
                 Err(fault @ Error::Unreadable(..)) => Ok(Some(fault)),
                 is_lost => Ok(is_lost?.then_some(damage)),
@@ -157,7 +160,11 @@ impl Update<'_> {
         for _ in 0..count {
             let period = self.in_turn(self.saved.head.list_next.unwrap_or(0));
             let seal = self.seal_of(period)?;
-            match self.saved.archive.presence(&seal)? {
+            let presence = match self.saved.archive.presence(&seal) {
+                Err(Error::Unreadable(path, _)) => Presence::Lacks(path),
+                presence => presence?,
+            };
+            match presence {
                 Presence::Lacks(path) => self.mend(&seal, Error::Damaged(path))?,
                 Presence::Thin
                     if seal.last_block > self.gaps_through() && self.has_gap(&seal)? =>
@@ -193,9 +200,10 @@ impl Update<'_> {
         let seal = self.seal_of(period)?;
         self.saved.archive.tidy(period)?;
         for (nth, name) in seal.names().enumerate().skip(first) {
+            let may_be_thin = name.kind != Kind::Blocks || seal.last_block <= self.gaps_through();
             if *budget == 0 {
                 return Ok((period, nth));
-            } else if let Some(fault) = self.fault_of(&name, budget)? {
+            } else if let Some(fault) = self.fault_of(&name, may_be_thin, budget)? {
                 self.mend(&seal, fault)?;
             }
         }
@@ -209,7 +217,7 @@ impl Update<'_> {
         if fetched != *seal {
             return Err(Error::Differs(seal.period));
         } else if !has_gap {
-            tracing::warn!("{fault}; its period was copied again");
+            tracing::warn!("{fault}; what the cluster has of its period was copied again");
         } else if seal.last_block > self.gaps_through() {
             match self.read_blocks(seal) {
                 Err(damage @ Error::Damaged(_)) => {

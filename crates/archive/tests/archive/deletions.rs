@@ -162,3 +162,13 @@ fn thinning_spares_what_a_backup_or_a_restored_cluster_in_the_same_place_names()
         assert!((0..10).all(|period| world.has(0, period) == (period < kept)), "{home}");
     }
 }
+
+#[test]
+fn a_head_that_has_lost_either_copy_is_written_again() {
+    let (mut world, store) = settled(Chain::new(3, 3, 10));
+    for copy in [".head", ".spare"] {
+        store.shelf().objects.retain(|it, _| !it.ends_with(copy));
+        world.pin(0, 0);
+        assert_eq!(named(&store, "/heads/").len(), 2, "{copy}");
+    }
+}

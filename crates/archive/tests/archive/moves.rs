@@ -6,12 +6,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_archive::testing::Chain;
-use forewarn_archive::{Archive, folder};
+use forewarn_archive::{Archive, Error, folder};
 use forewarn_types::tagged::Raw;
 
 use crate::heads::gives_all;
 use crate::objects::DEADLINE;
-use crate::world::{CLUSTER, World};
+use crate::world::{CLUSTER, TIMING, World};
 
 #[test]
 fn a_folder_that_is_moved_under_its_writers_is_not_made_again() {
@@ -68,4 +68,26 @@ fn other_users_cannot_enter_what_is_stored_in_a_folder() {
     let dir = tempfile::tempdir().unwrap();
     folder(dir.path(), DEADLINE).unwrap().replace("home/a/b", "x".into()).unwrap();
     assert_eq!(dir.path().join("home").metadata().unwrap().mode() & 0o007, 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug archive-from-a-snapshot-has-no-way-out")]
+fn an_archive_that_has_gone_back_past_the_logs_still_gives_the_blocks_that_it_holds() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(12, 3, 10));
+    (world.pins, world.ready_periods) = (true, 4);
+    world.run_until(|it| it.is_settled() && gives_all(it, 0));
+    let snapshot = stores[0].shelf().objects.clone();
+    world.ready_periods = 12;
+    world.run_until(World::is_settled);
+    stores[0].shelf().objects = snapshot;
+    for node in 0..5 {
+        world.nodes[node].log.first_period = 8;
+        world.restart(node);
+    }
+    world.run_for(3 * TIMING.scrub);
+    assert!(world.has(0, 0));
+    let read = world.nodes[0].block(1);
+    let needs_the_lost_seal = matches!(&read, Err(Error::Damaged(name)) if name.ends_with(".seal"));
+    assert!(!needs_the_lost_seal, "known bug archive-from-a-snapshot-has-no-way-out");
+    assert_eq!(read.unwrap(), world.chain.blocks[0]);
 }

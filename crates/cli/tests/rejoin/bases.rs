@@ -248,25 +248,30 @@ fn a_dead_node_whose_history_is_needed_is_replaced_once_its_heir_has_a_copy() {
 fn a_donor_keeps_the_log_that_a_backups_state_needs_however_long_that_takes() {
     let scratch = tempfile::tempdir().unwrap();
     let (state, backup) = (scratch.path().join("state"), scratch.path().join("backup"));
-    // Three parts, which no socket's buffers hold.
+    // Six parts, so that the donor is still reading them when the first is stored.
     let mut noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
     let account = |_| {
         let code = Vec::from_iter([0].into_iter().chain(noise.by_ref().take(750).flatten()));
         let (address, code) = (Address::from_word(keccak256(&code)), Bytes::from(code));
         format!("{}\n", json!({"address": address, "code": code}))
     };
-    fs::write(&state, (0..2000).map(account).collect::<String>()).unwrap();
+    fs::write(&state, (0..4000).map(account).collect::<String>()).unwrap();
     let mut chain = Chain::start_from(4, &["--state", state.to_str().unwrap()], with_two_archives);
 
-    let mut command = chain.devnet.command(&["backup", "--node", "1", "--rate", "4MB"]);
+    let mut command = chain.devnet.command(&["backup", "--node", "1", "--rate", "8MB"]);
     let mut run = command.arg("--to").arg(&backup).spawn().unwrap();
     let signal = |it| kill_process(Pid::from_child(&run), it).unwrap();
     let has_begun = || backup.exists() && !harness::objects(&backup, "state").is_empty();
     eventually("it copies the state", || has_begun().then_some(()));
     signal(Signal::STOP);
-    chain.outgrow(&[0, 2, 3]);
+    let head = chain.head();
+    (0..2).for_each(|_| chain.outgrow(&[0, 2, 3]));
+    let base = chain.base(1).unwrap();
     signal(Signal::CONT);
-    assert!(run.wait().unwrap().success());
+    assert!(
+        run.wait().unwrap().success() && base < head,
+        "the donor dropped blocks up to {base} of {head}"
+    );
 }
 
 #[test]
