@@ -13,8 +13,8 @@ const WIDTH: usize = 6;
 /// Does `work` for each thing that `feed` gives, and gives `take` the results in order. `feed` says of each
 /// whether it is worth a thread. The first error ends it.
 ///
-/// Requests that share a slow link may all time out, though each would end by itself. So work that times out
-/// beside other work is done again alone, and so is all that follows.
+/// Requests that share a slow link may all time out, though each would end by itself. So it begins with one, and
+/// widens only as `take` keeps up. Work that times out is done again alone, and so is all that follows.
 pub(crate) fn in_parallel<T: Clone + Send, U: Send, R>(
     work: impl Fn(T) -> Result<U> + Sync,
     take: impl FnMut(U) -> Result<()>,
@@ -42,8 +42,12 @@ pub(crate) fn in_parallel<T: Clone + Send, U: Send, R>(
             }
             Ok(())
         };
+        let mut width = 1;
         let fed = feed(&mut |item, is_large| {
-            finish(&mut running, WIDTH - 1)?;
+            if running.len() == width {
+                finish(&mut running, width - 1)?;
+                width = WIDTH.min(width + 1);
+            }
             if running.is_empty() && (!is_large || is_slow.get()) {
                 return take(work(item)?);
             }
@@ -58,7 +62,7 @@ pub(crate) fn in_parallel<T: Clone + Send, U: Send, R>(
 #[test]
 fn work_that_times_out_in_company_is_done_alone() {
     let (caller, mut done) = (thread::current().id(), Vec::new());
-    let work = |item: usize| match item == 1 || thread::current().id() == caller {
+    let work = |item: usize| match item < 9 || item == 10 || thread::current().id() == caller {
         true => Ok(item),
         false => Err(Error::Io(ErrorKind::TimedOut.into())),
     };
@@ -68,4 +72,17 @@ fn work_that_times_out_in_company_is_done_alone() {
     };
     in_parallel(work, take, |push| (0..20).try_for_each(|it| push(it, true))).unwrap();
     assert!(done.into_iter().eq(0..20));
+}
+
+#[test]
+fn no_more_is_begun_than_twice_what_has_been_taken() {
+    let taken = Cell::new(0);
+    let take = |()| {
+        taken.update(|it| it + 1);
+        Ok(())
+    };
+    let push_all = |push: &mut dyn FnMut((), bool) -> Result<()>| {
+        (0..20).try_for_each(|earlier| push((), true).map(|()| assert!(earlier <= 2 * taken.get())))
+    };
+    in_parallel(Ok, take, push_all).unwrap();
 }

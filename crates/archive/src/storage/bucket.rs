@@ -14,6 +14,9 @@ use super::replies::{Checking, Refusal};
 use super::{Backend, Storage};
 use crate::Objects;
 
+/// A request that is given up still sends the chunk that it has begun.
+const CHUNK_BYTES: usize = 256 << 10;
+
 #[derive(Clone)]
 struct Bucket {
     store: AmazonS3,
@@ -116,7 +119,8 @@ impl Backend for Bucket {
 
     async fn put(self, name: String, bytes: Bytes, replaces: bool) -> io::Result<bool> {
         let mode = if replaces { PutMode::Overwrite } else { PutMode::Create };
-        match self.store.put_opts(&self.path(&name), bytes.into(), mode.into()).await {
+        let chunks = bytes.chunks(CHUNK_BYTES).map(|it| bytes.slice_ref(it)).collect();
+        match self.store.put_opts(&self.path(&name), chunks, mode.into()).await {
             Err(Error::AlreadyExists { .. }) if !replaces => Ok(false),
             put => put.map(|_| true).map_err(failure),
         }
