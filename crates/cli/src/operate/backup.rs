@@ -21,7 +21,7 @@ use forewarn_config::{ByteSize, FolderLock, Host, Location, Logging, NodeFolder,
 use forewarn_disk::Disk;
 use forewarn_rejoin::{Mounts, PathList};
 use forewarn_types::wire::Wire;
-use forewarn_types::{NodeId, Version, Versions};
+use forewarn_types::{Members, NodeId, Version, Versions};
 use humantime_serde::re::humantime;
 
 use self::earlier::Outdated;
@@ -84,7 +84,8 @@ struct Backup<'a> {
 }
 
 pub fn backup(args: &BackupArgs) -> Result<()> {
-    let (cluster, began) = (Cluster::open(&args.cluster)?, Instant::now());
+    let (mut cluster, began) = (Cluster::open(&args.cluster)?, Instant::now());
+    let members = cluster.learn_of_members(Members::default());
     args.node.map(|id| cluster.host(id)).transpose()?;
     let head = cluster.newest_block(args)?;
     cluster.choose_donor(args.node, head.map(|it| it.0), &[])?;
@@ -99,7 +100,7 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
         Backup { args, cluster, objects, earlier, id: None, scrub_bytes, is_first: true };
     let end = backup.run(head)?;
     backup.tell(end, head.map(|_| began));
-    args.follow.map_or(Ok(()), |interval| backup.follow(interval))
+    args.follow.map_or(Ok(()), |interval| backup.follow(interval, members))
 }
 
 impl Backup<'_> {
@@ -143,7 +144,7 @@ impl Backup<'_> {
     }
 
     /// A run that fails is made again. The backup's age shows if none succeeds.
-    fn follow(mut self, interval: Duration) -> ! {
+    fn follow(mut self, interval: Duration, mut members: Members) -> ! {
         let (mut told, mut last_error) = (Instant::now(), None);
         self.is_first = false;
         loop {
@@ -152,6 +153,7 @@ impl Backup<'_> {
             self.scrub_bytes = if is_due && last_error.is_none() { SCRUB_BYTES } else { 0 };
             // Nodes may have been replaced.
             let reopened = Cluster::open(&self.args.cluster).map(|it| self.cluster = it);
+            members = self.cluster.learn_of_members(members);
             let end = reopened.and_then(|()| self.run(self.cluster.newest_block(self.args)?));
             let error = end.as_ref().err().map(|it| format!("{it:#}"));
             error.iter().filter(|_| error != last_error).for_each(say);
@@ -187,6 +189,20 @@ impl Backup<'_> {
 }
 
 impl Cluster {
+    /// Lists the nodes that another copy of `operator/` has added, and returns the members. `known` are those of
+    /// the last call, since this copy may be read-only.
+    fn learn_of_members(&mut self, known: Members) -> Members {
+        self.roster.learn_of(&known);
+        let members = self.survey().leader().map_or(known, |(_, it)| it.members.clone());
+        if members.ids().any(|id| self.host(id).is_err()) {
+            if let Err(error) = self.follow_log(None) {
+                say(format_args!("warning: {error:#}"));
+            }
+            self.roster.learn_of(&members);
+        }
+        members
+    }
+
     /// Every block that has a receipt is this one or an earlier one.
     fn newest_block(&self, args: &BackupArgs) -> Result<Option<(u64, B256)>> {
         if args.incomplete && self.find_leader().is_err() {

@@ -395,3 +395,20 @@ fn no_new_backup_begins_where_a_volume_is_missing() {
     fs::remove_file(refusal.trim().rsplit_once("remove ").unwrap().1).unwrap();
     succeeds(&mut backup(&devnet, &[]));
 }
+
+#[test]
+fn a_backup_learns_of_nodes_that_another_operators_folder_has_added() {
+    let mut devnet = Devnet::start(4, &[]);
+    let copy = devnet.scratch().join("copy");
+    fs::create_dir(&copy).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([&devnet.dir().join("operator"), &copy]));
+    devnet.add_node(4);
+    succeeds(
+        forewarn(["backup", "--node", "4", "--dir"])
+            .arg(&copy)
+            .arg("--to")
+            .arg(backup_dir(&devnet)),
+    );
+    let roster = forewarn_config::OperatorFolder::new(copy).load_roster().unwrap();
+    assert!(roster.ids().eq(0..5));
+}
