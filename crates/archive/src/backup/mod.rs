@@ -150,8 +150,10 @@ impl Update<'_> {
 
     pub fn copy(&mut self) -> Result<()> {
         self.find_gaps()?;
-        let (old, unchecked) = (self.saved.head.clone(), self.unchecked().1);
-        self.saved.head.checkpoints.retain(|it| !self.run.doubts || !unchecked.contains(it));
+        let old = self.saved.head.clone();
+        if self.run.doubts {
+            self.leave_out_the_unchecked();
+        }
         self.scrub_the_recent()?;
         let added = self.add_entries()?;
         self.scrub_periods(added)?;
@@ -185,6 +187,17 @@ impl Update<'_> {
         }
         self.read_what_replaces(&old.tail)?;
         self.saved.mark_end()
+    }
+
+    /// But not the oldest, if no node can give it again, unless it is seen to be wrong.
+    fn leave_out_the_unchecked(&mut self) {
+        let (Saved { archive, head, .. }, mut doubted) = (&self.saved, self.unchecked().1);
+        let oldest = head.checkpoints.first().filter(|_| !self.has_genesis);
+        doubted.retain(|id| {
+            let read = || Checkpoint::read(archive, *id, &|_| Ok(()), |_, _| ());
+            Some(id) != oldest || matches!(read(), Err(Error::WrongState(_) | Error::Format(_)))
+        });
+        self.saved.head.checkpoints.retain(|it| !doubted.contains(it));
     }
 
     fn read_new_checkpoints(&self) -> Result<()> {

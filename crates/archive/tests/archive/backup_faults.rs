@@ -227,3 +227,11 @@ fn a_head_that_was_put_twice_is_the_runs_own() {
     place.run(&at(&chain, 30)).unwrap();
     assert_eq!(place.end(&chain).unwrap(), Some(30));
 }
+
+#[test]
+fn a_run_in_doubt_keeps_a_sound_oldest_checkpoint_that_was_never_checked() {
+    let (chain, place) = (chain(), Place::new());
+    place.doubts.set(true);
+    let genesis = place.run(&at(&chain, 30)).unwrap().checkpoints()[0];
+    assert_eq!(place.run(&Trimmed::at(&chain, 45)).unwrap().checkpoints()[0], genesis);
+}

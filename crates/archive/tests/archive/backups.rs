@@ -44,6 +44,8 @@ pub struct Place {
     pub memory: Arc<Memory>,
     pub objects: Arc<dyn Objects>,
     pub follows: Cell<Option<ArchiveId>>,
+    /// Runs check nothing, and doubt what is unchecked.
+    pub doubts: Cell<bool>,
     pub now_ms: Cell<u64>,
     sent_bytes: Cell<usize>,
 }
@@ -55,6 +57,7 @@ impl Place {
             objects: encrypted(memory.clone(), &SecretKey([1; 32])),
             memory,
             follows: None.into(),
+            doubts: false.into(),
             now_ms: 0.into(),
             sent_bytes: 0.into(),
         }
@@ -92,12 +95,12 @@ impl Place {
             is_leaderless: false,
             scrub_bytes,
             now_ms: self.now_ms.get(),
-            doubts: false,
+            doubts: self.doubts.get(),
         };
         let mut update = run.begin(None)?;
         update.copy()?;
         meanwhile();
-        let (saved, findings) = update.keep(Default::default(), true)?;
+        let (saved, findings) = update.keep(Default::default(), !self.doubts.get())?;
         findings.damage.map_or(Ok(saved), Err)
     }
 
