@@ -10,6 +10,6 @@ Status: fixed
 
 Holding the descriptor for good was rejected: the volume could then never be unmounted. Only the folder's identity is kept.
 
-**Test.** Three in `crates/archive/tests/archive/moves.rs`. The three tests that had been eased round this now assert that no folder was made.
+**Test.** Three in `crates/archive/tests/archive/moves.rs`. The three tests that had been eased round this now assert that no folder was made. Another helper checked that, and found them stricter.
 
 **Cost.** Three more system calls for each request.

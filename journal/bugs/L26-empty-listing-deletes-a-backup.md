@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** [Storage answers has, lacks or unknown](../storage-answers.md). `collect` also lists twice, and deletes nothing unless it sees the head that must be there. In a backup it leaves other ids' checkpoints alone.
 
-**Test.** `crates/archive/tests/archive/replies.rs`, `no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint`, which spoils each request of a run in nine ways, and `a_history_that_was_given_up_outlasts_empty_listings_of_the_heads`. The testers' scripts fail `statx` in the C library, which folders no longer call, so their passes in a folder show nothing. These tests stand in for them.
+**Test.** `crates/archive/tests/archive/replies.rs`, `no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint`, which spoils each request of a run in nine ways, and `a_history_that_was_given_up_outlasts_empty_listings_of_the_heads`. The testers' scripts fail `statx` in the C library, which folders no longer call, so their passes in a folder show nothing. These tests stand in for them. Three older tests needed another set-up: heads in a simulation, and two names. Another helper found none weaker.
 
 **Cost.** One more listing for each collection, and one read for each head that is written.
