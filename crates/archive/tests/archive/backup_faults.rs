@@ -1,6 +1,6 @@
 //! Runs of a backup against storage that errs, and donors that trim or have lost history.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,15 +19,15 @@ use crate::world::Log;
 pub struct Trimmed {
     log: Log,
     archive: Arc<Memory>,
-    /// Its last block. It is that of `log` from the next description on.
-    head: Cell<u64>,
+    /// The last block in its first descriptions. Later ones have that of `log`.
+    heads: RefCell<Vec<u64>>,
 }
 
 impl Trimmed {
     pub fn at(chain: &Chain, head: u64) -> Self {
         let archive = Arc::<Memory>::default();
         archive.shelf().objects.extend(chain.objects("tag").into_iter().flat_map(|it| it.1));
-        Self { log: at(chain, head), archive, head: head.into() }
+        Self { log: at(chain, head), archive, heads: RefCell::default() }
     }
 
     fn without_blocks_of(self, period: u64) -> Self {
@@ -84,7 +84,8 @@ impl Donor for Trimmed {
     }
 
     fn describe(&self, _: bool) -> io::Result<Description> {
-        let own = at(&self.log.chain, self.head.replace(self.log.head)).describe(false)?;
+        let head = self.heads.borrow_mut().pop().unwrap_or(self.log.head);
+        let own = at(&self.log.chain, head).describe(false)?;
         Ok(Description { has_genesis: false, has_gaps: true, ..own })
     }
 
@@ -173,7 +174,7 @@ fn damage_that_the_cluster_cannot_mend_fails_the_run_that_finds_it() {
 #[test]
 fn a_tail_that_the_donor_has_trimmed_meanwhile_is_taken_from_its_periods() {
     let (chain, place) = (chain(), Place::new());
-    place.run(&Trimmed { head: 30.into(), ..Trimmed::at(&chain, 70) }).unwrap();
+    place.run(&Trimmed { heads: vec![30, 30].into(), ..Trimmed::at(&chain, 70) }).unwrap();
     assert_eq!(place.end(&chain).unwrap(), Some(70));
 }
 
@@ -234,4 +235,15 @@ fn a_run_in_doubt_keeps_a_sound_oldest_checkpoint_that_was_never_checked() {
     place.doubts.set(true);
     let genesis = place.run(&at(&chain, 30)).unwrap().checkpoints()[0];
     assert_eq!(place.run(&Trimmed::at(&chain, 45)).unwrap().checkpoints()[0], genesis);
+}
+
+#[test]
+fn a_new_backup_is_checked_from_soon_after_its_last_gap() {
+    let chain = Chain::new(40, PERIOD, 30);
+    let donor = || Trimmed::at(&chain, 40 * PERIOD);
+    for (donor, first) in [(donor(), 0), (donor().without_blocks_of(1), 2 * PERIOD + 512)] {
+        let place = Place::new();
+        place.run(&donor).unwrap();
+        assert_eq!(place.checked_after.get(), first);
+    }
 }

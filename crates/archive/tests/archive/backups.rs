@@ -46,6 +46,8 @@ pub struct Place {
     pub follows: Cell<Option<ArchiveId>>,
     /// Runs check nothing, and doubt what is unchecked.
     pub doubts: Cell<bool>,
+    /// Where the last run's check would have begun.
+    pub checked_after: Cell<u64>,
     pub now_ms: Cell<u64>,
     sent_bytes: Cell<usize>,
 }
@@ -58,6 +60,7 @@ impl Place {
             memory,
             follows: None.into(),
             doubts: false.into(),
+            checked_after: 0.into(),
             now_ms: 0.into(),
             sent_bytes: 0.into(),
         }
@@ -99,6 +102,7 @@ impl Place {
         };
         let mut update = run.begin(None)?;
         update.copy()?;
+        self.checked_after.set(update.unchecked().0);
         meanwhile();
         let (saved, findings) = update.keep(Default::default(), !self.doubts.get())?;
         findings.damage.map_or(Ok(saved), Err)
