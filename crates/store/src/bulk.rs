@@ -3,7 +3,7 @@
 use forewarn_disk::Disk;
 
 use crate::Result;
-use crate::entries::{ABSENT, Placed, Walk};
+use crate::entries::{ABSENT, OUT_OF_ORDER, Placed, Walk};
 use crate::page::PageReader;
 use crate::prefix::Prefixes;
 use crate::run::{Part, PartWriter};
@@ -15,6 +15,8 @@ pub struct Bulk<'a> {
     chunk_bytes: usize,
     /// Where the next entry is in the page, and the prefix before it.
     next: (usize, u32),
+    /// The prefix that it read last.
+    reached: u32,
 }
 
 impl<'a> Bulk<'a> {
@@ -26,7 +28,7 @@ impl<'a> Bulk<'a> {
             let pages = PageReader::new(part.span(&part.prefixes()));
             (part, pages)
         });
-        Self { disk, parts: parts.collect(), chunk_bytes, next: (0, 0) }
+        Self { disk, parts: parts.collect(), chunk_bytes, next: (0, 0), reached: 0 }
     }
 
     /// Copies a page's present entries before `key`, and passes over the key's own. True if more may follow.
@@ -37,7 +39,11 @@ impl<'a> Bulk<'a> {
         let near = key.map_or(u32::MAX, |key| key.prefix);
         while !walk.is_finished() {
             let (before, entry) = (walk.place(), walk.next().map_err(damaged)?);
-            if !own.contains(&entry.prefix) {
+            if entry.prefix < std::mem::replace(&mut self.reached, entry.prefix)
+                || walk.is_finished() && !part.places(entry.prefix, pages.offset())
+            {
+                return Err(damaged(OUT_OF_ORDER));
+            } else if !own.contains(&entry.prefix) {
                 continue;
             } else if let Some(key) = key.filter(|_| entry.prefix >= near) {
                 let order = entry.prefix.cmp(&near).then_with(|| entry.key().cmp(key));

@@ -28,6 +28,9 @@ const SHAPE_CODE: u8 = 34;
 /// The encoding of [`Value::Absent`].
 pub const ABSENT: &[u8] = &[0];
 
+/// A right checksum does not rule this out: the bytes may have been wrong before it was made.
+pub const OUT_OF_ORDER: DecodeError = DecodeError("its entries are out of order");
+
 #[inline(always)]
 pub fn decode_value(bytes: &[u8]) -> Result<Value, DecodeError> {
     let mut reader = Reader::new(bytes);

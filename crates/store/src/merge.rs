@@ -10,7 +10,7 @@ use std::ops::Range;
 use forewarn_disk::Disk;
 use forewarn_types::wire::DecodeError;
 
-use crate::entries::{Placed, Walk};
+use crate::entries::{OUT_OF_ORDER, Placed, Walk};
 use crate::options::INPUT_CHUNKS;
 use crate::page::{BLOCK_BYTES, PageReader};
 use crate::prefix::Prefixes;
@@ -34,6 +34,8 @@ struct Cursor {
     chunk_bytes: usize,
     /// Where decoding goes on in the page.
     decoded: (usize, u32),
+    /// The last key that has left `records`.
+    passed: Option<Placed>,
     /// Keys of `part`, and where their values are in `values`.
     records: Vec<(Placed, Range<u32>)>,
     values: Vec<u8>,
@@ -57,6 +59,7 @@ impl Cursor {
             later,
             chunk_bytes,
             decoded: Default::default(),
+            passed: None,
             records: Vec::with_capacity(quota),
             values: Vec::new(),
             taken: 0,
@@ -66,7 +69,8 @@ impl Cursor {
 
     /// Forgets the records that were taken, and decodes others. It has none once the run has ended.
     fn top_up(&mut self, disk: &Disk) -> Result<()> {
-        self.records.drain(..std::mem::take(&mut self.taken));
+        let last = self.records.drain(..std::mem::take(&mut self.taken)).next_back();
+        self.passed = last.map(|(key, _)| key).or(self.passed);
         let passed = self.records.first().map_or(self.values.len() as u32, |(_, it)| it.start);
         self.values.drain(..passed as usize);
         self.records.iter_mut().for_each(|(_, it)| *it = it.start - passed..it.end - passed);
@@ -104,9 +108,15 @@ impl Cursor {
         let (mut records, quota) = (std::mem::take(&mut self.records), self.quota);
         while records.len() < quota && !walk.is_finished() {
             let entry = walk.next()?;
-            if (first..=last).contains(&entry.prefix) {
+            if walk.is_finished() && !self.part.places(entry.prefix, self.pages.offset()) {
+                return Err(OUT_OF_ORDER);
+            } else if (first..=last).contains(&entry.prefix) {
                 to = walk.place().0;
-                records.push((entry.key(), moved(to - entry.value.len())..moved(to)));
+                let (key, before) = (entry.key(), records.last().map(|(key, _)| key));
+                if before.or(self.passed.as_ref()).is_some_and(|before| *before >= key) {
+                    return Err(OUT_OF_ORDER);
+                }
+                records.push((key, moved(to - entry.value.len())..moved(to)));
             }
         }
         self.values.extend_from_slice(&payload[from..to]);

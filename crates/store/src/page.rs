@@ -24,7 +24,7 @@ pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - HEADER_BYTES;
 /// A journalling file system makes the log's fsync wait for ours, so ours must be short.
 const SYNC_BYTES: u64 = 4 << 20;
 
-fn checksum(id: u64, offset: u64, bytes: &[u8]) -> u32 {
+pub fn checksum(id: u64, offset: u64, bytes: &[u8]) -> u32 {
     let start = (id ^ id >> 32).wrapping_add(offset / BLOCK_BYTES as u64);
     let mut hasher = crc32fast::Hasher::new_with_initial(start as u32);
     hasher.update(bytes);

@@ -194,6 +194,12 @@ impl Part {
         self.fences().span(prefixes)
     }
 
+    /// Whether the index has `prefix` on the page at `offset`. Prefixes are stored as steps, so a wrong one
+    /// shifts the page's last, even where that takes it out of the range that is being read.
+    pub fn places(&self, prefix: u32, offset: u64) -> bool {
+        self.span(&(prefix..=prefix)).contains(&offset)
+    }
+
     pub fn read_filter(&self, disk: &Disk) -> Result<Whole> {
         self.file().read(disk, self.summary.filter_page(), Priority::Background, Whole::decode)
     }

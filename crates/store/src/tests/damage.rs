@@ -158,3 +158,40 @@ proptest! {
         crate::fuzzing::decode(&bytes, spot);
     }
 }
+
+#[test]
+fn entries_out_of_order_behind_a_right_checksum_are_damage_to_a_merge() {
+    for run in 0..2 {
+        let dir = tempfile::tempdir().unwrap();
+        let mut model = Model { position: at(2), ..small_store(dir.path()) };
+        let name = named_files(dir.path())
+            .into_iter()
+            .filter(|it| it.ends_with(".entries"))
+            .nth(run)
+            .unwrap();
+        let (path, id) = (dir.path().join(&name), u64::from_str_radix(&name[..16], 16).unwrap());
+        let mut bytes = fs::read(&path).unwrap();
+        // The second page begins with its whole prefix. Without the top digit, it is before the first page.
+        let size = |page: &[u8]| {
+            crate::page::page_bytes(u32::from_le_bytes(page[4..8].try_into().unwrap()) as usize)
+        };
+        let start = size(&bytes);
+        let end = start + size(&bytes[start..]);
+        let page = &mut bytes[start..end];
+        let first = 10 + 20 * usize::from(u16::from_le_bytes([page[8], page[9]]));
+        *page[first..].iter_mut().find(|digit| **digit < 0x80).unwrap() = 0;
+        let checksum = crate::page::checksum(id, start as u64, &page[4..]);
+        page[..4].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(&path, bytes).unwrap();
+
+        let (store, found, random) =
+            (open(dir.path(), SMALL), Arc::new(OnceLock::new()), &mut seeded(7));
+        let alarm = found.clone();
+        store.on_damage(move |error| _ = alarm.set(error.to_string()));
+        eventually("a merge meets it", || {
+            let _ = model.apply(&store, 100, random);
+            found.get().is_some()
+        });
+        assert!(found.wait().contains(&name) && found.wait().contains("out of order"), "{found:?}");
+    }
+}
