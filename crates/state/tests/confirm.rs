@@ -123,3 +123,12 @@ fn a_value_with_no_second_record_gets_a_checksum_only_from_its_reader() {
     state.note_confirmed(known, &value);
     assert_eq!(confirm(&state, lost), Agreed(Value::Absent));
 }
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn the_sums_overrule_the_checksum_of_another_key_with_the_same_tag() {
+    let state = state([(key(1), word(1))]);
+    state.spoil_checksum(&key(1), &word(2));
+    assert_eq!(confirm(&state, key(1)), Agreed(word(1)));
+    assert_eq!(confirm_in_a_batch(&state, key(1)), Some(word(1)));
+}

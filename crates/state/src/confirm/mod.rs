@@ -85,12 +85,12 @@ impl<B: Buckets> State<B> {
     /// Starts to compare all records of a key. The result waits for the disk. It leaves the cache as it is.
     pub fn confirm(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
         self.0.sums.as_ref().map(|sums| sums.read().clone()).inspect(|sums| sums.await_if_due());
-        let first = self.compare(key, priority);
+        let first = self.compare(key, priority, false);
         move || match first()? {
             calm @ (Confirmation::Agreed(_) | Confirmation::Alone(..)) => Ok(calm),
             _ => {
                 let between_blocks = self.0.applying.lock();
-                let second = self.compare(key, priority);
+                let second = self.compare(key, priority, true);
                 drop(between_blocks);
                 second()
             }
@@ -109,17 +109,22 @@ impl<B: Buckets> State<B> {
         self.0.checksums.offer(known, value);
     }
 
-    /// Every record is as of this call.
-    fn compare(&self, key: Key, priority: Priority) -> impl FnOnce() -> Result<Confirmation> {
+    /// Every record is as of this call. A checksum may be another key's, so in a dispute the sums come before it.
+    fn compare(
+        &self,
+        key: Key,
+        priority: Priority,
+        is_disputed: bool,
+    ) -> impl FnOnce() -> Result<Confirmation> {
         let checksums = &self.0.checksums;
         let known = checksums.get(self.0.cache.namer.name(&key));
         let cached = self.resident(&key, Use::Speculative);
-        let stored = self.stored(key, known.checksum.is_none(), priority);
+        let stored = self.stored(key, is_disputed || known.checksum.is_none(), priority);
         move || {
             let (value, agrees) = stored()?;
             let by_checksum = known.checksum.map(|it| it == checksums.of(&value));
             Ok(match cached {
-                _ if [agrees, by_checksum].contains(&Some(false)) => Confirmation::Disputed(value),
+                _ if agrees.or(by_checksum) == Some(false) => Confirmation::Disputed(value),
                 Some(cached) if cached != value => Confirmation::StaleCache(value),
                 _ if agrees.or(by_checksum).is_none() => Confirmation::Alone(value, known),
                 _ => {
@@ -164,5 +169,11 @@ impl<B: Buckets> State<B> {
     #[cfg(feature = "planted-bugs")]
     pub fn spoil_cache(&self, key: &Key, value: &Value) {
         self.0.cache.write(self.0.cache.namer.name(key), value);
+    }
+
+    /// Gives the key the checksum of `value`, as another key with the same tag would.
+    #[cfg(feature = "planted-bugs")]
+    pub fn spoil_checksum(&self, key: &Key, value: &Value) {
+        self.0.checksums.write(self.0.cache.namer.name(key), value);
     }
 }
