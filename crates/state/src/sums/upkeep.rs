@@ -174,11 +174,8 @@ struct Upkeep {
 
 impl Upkeep {
     fn load(&self, store: &Store, bits: u8, bits_max: u8) -> io::Result<(Sums, Saved)> {
-        // A state that has grown only a little keeps its sums.
-        let least = bits.saturating_sub(u8::from(are_small_enough(
-            store.entry_bytes(),
-            bits.saturating_sub(1),
-        )));
+        // Any that still fit are kept. Otherwise one rolling restart would leave every node scanning.
+        let least = (0..bits).find(|it| are_small_enough(store.entry_bytes(), *it)).unwrap_or(bits);
         let (sums, saved) =
             saved::load(&self.disk, &self.file, store.salt(), least..=bits_max, self.opened_at)?;
         let gap = saved.gap(self.opened_at);
@@ -214,7 +211,14 @@ impl Upkeep {
             // The state was closed, and the file is as good as it was.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return None,
             Err(error) if error.kind() == io::ErrorKind::TimedOut => return Some(sums.bits),
-            Err(error) => return self.give_up(&sums, &error),
+            Err(error) if !scanned || sums.is_condemned() => return self.give_up(&sums, &error),
+            Err(error) => {
+                tracing::warn!(%error, "witnessed hints are off until another scan");
+                sums.filed_from.store(u64::MAX, Relaxed);
+                let bits = { sums }.bits;
+                thread::sleep(started.elapsed().clamp(RETRY_EVERY, UNREADABLE_TIME_MAX));
+                return Some(bits);
+            }
         };
         sums.declare_complete();
         ready.set(1);

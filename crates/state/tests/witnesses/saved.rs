@@ -250,3 +250,37 @@ fn sums_made_for_a_new_cluster_are_whole_and_each_has_its_own_secret() {
         assert_eq!(fs::read(node.sums_file()).unwrap(), saved, "a scan would have replaced it");
     }
 }
+
+#[test]
+fn a_scan_that_fails_is_made_again() {
+    let chain = Chain::new();
+    let dir = Node::create(&chain);
+    let (store, file) = (dir.path().join("store"), dir.path().join("sums"));
+    let mut paths = store.read_dir().unwrap().map(|it| it.unwrap().path());
+    let part = paths.find(|it| it.extension().is_some_and(|it| it == "entries")).unwrap();
+    let (first, scans) = (std::fs::read(&part).unwrap()[0], Mutex::new(0));
+    let part = std::fs::File::options().write(true).open(part).unwrap();
+    // Each scan begins here, and only the first meets a bad page.
+    let roots = Box::new(move |block| {
+        *scans.lock() += 1;
+        std::os::unix::fs::FileExt::write_all_at(
+            &part,
+            &[first ^ u8::from(*scans.lock() == 1)],
+            0,
+        )?;
+        Ok(chain.lock().root(block))
+    });
+    let history = Box::new(|_| Ok((B256::ZERO, Vec::new())));
+    let witnessing = Witnessing { file, bytes_max: 1 << 16, bits_min: 2, history, roots };
+    let state = State::open(&store, Disk::cached().unwrap(), 1 << 20, Some(witnessing)).unwrap();
+    wait_until(|| state.bucket_bits().is_some());
+}
+
+#[test]
+fn saved_sums_that_still_fit_outlast_a_larger_cache() {
+    let Node { state, dir, chain, .. } = Node::new(&Chain::new(), 8).ready().saved();
+    drop(state);
+    let node = Node::open(dir, chain, 12, |_| ());
+    wait_until(|| node.state.bucket_bits().is_some());
+    assert_eq!(node.state.bucket_bits(), Some(8));
+}
