@@ -145,3 +145,35 @@ fn the_genesis_that_a_store_was_made_from_does_not_confirm_it() {
         devnet.await_repair(FAULTY, "store contradicts its state root");
     }
 }
+
+#[test]
+fn a_wrong_file_that_is_also_the_genesis_is_not_used_for_its_own_repair() {
+    let (mut devnet, wallet) = (Devnet::start(5, &[]), Wallet::new(0).address);
+    let funds = first_balance(&devnet, wallet);
+    devnet.end_node(FAULTY, Signal::TERM);
+    let data = devnet.node_dir(FAULTY).join("data");
+    let mut names = data
+        .join("genesis")
+        .read_dir()
+        .unwrap()
+        .map(|it| it.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|it| it.ends_with(".entries")).unwrap();
+    let [genesis, store] = ["genesis", "store"].map(|it| data.join(it).join(&name));
+    let (mut bytes, id) =
+        (std::fs::read(&store).unwrap(), u64::from_str_radix(&name[..16], 16).unwrap());
+    let at = bytes.windows(20).position(|it| it == wallet.as_slice()).unwrap();
+    bytes[at] ^= 1;
+    let (checksum, page) = bytes[at / 4096 * 4096..][..4096].split_at_mut(4);
+    let mut hasher =
+        crc32fast::Hasher::new_with_initial(((id ^ id >> 32) + at as u64 / 4096) as u32);
+    hasher.update(page);
+    checksum.copy_from_slice(&hasher.finalize().to_le_bytes());
+    // A devnet's other nodes have links to the same file.
+    [&genesis, &store].into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    std::fs::write(&store, bytes).and_then(|()| std::fs::hard_link(&store, &genesis)).unwrap();
+
+    devnet.start_node(FAULTY);
+    assert_eq!(first_balance(&devnet, wallet), funds);
+    let sound = devnet.node_dir(0).join("data/genesis").join(name);
+    assert!(std::fs::read(genesis).unwrap() == std::fs::read(sound).unwrap());
+}

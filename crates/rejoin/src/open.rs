@@ -51,6 +51,8 @@ struct Start<'a> {
     donors_own: RefCell<Vec<Part>>,
     /// A copy has failed its check. If it was a graft, the fault may be in the parts that it kept.
     was_rejected: Cell<bool>,
+    /// A copy has had a wrong state root. Any file in it may be the cause, the node's own too.
+    had_wrong_root: Cell<bool>,
     suspects: RefCell<Suspects>,
     spares: RefCell<Spares>,
     report: RefCell<Report>,
@@ -84,6 +86,7 @@ impl Site {
             own: RefCell::default(),
             donors_own: RefCell::default(),
             was_rejected: Cell::default(),
+            had_wrong_root: Cell::default(),
             suspects: Suspects::noted(self).into(),
             spares: RefCell::default(),
             report: Report::new("", "entries", 0).into(),
@@ -224,7 +227,13 @@ impl Host for Start<'_> {
     }
 
     fn install(&self, log: &LogReader) -> Result<()> {
-        self.site.install_candidate(log).inspect_err(|_| self.was_rejected.set(true))
+        let Err(failure) = self.site.install_candidate(log) else { return Ok(()) };
+        self.was_rejected.set(true);
+        if failure.alarm().code() == forewarn_types::alarm::Code::CopyRejected {
+            self.had_wrong_root.set(true);
+            folder::remove_all(&self.site.disk, &self.site.pool())?;
+        }
+        Err(failure)
     }
 
     fn make_room(&self) {

@@ -57,7 +57,7 @@ impl<'a> Pool<'a> {
     pub fn open(
         disk: &'a Disk,
         dir: PathBuf,
-        own: &Folders,
+        own: Option<&Folders>,
         wanted: &BTreeSet<Part>,
     ) -> Result<Self> {
         fs::create_dir_all(&dir).context(format_args!("cannot create {}", dir.display()))?;
@@ -68,7 +68,7 @@ impl<'a> Pool<'a> {
                 folder::remove(disk, &file.path())?;
             }
         }
-        for own in [&own.genesis, &own.store] {
+        for own in own.into_iter().flat_map(|own| [&own.genesis, &own.store]) {
             let is_taken = |part: &&Part| holds(own, part) && !holds(&dir, part);
             let held: Vec<Part> = wanted.iter().filter(is_taken).cloned().collect();
             folder::link(disk, own, &dir, &held)?;

@@ -73,7 +73,8 @@ impl Start<'_> {
         self.donors_own.replace(for_store.iter().filter(is_donors_own).cloned().collect());
 
         folder::remove_all(disk, &site.candidate())?;
-        let pool = Pool::open(disk, site.pool(), folders, &wanted)?;
+        let trusts_own = !self.had_wrong_root.get();
+        let pool = Pool::open(disk, site.pool(), trusts_own.then_some(folders), &wanted)?;
         pool.distrust(&Vec::from_iter(unreadable.iter().flat_map(|it| site.files_of(it))))?;
         if repairs.is_none() && own.lacking.as_ref().is_none_or(|it| !it.is_empty()) {
             // It can never be opened again, and the copy may need its room.
@@ -88,6 +89,9 @@ impl Start<'_> {
         pool.fill(donor, &wanted, |count| donor::find_more(site, first, count))?;
         if !own.genesis_is_whole || !unreadable.is_empty() {
             folder::assemble(disk, &pool.dir, &folders.genesis, &genesis)?;
+        } else if !trusts_own {
+            let held = wanted.iter().filter(|it| folder::holds(&folders.genesis, it)).cloned();
+            folder::link(disk, &pool.dir, &folders.genesis, &Vec::from_iter(held))?;
         }
         if !own.has_genesis_record {
             disk.replace(folders.genesis_record(), &genesis_record)?;

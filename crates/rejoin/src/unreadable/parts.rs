@@ -142,7 +142,7 @@ impl Site {
             let best = offered().min_by_key(|it| (!genesis.parts.contains(it), it.bytes));
             wanted.extend(best.cloned());
         }
-        let pool = Pool::open(&self.disk, self.pool(), &self.folders, &wanted)?;
+        let pool = Pool::open(&self.disk, self.pool(), Some(&self.folders), &wanted)?;
         pool.distrust(&Vec::from_iter(wanted.iter().flat_map(|part| self.files_of(part))))?;
         pool.fill(&mut donor, &wanted, |_| Vec::new())?;
         self.note_unreadable(parts)
