@@ -40,11 +40,13 @@ fn what_only_a_replica_holds_is_kept_and_a_lost_member_that_returns_is_dismissed
     [0, 1].into_iter().for_each(|id| destroy(&mut devnet, id));
     devnet.end_node(2, Signal::KILL);
     (3..5).for_each(|id| devnet.start_node(id));
-    assert!(refusal(&devnet, "resume --lost 0,1,2").contains("with --promote 6"));
+    assert!(
+        refusal(&devnet, "resume --lost 0,1,2 --lost-are-stopped").contains("with --promote 6")
+    );
     assert!(refusal(&devnet, "resume --lost 0,1,2 --promote 6").contains("leave 3 members"));
     devnet.start_node(5);
 
-    let line = "resume --lost 0,1,2 --promote 5,6";
+    let line = "resume --lost 0,1,2 --promote 5,6 --lost-are-stopped";
     let mut interrupted = devnet.command(&Vec::from_iter(line.split(' '))).spawn().unwrap();
     let key = devnet.node_dir(6).join("keys/renewed.key");
     eventually("it has its new key", || key.exists().then_some(()));
@@ -75,9 +77,9 @@ fn replicas_and_a_new_node_go_on_when_every_member_is_destroyed() {
     devnet.start_node(9);
     let is_stuck = |line: &str| line.starts_with("node 9") && line.contains("no peer answers");
     eventually("it finds no donor", || devnet.problems().lines().any(is_stuck).then_some(()));
-    let silent = refusal(&devnet, "resume --lost 0,1,2,3 --promote 5,6,7,9");
+    let silent = refusal(&devnet, "resume --lost 0,1,2,3 --promote 5,6,7,9 --lost-are-stopped");
     assert!(silent.contains("the replicas [8] show no log"), "{silent}");
-    run(&devnet, "resume --lost 0,1,2,3,8 --promote 5,6,7,9");
+    run(&devnet, "resume --lost 0,1,2,3,8 --promote 5,6,7,9 --lost-are-stopped");
     devnet.client(9).send(&wallet.pay(PAYEE, 1));
     // Its list has every node that is left as a later replica.
     assert_paid(&devnet, &[4, 5, 6, 7, 9], 2);
@@ -148,7 +150,7 @@ fn superseded_but(stopped: &[u8]) -> Devnet {
     let away = |id| devnet.scratch().join(format!("away{id}"));
     (0..5).for_each(|id| fs::rename(devnet.node_dir(id), away(id)).unwrap());
     let more = String::from_iter(stopped.iter().map(|id| format!(",{id}")));
-    run(&devnet, &format!("resume --lost 0,1,2,3,4{more} --promote 5,6,7,8"));
+    run(&devnet, &format!("resume --lost 0,1,2,3,4{more} --promote 5,6,7,8 --lost-are-stopped"));
     (0..5).for_each(|id| fs::rename(away(id), devnet.node_dir(id)).unwrap());
     devnet.client(5).send(&wallet.pay(PAYEE, 1));
     assert_paid(&devnet, &Vec::from_iter((5..10).filter(|id| !stopped.contains(id))), 2);
