@@ -332,17 +332,15 @@ fn a_minority_that_cannot_read_and_is_damaged_too_does_not_hold_up_a_cold_start(
 }
 
 #[test]
-#[should_panic(expected = "known bug H-unreadable-log-volume")]
 fn a_node_whose_whole_log_fails_reads_does_not_hold_up_a_cold_start() {
     let (mut cluster, faults) = stop_with_bad_sectors(&[]);
     faults.fail("node1/data/log");
     MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
     let has_started =
         || matches!(cluster.devnet.client(0).role().as_deref(), Some("leader" | "follower"));
-    let had_started = holds_within(15, has_started);
+    eventually("the others go on", || has_started().then_some(()));
     faults.end();
     cluster.check(1);
-    assert!(had_started, "known bug H-unreadable-log-volume: the others wait for it");
 }
 
 /// A limit on file sizes stands in for a full disk.
