@@ -89,7 +89,8 @@ pub(crate) fn spare(
 /// Removes a member that can be spared. The inner error is that of consensus.
 ///
 /// No length of silence tells a death from a pause. So a silent member counts as holding history,
-/// unless the operator says that it `is_lost`.
+/// unless the operator says that it `is_lost`. One that lacks some may have the only copy of the rest, or a volume
+/// that is only away. So without that word it goes only if another member has all.
 pub(crate) fn remove(
     replica: &Replica,
     own: NodeId,
@@ -114,14 +115,24 @@ pub(crate) fn remove(
                  run `forewarn remove-node {id} --lost`"
             ))
         })?,
+        Some(false) if !is_lost && !rest.iter().any(|it| holds_history(replica, *it)) => {
+            return Err(Declined::ForNow(format!(
+                "no other member is known to hold all of history, and node {id} may have what they lack. \
+                 To do without that, run `forewarn remove-node {id} --lost`"
+            )));
+        }
         _ => {}
     }
     Ok(replica.replication.remove_member(id))
 }
 
+fn holds_history(replica: &Replica, id: NodeId) -> bool {
+    replica.vitals.means(id).is_some_and(|it| it.has_history)
+}
+
 /// Fails unless a majority of the members other than `id` are known to hold all of history.
 fn check_history(replica: &Replica, id: NodeId) -> Result<(), String> {
-    let has_history = |id: &NodeId| replica.vitals.means(*id).is_some_and(|it| it.has_history);
+    let has_history = |id: &NodeId| holds_history(replica, *id);
     let (holders, lacking): (Vec<_>, Vec<_>) =
         replica.replication.status().members.ids().filter(|it| *it != id).partition(has_history);
     if holders.len() < Members::majority_of(holders.len() + lacking.len()) {

@@ -99,3 +99,21 @@ fn a_new_node_must_have_the_history_that_only_one_of_two_archives_holds() {
         fs::remove_dir(scratch.join("other")).unwrap();
     }));
 }
+
+#[test]
+fn a_member_whose_volume_is_away_is_not_removed_while_no_other_has_all_history() {
+    let mut chain = Chain::start(5, with_own_volume);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::TERM));
+    let volumes = chain.devnet.scratch().join("own");
+    fs::rename(&volumes, volumes.with_extension("away"))
+        .and_then(|()| fs::create_dir(volumes))
+        .unwrap();
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
+    eventually("all lack some", || {
+        chain.devnet.problems().matches("history-incomplete").nth(4).map(drop)
+    });
+    chain.await_refusal("remove-node 4 --drain 0s", "`forewarn remove-node 4 --lost`");
+    succeeds(&mut chain.devnet.command(&["remove-node", "4", "--lost"]));
+}
