@@ -2,6 +2,7 @@
 //!
 //! For [`PATIENCE_MS`] that is only a pause. After it, a node whose disk is full or failing votes by what
 //! it can read in place, and a file with bad sectors is blanked if the other nodes are seen to be sound.
+//! After [`UNREADABLE_MS`], one that can read too little for that votes by its record outside `data/`.
 
 use std::path::PathBuf;
 
@@ -10,6 +11,9 @@ use forewarn_disk::Fault;
 
 use super::{Ballot, PATIENCE_MS, Phase, RETRY_MS, Recovery};
 use crate::{Action, Cause, Failure, Finding, Result};
+
+/// The record may be seconds behind the log, so a fault that passes soon is waited out.
+const UNREADABLE_MS: u64 = 5 * PATIENCE_MS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Stall {
@@ -113,6 +117,14 @@ impl Recovery {
     fn after_reading(&mut self, retry: &Retry) -> Action {
         if let Some((term, claim)) = self.stall.in_place.filter(|_| retry.votes) {
             self.outlook.ballot = Ballot::Stuck { term, claim };
+        } else if let last = self.settings.remembered
+            && last.index > 0
+            && self.outlook.phase == Phase::Inspecting
+            && retry.failure.fault() == Some(Fault::Unreadable)
+            && self.stall.since_ms.is_some_and(|it| self.now_ms >= it + UNREADABLE_MS)
+        {
+            let claim = Claim { last, ..Claim::default() };
+            self.outlook.ballot = Ballot::Stuck { term: last.term, claim };
         }
         match retry.failure.cause {
             _ if retry.may_blank => Action::FindBadFile { of_log: retry.is_of_log() },
