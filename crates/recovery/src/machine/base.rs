@@ -8,7 +8,7 @@ use forewarn_types::{NodeId, Position};
 
 use super::Recovery;
 use crate::copy::parting;
-use crate::{Action, Description, Result, Standing, supports};
+use crate::{Action, Description, Result, Standing, is_archive, supports};
 
 impl Recovery {
     pub(super) fn supports(&self, base: Position, store: Position) -> bool {
@@ -45,10 +45,17 @@ impl Recovery {
         }
     }
 
+    /// The index up to which the store vouches for the log against that `donor`. It has yet to be seen to fit the
+    /// log, which may be a dead end that was copied since. So it counts for nothing against an archive.
+    pub(super) fn applied_against(&self, donor: NodeId) -> u64 {
+        if is_archive(donor) { 0 } else { self.applied() }
+    }
+
     /// `None` if the log reaches that far.
     pub(super) fn rebase(&self, peer: NodeId, base: Box<Base>) -> Result<Option<Action>> {
         // A log that ends before the store is an old one, and may end in entries that never committed.
-        let applied = if self.last().index < self.applied() { 0 } else { self.applied() };
+        let applied =
+            if self.last().index < self.applied() { 0 } else { self.applied_against(peer) };
         parting(&self.log.shape, (peer, &base), self.known_committed(), applied)?;
         Ok((self.last().index < base.after.index).then_some(Action::Rebase(base)))
     }

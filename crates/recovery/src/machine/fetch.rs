@@ -291,7 +291,7 @@ impl Recovery {
 
     fn copy_log(&self) -> Action {
         let (donor, _) = self.fetch.donor.expect("one has been chosen");
-        Action::CopyLog { donor, applied: self.applied() }
+        Action::CopyLog { donor, applied: self.applied_against(donor) }
     }
 
     fn fetch_failed(&mut self, failure: Failure) -> Action {

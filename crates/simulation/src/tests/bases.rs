@@ -33,6 +33,12 @@ fn bases_on_bad_volumes_break_no_promise() {
     assert_often(&reports, 50, "copied history", |it| it.bases.copied_back > 0);
 }
 
+/// Three of four lose their logs, keep their stores, and copy a deposed leader's long end.
+#[test]
+fn a_forced_start_takes_the_archives_entries_over_a_dead_end_that_reaches_past_the_store() {
+    assert!(run_on_bad_volumes(5705, |it| with_bases(it, false)).unwrap().was_forced);
+}
+
 #[test]
 fn bases_break_no_promise_in_storms_and_forced_starts() {
     let reports = check_seeds(|seed, trace| {
