@@ -39,6 +39,7 @@ fn role_for(request: &Request) -> Option<OperatorRole> {
         Order(Encoded(command)) => match Command::from_bytes(&command.clone().into()) {
             Ok(Command::NoteBackup(..)) => OperatorRole::Backup,
             Ok(Command::ChangeTrust(change)) if !change.is_of_holders() => return None,
+            Ok(Command::Reinstate(_)) => return None,
             _ => OperatorRole::Admin,
         },
         _ => OperatorRole::Admin,
@@ -83,4 +84,11 @@ impl Looks {
         logged.entry((operator.into(), discriminant(request))).or_insert(now);
         logged.len() > before
     }
+}
+
+#[test]
+fn orders_that_are_put_back_could_add_an_authority_and_so_take_its_key() {
+    let decrees = forewarn_cluster::ClusterState::default().decrees(Default::default());
+    let order = Command::Reinstate(decrees.into()).to_bytes();
+    assert_eq!(role_for(&Request::Order(Encoded(order.into()))), None);
 }
