@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::holders::Stake;
-use forewarn_admin::{Declined, Report, Request};
+use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_cluster::{Access, Command};
-use forewarn_config::{Host, Roster};
+use forewarn_config::{Host, NodeConfig, Roster};
 use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
 use super::restart::{Drain, HEIR_PATIENCE};
 use super::sites::{Absence, parse_name};
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
-use crate::process::print;
+use crate::process::{print, say};
 use crate::progress::ProgressLine;
 use crate::setup::{Settings, create_node};
 
@@ -61,7 +61,7 @@ pub struct RemoveArgs {
     /// Your word that no copy of its keys can ever be started, for a node that cannot be told
     #[arg(long)]
     destroyed: bool,
-    /// Your word that its copy of history is gone for good, for a silent node whose copy is still needed
+    /// Your word that its copy of history is gone for good, for a node that is silent or lacks some, and whose copy may be needed
     #[arg(long)]
     lost: bool,
     /// Go on even if one more site's loss would then stop payments
@@ -109,8 +109,12 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 /// Adds first, so that the cluster is never weaker than it was.
 pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
+    cluster.follow_log(Some(*id))?;
+    let is_member =
+        cluster.census(&cluster.survey_all(&mut cluster.roster.clone())).logged().contains(*id);
     let is_kin = |host: &&Host| host.id == *id || host.replaces == Some(*id);
-    let is_replica = cluster.roster.nodes.iter().find(is_kin).is_some_and(|it| it.is_replica);
+    let is_replica =
+        !is_member && cluster.roster.nodes.iter().find(is_kin).is_some_and(|it| it.is_replica);
     let host = join(&mut cluster, new, Some(*id), is_replica)?;
     if new.create_only {
         return Ok(());
@@ -221,13 +225,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     future.nodes.retain(|host| !leaving.contains(&host.id));
     Roster::check(&future.nodes).map_err(|why| anyhow!(why))?;
     let mut config = future.node_config(&host);
-    let sibling = (host.replaces.into_iter())
-        .chain(roster.members().ids().collect::<Vec<_>>())
-        .find_map(|id| folder.node(id).load_config().ok());
-    if let Some(sibling) = sibling {
+    if let Some(sibling) = siblings_settings(cluster, roster, host.replaces)? {
         config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
+    if let Some(file) = &config.upkeep.archive_key_file {
+        say(format_args!("the new node needs its upkeep.archive_key_file, {}", file.display()));
+    }
     let role = if host.is_replica { NodeRole::Replica } else { NodeRole::Voter };
     let credentials = authority.issue_to_newcomer(host.id, role)?;
     let host = Host { key: credentials.member_key(), ..host };
@@ -243,6 +247,35 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
 
     roster.nodes.push(host.clone());
     Ok(host)
+}
+
+/// Those that a member runs with, the `replaced` one for choice. The copies in the cluster's folder lack every
+/// change that was made on the hosts. A replica's lack its volume.
+fn siblings_settings(
+    cluster: &Cluster,
+    roster: &Roster,
+    replaced: Option<NodeId>,
+) -> Result<Option<NodeConfig>> {
+    let members = roster.members();
+    let mut ids = replaced.into_iter().chain(members.ids());
+    let copy = ids.find_map(|id| cluster.folder.node(id).load_config().ok());
+    let survey = cluster.survey_all(&mut roster.clone());
+    let mut running = Vec::from_iter(survey.reports());
+    running.sort_by_key(|(host, it)| {
+        (it.is_replica, Some(host.id) != replaced, it.role == Role::Recovering)
+    });
+    let ask = |(host, _): &(&Host, _)| {
+        Some((host.id, cluster.ask::<BackupNotes>(host, &Request::BackupNotes).ok()?))
+    };
+    let Some((id, notes)) = running.iter().find_map(ask) else {
+        say(
+            "no node gives its settings, so check the new node's forewarn.toml, above all upkeep.archive",
+        );
+        return Ok(copy);
+    };
+    let config = NodeConfig::parse_later(&notes.settings, false, |_| true)
+        .map_err(|mistake| anyhow!("the settings of node {id}, {mistake}"))?;
+    Ok(Some(NodeConfig { faults: copy.map(|it| it.faults).unwrap_or_default(), ..config }))
 }
 
 /// Waits until the newcomer has the chain, or cannot get it because the members refuse its id. Returns
