@@ -129,6 +129,18 @@ impl Census {
         ids.filter(|id| members.contains(id) || linked.contains(id)).collect()
     }
 
+    /// One of these members that gives no report, and a node that hears it all the same.
+    pub fn heard_among(&self, ids: &[NodeId]) -> Option<(NodeId, NodeId)> {
+        let mut unheard = self
+            .all_members()
+            .into_iter()
+            .filter(|id| ids.contains(id) && !self.reports.contains_key(id));
+        unheard.find_map(|id| {
+            let hears = |(_, it): &(_, &Report)| it.linked.contains(id) || it.source == Some(id);
+            Some((id, self.running().find(hears)?.0))
+        })
+    }
+
     /// Passes if no holder but the `named` has, or may have, any of the `stake`.
     pub fn check(&self, stake: Stake, named: &[NodeId]) -> Result<(), Objection> {
         let unnamed =

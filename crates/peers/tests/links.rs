@@ -265,6 +265,7 @@ fn nodes_link_only_while_their_versions_overlap() {
     let b = Node::start(options(1, &members, &authority));
     a.await_problem(1, "no common cluster version");
     b.await_problem(0, &format!("node 0 at version {}", newest + 1));
+    assert!(b.peers.keyring().rebuffed().is_some() && a.peers.keyring().rebuffed().is_none());
 
     a.peers.set_profile(from(newest));
     b.await_link(0);

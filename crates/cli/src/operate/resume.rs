@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "IDS", value_delimiter = ',', group = "force")]
     lost: Vec<NodeId>,
     /// Your word that the lost members are powered off, and not just cut off from here. It is needed
-    /// if any of their machines is silent
+    /// if they are a majority, or any of their machines is silent
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
     /// Do without these archives, numbered from 1 as upkeep.archive lists them, from 5 for folders
@@ -154,6 +154,13 @@ impl<'a> Resumption<'a> {
         if !self.args.lost_are_stopped {
             survey.check_stopped(census, &absent)?;
         }
+        if let Some((id, by)) = census.heard_among(&absent) {
+            return Err(Declined::ForNow(format!(
+                "node {id} is named as lost, but runs, since node {by} hears it. Stop it, or let this \
+                 command reach its admin port"
+            ))
+            .into());
+        }
         let request = Request::Archived { lost: self.lost_archives.clone(), absent };
         for (host, _) in survey.reports().filter(|it| voters.contains(&it.0.id)) {
             if let Entry::Vacant(end) = self.ends.entry(host.id) {
@@ -265,6 +272,7 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 impl Survey {
     /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
     /// One such is enough: any node that has restarted may be a snapshot, whose original runs beside it.
+    /// A firewall can refuse for a whole site, so no refusals show a majority to be stopped.
     fn check_stopped(&self, census: &Census, lost: &[NodeId]) -> Result<(), Declined> {
         let (logged, replicas) = (census.logged(), census.all_replicas());
         let refuses = |id| {
@@ -280,8 +288,15 @@ impl Survey {
         let silent =
             lost.iter().copied().filter(|id| may_count(id) && !refuses(*id) && !answers(*id));
         let silent = Vec::from_iter(BTreeSet::from_iter(silent));
-        if silent.is_empty() {
+        let unheard = Vec::from_iter(logged.ids().filter(|id| lost.contains(id) && !answers(*id)));
+        if silent.is_empty() && unheard.len() < logged.majority() {
             return Ok(());
+        } else if silent.is_empty() {
+            return Err(Declined::ForGood(format!(
+                "the nodes {unheard:?} are a majority, and may still give receipts behind a firewall that \
+                 rejects connections. A forced start would then fork the chain. Make sure that they \
+                 are stopped, and add --lost-are-stopped"
+            )));
         }
         Err(Declined::ForGood(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \
