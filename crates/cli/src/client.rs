@@ -4,10 +4,10 @@ use std::fmt::{self, Display, Formatter};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forewarn_bench::Url;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -31,8 +31,16 @@ pub struct Client {
 
 #[derive(Deserialize)]
 struct Reply {
+    /// A gateway's own errors may be JSON too, but lack this.
+    #[serde(rename = "jsonrpc")]
+    _version: String,
+    #[serde(default, deserialize_with = "even_if_null")]
     result: Option<Box<RawValue>>,
     error: Option<Value>,
+}
+
+fn even_if_null<'a, D: Deserializer<'a>>(json: D) -> Result<Option<Box<RawValue>>, D::Error> {
+    Deserialize::deserialize(json).map(Some)
 }
 
 /// A JSON-RPC error, as against no answer.
@@ -67,7 +75,7 @@ impl Client {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
         let deadline = Instant::now() + QUOTA_PATIENCE;
         let unreadable = || format!("{} gave no JSON-RPC answer to {method}", self.url);
-        let Reply { result, error } = loop {
+        let Reply { result, error, .. } = loop {
             let reply: Reply =
                 serde_json::from_slice(&self.post(&request)?).with_context(unreadable)?;
             match reply.error.as_ref().and_then(|it| it["data"]["retryAfterMs"].as_u64()) {
@@ -82,8 +90,7 @@ impl Client {
             return Err(CallError { code: error["code"].as_i64(), message })
                 .context(method.to_owned());
         }
-        serde_json::from_str(result.as_deref().map_or("null", RawValue::get))
-            .with_context(unreadable)
+        serde_json::from_str(result.with_context(unreadable)?.get()).with_context(unreadable)
     }
 
     pub fn health(&self) -> Result<Value> {
@@ -94,9 +101,12 @@ impl Client {
         let post = self.agent.post(self.url.to_string());
         let post =
             self.url.authorization.iter().fold(post, |post, it| post.header("authorization", it));
-        let body = post.send_json(request).and_then(|mut response| {
-            response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec()
-        });
-        body.with_context(|| format!("no answer from {}", self.url))
+        let unanswered = || format!("no answer from {}", self.url);
+        let mut response = post.send_json(request).with_context(unanswered)?;
+        // A node gives no other server error, so it is a gateway's, whatever its body says.
+        let status = response.status();
+        ensure!(!status.is_server_error() || status == 503, "{}: HTTP {status}", unanswered());
+        let body = response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec();
+        body.with_context(unanswered)
     }
 }

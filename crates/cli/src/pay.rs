@@ -18,8 +18,8 @@ use crate::client::{CallError, Client, Endpoint};
 use crate::process::{print, say};
 
 const KEY_VARIABLE: &str = "FOREWARN_KEY";
-/// The API's code for a payment that is applied, or may yet be.
-const UNSETTLED: i64 = 4;
+/// The codes with which a node says that a call has changed nothing. Any other may be a gateway's.
+const REFUSALS: [i64; 6] = [5, 6, 4100, -32000, -32002, -32005];
 const RESEND_PAUSE: Duration = Duration::from_millis(500);
 const RESEND_FOR: Duration = Duration::from_secs(60);
 
@@ -86,16 +86,21 @@ pub fn run(Args { endpoint, to, value }: &Args) -> Result<()> {
 /// Sends the same bytes until they have a receipt, or can never have one.
 fn send(client: &Client, signed: &TxEnvelope) -> Result<Value> {
     let (hash, raw) = (signed.hash(), hex::encode_prefixed(signed.encoded_2718()));
+    let receipt = |method, params| {
+        let answer: Value = client.call(method, params)?;
+        ensure!(answer["transactionHash"] == json!(hash), "{method} gave no receipt for it");
+        Ok(answer)
+    };
     let mut unsure_since = None;
     loop {
-        let error = match client.call("eth_sendRawTransactionSync", json!([raw])) {
+        let error = match receipt("eth_sendRawTransactionSync", json!([raw])) {
             Ok(receipt) => return Ok(receipt),
             Err(error) => error,
         };
         // A refusal is of one call. After a call with no verdict, only a used nonce is final.
         let is_final = error.downcast_ref().is_some_and(|CallError { code, message }| {
             message.starts_with("nonce too low")
-                || *code != Some(UNSETTLED) && unsure_since.is_none()
+                || code.is_some_and(|it| REFUSALS.contains(&it)) && unsure_since.is_none()
         });
         if is_final {
             return Err(error.context("nothing was paid"));
@@ -108,7 +113,7 @@ fn send(client: &Client, signed: &TxEnvelope) -> Result<Value> {
             ));
             Instant::now()
         });
-        if let Ok(Some(receipt)) = client.call("eth_getTransactionReceipt", json!([hash])) {
+        if let Ok(receipt) = receipt("eth_getTransactionReceipt", json!([hash])) {
             return Ok(receipt);
         }
         if since.elapsed() > RESEND_FOR {

@@ -9,11 +9,17 @@ use std::sync::{Arc, Mutex};
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::{Bytes, U256, keccak256};
 use harness::forewarn;
 use serde_json::{Value, json};
 
-/// How it ended, and what it sent. Its first sends get `errors`, in which null is a lost reply.
+fn receipt(send: &Value) -> Value {
+    let hash = keccak256(serde_json::from_value::<Bytes>(send["params"][0].clone()).unwrap());
+    json!({"result": {"transactionHash": hash, "status": "0x1", "blockNumber": "0x1"}})
+}
+
+/// How it ended, and what it sent. Its first sends get `errors`, in which null is a lost reply, and a
+/// list is a gateway's own.
 fn pay(value: &str, errors: &[Value]) -> (Output, Vec<Bytes>) {
     let (sent, errors) = (Arc::new(Mutex::new(Vec::new())), errors.to_vec());
     let record = sent.clone();
@@ -22,8 +28,9 @@ fn pay(value: &str, errors: &[Value]) -> (Output, Vec<Bytes>) {
             let mut sent = record.lock().unwrap();
             sent.push(serde_json::from_value(request["params"][0].clone()).unwrap());
             match errors.get(sent.len() - 1) {
-                None => Some(json!({"result": {"status": "0x1", "blockNumber": "0x1"}})),
+                None => Some(receipt(request)),
                 Some(Value::Null) => None,
+                Some(own @ Value::Array(_)) => Some(own.clone()),
                 Some(error) => Some(json!({"error": error})),
             }
         }
@@ -90,9 +97,7 @@ fn an_amount_is_read_exactly_or_refused() {
 fn its_gas_is_estimated_at_the_price_that_it_pays() {
     let (asked, estimates) = std::sync::mpsc::channel();
     let address = stand_in::serve(move |request| match request["method"].as_str()? {
-        "eth_sendRawTransactionSync" => {
-            Some(json!({"result": {"status": "0x1", "blockNumber": "0x1"}}))
-        }
+        "eth_sendRawTransactionSync" => Some(receipt(request)),
         method => {
             if method == "eth_estimateGas" {
                 asked.send(request["params"][0]["maxFeePerGas"].clone()).unwrap();
@@ -113,5 +118,26 @@ fn an_address_with_a_wrong_checksum_is_neither_paid_nor_exported() {
         let mistyped = "0x70997970C51812dc3A010C7d01b50e0d17dc79C9";
         let error = harness::fails(forewarn(command).args([mistyped, "--rpc", &node]));
         assert!(error.contains("do not match its checksum"), "{error}");
+    }
+}
+
+#[test]
+fn a_gateways_own_answer_is_no_verdict() {
+    let error =
+        |code| json!({"jsonrpc": "2.0", "id": 1, "error": {"code": code, "message": "lost"}});
+    for answer in [
+        json!([502, {"message": "Bad Gateway"}]),
+        json!([503, {"error": "Bad Gateway"}]),
+        json!([200, {"error": {"code": 5, "message": "Bad Gateway"}}]),
+        json!([502, error(-32000)]),
+        json!([200, error(-32603)]),
+        json!([503, error(503)]),
+        json!([200, {"jsonrpc": "2.0", "id": 1}]),
+        json!([200, {"jsonrpc": "2.0", "id": 1, "result": null}]),
+    ] {
+        let (output, sent) = pay("1", std::slice::from_ref(&answer));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && sent.len() == 2, "{answer}: {said}");
+        assert_eq!(sent[0], sent[1]);
     }
 }
