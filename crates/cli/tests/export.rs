@@ -117,6 +117,8 @@ fn an_export_to_a_file_goes_on_from_wherever_it_was_cut_and_harms_no_other_file(
     }
     for (text, address, flags, words) in [
         ("notes", &address, &[][..], "something other than this kind of export"),
+        (r#"{"address":"11","crypto":{}}"#, &address, &["--logs"], "something other than"),
+        (r#"{"block":7} and notes"#, &address, &[], "something other than this kind of export"),
         (&whole[..line], &address, &["--logs"], "something other than this kind of export"),
         (&whole[..line], &serve_chain(50), &[], "block 1 does not follow the last one exported"),
     ] {
@@ -183,5 +185,21 @@ fn a_following_export_waits_for_its_node_and_stops_once_its_last_block_is_given_
         eventually("the export stops", || export.try_wait().unwrap());
         let error = String::from_utf8(export.wait_with_output().unwrap().stderr).unwrap();
         assert!(error.contains("the chain no longer has block 9"), "{error}");
+    }
+}
+
+#[test]
+fn a_block_is_not_joined_to_another_chains_receipts() {
+    for receipts in [json!([{"blockHash": B256::repeat_byte(2)}]), json!([])] {
+        let hash = B256::repeat_byte(1);
+        let block = json!({"number": "0x0", "hash": hash, "parentHash": hash, "gasUsed": "0x5208"});
+        let address = stand_in::serve(move |request| {
+            let is_receipts = request["method"] == "eth_getBlockReceipts";
+            Some(json!({"result": if is_receipts { &receipts } else { &block }}))
+        });
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let error = fails(forewarn(["export", "--rpc", &address, "--output"]).arg(file.path()));
+        assert!(error.contains("the chain no longer has block 0"), "{error}");
+        assert_eq!(fs::read_to_string(&file).unwrap(), "");
     }
 }

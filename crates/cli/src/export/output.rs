@@ -37,11 +37,18 @@ pub(super) fn resume<T: DeserializeOwned>(path: &Path, begins: &str) -> Result<(
             (end > 0).then(|| anyhow::Ok(serde_json::from_slice(&read(&file, start, end)?)?));
         let last = last.transpose().context(FOREIGN)?;
         if end < length {
+            ensure!(is_unfinished::<T>(&read(&file, end, length)?), FOREIGN);
             file.set_len(end)?;
         }
         Ok((file, last))
     };
     open().with_context(|| format!("cannot append to {}", path.display()))
+}
+
+/// Whether `tail` may be the start of a line. After a power cut, zeros stand for what was not written.
+fn is_unfinished<T: DeserializeOwned>(tail: &[u8]) -> bool {
+    let written = tail.split(|&byte| byte == 0).next().unwrap_or_default();
+    serde_json::from_slice::<T>(written).err().is_none_or(|error| error.is_eof())
 }
 
 fn read(file: &File, start: u64, end: u64) -> Result<Vec<u8>> {
