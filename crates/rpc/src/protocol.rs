@@ -84,10 +84,11 @@ impl<'a> Body<'a> {
         }
     }
 
-    /// As JSON.
-    pub fn ids(&self) -> impl Iterator<Item = &'a str> {
+    /// As JSON, each with its call's method if that is known.
+    pub fn ids(&self) -> impl Iterator<Item = (&'a str, Option<&'static Method>)> {
         let kept = if let Self::TooMany(_, ids) = self { &ids[..] } else { &[] };
-        self.calls().iter().filter_map(|call| call.id).chain(kept.iter().copied())
+        let ids = self.calls().iter().filter_map(|call| Some((call.id?, call.known)));
+        ids.chain(kept.iter().map(|&id| (id, None)))
     }
 }
 

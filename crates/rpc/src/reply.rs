@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::methods::{FILL, not_filled};
 use crate::protocol::Body;
 
 /// A result up to this size is cheaper to copy than to send apart.
@@ -116,13 +117,15 @@ impl Reply {
         let (mut writer, is_batch) =
             (ReplyWriter::default(), matches!(body, Body::Batch(_) | Body::TooMany(..)));
         writer.punctuation(if is_batch { "[" } else { "" });
-        for (at, id) in ids.enumerate() {
+        for (at, (id, method)) in ids.enumerate() {
+            let is_fill = method.is_some_and(|it| it.name == FILL);
+            let error = if is_fill { not_filled(error.clone()) } else { error.clone() };
             let bytes = 2 * (64 + id.len() + error.bytes());
             if !hold.grow(bytes, Claim::Receipt) && at > 0 {
                 break;
             }
             writer.punctuation(if at > 0 { "," } else { "" });
-            writer.answer(id, Err(error.clone()));
+            writer.answer(id, Err(error));
         }
         writer.punctuation(if is_batch { "]" } else { "" });
         writer.finish(hold)
@@ -135,4 +138,13 @@ impl Reply {
     pub fn len(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }
+}
+
+#[test]
+fn a_fill_that_is_refused_with_its_batch_is_not_filled_in() {
+    let calls = br#"[{"id":1,"method":"eth_fillTransaction"},{"id":2,"method":"eth_chainId"}]"#;
+    let (body, hold) = (Body::parse(calls, 2).unwrap(), crate::budget::Budget::default().hold());
+    let reply = Reply::refusal_of(&body, &Error::out_of_memory(), hold).into_parts().flatten();
+    let reply: serde_json::Value = serde_json::from_slice(&Vec::from_iter(reply)).unwrap();
+    assert_eq!([0, 1].map(|at| &reply[at]["error"]["code"]), [3, -32005]);
 }

@@ -14,6 +14,7 @@ use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, Signature, TxKind, U256, keccak256};
 use alloy_rpc_types_eth::TransactionRequest;
+use forewarn_evm::CallError;
 use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX};
 use serde_json::json;
 use tokio::time::timeout;
@@ -69,13 +70,17 @@ fn equal() -> Error {
     Error::new(DO_NOT_SIGN, message)
 }
 
-/// Keeps viem from going on alone after a failure that is the node's, and not the payment's.
 pub(super) fn explain(request: &Request, error: Error) -> Error {
-    if !(error.is_unavailable() || error.is_limit() || error.is_internal()) {
-        return error;
+    // Not after a timeout, or one slow call would hold up every node in turn.
+    if error.is_unavailable() || error.is_limit() || error.is_internal() {
+        request.hand_back();
     }
-    request.hand_back();
-    not_filled(Error { data: None, ..error })
+    for_viem(error)
+}
+
+/// Keeps viem from going on alone after any failure that is not known to be the payment's.
+fn for_viem(error: Error) -> Error {
+    if error.is_the_calls_own { error } else { not_filled(Error { data: None, ..error }) }
 }
 
 pub(crate) fn not_filled(error: Error) -> Error {
@@ -121,6 +126,11 @@ async fn fill_for(
     let tip = call.max_priority_fee_per_gas.unwrap_or(0);
     let given_price = call.gas_price.or(call.max_fee_per_gas);
     let price = given_price.unwrap_or(tip.saturating_add(spec.base_fee.into()));
+    if tip > price {
+        return Err(Error::from(CallError::Failed(format!(
+            "max priority fee per gas higher than max fee per gas: maxPriorityFeePerGas: {tip}, maxFeePerGas: {price}"
+        ))));
+    }
     // With no price, the estimate would show a contract a price and a base fee of zero.
     match has_one_price {
         true => call.gas_price = Some(price),
@@ -200,11 +210,18 @@ fn complete(
     } else {
         (call.max_fee_per_gas, call.max_priority_fee_per_gas) = (Some(price), Some(tip));
     }
-    (call.gas, call.transaction_type) = (Some(gas), None);
+    call.gas = Some(gas);
+    let given_type = call.transaction_type.take();
     call.authorization_list.take_if(|list| list.is_empty());
     let tx = call
         .build_typed_tx()
         .map_err(|_| Error::invalid_params("its fields fit no type of transaction"))?;
+    let fitting = u8::from(tx.tx_type());
+    if let Some(given) = given_type.filter(|&given| given != fitting) {
+        return Err(Error::invalid_params(format_args!(
+            "invalid argument 0: type: the other fields make it {fitting:#x}, not {given:#x}; change them, or leave it out"
+        )));
+    }
     // As in geth, the bytes have a signature of zeros.
     let blank = Signature::new(U256::ZERO, U256::ZERO, false);
     let raw = Bytes::from(TxEnvelope::from(tx.clone().into_signed(blank)).encoded_2718());
@@ -270,4 +287,16 @@ fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
     };
     assert_eq!([vary(&room), vary(&room)], [(21_005, 0, 0), (21_021, 0, 0)]);
     assert_eq!(vary(&Room { gas_max: 21_000, ..room }), terms);
+}
+
+#[test]
+fn only_a_payments_own_failure_keeps_its_code() {
+    let nodes = [CallError::TimedOut, CallError::NoRoom, CallError::Unavailable].map(Error::from);
+    for error in nodes.into_iter().chain([Error::no_such_block(7.into())]) {
+        assert_eq!(for_viem(error.clone()).code, DO_NOT_SIGN, "{error:?}");
+    }
+    let own = [CallError::Failed("funds".into()), CallError::BadRequest("type".into())];
+    for error in own.into_iter().chain([CallError::Reverted([1].into())]).map(Error::from) {
+        assert_eq!(for_viem(error.clone()), error);
+    }
 }

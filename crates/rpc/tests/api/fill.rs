@@ -225,3 +225,33 @@ async fn a_payer_with_code_gets_hardly_more_gas_than_it_needs() {
         assert!((21_000..=21_160).contains(&gas) && limits.insert(gas), "{gas}");
     }
 }
+
+#[tokio::test]
+async fn a_given_type_is_kept_or_refused() {
+    let cluster = Cluster::start(1).await;
+    let (node, from, to) = (&cluster.nodes[0], Wallet::new(0).address, Wallet::new(1).address);
+    for (mut call, fitting) in [
+        (json!({}), 0..=2),
+        (json!({"gasPrice": "0x1000"}), 0..=1),
+        (json!({"maxFeePerGas": "0x1000"}), 2..=2),
+        (json!({"accessList": []}), 1..=2),
+    ] {
+        for kind in 0..=4u8 {
+            (call["from"], call["to"], call["type"]) = (json!(from), json!(to), quantity(kind));
+            let filled = node.try_ask(FILL, json!([call])).await;
+            let got = filled.map(|it| it["tx"]["type"].clone()).map_err(|it| it["code"].clone());
+            let wanted = fitting.contains(&kind).then(|| quantity(kind)).ok_or(json!(-32602));
+            assert_eq!(got, wanted, "{call}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tip_above_its_fee_cap_is_refused_whether_or_not_gas_is_given() {
+    let (cluster, from) = (Cluster::start(1).await, Wallet::new(0).address);
+    for gas in [None, Some("0x5208")] {
+        let call = json!([{"from": from, "to": from, "gas": gas, "maxFeePerGas": "0x10", "maxPriorityFeePerGas": "0x11"}]);
+        let error = cluster.nodes[0].error(FILL, call).await;
+        assert_error(&error, -32000, "max priority fee per gas higher than max fee per gas");
+    }
+}
