@@ -17,6 +17,7 @@ use super::http::{Head, Target};
 use super::response::{Readers, Response};
 use crate::clients::Client;
 use crate::error::Error;
+use crate::methods::unknown_outcome;
 use crate::request::RECOVERING;
 
 /// What a request says of who sends it.
@@ -63,6 +64,21 @@ impl Server {
 
     /// Also takes out of `head` what is not believed.
     pub(super) fn admit(
+        &self,
+        head: &mut Head,
+        from: Option<IpAddr>,
+    ) -> (Result<Pass, Box<Response>>, Readers) {
+        let is_second = matches!(head.target, Target::Post { attempt, .. } if attempt.is_second);
+        match self.judge(head, from) {
+            // Its body is not kept, and may be a payment whose first try was let in.
+            (Err(refusal), readers) if is_second && refusal.status.is_client_error() => {
+                (Err(Response::refusal(StatusCode::OK, unknown_outcome()).into()), readers)
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn judge(
         &self,
         head: &mut Head,
         from: Option<IpAddr>,

@@ -351,3 +351,17 @@ async fn statements_and_their_feed_need_the_role_read_and_count_as_reads() {
     let reader = add(&cluster, "reader", &[Read], [0, 1]);
     assert_eq!(admitted(&reply(post(node, &reader, &calls)).await), 1);
 }
+
+#[tokio::test]
+async fn a_second_try_that_is_no_longer_admitted_has_an_unknown_outcome() {
+    let cluster = closed(1).await;
+    let (node, body) = (&cluster.nodes[0], payments(&mut Wallet::new(0), 1));
+    let key = add(&cluster, "payer", &[Pay], [0, 0]);
+    let balancers = Some(["192.0.2.1/32".parse().unwrap()].into());
+    cluster.order(Command::SetAccess(AccessChange { balancers, ..AccessChange::default() }));
+    for (key, refusal) in [("", 401), ("fwk_removed", 401), (&key, 403)] {
+        let send = |attempt| post(node, key, &body).header("forewarn-try", attempt);
+        assert_eq!(status(send("first")).await, refusal);
+        assert_error(&reply(send("again")).await["error"], 4, "do not sign again");
+    }
+}
