@@ -81,6 +81,8 @@ pub struct Sandbox<'v> {
     gas_max: u64,
     /// The logs of the transactions that have been replayed.
     logs_before: u64,
+    /// Whether its calls are those of a simulated block, which all see its base fee.
+    is_simulating: bool,
 }
 
 impl<'v> Sandbox<'v> {
@@ -103,6 +105,7 @@ impl<'v> Sandbox<'v> {
             state,
             gas_max,
             logs_before: 0,
+            is_simulating: false,
         }
     }
 
@@ -282,9 +285,11 @@ impl<'v> Sandbox<'v> {
 
     fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Evm<&mut Overlay<'v>, I> {
         // As in geth, a call that names no fee pays none.
-        let base_fee = if tx.gas_price == 0 { 0 } else { self.base_fee() };
+        let is_free = tx.gas_price == 0;
+        let base_fee = if is_free && !self.is_simulating { 0 } else { self.base_fee() };
         let mut evm = new_evm(&self.spec, &self.env, &mut self.state, inspector);
         let (cfg, block, overrides) = (&mut evm.ctx.cfg, &mut evm.ctx.block, &self.block);
+        cfg.disable_base_fee = is_free;
         cfg.disable_eip3607 = true;
         cfg.disable_block_gas_limit = true;
         cfg.tx_gas_limit_cap = Some(u64::MAX);

@@ -66,6 +66,7 @@ impl Sandbox<'_> {
         gas_max: u64,
         options: SimulationOptions,
     ) -> Result<Simulated> {
+        self.is_simulating = true;
         let (nonce, gas, names_price) = (request.nonce, request.gas, request.gas_price.is_some());
         let is_capped = options.validates && request.gas.is_none();
         let cap = TRANSACTION_GAS_MAX;

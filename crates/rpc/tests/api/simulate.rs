@@ -214,3 +214,16 @@ async fn validation_holds_a_call_to_its_deadline() {
     assert_eq!(simulate(next_ms).await.unwrap()[0]["calls"][0]["status"], "0x1");
     assert_error(&simulate(next_ms - 1).await.unwrap_err(), -32000, "transaction expired");
 }
+
+#[tokio::test]
+async fn a_call_that_names_no_fee_pays_none_and_sees_its_blocks_base_fee() {
+    let cluster = Cluster::start(1).await;
+    for (overrides, fee) in [(json!({"baseFeePerGas": "0xa"}), 10), (json!({}), 0)] {
+        let mut block = block("0x485f5260205ff3", json!([{"to": PROBE}]));
+        block["blockOverrides"] = overrides;
+        let ran =
+            cluster.nodes[0].ask("eth_simulateV1", json!([{"blockStateCalls": [block]}])).await;
+        assert_eq!(ran[0]["baseFeePerGas"], quantity(fee));
+        assert_eq!(ran[0]["calls"][0]["returnData"], word(fee));
+    }
+}
