@@ -39,7 +39,16 @@ impl Default for Blocks {
 impl Blocks {
     /// `first` is the default for `fromBlock`.
     pub(super) fn take(fields: &mut Fields, first: BlockNumberOrTag) -> Read<Self> {
-        match (fields.take("blockHash")?, fields.take("fromBlock")?, fields.take("toBlock")?) {
+        Self::take_as(fields, first, |tag| tag)
+    }
+
+    fn take_as<'a, T: Arg<'a>>(
+        fields: &mut Fields<'a>,
+        first: BlockNumberOrTag,
+        tag: fn(T) -> BlockNumberOrTag,
+    ) -> Read<Self> {
+        let hash = fields.take("blockHash")?;
+        match (hash, fields.take("fromBlock")?.map(tag), fields.take("toBlock")?.map(tag)) {
             (None, from, to) => Ok(Self::Range(from.unwrap_or(first), to.unwrap_or_default())),
             (Some(hash), None, None) => Ok(Self::Hash(hash)),
             _ => Err("cannot specify both blockHash and fromBlock/toBlock".into()),
@@ -90,6 +99,10 @@ impl Filter {
     /// `from` is the default for `fromBlock`.
     pub(super) fn take(fields: &mut Fields, from: BlockNumberOrTag) -> Read<Self> {
         let blocks = Blocks::take(fields, from)?;
+        Self::take_within(fields, blocks)
+    }
+
+    fn take_within(fields: &mut Fields, blocks: Blocks) -> Read<Self> {
         let addresses = fields.take("address")?.map(|OneOrMany(all)| all).unwrap_or_default();
         let mut topics = Vec::new();
         each_element(fields.take("topics")?.map_or("[]", |Unread(list)| list), |position| {
@@ -131,14 +144,25 @@ impl Followed {
 impl Arg<'_> for Followed {
     fn read(json: &str) -> Read<Self> {
         use BlockNumberOrTag::{Latest, Number};
-        let (mut filter, cursor) =
-            Fields::read_all(json, |it| Ok((Filter::take(it, Latest)?, it.take("cursor")?)))?;
-        let range = Fields::read(json, |it| Ok((it.take("fromBlock")?, it.take("toBlock")?)))?;
+        let (mut filter, cursor) = Fields::read_all(json, |it| {
+            let blocks = Blocks::take_as(it, Latest, |FollowedBlock(tag)| tag)?;
+            Ok((Filter::take_within(it, blocks)?, it.take("cursor")?))
+        })?;
+        let range = Fields::read(json, |it| Ok((it.take("fromBlock")?, it.take("toBlock")?)));
         // go-ethereum's client sends these two when its caller names no blocks, and wants only new logs.
-        if range == (Some(Number(0)), Some(Latest)) {
+        if range == Ok((Some(Number(0)), Some(Latest))) {
             filter.blocks = Blocks::default();
         }
         Ok(Self::new(filter, cursor))
+    }
+}
+
+/// May be a plain number, since web3.js passes a subscription's arguments on as they are.
+struct FollowedBlock(BlockNumberOrTag);
+
+impl Arg<'_> for FollowedBlock {
+    fn read(json: &str) -> Read<Self> {
+        json.parse().map(BlockNumberOrTag::Number).or_else(|_| Arg::read(json)).map(Self)
     }
 }
 

@@ -144,7 +144,7 @@ pub(super) struct Feed {
     pub id: U128,
     pub client: Arc<Client>,
     pub subject: Subject,
-    /// The block and the place in it that it goes on after, unless the client's own query gets further.
+    /// The block and the place in it that it goes on after, unless it joins a query.
     pub after: (u64, Offset),
     pub last_block: u64,
     pub join: Option<Join>,
@@ -210,7 +210,12 @@ impl Feed {
     /// The last block of the client's own query, once it has read the answer.
     async fn last_queried(&self, join: Join) -> Option<u64> {
         let query = match join {
-            Join::Made(query) => query,
+            Join::Made(query, others) => {
+                for other in others {
+                    let _ = other.await;
+                }
+                query
+            }
             Join::Awaited(query) => {
                 // web3.js queries before it reads again, so even a busy one does before its second pong.
                 // But a pong counts as soon as it is read, and a query only once it runs.

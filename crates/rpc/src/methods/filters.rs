@@ -143,7 +143,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
         return Err(not_found());
     };
     let _room = request.reserve(filter.terms() * size_of::<B256>())?;
-    let (logs, last) = logs::whole(request, filter).await?;
+    let (logs, last) = logs::whole(request, filter, None).await?;
     if let Some(from) = unread {
         let head = request.identify(head.max(last)).await?;
         take_changes(request, id, from, Place::after(last), head).await?;

@@ -13,6 +13,7 @@ use forewarn_ledger::Ledger;
 use serde_json::json;
 
 use super::cursors::Place;
+use super::seams::Seam;
 use crate::Limits;
 use crate::api::read_block;
 use crate::args::{Blocks, Filter};
@@ -42,17 +43,22 @@ pub(super) struct Portion {
 
 pub(super) async fn get(request: &Request<'_>, filter: Filter) -> Result<Json> {
     let Origin::Socket(_, subscriber) = request.origin else {
-        return Ok(whole(request, Arc::new(filter)).await?.0);
+        return Ok(whole(request, Arc::new(filter), None).await?.0);
     };
     let seam = subscriber.note_query(&filter);
-    let (logs, last) = whole(request, Arc::new(filter)).await?;
+    let (logs, last) = whole(request, Arc::new(filter), seam.as_ref()).await?;
     seam.into_iter().for_each(|seam| subscriber.note_answer(seam, last));
     Ok(logs)
 }
 
 /// All the logs that `filter` wants, admitted to the reply, and the last block that they cover.
-pub(super) async fn whole(request: &Request<'_>, filter: Arc<Filter>) -> Result<(Json, u64)> {
+pub(super) async fn whole(
+    request: &Request<'_>,
+    filter: Arc<Filter>,
+    seam: Option<&Seam>,
+) -> Result<(Json, u64)> {
     let (from, to) = range(request, filter.blocks).await?.into_inner();
+    let from = seam.and_then(|it| it.first_owed.get()).map_or(from, |&owed| owed.min(from));
     let Page { logs, cut, .. } = page(request, filter, from..=to, None).await?;
     let Some((limit, through)) = cut else { return Ok((request.admit(logs)?, to)) };
     // Indexers each look for one of these sentences.

@@ -10,8 +10,11 @@
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -21,13 +24,21 @@ use crate::limits::SUBSCRIPTIONS_MAX;
 /// For a client that answers no pings.
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
 
-/// Is sent a query's last block, once its reply is on its way. Dropped if it fails.
-pub(super) type Seam = oneshot::Sender<u64>;
-type LastBlock = oneshot::Receiver<u64>;
+/// A query's side of a join. Dropped if it fails.
+pub(super) struct Seam {
+    /// Is sent its last block, once its reply is on its way.
+    pub last_block: oneshot::Sender<u64>,
+    /// The first new block of the subscription that has joined it. A query from `latest` that has waited for
+    /// its node must start no later, or the blocks between would be in neither answer.
+    pub first_owed: Arc<OnceLock<u64>>,
+}
+
+type LastBlock = Shared<oneshot::Receiver<u64>>;
 
 /// The query that a subscription goes on from.
 pub(super) enum Join {
-    Made(LastBlock),
+    /// With the later queries that may be its own instead, whose answers it must not overtake.
+    Made(LastBlock, Vec<LastBlock>),
     /// It may yet come.
     Awaited(oneshot::Receiver<LastBlock>),
 }
@@ -41,6 +52,7 @@ struct Query {
     came: Instant,
     ping: u64,
     last_block: LastBlock,
+    first_owed: Arc<OnceLock<u64>>,
 }
 
 struct Waiting {
@@ -71,7 +83,9 @@ impl Wants {
 impl Seams {
     /// `None` if no subscription can go on from this query.
     pub fn note(&self, filter: &Filter, ping: impl FnOnce() -> u64) -> Option<Seam> {
-        let (wants, (seam, last_block)) = (Wants::of(filter)?, oneshot::channel());
+        let (wants, (teller, last_block)) = (Wants::of(filter)?, oneshot::channel());
+        let (last_block, first_owed) = (last_block.shared(), Arc::default());
+        let seam = Seam { last_block: teller, first_owed: Arc::clone(&first_owed) };
         let (queries, waiting) = &mut *self.0.lock();
         let at = waiting.iter().position(|it| it.wants == wants && !it.query.is_closed());
         if let Some(subscription) = at.and_then(|at| waiting.remove(at)) {
@@ -81,19 +95,25 @@ impl Seams {
             if queries.len() == SUBSCRIPTIONS_MAX {
                 queries.pop_front();
             }
-            queries.push_back(Query { wants, came: Instant::now(), ping: ping(), last_block });
+            let (came, ping) = (Instant::now(), ping());
+            queries.push_back(Query { wants, came, ping, last_block, first_owed });
             seam
         })
     }
 
     /// For a subscription that was sent when its client had `answered` that ping.
-    pub fn join(&self, filter: &Filter, answered: u64) -> Option<Join> {
+    pub fn join(&self, filter: &Filter, answered: u64, first_new: u64) -> Option<Join> {
         let wants = Wants::of(filter)?;
         let (queries, waiting) = &mut *self.0.lock();
         queries.retain(|it| it.ping > answered && it.came.elapsed() <= JOINED_WITHIN);
         let at = queries.iter().position(|it| it.wants.leads_to(&wants));
         if let Some(query) = at.and_then(|at| queries.remove(at)) {
-            return Some(Join::Made(query.last_block));
+            if query.wants.start.is_none() {
+                let _ = query.first_owed.set(first_new);
+            }
+            let others = queries.iter().filter(|it| it.wants.leads_to(&wants));
+            let others = others.map(|it| it.last_block.clone()).collect();
+            return Some(Join::Made(query.last_block, others));
         }
         wants.start.map(|_| {
             let (query, awaited) = oneshot::channel();

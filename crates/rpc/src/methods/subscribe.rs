@@ -74,7 +74,10 @@ impl Subscriber {
 
     /// Starts the subscriptions that the message made, and those that wait for its queries.
     pub fn start_feeds(self, api: &Arc<Api>) {
-        self.answers.into_inner().into_iter().for_each(|(seam, last)| _ = seam.send(last));
+        self.answers
+            .into_inner()
+            .into_iter()
+            .for_each(|(seam, last)| _ = seam.last_block.send(last));
         for (feed, ended) in self.new.into_inner() {
             api.feeds.spawn(ended.run_until_cancelled_owned(feed.run(api.clone())));
         }
@@ -133,15 +136,15 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
     let (heads, matcher) = request.api.feeds.heads(ledger, &request.api.backend);
+    // A block whose receipts this node has given is not new, though it may not be applied yet.
+    let newest = ledger.head_number().max(request.api.backend.answered());
     // A cursor says all that there is to know of what its client has.
     let join = match (selection, cursor) {
         (Some(Selection::Logs { .. }), None) => {
-            subscriber.subscriptions.seams.join(&filter, subscriber.answered)
+            subscriber.subscriptions.seams.join(&filter, subscriber.answered, newest + 1)
         }
         _ => None,
     };
-    // A block whose receipts this node has given is not new, though it may not be applied yet.
-    let newest = ledger.head_number().max(request.api.backend.answered());
     let named = cursor
         .map(|it| (it.block, it.offset))
         .max(filter.blocks.start().map(|it| (it, Offset::START)));

@@ -212,3 +212,58 @@ async fn the_range_that_go_ethereums_client_sends_by_default_means_from_now_on()
     log(&cluster, &mut wallet, 3..=3);
     assert_eq!(client.hear_until(3).await, [3]);
 }
+
+#[tokio::test]
+async fn a_listener_hears_all_that_follows_its_id_though_its_query_waits_for_the_node() {
+    for past in [json!({"fromBlock": "0x0"}), json!({}), json!({"fromBlock": "finalized"})] {
+        let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+        let mut client = Client::connect(&cluster.nodes[1]).await;
+        cluster.script().leaderless = true;
+        client.send_all([query(1, &past), subscribe(2, &json!({}))]).await;
+        assert_eq!(client.next().await["id"], 2);
+        log(&cluster, &mut wallet, 1..=3);
+        cluster.script().leaderless = false;
+        assert_eq!(client.hear_until(3).await, [1, 2, 3], "{past}");
+        log(&cluster, &mut wallet, 4..=4);
+        assert_eq!(client.hear_until(4).await, [4], "{past}");
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_is_silent_until_each_query_that_may_be_its_own_is_answered() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    log(&cluster, &mut wallet, 1..=1);
+    let past = |id| query(id, &json!({"fromBlock": "0x0"}));
+    let slow = call(3, "eth_getBlockByNumber", json!(["0x9", false]));
+    client.send_all([past(0), json!([past(1), slow]), subscribe(2, &json!({}))]).await;
+    while client.next().await["id"] != 0 {}
+    log(&cluster, &mut wallet, 2..=2);
+    assert_eq!(client.hear_until(2).await, [1, 2]);
+}
+
+/// The same bytes come from a library that fetches its listener's past, and must not hear it twice.
+#[tokio::test]
+#[should_panic(expected = "known bug unrelated-query-takes-a-subscriptions-past")]
+async fn a_subscription_has_its_past_though_another_user_of_its_socket_queries_the_same() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let (mut client, filter) =
+        (Client::connect(&cluster.nodes[0]).await, json!({"fromBlock": "0x1"}));
+    log(&cluster, &mut wallet, 1..=1);
+    client.send_all([subscribe(1, &filter), query(2, &filter)]).await;
+    while client.next().await["id"] != 2 {}
+    log(&cluster, &mut wallet, 2..=2);
+    let heard = client.hear_until(2).await;
+    assert_eq!(heard, [1, 2], "known bug unrelated-query-takes-a-subscriptions-past");
+}
+
+/// web3.js passes its caller's `fromBlock` on as it is.
+#[tokio::test]
+async fn a_subscriptions_blocks_may_be_plain_numbers() {
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    let mut client = Client::connect(&cluster.nodes[0]).await;
+    log(&cluster, &mut wallet, 1..=3);
+    client.send_all([subscribe(1, &json!({"fromBlock": 2, "toBlock": 9}))]).await;
+    assert!(client.next().await["result"].is_string());
+    assert_eq!(client.hear_until(3).await, [2, 3]);
+}
