@@ -2,7 +2,8 @@
 //!
 //! The state compares its own records ([`forewarn_state::Confirmation`]). If it has only one, a peer that
 //! has two gives the second. If that disputes the store's value, or no such peer answers, the log decides.
-//! Only if the log cannot either do bare stores count, and it then takes a majority of them.
+//! Only if the log cannot either do bare stores count, and it then takes a majority of them. They may
+//! be wrong alike, so this node's own must also have matched the state root.
 //! The genesis may contradict a store, but confirms nothing, since the store began as links to its files.
 //! So a store is given up only for a value that the chain itself contradicts. Sums that are
 //! wrong on every node, as after a block with a wrong old value, cost reads of the log and no node.
@@ -30,6 +31,8 @@ pub enum Poll {
     Quick,
     /// Any that rests on two records or that differs, or else those of a majority.
     All,
+    /// The same, but no number of bare stores will do.
+    Sure,
 }
 
 /// This node's word on a value, for a peer.
@@ -54,6 +57,7 @@ pub(crate) struct Confirming {
     is_unsound: AtomicBool,
     readers: OnceLock<Readers>,
     is_undecided: AtomicBool,
+    awaits_scan: AtomicBool,
 }
 
 impl Ledger {
@@ -81,6 +85,11 @@ impl Ledger {
     /// Whether the log has failed to decide a dispute since the last call. A scan of the state still can.
     pub fn take_undecided(&self) -> bool {
         self.0.confirming.is_undecided.swap(false, SeqCst)
+    }
+
+    /// While its store has yet to match the state root, no majority of bare stores confirms it.
+    pub fn await_scan(&self, awaits: bool) {
+        self.0.confirming.awaits_scan.store(awaits, SeqCst);
     }
 
     /// Asks for a peer's store, since the chain contradicts this one.
@@ -206,7 +215,7 @@ impl Ledger {
                         Ok(logged) => self.judge_store(head, key, &stored, logged)?,
                         // Every peer has just been asked. Only a scan can say more.
                         Err(cause @ Error::OnlyGenesis) => return Err(self.undecided(key, cause)),
-                        Err(cause) => match self.ask_peer(head, key, Poll::All)(&stored) {
+                        Err(cause) => match self.ask_peer(head, key, self.last_resort())(&stored) {
                             Some(true) => stored.clone(),
                             Some(false) => self.settle(head, key, &stored, priority)?,
                             None => return Err(Error::Alone { key, cause: cause.into() }),
@@ -237,6 +246,12 @@ impl Ledger {
             Some(ask) => ask(number, key, poll),
             None => Box::new(|_| None),
         }
+    }
+
+    /// The poll for a value that the log cannot give. Its use keeps scans coming.
+    fn last_resort(&self) -> Poll {
+        self.0.confirming.is_undecided.store(true, SeqCst);
+        if self.0.confirming.awaits_scan.load(SeqCst) { Poll::Sure } else { Poll::All }
     }
 
     fn is_from_genesis(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> bool {

@@ -92,6 +92,7 @@ impl Asker {
             let agrees = match poll {
                 Poll::Quick => open.first_agrees(ours),
                 Poll::All => open.all_agree(ours, majority),
+                Poll::Sure => open.all_agree(ours, usize::MAX),
             };
             agrees.inspect(|agrees| asker.confirmed.increment((*agrees).into()))
         })

@@ -37,10 +37,14 @@ fn scan(ledger: &Ledger) -> Result<()> {
     // First, since the block may leave the log during the scan.
     let root = ledger.committed_block(snapshot.position().block)?.header.state_root;
     if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
-        tracing::warn!("this node's records disagree, and a scan finds its store right");
+        tracing::info!("a value had no second record, and a scan finds its store right");
+        ledger.await_scan(false);
     } else if ledger.doubted_by_audit() == 0 {
         tracing::error!("this node's store contradicts its state root");
         ledger.condemn_store();
+    } else {
+        // The root may be the wrong one, so no scan can say more.
+        ledger.await_scan(false);
     }
     Ok(())
 }

@@ -94,3 +94,43 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
     [0, 1, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
     assert_fails(devnet, 2, wrong_on_two, &head);
 }
+
+#[test]
+fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read() {
+    let error = read_with_a_wrong_majority(1.0).unwrap_err();
+    assert!(error.to_string().contains("cannot read its storage"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known bug W23")]
+fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_blocks() {
+    assert_ne!(read_with_a_wrong_majority(0.99), Ok(json!("0x3e8")), "known bug W23");
+}
+
+/// No node has sums.
+fn read_with_a_wrong_majority(audit_share: f64) -> Result<serde_json::Value, serde_json::Value> {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
+    eventually("no node keeps the genesis state", || (0..5).all(has_none).then_some(()));
+    let (devnet, wrong) = (&mut chain.devnet, [Address::repeat_byte(0x80)]);
+    // That saves their stores.
+    succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
+    for id in 0..5 {
+        devnet.rot(id, &wrong[..usize::from(id < 4)]);
+        let folder = NodeFolder::new(devnet.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        (config.witness_share, config.audit_share) = (0.0, audit_share);
+        folder.save_config(&config).unwrap();
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    }
+    let ask = |devnet: &Devnet, id, address: Address| {
+        devnet.client(id).try_call("eth_getBalance", json!([address, "latest"]))
+    };
+    let sound = || ask(devnet, 4, Address::repeat_byte(0x81)).ok();
+    assert_eq!(eventually("a store that matches the root serves", sound), "0x0");
+    devnet.end_node(4, Signal::TERM);
+    devnet.leader();
+    ask(devnet, 0, wrong[0])
+}

@@ -1,0 +1,20 @@
+# W23: a majority of stores that were wrong alike gave a wrong read
+Status: partly fixed
+
+**Found by** the review of known issues, and then reproduced. With no sums and a trimmed log, four stores with one invented balance confirmed each other.
+
+**Cause.** The manual said that no record differs. The state root does.
+
+**Fix.** Such a majority counts only once a scan has matched the node's own store with the root, since its start. Scans go on while such reads do.
+
+**Test**, seen to fail first: `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read`.
+
+**Cost.** If no node has sums, a restarted node gives errors for such keys until its scan ends: minutes for a large state.
+
+## What is left
+| Case | Why |
+|---|---|
+| The stores go wrong alike between two scans, or `audit_share` is under 1 | Sums are the only record that follows each write, and these nodes have none. With unchecked blocks, the root is no better than the stores. The test, expected to fail, is `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_blocks` |
+| A bit flips in work under way | It can flip after the last check, as the reply is written. No software can exclude that. Checksums on the tables of recent blocks would narrow it, and were not built |
+| With `audit_share` under 1, wrong blocks before the one that was found are served | That setting says to serve blocks unchecked. Going on with the audit below a halt would narrow it, and was not built |
+| The halt's file is deleted on every node | No record of it is then left anywhere |
