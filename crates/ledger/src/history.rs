@@ -23,6 +23,7 @@ const AUDIT_SEARCH_BLOCKS_MAX: u64 = 256;
 
 /// The state after one block. Its reads may wait for the disk, and leave the cache as it is.
 pub struct View {
+    heeds_window: bool,
     ledger: Ledger,
     number: u64,
     priority: Priority,
@@ -34,7 +35,15 @@ impl Ledger {
     pub fn at(&self, number: u64) -> Result<View> {
         self.check_committed(number)?;
         self.check_window(number)?;
-        Ok(View { ledger: self.clone(), number, priority: Priority::Query, error: None })
+        Ok(View { heeds_window: true, ..self.at_any_age(number)? })
+    }
+
+    /// The same past `history_blocks`, which limits what clients may ask for, and deletes nothing.
+    pub fn at_any_age(&self, number: u64) -> Result<View> {
+        self.check_committed(number)?;
+        self.check_thinned(number)?;
+        let (ledger, priority) = (self.clone(), Priority::Query);
+        Ok(View { heeds_window: false, ledger, number, priority, error: None })
     }
 
     /// The value after block `number`, if memory holds it. Otherwise ask [`Self::at`], which also
@@ -72,18 +81,24 @@ impl Ledger {
     }
 
     fn check_window(&self, number: u64) -> Result<()> {
-        let (oldest, through) = (self.oldest_state(), self.0.thinned.load(SeqCst));
-        if number < through {
-            return Err(Error::Thinned { through });
-        }
+        let oldest = self.oldest_state();
+        self.check_thinned(number)?;
         if number >= oldest { Ok(()) } else { Err(Error::OutsideWindow { number, oldest }) }
     }
 
+    fn check_thinned(&self, number: u64) -> Result<()> {
+        let through = self.0.thinned.load(SeqCst);
+        if number >= through { Ok(()) } else { Err(Error::Thinned { through }) }
+    }
+}
+
+impl View {
     /// Searches all blocks from `from` on, a staged one included.
-    fn before(&self, key: &Key, tag: u64, mut from: u64, priority: Priority) -> Result<Before> {
+    fn before(&self, key: &Key, tag: u64, mut from: u64) -> Result<Before> {
+        let (ledger, priority) = (&self.ledger, self.priority);
         let span = if priority == Priority::Audit { AUDIT_SEARCH_BLOCKS_MAX } else { u64::MAX };
         loop {
-            let recent = self.0.recent.read();
+            let recent = ledger.0.recent.read();
             let head = recent.position().block;
             let reach = match head.saturating_sub(from) > span {
                 true => head,
@@ -93,18 +108,19 @@ impl Ledger {
                 },
             };
             drop(recent);
-            let written = self
+            let written = ledger
                 .find(tag, from..=reach - 1, Order::Ascending, |block| Before::of(&block, key))?;
-            self.check_window(from - 1)?;
+            match self.heeds_window {
+                true => ledger.check_window(from - 1)?,
+                false => ledger.check_thinned(from - 1)?,
+            }
             if let Some(written) = written {
                 return Ok(written);
             }
             from = reach;
         }
     }
-}
 
-impl View {
     pub fn with_priority(self, priority: Priority) -> Self {
         Self { priority, ..self }
     }
@@ -117,12 +133,12 @@ impl View {
         let ledger = &self.ledger;
         let tag = ledger.0.tagger.tag(Subject::Key(key));
         // Searching first as well saves reading a newest value that is of no use.
-        let next = match ledger.before(key, tag, self.number + 1, self.priority)? {
+        let next = match self.before(key, tag, self.number + 1)? {
             Before::Written { block, old } => return self.value_before(key, block, old),
             Before::Unwritten { next } => next,
         };
         let newest = ledger.newest(key, self.priority)?;
-        match ledger.before(key, tag, next, self.priority)? {
+        match self.before(key, tag, next)? {
             Before::Written { block, old } => self.value_before(key, block, old),
             Before::Unwritten { .. } => Ok(newest),
         }
@@ -131,7 +147,7 @@ impl View {
     /// The value, if a later block has written the key. It reads no state, only history.
     pub fn overwritten(&self, key: &Key) -> Option<Value> {
         let tag = self.ledger.0.tagger.tag(Subject::Key(key));
-        match self.ledger.before(key, tag, self.number + 1, self.priority).ok()? {
+        match self.before(key, tag, self.number + 1).ok()? {
             Before::Written { block, old } => self.value_before(key, block, old).ok(),
             Before::Unwritten { .. } => None,
         }
@@ -140,7 +156,7 @@ impl View {
     /// Whether a later block has written the key, one that is being applied included.
     pub fn is_overwritten(&self, key: &Key) -> Result<bool> {
         let tag = self.ledger.0.tagger.tag(Subject::Key(key));
-        let before = self.ledger.before(key, tag, self.number + 1, self.priority)?;
+        let before = self.before(key, tag, self.number + 1)?;
         Ok(matches!(before, Before::Written { .. }))
     }
 

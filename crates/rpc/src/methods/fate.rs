@@ -66,8 +66,14 @@ pub(super) async fn status(request: &Request<'_>, params: &Params<'_>) -> Result
 /// With the last block that it rests on. May block.
 fn fate(ledger: &Ledger, transaction: &Transaction, sender: Address) -> Result<(Fate, u64)> {
     let head = ledger.head();
-    let is_used_by = |number| -> Result<bool> {
-        Ok(ledger.at(number)?.value(&Key::Account(sender))?.account().nonce > transaction.nonce())
+    let is_used_by = |number| -> forewarn_ledger::Result<bool> {
+        let account = ledger.at_any_age(number)?.value(&Key::Account(sender))?.account();
+        Ok(account.nonce > transaction.nonce())
+    };
+    let was_used_at = |time_ms| match is_used_by(ledger.block_at_time(time_ms)?) {
+        // Nothing says any more which came first. It has expired in any case.
+        Err(forewarn_ledger::Error::Thinned { .. }) => Ok(false),
+        is_used => is_used,
     };
     let is_used = is_used_by(head.number())?;
     let user =
@@ -86,9 +92,7 @@ fn fate(ledger: &Ledger, transaction: &Transaction, sender: Address) -> Result<(
         Some((block, rival)) if block.timestamp_ms <= deadline_ms => {
             Fate::Superseded { by: Some(rival.hash) }
         }
-        None if is_used && (!is_late || is_used_by(ledger.block_at_time(deadline_ms)?)?) => {
-            Fate::Superseded { by: None }
-        }
+        None if is_used && (!is_late || was_used_at(deadline_ms)?) => Fate::Superseded { by: None },
         // Only a block with shares shows that every later one heeds deadlines.
         _ if is_late && head.shares.is_some() => Fate::Expired,
         _ => Fate::Pending,

@@ -10,6 +10,7 @@ mod crowded;
 mod deliveries;
 mod equals;
 mod execute;
+mod fates;
 mod fill;
 mod filters;
 mod freshness;
