@@ -317,3 +317,19 @@ fn a_leader_that_takes_rules_before_their_time_is_caught_before_anybody_sees_its
     let head = number(&node.send(&Wallet::new(0).pay(PAYEE, 1))["blockNumber"]);
     (0..=head).for_each(|at| assert_eq!(block(&node, at)["baseFeePerGas"], "0x7"));
 }
+
+#[test]
+fn a_keyless_deployment_may_have_the_signature_of_a_system_transaction() {
+    use alloy_consensus::{SignableTransaction, TxEip1559};
+    use alloy_eips::eip2718::Encodable2718;
+
+    let (devnet, word) = (Devnet::start(4, &[]), U256::from_be_bytes([0x22; 32]));
+    let chain_id = forewarn_ledger::testing::SPEC.chain_id;
+    let fields =
+        TxEip1559 { chain_id, gas_limit: 100_000, max_fee_per_gas: 1000, ..Default::default() };
+    let raw =
+        fields.into_signed(alloy_primitives::Signature::new(word, word, false)).encoded_2718();
+    let sender = forewarn_types::Transaction::decode(raw.clone().into()).unwrap().recover_sender();
+    devnet.client(0).send(&Wallet::new(0).pay(sender.unwrap(), 100_000_000));
+    assert_eq!(devnet.client(0).send(&raw)["status"], "0x1");
+}

@@ -94,10 +94,14 @@ impl SystemCall {
             .ok_or_else(Self::refusal)
     }
 
-    /// Whether an encoded transaction has the type and the signature of a system one.
+    /// Whether an encoded transaction has the type, the signature and the address of a system one. Keyless
+    /// deployments use that signature too.
     #[inline]
     pub fn has_signed(raw: &[u8]) -> bool {
-        raw.ends_with(&SIGNATURE_BYTES) && raw[0] == TxType::Eip1559 as u8
+        raw.ends_with(&SIGNATURE_BYTES)
+            && raw[0] == TxType::Eip1559 as u8
+            && Transaction::decode(Bytes::copy_from_slice(raw))
+                .is_ok_and(|it| it.envelope.to() == Some(SYSTEM_ADDRESS))
     }
 
     /// For a transaction that no operator has ordered.
