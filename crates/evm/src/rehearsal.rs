@@ -120,6 +120,13 @@ impl Rehearsal {
         Some(executed)
     }
 
+    /// Whether it would stand in a block of this time, if it is right about each key that has no `value`.
+    pub fn agrees<'a>(&self, timestamp: u64, value: impl Fn(&Key) -> Option<&'a Value>) -> bool {
+        let mut reads = self.reads.iter().enumerate().filter(|(at, _)| Some(*at) != self.payment);
+        self.timestamp.is_none_or(|seen| seen == timestamp)
+            && reads.all(|(_, (key, seen))| value(key).is_none_or(|it| it == seen))
+    }
+
     /// Each key that it read, with the value that it saw, except for code that was there.
     pub fn reads(&self) -> &[(Key, Value)] {
         &self.reads

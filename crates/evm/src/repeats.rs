@@ -15,6 +15,8 @@ use crate::environment::Context;
 use crate::machine::LentView;
 
 const BYTES_MAX: usize = 1 << 20;
+/// More than a copy or a hash costs.
+const DEAR_GAS_PER_BYTE: u64 = 8;
 /// Hashes are remembered only after so many rounds of Keccak, or about 0.3 ms. No payment gets that far.
 const PLAIN_ROUNDS_MAX: usize = 1024;
 const ROUND_BYTES: usize = 136;
@@ -41,12 +43,30 @@ impl Repeats {
         call: Call,
         InterpreterResult { result, output, gas }: &InterpreterResult,
     ) {
-        let bytes = self.bytes + size_of::<(Call, u64, Bytes)>() + call.1.len() + output.len();
-        if *result == InstructionResult::Return && bytes <= BYTES_MAX {
-            self.bytes = bytes;
-            self.results.insert(call, (gas.total_gas_spent(), output.clone()));
+        let bytes = size(&call, output);
+        if *result != InstructionResult::Return || bytes > BYTES_MAX / 2 {
+            return;
+        }
+        if self.bytes + bytes > BYTES_MAX {
+            self.make_room();
+        }
+        self.bytes += bytes;
+        self.results.insert(call, (gas.total_gas_spent(), output.clone()));
+    }
+
+    /// Frees at least half. Dear results go only for other dear ones, which the leader had to compute too.
+    fn make_room(&mut self) {
+        let Self { results, bytes } = self;
+        results.retain(|call, (price, it)| *price >= DEAR_GAS_PER_BYTE * size(call, it) as u64);
+        *bytes = results.iter().map(|(call, (_, output))| size(call, output)).sum();
+        if *bytes > BYTES_MAX / 2 {
+            *self = Self::default();
         }
     }
+}
+
+fn size(call: &Call, output: &Bytes) -> usize {
+    size_of::<(Call, u64, Bytes)>() + call.1.len() + output.len()
 }
 
 #[derive(Default)]
@@ -96,4 +116,20 @@ pub(crate) fn keccak(
         results.get_or_insert_default().insert(input, interpreter.stack.peek(0)?);
     }
     Ok(())
+}
+
+#[test]
+fn cheap_results_that_fill_it_neither_keep_a_dear_one_out_nor_push_it_out() {
+    let mut repeats = Repeats::default();
+    let mut note = |bytes: usize, price| {
+        let (call, mut gas) = ((Address::ZERO, vec![0; bytes]), Gas::new(price));
+        gas.spend_all();
+        let is_known = repeats.recall(&call, price).is_some();
+        repeats.note(call, &InterpreterResult::new(InstructionResult::Return, Bytes::new(), gas));
+        is_known
+    };
+    for is_known in [false, true] {
+        (1..3000).rev().filter(|it| *it != 160).for_each(|bytes| _ = note(bytes, 15));
+        assert_eq!(note(160, 6900), is_known);
+    }
 }

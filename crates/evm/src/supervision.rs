@@ -41,6 +41,7 @@ pub(crate) fn run<V: StateView>(
     first: FrameInit,
 ) -> Result<FrameResult, Error> {
     let (mut next, mut unchecked_gas, mut steering) = (Some(first), 0, Steering::default());
+    stretches.iter_mut().for_each(|it| it.begin_transaction());
     loop {
         let result = match next.take() {
             Some(init) => {

@@ -229,7 +229,7 @@ pub enum Message {
     },
 }
 
-/// Asks the checker of a slow transaction to rehearse it.
+/// Asks the checker of a slow transaction to rehearse it. With no transaction, it only names keys to read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cue {
     pub id: u64,

@@ -49,6 +49,8 @@ pub struct Desk<B: Backing> {
     pub wants_confirmation: bool,
     /// The keys that lanes have asked for.
     pub fetched: usize,
+    /// Those that checkers have been told of.
+    pub foretold: Vec<Key>,
     /// What each pool of preparers has been given.
     pub tasks_given: [usize; 2],
     /// For [`Leader::hear`], once the executor is free.
@@ -59,6 +61,8 @@ pub struct Desk<B: Backing> {
     pub cpu_tick: Duration,
     /// If set, one look in so many finds that a millisecond more has gone, as to an interrupt.
     pub cpu_jumps_one_in: Option<u64>,
+    /// Instead, the CPU clock is the thread's own.
+    pub has_real_cpu: bool,
     looks: Cell<u64>,
     /// If set, work keeps its stage busy for its CPU time, and a rehearsal takes this long.
     pub rehearsal_time: Option<Duration>,
@@ -136,11 +140,13 @@ impl<B: Backing> Rig<B> {
                 sent: Vec::new(),
                 wants_confirmation: false,
                 fetched: 0,
+                foretold: Vec::new(),
                 tasks_given: [0; 2],
                 arrivals: VecDeque::new(),
                 lull_max: None,
                 cpu_tick: Duration::from_micros(20),
                 cpu_jumps_one_in: None,
+                has_real_cpu: false,
                 looks: Cell::default(),
                 rehearsal_time: None,
                 load: Box::new(load),
@@ -228,6 +234,9 @@ impl<B: Backing> Surroundings for Desk<B> {
     }
 
     fn cpu_time(&self) -> Duration {
+        if self.has_real_cpu {
+            return forewarn_types::thread_cpu_time();
+        }
         let look = self.looks.replace(self.looks.get() + 1);
         let jumps = self.cpu_jumps_one_in.is_some_and(|period| look.is_multiple_of(period));
         let jump = Duration::from_millis(jumps.into());
@@ -307,6 +316,10 @@ impl<B: Backing> Host for Desk<B> {
 
     fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
         Some(premises.iter().map(|it| Some(it.key) != self.disputed).collect())
+    }
+
+    fn foretell(&mut self, _: &mut Job, keys: &[Key]) {
+        self.foretold.extend(keys);
     }
 
     fn rules_at(&mut self, _: u64) -> Option<Rules> {

@@ -30,9 +30,11 @@ pub(super) struct Before<'a> {
     priority: Priority,
     known: HashMap<Key, Value>,
     code_room: usize,
-    /// While this is set, a value that memory lacks is noted and taken to be absent. So one run shows
-    /// all the cold keys that no cold value picks, and they are read together.
+    /// While this is set, a value that memory lacks is noted, to be read with others, and ends the run.
     pub may_guess: bool,
+    /// Instead the value is taken to be absent, so that one run shows all the cold keys that no cold value
+    /// picks. Such a run needs a time limit, since nobody has paid for the way that it takes.
+    pub is_scouting: bool,
     has_guessed: bool,
     /// Asked before each search of history. Once it has held, no value is exact.
     pub gives_up: &'a dyn Fn() -> bool,
@@ -52,6 +54,7 @@ impl<'a> Before<'a> {
             known,
             code_room,
             may_guess,
+            is_scouting: false,
             has_guessed,
             gives_up: &|| false,
             has_given_up,
@@ -146,7 +149,7 @@ impl<'a> Before<'a> {
         }
     }
 
-    fn read(&mut self, key: &Key) -> Result<Value> {
+    fn read(&mut self, key: &Key) -> Result<Option<Value>> {
         let state = self.ledger.state();
         let newest = match state.resident(key, Use::Speculative) {
             Some(value) => value,
@@ -157,11 +160,11 @@ impl<'a> Before<'a> {
             {
                 self.has_guessed = true;
                 self.misses.extend((self.misses.len() < MISSES_MAX).then_some(*key));
-                return Ok(Value::Absent);
+                return Ok(self.is_scouting.then_some(Value::Absent));
             }
             None => state.load_blocking(*key, self.priority)?,
         };
-        self.keep(key, newest)
+        self.keep(key, newest).map(Some)
     }
 
     fn fail(&mut self, error: Error) -> Unavailable {
@@ -174,7 +177,7 @@ impl StateView for Before<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         match self.known.get(key) {
             Some(value) => Ok(value.clone()),
-            None => self.read(key).map_err(|error| self.fail(error)),
+            None => self.read(key).map_err(|error| self.fail(error))?.ok_or(Unavailable),
         }
     }
 

@@ -197,7 +197,7 @@ impl Runner {
     }
 
     /// Has a path derived from a transaction that no program covered, if the library wants to. `view`
-    /// must hold all that it reads, and revm must have been seen to finish it quickly. The sender's
+    /// must hold all that it reads, and should limit the time that plain revm may take. The sender's
     /// nonce and balance are ignored.
     pub fn learn(
         &mut self,

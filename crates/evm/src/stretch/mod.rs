@@ -37,6 +37,9 @@ const MEETINGS_MIN: u8 = 16;
 const PRICE: isize = 16;
 /// What a machine may save up, and so spend in one transaction: about 0.1 ms.
 const CREDIT_MAX: isize = 30_000;
+/// The constant prices that one transaction may pay in stretches. The rest of it is revm's. A stretch can be
+/// hundreds of times quicker than its checker, whose time the leader would otherwise not see.
+const GAS_MAX: i64 = 400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
@@ -137,6 +140,8 @@ pub(crate) struct Stretches {
     doomed: HashMap<(Code, u32), bool>,
     /// Each instruction that revm runs for want of a stretch earns one.
     credit: isize,
+    /// What is left of [`GAS_MAX`].
+    gas_left: i64,
     /// Whether it translates whatever it meets, at any price.
     is_eager: bool,
 }
@@ -158,8 +163,13 @@ impl Stretches {
             puts,
             doomed,
             credit,
+            gas_left: 0,
             is_eager,
         }
+    }
+
+    pub fn begin_transaction(&mut self) {
+        self.gas_left = if self.is_eager { i64::MAX } else { GAS_MAX };
     }
 
     fn is_full(&self) -> bool {

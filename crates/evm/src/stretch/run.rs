@@ -53,12 +53,15 @@ impl Stretches {
         interpreter: &mut Interpreter,
         outside: &mut impl Outside,
     ) -> Result<(), End> {
+        if self.gas_left <= 0 {
+            return Ok(());
+        }
         let mut at = interpreter.bytecode.pc() as u32;
         let mut found = self.find(code, at, &interpreter.bytecode, outside.prices());
         while let Some(stretch) = found.map(|index| self.stretches[index as usize]) {
             at = stretch.start;
             let heights = usize::from(stretch.height_min)..=usize::from(stretch.height_max);
-            if !heights.contains(&interpreter.stack.len()) {
+            if !heights.contains(&interpreter.stack.len()) || self.gas_left <= 0 {
                 break;
             }
             let exit = self.run_one(&stretch, interpreter, outside)?;
@@ -137,6 +140,7 @@ impl Stretches {
                 }
                 Kind::Perform => {
                     charge(interpreter, a)?;
+                    self.gas_left -= i64::from(a);
                     outside.perform(opcode, interpreter)?;
                     continue;
                 }
@@ -159,6 +163,7 @@ impl Stretches {
         };
         let super::Exit { gas, growth, ref puts, .. } = self.exits[exit];
         charge(interpreter, gas)?;
+        self.gas_left -= i64::from(gas);
         let stack = interpreter.stack.data_mut();
         stack.truncate(height.wrapping_add_signed(growth.into()));
         for &(distance, place) in &self.puts[puts.start as usize..puts.end as usize] {

@@ -32,3 +32,21 @@ fn a_result_is_recalled_only_for_the_same_precompile_and_input_and_with_enough_g
         Machine::for_checks(&SPEC).execute(&mut state, &ENV, &transaction, SENDER, Checks::All);
     assert_eq!(checked, Ok(plain));
 }
+
+#[test]
+fn a_long_loop_costs_a_leader_about_what_it_costs_its_checker() {
+    // Drops the results of divisions until its gas ends.
+    let words = [&[0x70][..], &[0xf1; 17], &[0x7f], &[0x77; 32], &[0x5b]].concat();
+    let code = [words, hex!("81 81 07 50").repeat(190), hex!("6033 56").into()].concat();
+    let (mut state, transaction) = (state_with(&code), encoded(call(CONTRACT)));
+    let [quick, plain] = [Machine::quick, Machine::for_checks].map(|new| {
+        let mut machine = new(&SPEC);
+        let run = |_| {
+            let start = forewarn_types::thread_cpu_time();
+            machine.execute(&mut state, &ENV, &transaction, SENDER, Checks::All).unwrap();
+            forewarn_types::thread_cpu_time() - start
+        };
+        (0..24).map(run).min().unwrap()
+    });
+    assert!(quick > plain / 4, "{quick:?} against {plain:?}");
+}

@@ -512,6 +512,10 @@ impl Host for Machinery {
         self.shared.cluster.confirm(Box::new(move || drop(inputs.send(Input::Confirmed))));
     }
 
+    fn foretell(&mut self, job: &mut Job, keys: &[Key]) {
+        super::understudy::foretell(&*self.shared.cluster, job, keys);
+    }
+
     fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
         if !self.shared.ledger.confirms_reads() {
             return Some(vec![true; premises.len()]);

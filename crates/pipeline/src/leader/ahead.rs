@@ -12,7 +12,7 @@ use forewarn_types::{BlockEnv, ChainSpec, Key};
 
 use super::Host;
 use super::job::Job;
-use super::view::View;
+use super::view::{UNTOLD_READS_MAX, View};
 use crate::cost::{Cost, Costs, Function, Tier};
 use crate::planted::{self, Bug};
 use crate::protocol::GAS_PER_KEY;
@@ -139,6 +139,8 @@ impl Ahead {
         // Plain revm recalls no digest. So the hint's count as used, as far as the call computed as much.
         let gas = u64::from(view.digests.gas()).min(self.rehearsal.precompile_gas) as u32;
         view.trace.packed_reads = self.rehearsal.reads().len() as u32 + gas / GAS_PER_KEY;
+        let later = self.rehearsal.reads().iter().skip(UNTOLD_READS_MAX as usize);
+        view.trace.later_keys.extend(later.map(|(key, _)| *key));
         Some(executed)
     }
 }

@@ -221,6 +221,10 @@ impl Leader {
         match attempt {
             Attempt::Done(executed, means) => {
                 self.tallies.executions[means] += 1;
+                let later_keys = &self.ready.trace.later_keys;
+                if later_keys.len() > job.hinted as usize {
+                    host.foretell(&mut job, later_keys);
+                }
                 self.include(job, executed);
             }
             Attempt::Early(next) => {

@@ -166,14 +166,30 @@ impl Job {
         })
     }
 
+    #[cfg(test)]
+    pub(crate) fn alone(transaction: Transaction, sender: Address) -> Box<Self> {
+        let source = Source { node: 0, epoch: 0, ticket: 0 };
+        let label = Label::new(source, sender, Seat::default(), Cost::PAYMENT);
+        Self::new(label, transaction.into(), sender)
+    }
+
     /// Chooses one of `followers` to rehearse it and then check it, and says what to tell that one.
     pub fn cue(&mut self, id: u64, timestamp: u64, followers: &[NodeId]) -> Option<(NodeId, Cue)> {
+        let checker = self.pick_checker(id, followers)?;
+        let slow = self.slow.get_or_insert_default();
+        let values = match &slow.rehearsal {
+            Some(rehearsal) => rehearsal.reads().iter().take(HINT_KEYS_MAX).cloned().collect(),
+            None => slow.known.iter().take(HINT_KEYS_MAX).map(|it| (*it.0, it.1.clone())).collect(),
+        };
+        Some((checker, Cue { id, raw: self.transaction.raw.clone(), timestamp, values }))
+    }
+
+    /// Its own gateway, if that is among the `followers`, and otherwise one by `lot`.
+    pub fn pick_checker(&mut self, lot: u64, followers: &[NodeId]) -> Option<NodeId> {
         if !followers.contains(&self.label.checker) {
-            self.label.checker = followers[(id as usize).checked_rem(followers.len())?];
+            self.label.checker = followers[(lot as usize).checked_rem(followers.len())?];
         }
-        let known = self.slow.iter().flat_map(|slow| &slow.known).take(HINT_KEYS_MAX);
-        let values = known.map(|(key, value)| (*key, value.clone())).collect();
-        Some((self.label.checker, Cue { id, raw: self.transaction.raw.clone(), timestamp, values }))
+        Some(self.label.checker)
     }
 
     /// Whether its turn may take the executor milliseconds.

@@ -138,6 +138,8 @@ pub trait Host {
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>);
     /// Calls [`rehearse`] on another thread, and then [`Leader::rehearsed`].
     fn rehearse(&mut self, job: Box<Job>);
+    /// Tells a job's checker of keys that the job has read, and that its hint may not have named.
+    fn foretell(&mut self, _job: &mut Job, _keys: &[Key]) {}
     /// Makes the next block and proposes it. `spent` is only to be freed, on another thread.
     fn seal(&mut self, cut: Cut, spent: Vec<Box<Job>>);
     /// Calls [`Leader::confirmed`] once an entry appended after this call has committed.

@@ -13,6 +13,9 @@ use super::pending::Pending;
 use crate::protocol::HINT_KEYS_MAX;
 use crate::warm::{Budget, Pack};
 
+/// A checker is left to find so many of a job's keys by itself, which it may have to do one at a time.
+pub(super) const UNTOLD_READS_MAX: u32 = 64;
+
 /// What an attempt does about a cold key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum OnMiss {
@@ -33,6 +36,8 @@ pub(super) struct Trace {
     pub packed_reads: u32,
     /// Its reads of other keys.
     pub stray_reads: u32,
+    /// Those of both kinds after the first [`UNTOLD_READS_MAX`], and their code.
+    pub later_keys: Vec<Key>,
     /// Whether it read a planned value that is known to pick keys.
     pub has_picked: bool,
     pub is_out_of_time: bool,
@@ -116,6 +121,9 @@ impl<'a, H: Host> View<'a, H> {
         self.trace.packed_reads += u32::from(packed.is_some());
         // No pack keeps code, and the account that picks it has been counted.
         self.trace.stray_reads += u32::from(packed.is_none() && !matches!(key, Key::Code(_)));
+        if self.trace.packed_reads + self.trace.stray_reads > UNTOLD_READS_MAX {
+            self.trace.later_keys.push(*key);
+        }
         if let Some(value) = self.newest(key, hash).or(packed.filter(|_| self.is_fresh)) {
             return Ok(value.clone());
         }

@@ -44,6 +44,7 @@ pub(super) struct Source {
 
 /// Names a place, even after it has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[cfg_attr(test, derive(Default))]
 pub(super) struct Seat {
     pub window: usize,
     pub nonce: u64,

@@ -22,6 +22,9 @@ use crate::protocol::{HINT_KEYS_MAX, Hint};
 /// No program is learnt from a transaction with more keys than a path may read.
 const TEACHING_KEYS_MAX: usize = 512;
 
+/// A lesson runs under plain revm, with none of the scout's short cuts.
+const LESSON_TIME_MIN: Duration = Duration::from_millis(2);
+
 /// What recovering an EIP-7702 authority takes, at worst.
 const AUTHORITY_TIME: Duration = Duration::from_micros(40);
 
@@ -239,7 +242,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 return Some(Warmth::OutOfTime);
             }
             if draft.keys.len() <= TEACHING_KEYS_MAX {
-                pass.budget = Budget::new(Duration::MAX / 2);
+                pass.budget = Budget::new(LESSON_TIME_MIN.max(self.tier.time()));
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
             return Some(if draft.has_outgrown(self.tier) {

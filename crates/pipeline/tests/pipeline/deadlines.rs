@@ -64,3 +64,27 @@ fn one_that_is_parked_far_behind_a_gap_is_refused_at_its_deadline_and_its_neighb
     cluster.settle();
     assert!([before, after].iter().all(|id| cluster.fates[*id].receipt().is_some()));
 }
+
+#[test]
+fn a_late_call_that_repeats_a_precompile_makes_no_long_lesson() {
+    use alloy_primitives::hex;
+    use forewarn_evm::{Checks, Machine};
+    use forewarn_types::{BlockEnv, thread_cpu_time};
+
+    // No path covers RIPEMD-160. Then it multiplies one point until its gas ends.
+    let code = hex!(
+        "5f5f5f5f 6003 5afa 6001600052 6002602052 5f19604052 5b 5f5f60605f 6007 5afa 50 601756"
+    );
+    let mut cluster = Cluster::new(&code, 1);
+    cluster.wallets[0].set_deadline(1).gas_limit = 1 << 24;
+    let (call, start) = (crate::cluster::call(&mut cluster.wallets[0]), thread_cpu_time());
+    let (mut plain, env) = (Machine::new(&forewarn_ledger::testing::SPEC), BlockEnv::default());
+    plain.execute(&mut cluster.plain, &env, &call.transaction, call.sender, Checks::All).unwrap();
+    let middle = thread_cpu_time();
+    cluster.rig.desk.has_real_cpu = true;
+    cluster.submit(0, call);
+    cluster.settle();
+    let (plain, took) = (middle - start, thread_cpu_time() - middle);
+    assert_eq!(cluster.rig.lessons.programs.totals().traces, 1);
+    assert!(took < plain / 2, "{took:?} against {plain:?}");
+}

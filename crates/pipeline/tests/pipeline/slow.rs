@@ -104,3 +104,24 @@ fn a_function_that_was_slow_is_cheap_again_though_it_cannot_be_rehearsed() {
     (2..500).for_each(|wallet| _ = cluster.send(wallet, call));
     cluster.settle_receipted();
 }
+
+#[test]
+fn a_checker_is_told_the_keys_of_a_long_walk_that_only_the_leader_has_cached() {
+    use forewarn_types::Value;
+
+    use crate::cluster::slot;
+
+    // Follows slots from the first, until one is empty.
+    let walk = hex!("62100001 5b 54 80 600457 00");
+    for (length, is_told) in [(10, false), (200, true), (1000, true)] {
+        let links = (1..length).map(|it| 0x100000 + it);
+        let list = links.clone().map(|it| (slot(it), Value::slot(U256::from(it + 1))));
+        let mut cluster = Cluster::with_state(&walk, 1, list);
+        cluster.wallets[0].gas_limit = 1 << 24;
+        cluster.send(0, call);
+        cluster.settle_receipted();
+        let told = &cluster.rig.desk.foretold;
+        assert_eq!(!told.is_empty(), is_told);
+        assert!(links.skip(64).all(|it| told.contains(&slot(it))), "{length}");
+    }
+}

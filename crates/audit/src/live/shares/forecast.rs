@@ -4,19 +4,23 @@
 //! a run for each level. Both only choose what is read early. So their mistakes cost time, and cannot
 //! change a verdict.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_primitives::B256;
+use forewarn_block::Included;
 use forewarn_check::{Lineage, Subject};
 use forewarn_evm::{Checks, Machine, Run, Runner, Stage, StateView, Unavailable};
 use forewarn_state::Reader;
-use forewarn_types::{Key, Value};
+use forewarn_types::{Key, Value, rough_thread_cpu_time};
 
 use crate::Result;
 use crate::live::before::Before;
 
 /// Ten times what a list of 600 reads takes.
-const SCOUT_TIME: Duration = Duration::from_millis(20);
+const TIME_MAX: Duration = Duration::from_millis(20);
+/// Within those bounds, a run with no verdict may take this for each unit of gas that its transaction used.
+const NANOS_PER_GAS: u64 = 20;
+const TIME_MIN: Duration = Duration::from_millis(1);
 
 /// Returns the indexes of the transactions that no path covered.
 pub(super) fn read_ahead(
@@ -67,22 +71,32 @@ pub(super) fn scout(
     lineage: &Lineage,
     (applied, before): (u64, &mut Before),
 ) -> Result<()> {
-    let (block, end) = (lineage.block(), Instant::now() + SCOUT_TIME);
-    let sender = block.transactions[subject.index()].sender;
+    let block = lineage.block();
+    let included = &block.transactions[subject.index()];
+    before.is_scouting = true;
     let _ = machine.execute(
-        &mut Steered { view: subject.view(lineage, (applied, before))?, end },
+        &mut Steered::new(subject.view(lineage, (applied, before))?, included),
         &block.env(),
         subject.transaction(),
-        sender,
+        included.sender,
         Checks::Speculative,
     );
+    before.is_scouting = false;
     Ok(before.was_exact().map(drop)?)
 }
 
 /// Only a view with a time limit is steered, so no run that gives a verdict is.
-struct Steered<V> {
+pub(super) struct Steered<V> {
     view: V,
-    end: Instant,
+    /// By the thread's CPU time.
+    end: Duration,
+}
+
+impl<V> Steered<V> {
+    pub fn new(view: V, included: &Included) -> Self {
+        let paid = Duration::from_nanos(included.outcome.gas_used.saturating_mul(NANOS_PER_GAS));
+        Self { view, end: rough_thread_cpu_time() + paid.clamp(TIME_MIN, TIME_MAX) }
+    }
 }
 
 impl<V: StateView> StateView for Steered<V> {
@@ -95,7 +109,7 @@ impl<V: StateView> StateView for Steered<V> {
     }
 
     fn time_left(&mut self) -> Option<Duration> {
-        Some(self.end.saturating_duration_since(Instant::now()))
+        Some(self.end.saturating_sub(rough_thread_cpu_time()))
     }
 
     fn has_guessed(&self) -> bool {
@@ -103,40 +117,81 @@ impl<V: StateView> StateView for Steered<V> {
     }
 }
 
-#[test]
-fn a_list_whose_every_entry_is_guarded_takes_one_round_of_reads() {
+#[cfg(test)]
+mod tests {
     use alloy_primitives::{Address, U256, hex};
     use forewarn_block::{Alone, Body, Changes, Shares};
     use forewarn_disk::Priority;
     use forewarn_ledger::testing::{SPEC, TestChain, Wallet, contract};
     use forewarn_types::BlockEnv;
 
-    // Reads slots 100 down to 1, and reverts at an empty one.
-    let (list, code) =
-        (Address::repeat_byte(7), hex!("6064 5b 8054 600b57 5f5ffd 5b 60019003 80 600257 00"));
-    let slots =
-        (1..=100).map(|it| (Key::Slot(list, U256::from(it).into()), Value::slot(U256::ONE)));
-    let state = contract(list, &code).into_iter().chain(slots);
-    let [mut leader, follower] =
-        [(); 2].map(|()| TestChain::new(state.clone(), TestChain::OPTIONS));
-    let (calls, writes) = leader.execute([Wallet::new(0).sign(list.into(), U256::ZERO, &[])]);
-    let (env, shares) =
-        (BlockEnv { number: 1, timestamp: 1, rules: None }, Shares::deal(1, 0, vec![1], &[1]));
-    let body = Body::shared(env, 1000, calls, vec![0], shares, Changes::of([writes]), &Alone);
-    let lineage = Lineage::alone(leader.tip.seal(body).0);
-    let subject = &Subject::identify(SPEC.chain_id, &lineage, [(0, None)]).unwrap()[0];
+    use super::*;
 
-    let (machine, reader) =
-        (&mut Machine::for_checks(&SPEC), &mut follower.ledger.state().reader());
-    let before = &mut Before::new(&follower.ledger, &lineage, Priority::Needed);
-    before.may_guess = true;
-    before.want([subject.likely_reads(&lineage), vec![Key::Account(list)]].concat()).unwrap();
-    for is_scouted in [false, false, true] {
-        if is_scouted {
-            scout(machine, subject, &lineage, (0, before)).unwrap();
-        }
+    const LIST: Address = Address::repeat_byte(7);
+
+    /// A follower, and a block with one call of `code`, whose slots 1 to 100 are set.
+    fn one_call(code: &[u8]) -> (TestChain, Lineage) {
+        let slots =
+            (1..=100).map(|it| (Key::Slot(LIST, U256::from(it).into()), Value::slot(U256::ONE)));
+        let state = contract(LIST, code).into_iter().chain(slots);
+        let [mut leader, follower] =
+            [(); 2].map(|()| TestChain::new(state.clone(), TestChain::OPTIONS));
+        let mut wallet = Wallet::new(0);
+        wallet.gas_limit = 1 << 24;
+        let (calls, writes) = leader.execute([wallet.sign(LIST.into(), U256::ZERO, &[])]);
+        let (env, shares) =
+            (BlockEnv { number: 1, timestamp: 1, rules: None }, Shares::deal(1, 0, vec![1], &[1]));
+        let body = Body::shared(env, 1000, calls, vec![0], shares, Changes::of([writes]), &Alone);
+        (follower, Lineage::alone(leader.tip.seal(body).0))
+    }
+
+    #[test]
+    fn a_guess_does_not_make_a_cheap_call_dear() {
+        // Only if slot 1 were empty would it recover signatures until its gas ended.
+        let (follower, lineage) = one_call(&hex!(
+            "601b602052 6001604052 6001606052 600154 602757 5b 5a5f52 5f5f60805f 6001 5afa 50 601556 00 5b"
+        ));
+        let subject = &Subject::identify(SPEC.chain_id, &lineage, [(0, None)]).unwrap()[0];
+        let (machine, reader) =
+            (&mut Machine::for_checks(&SPEC), &mut follower.ledger.state().reader());
+        let before = &mut Before::new(&follower.ledger, &lineage, Priority::Needed);
+        before.may_guess = true;
+        before.want([subject.likely_reads(&lineage), vec![Key::Account(LIST)]].concat()).unwrap();
         before.read_misses(reader).unwrap();
-        let passes = subject.check(&lineage, machine, (0, before)).is_ok();
-        assert_eq!((passes, before.was_exact().unwrap()), (is_scouted, is_scouted));
+        let guess = |_| {
+            let start = forewarn_types::thread_cpu_time();
+            subject.check(&lineage, machine, (0, before)).unwrap_err();
+            assert!(!before.was_exact().unwrap());
+            scout(machine, subject, &lineage, (0, before)).unwrap();
+            forewarn_types::thread_cpu_time() - start
+        };
+        let took = (0..3).map(guess).min().unwrap();
+        assert!(took < Duration::from_millis(10), "{took:?}");
+        before.read_misses(reader).unwrap();
+        assert!(
+            subject.check(&lineage, machine, (0, before)).is_ok() && before.was_exact().unwrap()
+        );
+    }
+
+    #[test]
+    fn a_list_whose_every_entry_is_guarded_takes_one_round_of_reads() {
+        // Reads slots 100 down to 1, and reverts at an empty one.
+        let (follower, lineage) =
+            one_call(&hex!("6064 5b 8054 600b57 5f5ffd 5b 60019003 80 600257 00"));
+        let subject = &Subject::identify(SPEC.chain_id, &lineage, [(0, None)]).unwrap()[0];
+
+        let (machine, reader) =
+            (&mut Machine::for_checks(&SPEC), &mut follower.ledger.state().reader());
+        let before = &mut Before::new(&follower.ledger, &lineage, Priority::Needed);
+        before.may_guess = true;
+        before.want([subject.likely_reads(&lineage), vec![Key::Account(LIST)]].concat()).unwrap();
+        for is_scouted in [false, false, true] {
+            if is_scouted {
+                scout(machine, subject, &lineage, (0, before)).unwrap();
+            }
+            before.read_misses(reader).unwrap();
+            let passes = subject.check(&lineage, machine, (0, before)).is_ok();
+            assert_eq!((passes, before.was_exact().unwrap()), (is_scouted, is_scouted));
+        }
     }
 }

@@ -9,7 +9,7 @@ use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
 use super::desk::{Desk, Job, Piece};
-use super::forecast::{read_ahead, scout};
+use super::forecast::{Steered, read_ahead, scout};
 use super::lane::Lane;
 use super::last_words;
 use super::pieces::{Wanted, Work};
@@ -155,20 +155,18 @@ impl Worker {
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
                     (_, false) => {
-                        // Most that miss in the first round lack only a key or two.
-                        if round > 0 {
-                            scout(machine, &subject, lineage, (applied, &mut before))?;
-                        }
+                        scout(machine, &subject, lineage, (applied, &mut before))?;
                         waiting.push(subject);
                     }
                     // A node that makes no hints has no other way to learn paths.
                     (Ok(()), true)
                         if self.lane == Lane::Reading && uncovered.contains(&subject.index()) =>
                     {
-                        let (block, mut view) =
+                        let (block, view) =
                             (lineage.block(), subject.view(lineage, (applied, &mut before))?);
-                        let sender = block.transactions[subject.index()].sender;
-                        runner.learn(&mut view, &block.env(), subject.transaction(), sender);
+                        let included = &block.transactions[subject.index()];
+                        let view = &mut Steered::new(view, included);
+                        runner.learn(view, &block.env(), subject.transaction(), included.sender);
                     }
                     (Ok(()), true) => {}
                     (Err(finding), true) => {
