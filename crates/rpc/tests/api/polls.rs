@@ -215,3 +215,23 @@ async fn a_replicas_polls_stay_within_the_mail_that_its_source_passes_on() {
     }
     assert!(began.elapsed() > Duration::from_millis(1500), "6,000 orders in {:?}", began.elapsed());
 }
+
+/// viem makes a lost filter again from the block after its last log.
+#[tokio::test]
+#[should_panic(expected = "known bug W19")]
+async fn a_filter_that_is_made_again_as_viem_does_misses_nothing_of_a_large_block() {
+    use alloy_primitives::{TxKind, U256, hex};
+
+    let (cluster, mut wallet) = (Cluster::start(1).await, Wallet::new(0));
+    wallet.gas_limit = 16_000_000;
+    // Logs 30,000 times.
+    let code = hex!("617530 5b 5f5fa0 60019003 80 600357 00");
+    cluster.commit([wallet.sign(TxKind::Create, U256::ZERO, &code)]);
+    let first_poll = async |from: &str| {
+        let id = cluster.nodes[0].ask("eth_newFilter", json!([{"fromBlock": from}])).await;
+        poll(&cluster.nodes[0], &json!([id])).await.unwrap().as_array().unwrap().len()
+    };
+    let (before, after) = (first_poll("0x1").await, first_poll("0x2").await);
+    assert!(before > 0);
+    assert_eq!(before + after, 30_000, "known bug W19: a poll ended within the block");
+}
