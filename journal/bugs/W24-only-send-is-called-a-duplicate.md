@@ -11,5 +11,6 @@ If a source that had a copy is dead or silent, nobody can tell whether it gave t
 A success there needs the block to name the replica's call. That changes the gateways' messages and the path of every such payment, and was not built.
 
 **Tests.** `a_payment_that_was_sent_once_succeeds_however_late_its_replica_hears_of_it` was seen to fail first. `a_call_whose_first_copy_may_have_made_the_payment_is_no_duplicate` came with its new type.
+`a_payment_that_was_sent_once_succeeds_though_its_source_dies` is expected to fail.
 
 **Cost.** A source takes its gateway's lock once for each of a replica's payments, where it took it once for each frame.

@@ -116,6 +116,34 @@ fn a_payment_that_was_sent_once_succeeds_however_late_its_replica_hears_of_it() 
 }
 
 #[test]
+#[should_panic(expected = "known bug W24")]
+fn a_payment_that_was_sent_once_succeeds_though_its_source_dies() {
+    let (mut devnet, mut wallet) = (cluster(5, 1, &[]), Wallet::new(0));
+    let (source, call) = eventually("it is applied while the replica is paused", || {
+        let [first, second] = [1, 2].map(|wei| wallet.pay(PAYEE, wei));
+        let (source, call) = (source_of(&devnet, 5), write_call(&devnet, 5, &second));
+        thread::sleep(Duration::from_millis(200));
+        [5, source].into_iter().for_each(|id| devnet.signal(id, Signal::STOP));
+        let other = devnet.client((source + 1) % 5);
+        other.send(&first);
+        // The second follows the first at once, if the leader has it.
+        thread::sleep(Duration::from_millis(200));
+        let hash = json!([alloy_primitives::keccak256(&second)]);
+        if other.try_call("eth_getTransactionReceipt", hash).is_ok_and(|it| !it.is_null()) {
+            return Some((source, call));
+        }
+        [5, source].into_iter().for_each(|id| devnet.signal(id, Signal::CONT));
+        other.send(&second);
+        None
+    });
+    devnet.end_node(source, Signal::KILL);
+    devnet.signal(5, Signal::CONT);
+    let error = read_answer(call)["error"].take();
+    assert!(!error.to_string().contains("duplicate"), "{error}");
+    assert_ne!(error["code"], 4, "known bug W24: the credit died with the source");
+}
+
+#[test]
 fn a_filter_is_polled_through_any_node() {
     let (devnet, mut wallet) = (cluster(4, 2, &[]), Wallet::new(0));
     for keeper in [0, 4] {
