@@ -72,3 +72,33 @@ fn a_filter_ends_if_its_node_is_put_back_while_only_the_first_members_run() {
     assert_eq!(run(4..8, 1..4), Ok(json!([receipt["transactionHash"]])));
     assert_eq!(run(1..4, 4..8).unwrap_err()["message"], "filter not found");
 }
+
+#[test]
+fn filters_give_each_change_once_while_their_node_and_others_are_removed() {
+    let (mut nodes, mut wallet) = (Devnet::start(8, &[]), Wallet::new(0));
+    let make = |_| json!([nodes.client(7).call("eth_newPendingTransactionFilter", json!([]))]);
+    let ids = Vec::from_iter((0..100).map(make));
+    let mut pay_and_poll = |nodes: &Devnet| {
+        let receipt = nodes.client(0).send_unrefused(&wallet.pay(Address::repeat_byte(0x77), 1));
+        for (node, id) in (0..5).cycle().zip(&ids) {
+            assert_eq!(poll(nodes, node, id), Ok(json!([receipt["transactionHash"]])));
+        }
+    };
+    for gone in ["7", "6", "5"] {
+        let mut command = nodes.command(&["remove-node", gone, "--drain", "5s"]);
+        let removal = std::thread::spawn(move || harness::succeeds(&mut command));
+        while !removal.is_finished() {
+            pay_and_poll(&nodes);
+        }
+        removal.join().unwrap();
+        pay_and_poll(&nodes);
+    }
+    // The heir keeps them through a restart, and the others learn again where they are.
+    for id in 0..5 {
+        nodes.end_node(id, Signal::TERM);
+        nodes.start_node(id);
+        nodes.wait_until_serving(id);
+        eventually("it finds the heir", || poll(&nodes, id, &ids[0]).ok());
+    }
+    pay_and_poll(&nodes);
+}

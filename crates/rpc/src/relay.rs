@@ -34,6 +34,8 @@ const ERROR: u8 = 2;
 const NOTICE: u8 = 3;
 /// Calls in flight to other nodes, and again from them.
 pub(crate) const CALLS_MAX: usize = 4_096;
+/// Calls in turn to one node, so that four dead nodes leave the others some of half the places.
+const TURNS_MAX: usize = CALLS_MAX / 10;
 /// How long a call waits before it is repeated, if it was sent and if it could not be.
 const REPEAT_PERIOD: Duration = Duration::from_millis(500);
 const UNSENT_PAUSE: Duration = Duration::from_millis(50);
@@ -42,6 +44,9 @@ pub(crate) struct Relay {
     backend: Arc<dyn Backend>,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Result<Json>>>>,
     serving: Arc<Semaphore>,
+    turns: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+    /// The other half is left to fills.
+    all_turns: Semaphore,
     /// When each node last answered a call.
     answered: Mutex<HashMap<NodeId, Instant>>,
     pub postage: Postage,
@@ -59,6 +64,8 @@ impl Relay {
             backend,
             waiting: Mutex::default(),
             serving: Arc::new(Semaphore::new(CALLS_MAX)),
+            turns: Mutex::default(),
+            all_turns: Semaphore::new(CALLS_MAX / 2),
             answered: Mutex::default(),
             postage: Postage::new(),
         }
@@ -111,6 +118,23 @@ impl Relay {
             }
         };
         timeout(wait, calls).await.ok()
+    }
+
+    /// The same for calls that clients can make by the thousand. The `wait` includes that for a place.
+    pub async fn insist_in_turn(
+        &self,
+        to: NodeId,
+        method: &str,
+        params: impl Serialize + Copy,
+        wait: Duration,
+    ) -> Option<Result<Json>> {
+        let turns =
+            self.turns.lock().entry(to).or_insert_with(|| Semaphore::new(TURNS_MAX).into()).clone();
+        let call = async {
+            let _places = (turns.acquire().await, self.all_turns.acquire().await);
+            self.insist(to, method, params, wait).await
+        };
+        timeout(wait, call).await.ok()?
     }
 
     /// Sends a call once to each other node, and wants no answer.

@@ -17,7 +17,6 @@ use super::pace::Pace;
 use super::quota::{Kind, Quota};
 use crate::budget::Budget;
 use crate::error::{Error, Result};
-use crate::limits::WATCHES_MAX;
 use crate::methods::table::{METHODS, Method};
 use crate::room::Lanes;
 
@@ -42,8 +41,6 @@ pub(crate) struct Client {
     pub pace: Pace,
     pub budget: Budget,
     pub lanes: Arc<Lanes>,
-    /// Room for its filters and subscriptions.
-    pub watches: Arc<Semaphore>,
     /// Held by the one of its feeds that renders: how long they have done so since others had a turn.
     pub rendering: Mutex<Duration>,
     /// Held by the one of its polls that is next for a replica's [mail](crate::postage).
@@ -71,7 +68,6 @@ impl Client {
             pace: Pace::default(),
             budget: if id == ClientId::default() { budget.clone() } else { budget.share() },
             lanes: Arc::default(),
-            watches: Arc::new(Semaphore::new(WATCHES_MAX)),
             rendering: Mutex::default(),
             mailing: Mutex::default(),
             cold_reads: Arc::new(Semaphore::new(COLD_READS_MAX)),

@@ -5,14 +5,16 @@
 //! poll runs between the two. If it falls silent nobody knows, so the filter ends. Any order may be
 //! given twice.
 
-use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alloy_eips::BlockNumHash;
 use alloy_primitives::U128;
+use forewarn_types::NodeId;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +28,8 @@ use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// How many of a balancer's tries that took changes a filter remembers, and how many of its second tries.
 const ATTEMPTS_KEPT: usize = 16;
+/// About how many small filters go to [an heir](super::heirs) at once.
+const FROZEN_MAX: usize = 64;
 
 /// What a filter follows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,10 +119,12 @@ pub(crate) struct Filters {
     kept: Mutex<Option<HashMap<U128, Kept>>>,
     /// Shared with the subscriptions.
     room: Arc<Semaphore>,
+    /// Each client's half of that, while it uses any.
+    shares: Mutex<HashMap<ClientId, Weak<Semaphore>>>,
 }
 
 pub(super) type Cursors = Vec<(U128, Cursor)>;
-pub(super) type WatchRoom = (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit);
+pub(super) type WatchRoom = [OwnedSemaphorePermit; 2];
 
 /// A filter's id, and the client that gives it. Only its owner finds a filter.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -131,6 +137,8 @@ struct Kept {
     heard: Instant,
     /// It is from the last run, and [another](super::handover) may have moved it since.
     is_doubted: bool,
+    /// It is on its way to [an heir](super::heirs).
+    is_frozen: bool,
     _room: WatchRoom,
 }
 
@@ -165,14 +173,23 @@ pub(super) fn not_found() -> Error {
     Error::failed("filter not found")
 }
 
+pub(super) fn frozen() -> Error {
+    Error::unavailable("the filter is passing to another node; poll again")
+}
+
+/// The node that made a filter.
+pub(super) fn first_keeper(id: U128) -> NodeId {
+    id.wrapping_to()
+}
+
 impl Filters {
     pub fn new() -> Self {
         let kept = Mutex::new(Some(HashMap::new()));
-        Self { kept, room: Arc::new(Semaphore::new(2 * WATCHES_MAX)) }
+        Self { kept, room: Arc::new(Semaphore::new(2 * WATCHES_MAX)), shares: Mutex::default() }
     }
 
     /// Room for one more filter or subscription: on this node, and in its client's half of that.
-    pub(super) fn reserve(&self, client: Option<&Client>, terms: usize) -> Result<WatchRoom> {
+    pub(super) fn reserve(&self, client: ClientId, terms: usize) -> Result<WatchRoom> {
         let take = |room: &Arc<Semaphore>| {
             room.clone().try_acquire_many_owned((1 + terms / WATCH_TERMS) as u32).map_err(|_| {
                 Error::limit(format_args!(
@@ -180,7 +197,14 @@ impl Filters {
                 ))
             })
         };
-        Ok((client.map(|it| take(&it.watches)).transpose()?, take(&self.room)?))
+        let mut shares = self.shares.lock();
+        let share = shares.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let share = Arc::new(Semaphore::new(WATCHES_MAX));
+            shares.retain(|_, it| it.strong_count() > 0);
+            shares.insert(client, Arc::downgrade(&share));
+            share
+        });
+        Ok([take(&share)?, take(&self.room)?])
     }
 
     fn kept(&self) -> Result<MappedMutexGuard<'_, HashMap<U128, Kept>>> {
@@ -213,15 +237,16 @@ impl Filters {
                 forgotten_takers,
                 forgotten_seconds,
             },
-            Some(client),
+            false,
         )
     }
 
-    /// With no `client`, it is from the last run.
-    fn keep(&self, id: U128, cursor: Cursor, client: Option<&Client>) -> Result<()> {
-        let is_doubted = client.is_none();
-        let (_room, now) = (self.reserve(client, cursor.topic.terms())?, Instant::now());
-        self.kept()?.insert(id, Kept { cursor, polled: now, heard: now, is_doubted, _room });
+    fn keep(&self, id: U128, cursor: Cursor, is_doubted: bool) -> Result<()> {
+        let (_room, now) = (self.reserve(cursor.owner, cursor.topic.terms())?, Instant::now());
+        self.kept()?.insert(
+            id,
+            Kept { cursor, polled: now, heard: now, is_doubted, is_frozen: false, _room },
+        );
         Ok(())
     }
 
@@ -244,7 +269,10 @@ impl Filters {
     pub(super) fn obey(&self, Handle(id, client): Handle, order: Order) -> Result<Outcome> {
         let mut all = self.kept()?;
         let kept = all.get_mut(&id).filter(|kept| kept.cursor.owner == client);
-        let outcome = kept.ok_or_else(not_found)?.obey(order);
+        let outcome = match kept.ok_or_else(not_found)? {
+            Kept { is_frozen: true, .. } => return Err(frozen()),
+            kept => kept.obey(order),
+        };
         if outcome.is_none() || matches!(order, Order::Remove) {
             all.remove(&id);
         }
@@ -253,12 +281,47 @@ impl Filters {
 
     pub(super) fn hand_over(&self) -> Cursors {
         let all = self.kept.lock().take().into_iter().flatten();
-        all.filter(|(_, kept)| !kept.is_doubted).map(|(id, kept)| (id, kept.cursor)).collect()
+        all.filter(|(_, kept)| !kept.is_doubted && !kept.is_frozen)
+            .map(|(id, kept)| (id, kept.cursor))
+            .collect()
     }
 
-    /// Their polls wait for [`Self::confirm`].
-    pub(super) fn take_over(&self, cursors: Cursors) {
-        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, None));
+    /// If they `are_doubted`, their polls wait for [`Self::confirm`]. Those that find no room end.
+    pub(super) fn take_over(&self, cursors: Cursors, are_doubted: bool) {
+        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, are_doubted));
+    }
+
+    pub(super) fn first_keepers(&self) -> BTreeSet<NodeId> {
+        let mut keepers = BTreeSet::new();
+        keepers.extend(self.kept.lock().iter().flatten().map(|(&id, _)| first_keeper(id)));
+        keepers
+    }
+
+    /// Stops some filters that are between polls, until [`Self::thaw`]. Gives their ids and their [`Cursors`].
+    pub(super) fn freeze_some(&self) -> Option<(Vec<U128>, Box<RawValue>)> {
+        let (mut all, mut cursors, mut weight) = (self.kept().ok()?, Vec::new(), 0);
+        for (&id, kept) in
+            all.iter_mut().filter(|(_, it)| !it.is_doubted && !it.cursor.is_unsettled)
+        {
+            kept.is_frozen = true;
+            weight += 1 + kept.cursor.topic.terms() / WATCH_TERMS;
+            cursors.push((id, &kept.cursor));
+            if weight >= FROZEN_MAX {
+                break;
+            }
+        }
+        let json = to_raw_value(&cursors).expect("cursors are plain data");
+        (weight > 0).then(|| (cursors.iter().map(|it| it.0).collect(), json))
+    }
+
+    pub(super) fn thaw(&self, ids: &[U128], are_kept: bool) {
+        let Ok(mut all) = self.kept() else { return };
+        for id in ids {
+            match all.get_mut(id) {
+                Some(kept) if are_kept => kept.is_frozen = false,
+                _ => drop(all.remove(id)),
+            }
+        }
     }
 
     pub(super) fn confirm(&self, are_sound: bool) {

@@ -296,7 +296,7 @@ impl Feed {
             };
             let began = Instant::now();
             let ((messages, after, later), mut hold) =
-                (self.messages(&block, rest.clone()), api.budget.hold());
+                (self.messages(&block, rest.clone()), client.budget.hold());
             *turn += began.elapsed();
             drop(turn);
             waiting = block.downgrade();

@@ -2,8 +2,8 @@
 //!
 //! A filter is a cursor into the chain, kept on the node that made it, which its id names. The node
 //! that is polled searches its own chain, so the answer is as current as any of its others, and only
-//! the cursor passes between the two. If the keeper is gone the answer is "filter not found", at
-//! which clients make a new one.
+//! the cursor passes between the two. If the keeper is gone and has no [heir](super::heirs), the answer is
+//! "filter not found", at which clients make a new one.
 //!
 //! A filter with a `fromBlock` starts there. viem only polls, and web3.py and web3j first ask for all its
 //! logs. So if that call is the first to read the filter, polls go on from its answer.
@@ -21,7 +21,9 @@ use forewarn_types::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cursors::{Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, not_found};
+use super::cursors::{
+    Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, first_keeper, frozen, not_found,
+};
 use super::logs::{self, Portion};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
@@ -102,8 +104,29 @@ async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
 }
 
 async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> Result<Outcome> {
-    let keeper = id.0.wrapping_to::<NodeId>();
-    if keeper == api.id || !id.0.bit(127) {
+    let first = if id.0.bit(127) { first_keeper(id.0) } else { api.id };
+    let (mut keeper, mut asked) = (first, Vec::new());
+    loop {
+        match send_to(api, keeper, id, order, waiter).await {
+            Err(error) if error == not_found() => {
+                asked.push(keeper);
+                keeper = api.heirs.next(first, &asked).ok_or(error)?;
+            }
+            // Its keeper waits only so long for the heir.
+            Err(error) if error == frozen() => sleep(TURN_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn send_to(
+    api: &Api,
+    keeper: NodeId,
+    id: Handle,
+    order: Order,
+    waiter: Option<&Client>,
+) -> Result<Outcome> {
+    if keeper == api.id {
         return api.filters.obey(id, order);
     }
     if !api.backend.has_peer(keeper) {
@@ -114,7 +137,7 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
         Some(client) => api.relay.postage.await_turn(client).await?,
         None => _ = api.relay.postage.charge(),
     }
-    match api.relay.insist(keeper, ORDER, (id, order), KEEPER_WAIT).await {
+    match api.relay.insist_in_turn(keeper, ORDER, (id, order), KEEPER_WAIT).await {
         Some(answer) => serde_json::from_slice(&answer?.0).map_err(Error::internal),
         None if api.relay.has_answered(keeper, KEEPER_WAIT / 2) => {
             Err(Error::limit("server busy: messages to the filter's node were lost; poll again"))

@@ -60,7 +60,7 @@ pub(crate) fn leave(api: &Api) -> Option<Vec<u8>> {
 pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<Handover> {
     let Left { handover, left_ms, cursors } = serde_json::from_slice(left).ok()?;
     let age = Duration::from_millis(Moment::now().wall_ms.checked_sub(left_ms)?);
-    (age < AGE_MAX).then(|| filters.take_over(cursors)).map(|()| handover)
+    (age < AGE_MAX).then(|| filters.take_over(cursors, true)).map(|()| handover)
 }
 
 /// Frees the filters that were taken if no other run has had them, and otherwise ends them.

@@ -10,6 +10,7 @@ mod fees;
 mod fill;
 mod filters;
 pub(crate) mod handover;
+pub(crate) mod heirs;
 mod logs;
 mod marks;
 mod matcher;
@@ -71,6 +72,8 @@ pub(crate) async fn dispatch(
         filters::ORDER => filters::obey(request, params),
         claims::NOTE => claims::note(request.api, params),
         handover::ARBITRATE => Box::pin(handover::arbitrate(request, params)).await,
+        heirs::INHERIT => heirs::inherit(request.api, params),
+        heirs::NOTE => heirs::note(request.api, params),
         usage::NOTE => usage::note(request.api, params),
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,

@@ -132,7 +132,7 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
         return Err(Error::limit(message));
     }
     let room =
-        request.api.filters.reserve(Some(request.client), selection.map_or(0, Selection::terms))?;
+        request.api.filters.reserve(request.client.id, selection.map_or(0, Selection::terms))?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
     let (heads, matcher) = request.api.feeds.heads(ledger, &request.api.backend);

@@ -42,7 +42,7 @@ use self::health::Progress;
 use crate::api::Api;
 use crate::clients::{pace, usage};
 use crate::limits::DRAIN_TIMEOUT;
-use crate::methods::{Filters, handover};
+use crate::methods::{Filters, handover, heirs};
 use crate::pool::Background;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -101,6 +101,7 @@ pub async fn serve(
     let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
     let _confirming =
         taken.map(|it| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), it))));
+    let _heirs = AbortOnDropHandle::new(tokio::spawn(heirs::run(api.clone())));
     let is_open = tokio::select! {
         () = &mut shutdown => false,
         () = opening => true,

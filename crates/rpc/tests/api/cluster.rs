@@ -69,6 +69,10 @@ pub struct Script {
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     pub removed: Vec<NodeId>,
+    /// They are about to be removed.
+    pub leaving: Vec<NodeId>,
+    /// Messages that have carried filters to an heir.
+    pub bequests: usize,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
     /// So many messages between nodes meet a full queue, and so does any over this size.
@@ -228,6 +232,7 @@ impl Backend for Member {
             alarm: alarms.text(|_| true),
             alarms,
             is_unlinked: script.unlinked,
+            is_being_removed: script.leaving.contains(&self.id),
             is_behind: script.behind,
             ..Status::default()
         }
@@ -298,6 +303,7 @@ impl Backend for Member {
         let linked = !script.partitioned && !is_full;
         script.refused_messages = script.refused_messages.saturating_sub(1);
         script.messages += usize::from(linked);
+        script.bequests += usize::from(String::from_utf8_lossy(&message).contains("\"owner\""));
         drop(script);
         let handler = self.shared.handlers.get(usize::from(to)).filter(|_| linked);
         handler.and_then(|it| it.read().as_ref().map(|it| it(self.id, message))).is_some()
