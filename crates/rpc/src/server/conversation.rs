@@ -21,8 +21,9 @@ use super::intake::{Intake, too_large};
 use super::outbox::Outbox;
 use super::response::Response;
 use super::socket::{Input, Output, Wire};
+use super::strangers::Stranger;
 use super::turns::Turns;
-use crate::budget::Hold;
+use crate::budget::{Budget, Hold};
 use crate::clients::Client;
 use crate::error::Error;
 use crate::request::RECOVERING;
@@ -45,6 +46,7 @@ impl Server {
         &self,
         mut stream: TcpStream,
         came: std::time::Instant,
+        stranger: Stranger,
         seat: &Seat,
     ) {
         // Fails only on a connection that is already dead, which the first read will report.
@@ -60,21 +62,29 @@ impl Server {
         if has_waited {
             input.arrivals.backdate(came);
         }
-        self.talk(input, &mut output, seat).await;
+        self.talk(input, &mut output, Some(stranger), seat).await;
     }
 
-    pub(super) async fn talk(&self, mut input: Input<'_>, output: &mut dyn Wire, seat: &Seat) {
+    pub(super) async fn talk(
+        &self,
+        mut input: Input<'_>,
+        output: &mut dyn Wire,
+        stranger: Option<Stranger>,
+        seat: &Seat,
+    ) {
         let mut outbox = Outbox::new(Output::new(output, &input));
         let mut turns = Turns::new(self, &mut outbox);
-        let ending = self.requests(&mut input, &mut turns, seat).await.unwrap_or_else(|broken| {
-            if let Broken::Refused(status, error) = broken {
-                turns.push_ready(
-                    Response::refusal(status, error).read_by(self.readers_of_all()),
-                    Some(Manner::LAST),
-                );
-            }
-            Ending::Last
-        });
+        let ending =
+            self.requests(&mut input, &mut turns, stranger, seat).await.unwrap_or_else(|broken| {
+                if let Broken::Refused(status, error) = broken {
+                    turns.push_ready(
+                        Response::refusal(status, error).read_by(self.readers_of_all()),
+                        Some(Manner::LAST),
+                        None,
+                    );
+                }
+                Ending::Last
+            });
         turns.finish().await;
         let is_over = turns.is_over;
         drop(turns);
@@ -92,12 +102,15 @@ impl Server {
         &'a self,
         input: &mut Input<'_>,
         turns: &mut Turns<'a, '_>,
+        mut stranger: Option<Stranger>,
         seat: &'a Seat,
     ) -> Result<Ending, Broken> {
         // A token of its own, because polling a token takes its lock.
         let closing = self.api.closing.child_token();
         let mut closing = pin!(closing.cancelled());
         let mut idle = pin!(sleep(self.api.limits.idle_max()));
+        // A request of no client waits at the cost of the connection's last one, whose payments may follow.
+        let mut last_client = None;
         loop {
             turns.room().await?;
             let next = self.head(input, turns, closing.as_mut(), idle.as_mut());
@@ -107,15 +120,25 @@ impl Server {
             let (pass, readers) = self.admit(&mut head, input.from);
             let stamp =
                 head.time_ms.map(|ms| self.clocks.note(input.from, head.target.stamped(), ms));
-            let client = pass.as_ref().ok().map(|pass| &*pass.client);
-            let body = self.body(&head, client, input, turns, seat).await?;
+            let client =
+                pass.as_ref().ok().filter(|_| !head.target.is_public()).map(|it| it.client.clone());
+            let budget = client.as_ref().map(|it| &it.budget);
+            if budget.is_some() && stranger.take().is_some_and(|it| !it.admit()) {
+                return Err(Broken::Gone);
+            }
+            let body = self.body(&head, budget, input, turns, seat).await?;
+            last_client = client.or(last_client);
+            let budget = last_client.as_ref().map(|it| &it.budget);
             let Head { target, manner, .. } = head;
             match (target, pass, body) {
-                (_, Err(refusal), _) => turns.push_ready(refusal.read_by(readers), Some(manner)),
+                (_, Err(refusal), _) => {
+                    turns.push_ready(refusal.read_by(readers), Some(manner), budget)
+                }
                 (_, _, Err((status, error))) => {
                     turns.push_ready(
                         Response::refusal(status, error).read_by(readers),
                         Some(manner),
+                        budget,
                     );
                 }
                 // A library that reconnects repeats the payments that were in flight, and would hand
@@ -123,14 +146,14 @@ impl Server {
                 (Target::WebSocket(Ok(_)), Ok(pass), _) if !pass.is_current => {
                     let error = Error::unavailable(RECOVERING);
                     let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
-                    turns.push_ready(refusal, Some(manner));
+                    turns.push_ready(refusal, Some(manner), budget);
                 }
                 (Target::WebSocket(Ok(key)), Ok(pass), _) => {
                     let accepted = Response::empty(StatusCode::SWITCHING_PROTOCOLS)
                         .with("connection", "upgrade")
                         .with("upgrade", "websocket")
                         .with("sec-websocket-accept", &derive_accept_key(key.as_bytes()));
-                    turns.push_ready(accepted, None);
+                    turns.push_ready(accepted, None, budget);
                     return Ok(Ending::Upgrade(pass.client));
                 }
                 (target, Ok(pass), Ok((body, hold))) => {
@@ -143,6 +166,7 @@ impl Server {
                         Some(manner),
                         share,
                         kept,
+                        budget,
                     );
                 }
             }
@@ -181,11 +205,11 @@ impl Server {
         .await
     }
 
-    /// The inner error leaves the connection fit for another request. With no `client`, nothing is kept.
+    /// The inner error leaves the connection fit for another request. With no `budget`, nothing is kept.
     async fn body(
         &self,
         head: &Head,
-        client: Option<&Client>,
+        budget: Option<&Budget>,
         input: &mut Input<'_>,
         turns: &mut Turns<'_, '_>,
         seat: &Seat,
@@ -197,10 +221,10 @@ impl Server {
             return Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large()));
         }
         if head.expects_continue {
-            turns.push_ready(Response::empty(StatusCode::CONTINUE), None);
+            turns.push_ready(Response::empty(StatusCode::CONTINUE), None, budget);
         }
-        let mut intake = Intake::new(client.map_or(&self.api.budget, |it| &it.budget), seat);
-        if client.is_none() {
+        let mut intake = Intake::new(budget.unwrap_or(&self.api.budget), seat);
+        if budget.is_none() {
             intake.discard();
         }
         let whole = if head.length.is_some_and(|length| length <= input.unread().len()) {
@@ -211,6 +235,7 @@ impl Server {
         match () {
             _ if !whole => Err(Broken::Refused(StatusCode::PAYLOAD_TOO_LARGE, too_large())),
             _ if intake.size() > limit => Ok(Err((StatusCode::PAYLOAD_TOO_LARGE, too_large()))),
+            _ if budget.is_none() => Ok(Ok((Vec::new(), self.api.budget.hold()))),
             _ => Ok(intake.finish().map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))),
         }
     }

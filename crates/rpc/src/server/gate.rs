@@ -104,9 +104,7 @@ impl Server {
         let mut keys = head.sender.keys.iter().flatten().peekable();
         let has_key = keys.peek().is_some();
         let client = match keys.find_map(|key| roll.find(key)).or(roll.anonymous.as_ref()) {
-            _ if head.target.is_health() || matches!(head.target, Target::Preflight(_)) => {
-                Ok(&self.api.clients.peer)
-            }
+            _ if head.target.is_public() => Ok(&self.api.clients.peer),
             None if has_key => {
                 let cause = "the key is not that of any client";
                 Err(refuse(StatusCode::UNAUTHORIZED, "unknown_key", cause, is_current))

@@ -93,6 +93,11 @@ impl Target {
         matches!(self, Self::Get(path) if [HEALTH, DRAIN, FOLLOWERS, LIVE, READS].contains(&path.as_str()))
     }
 
+    /// Whether anybody may ask for it.
+    pub fn is_public(&self) -> bool {
+        self.is_health() || matches!(self, Self::Preflight(_))
+    }
+
     pub fn stamped(&self) -> Stamped {
         if self.is_health() { Stamped::Check } else { Stamped::Request }
     }

@@ -17,6 +17,7 @@ mod outbox;
 mod response;
 mod routes;
 mod socket;
+mod strangers;
 mod turns;
 mod websocket;
 
@@ -30,7 +31,7 @@ use std::time::Duration;
 use metrics::gauge;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,9 +40,10 @@ use self::arrival::{Arrivals, Vigil};
 use self::clocks::Clocks;
 use self::files::Share;
 use self::health::Progress;
+use self::strangers::Strangers;
 use crate::api::Api;
 use crate::clients::{pace, usage};
-use crate::limits::DRAIN_TIMEOUT;
+use crate::limits::{DRAIN_TIMEOUT, HELD_FOR_LARGE_READS_MAX};
 use crate::methods::{Filters, handover, heirs};
 use crate::pool::Background;
 use crate::seat::Seat;
@@ -58,6 +60,11 @@ const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 const BACKLOG: i32 = 4_096;
 /// Threads for the connections that have stepped aside.
 const BULK_THREADS: usize = 2;
+/// How long a dismissed connection may take to give up its place.
+const DISMISSAL_WAIT: Duration = Duration::from_secs(1);
+/// While the node holds over so many bytes, it keeps only so many strangers. Each may hold a long head.
+const STRANGERS_MAX: (usize, usize) = (HELD_FOR_LARGE_READS_MAX / 2, 1_024);
+const STRANGERS_PERIOD: Duration = Duration::from_millis(100);
 
 struct Server {
     api: Arc<Api>,
@@ -65,6 +72,7 @@ struct Server {
     vigil: Vigil,
     clocks: Clocks,
     progress: Progress,
+    strangers: Strangers,
     /// Set when a stop begins.
     stopping: AtomicBool,
 }
@@ -77,8 +85,31 @@ impl Server {
             vigil: Vigil::new(),
             clocks: Clocks::default(),
             progress: Progress::default(),
+            strangers: Strangers::default(),
             stopping: AtomicBool::new(false),
         }))
+    }
+
+    fn dismiss_a_stranger(&self, spared: usize) -> bool {
+        self.api.roll().0.anonymous.is_none() && self.strangers.dismiss_one(spared)
+    }
+
+    /// A free place for a connection, or else a stranger's.
+    async fn place(&self, slots: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+        let free = slots.clone().try_acquire_owned().ok();
+        if free.is_some() || !self.dismiss_a_stranger(0) {
+            return free;
+        }
+        timeout(DISMISSAL_WAIT, slots.clone().acquire_owned()).await.ok()?.ok()
+    }
+
+    /// Never returns.
+    async fn watch_strangers(&self) {
+        let (bytes, spared) = STRANGERS_MAX;
+        loop {
+            sleep(STRANGERS_PERIOD).await;
+            while self.api.budget.used() > bytes && self.dismiss_a_stranger(spared) {}
+        }
     }
 }
 
@@ -139,12 +170,16 @@ async fn serve_clients(
                 }
             };
             let own = server.clone();
-            if let Ok(slot) = slots.clone().try_acquire_owned() {
+            if let Some(slot) = server.place(&slots).await {
+                let (stranger, dismissed) = server.strangers.add();
                 let (seat, open) = (Seat::default(), open.clone());
                 let own_seat = seat.clone();
                 let connection = Box::pin(async move {
                     open.increment(1);
-                    own.converse(stream, came, &own_seat).await;
+                    tokio::select! {
+                        Ok(()) = dismissed => {}
+                        () = own.converse(stream, came, stranger, &own_seat) => {}
+                    }
                     open.decrement(1);
                     drop(slot);
                 });
@@ -162,6 +197,7 @@ async fn serve_clients(
         () = accept => {}
         () = server.vigil.keep() => {}
         () = server.watch_progress() => {}
+        () = server.watch_strangers() => {}
         () = server.api.watch_clients() => {}
         () = pace::keep_level(&server.api, [Handle::current(), server.bulk.handle().clone()]) => {}
         () = usage::tell(&server.api) => {}

@@ -19,7 +19,7 @@ use super::flight::{self, Reads, Share};
 use super::http::{Broken, Manner};
 use super::outbox::{Outbox, TURN_BYTES, come_back};
 use super::response::Response;
-use crate::budget::{Claim, Hold};
+use crate::budget::{Budget, Claim, Hold};
 use crate::limits::{CALL_BYTES, PIPELINED_MAX};
 
 struct Turn<'a> {
@@ -60,18 +60,21 @@ impl<'a, 'o> Turns<'a, 'o> {
         self.queue.is_empty() && self.outbox.is_empty()
     }
 
-    /// `head_bytes` is what `response` keeps of its request, besides the body.
+    /// `head_bytes` is what `response` keeps of its request, besides the body. With no `budget`, a turn that
+    /// must wait is the last to be read for now.
     pub fn push(
         &mut self,
         response: impl Future<Output = Response> + Send + 'a,
         manner: Option<Manner>,
         share: Share,
         head_bytes: usize,
+        budget: Option<&Budget>,
     ) {
         let (mut response, mut hold) = (response.boxed(), None);
         if !self.queue.is_empty() {
-            let hold = hold.insert(self.server.api.budget.hold());
-            self.is_uncounted |= !hold.grow(CALL_BYTES + head_bytes, Claim::Request);
+            hold = budget.map(Budget::hold);
+            self.is_uncounted |=
+                !hold.as_mut().is_some_and(|it| it.grow(CALL_BYTES + head_bytes, Claim::Request));
             if share.pays() {
                 let (run, result) = response.remote_handle();
                 self.ahead.push(run.boxed());
@@ -82,8 +85,13 @@ impl<'a, 'o> Turns<'a, 'o> {
         self.queue.push_back(Turn { response, manner, share, hold });
     }
 
-    pub fn push_ready(&mut self, response: Response, manner: Option<Manner>) {
-        self.push(ready(response), manner, Share::read(&[]), 0);
+    pub fn push_ready(
+        &mut self,
+        response: Response,
+        manner: Option<Manner>,
+        budget: Option<&Budget>,
+    ) {
+        self.push(ready(response), manner, Share::read(&[]), 0, budget);
     }
 
     /// Answers what is due, until another request may be read.

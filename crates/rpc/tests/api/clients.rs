@@ -7,15 +7,18 @@ use std::time::{Duration, Instant};
 use forewarn_cluster::ClientRole::{self, Monitor, Pay, Read};
 use forewarn_cluster::{AccessChange, Command, KeyHash, Terms};
 use forewarn_ledger::testing::{REGISTER, Wallet};
+use forewarn_rpc::Limits;
 use futures::{SinkExt, StreamExt};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::connect_async;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
-use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, eventually, hex};
+use crate::cluster::{Cluster, Node, PATIENT, assert_error, call, eventually, hex, quantity};
 use crate::websocket::Client;
 
 async fn closed(nodes: usize) -> Cluster {
@@ -364,4 +367,146 @@ async fn a_second_try_that_is_no_longer_admitted_has_an_unknown_outcome() {
         assert_eq!(status(send("first")).await, refusal);
         assert_error(&reply(send("again")).await["error"], 4, "do not sign again");
     }
+}
+
+/// Makes filters until it is refused, and returns them.
+async fn all_filters(node: &Node, key: &str) -> Vec<Value> {
+    let batch = Value::from_iter((0..1000).map(|id| call(id, "eth_newBlockFilter", json!([]))));
+    let mut ids = Vec::new();
+    loop {
+        let replies = reply(post(node, key, &batch)).await;
+        ids.extend(replies.as_array().unwrap().iter().filter_map(|it| it.get("result")).cloned());
+        if replies.to_string().contains("too many filters") {
+            return ids;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_clients_filters_count_against_it_after_a_restart() {
+    let mut cluster = closed(2).await;
+    let key = add(&cluster, "indexer", &[Read], [0, 0]);
+    assert_eq!(all_filters(&cluster.nodes[0], &key).await.len(), 16_384);
+    cluster.nodes[0].stop().await.unwrap().unwrap();
+    cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
+    assert_eq!(all_filters(&cluster.nodes[0], &key).await.len(), 0);
+}
+
+#[tokio::test]
+async fn polls_of_a_dead_nodes_filters_leave_room_for_other_polls_and_for_fills() {
+    let mut cluster = closed(3).await;
+    let [indexer, bank] = ["indexer", "bank"].map(|it| add(&cluster, it, &[Pay, Read], [0, 0]));
+    let dead = all_filters(&cluster.nodes[2], &indexer).await;
+    let own = ask(&cluster.nodes[0], &bank, "eth_newBlockFilter", json!([])).await["result"].take();
+    cluster.nodes[2].stop().await.unwrap().unwrap();
+    let (node, from) = (&cluster.nodes[1], Wallet::new(0).address);
+    let polls = dead.chunks(1000).take(5).map(|ids| {
+        let batch = ids.iter().map(|id| call(1, "eth_getFilterChanges", json!([id]))).collect();
+        reply(post(node, &indexer, &batch))
+    });
+    let others = async {
+        for value in 1u64.. {
+            let fixed = json!({"from": from, "to": from, "value": quantity(value), "gas": "0x5208", "gasPrice": "0x7"});
+            for (method, argument) in
+                [("eth_getFilterChanges", &own), ("eth_fillTransaction", &fixed)]
+            {
+                assert_eq!(ask(node, &bank, method, json!([argument])).await["error"], Value::Null);
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(polls) => {}
+        () = others => {}
+    }
+}
+
+/// A connection that has sent as much of `bytes` as the node will read.
+async fn sent(node: &Node, bytes: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    let _ = timeout(Duration::from_secs(2), stream.write_all(bytes)).await;
+    stream
+}
+
+#[tokio::test]
+async fn bodies_with_no_key_take_no_memory() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let mut held = Vec::new();
+    for start in ["GET /health", "OPTIONS /"].repeat(35) {
+        let head = format!("{start} HTTP/1.1\r\nhost: a\r\ncontent-length: 4000001\r\n\r\n");
+        held.push(sent(node, &[head.as_bytes(), &vec![0; 4_000_000]].concat()).await);
+    }
+    let large = chain_id().to_string() + &" ".repeat(4_000_000);
+    let post = || reply(node.http.post(node.url(&format!("/{key}"))).body(large.clone()));
+    for reply in futures::future::join_all([(); 8].map(|()| post())).await {
+        assert_eq!(reply["error"], Value::Null);
+    }
+}
+
+#[tokio::test]
+async fn one_clients_pipelines_leave_room_for_another() {
+    let cluster = closed(1).await;
+    let [greedy, bank] = ["greedy", "bank"].map(|it| add(&cluster, it, &[Pay], [0, 0]));
+    let node = &cluster.nodes[0];
+    let request = |body: String| {
+        format!(
+            "POST /{greedy} HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )
+    };
+    // No payment is ever answered.
+    cluster.script().gate = Some(Arc::new(Barrier::new(1000)));
+    let pipeline = request(payments(&mut Wallet::new(0), 1).to_string())
+        + &request(chain_id().to_string()).repeat(1000);
+    let mut held = Vec::new();
+    for _ in 0..400 {
+        held.push(sent(node, pipeline.as_bytes()).await);
+        assert_eq!(reply(post(node, &bank, &chain_id())).await["error"], Value::Null);
+    }
+}
+
+async fn closed_with_eight_connections() -> Cluster {
+    let cluster = Cluster::with(1, Limits { connections_max: 8, ..Limits::default() }).await;
+    cluster.order(close());
+    cluster
+}
+
+#[tokio::test]
+async fn connections_that_have_shown_no_key_give_way_to_one_that_has() {
+    let cluster = closed_with_eight_connections().await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let (mut first, mut held) = (socket(node, &key).await, Vec::new());
+    for text in ["", "GET /health HTTP/1.1\r\nhost: a\r\n\r\n", "GET / HTTP/1.1\r\nhost: a\r\n\r\n"]
+    {
+        for _ in 0..8 {
+            held.push(sent(node, text.as_bytes()).await);
+        }
+        assert_eq!(socket(node, &key).await.ask("eth_chainId", json!([])).await, "0x539");
+    }
+    assert_eq!(first.ask("eth_chainId", json!([])).await, "0x539");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug one-client-takes-every-connection")]
+async fn one_client_leaves_another_a_connection() {
+    let cluster = closed_with_eight_connections().await;
+    let [greedy, bank] = ["greedy", "bank"].map(|it| add(&cluster, it, &[Pay], [0, 0]));
+    let (node, mut held) = (&cluster.nodes[0], Vec::new());
+    for _ in 0..8 {
+        held.push(connect_async(format!("ws://{}/{greedy}", node.address)).await);
+    }
+    let reply = reply(post(node, &bank, &chain_id())).await.to_string();
+    assert!(!reply.contains("too many connections"), "known bug one-client-takes-every-connection");
+}
+
+#[tokio::test]
+async fn unfinished_heads_give_way_when_they_hold_much_memory() {
+    let (cluster, mut held) = (closed(1).await, Vec::new());
+    let head = format!("GET /health HTTP/1.1\r\nhost: {}", "a".repeat(16_000));
+    for _ in 0..7_000 {
+        held.push(sent(&cluster.nodes[0], head.as_bytes()).await);
+    }
+    // One that is left until it stalls gets an answer.
+    assert_eq!(timeout(PATIENT, held[0].peek(&mut [0])).await.unwrap().unwrap_or(0), 0);
 }
