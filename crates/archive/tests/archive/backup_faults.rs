@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forewarn_archive::backup::{Description, Donor};
 use forewarn_archive::testing::{Chain, Memory, Mishap, Verb};
 use forewarn_archive::{Archive, Bounds, Logged, Result, Saved, Source, Stored};
-use forewarn_cluster::archives::Holding;
+use forewarn_cluster::archives::{Holding, SealId};
 use forewarn_types::{Entry, Key, Position, Value};
 
 use crate::backups::{PERIOD, Place, at};
@@ -19,6 +19,7 @@ use crate::world::Log;
 pub struct Trimmed {
     log: Log,
     archive: Arc<Memory>,
+    periods: Saved,
     /// The last block in its first descriptions. Later ones have that of `log`.
     heads: RefCell<Vec<u64>>,
 }
@@ -26,8 +27,17 @@ pub struct Trimmed {
 impl Trimmed {
     pub fn at(chain: &Chain, head: u64) -> Self {
         let archive = Arc::<Memory>::default();
-        archive.shelf().objects.extend(chain.objects("tag").into_iter().flat_map(|it| it.1));
-        Self { log: at(chain, head), archive, heads: RefCell::default() }
+        let periods = chain.objects("tag");
+        let tip = periods[(head / PERIOD - 1) as usize].0;
+        archive.shelf().objects.extend(periods.into_iter().flat_map(|it| it.1));
+        Self::over(at(chain, head), archive, "tag", tip)
+    }
+
+    pub fn over(log: Log, archive: Arc<Memory>, cluster: &str, tip: SealId) -> Self {
+        let known =
+            Archive::known(archive.clone(), cluster, &Default::default(), Default::default());
+        let periods = Saved::periods_of(&known, &Holding { tip: Some(tip), ..Holding::default() });
+        Self { log, archive, periods, heads: RefCell::default() }
     }
 
     fn without_blocks_of(self, period: u64) -> Self {
@@ -74,9 +84,7 @@ impl Donor for Trimmed {
     }
 
     fn archives(&self) -> Vec<Saved> {
-        let archive = Archive::reach(self.archive.clone(), "tag", Default::default()).unwrap();
-        let tip = Some(self.log.chain.objects("tag")[(self.log.head / PERIOD - 1) as usize].0);
-        vec![Saved::periods_of(&archive, &Holding { tip, ..Holding::default() })]
+        vec![self.periods.clone()]
     }
 
     fn is_lost(&self, _: u64) -> bool {

@@ -43,6 +43,7 @@ impl Donor for Log {
 pub struct Place {
     pub memory: Arc<Memory>,
     pub objects: Arc<dyn Objects>,
+    pub cluster: &'static str,
     pub follows: Cell<Option<ArchiveId>>,
     /// Runs check nothing, and doubt what is unchecked.
     pub doubts: Cell<bool>,
@@ -58,6 +59,7 @@ impl Place {
         Self {
             objects: encrypted(memory.clone(), &SecretKey([1; 32])),
             memory,
+            cluster: "tag",
             follows: None.into(),
             doubts: false.into(),
             checked_after: 0.into(),
@@ -91,7 +93,7 @@ impl Place {
         let (objects, donor, fresh) = (&self.objects, Line(&call), Raw([1; 16]));
         let run = Run {
             objects,
-            cluster: "tag",
+            cluster: self.cluster,
             fresh,
             follows: self.follows.get(),
             donor,

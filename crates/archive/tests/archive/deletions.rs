@@ -14,7 +14,7 @@ use crate::backup_faults::Trimmed;
 use crate::heads::{gives_all, read};
 use crate::world::{CLUSTER, TIMING, World};
 
-fn settled(chain: Chain) -> (World, Arc<Memory>) {
+pub fn settled(chain: Chain) -> (World, Arc<Memory>) {
     let (mut world, mut stores) = World::in_memory(1, 5, (1, true), chain);
     world.pins = true;
     world.run_until(|it| it.is_settled() && gives_all(it, 0));
@@ -33,7 +33,7 @@ fn named(store: &Memory, part: &str) -> BTreeSet<String> {
     store.shelf().objects.keys().filter(|it| it.contains(part)).cloned().collect()
 }
 
-fn order(world: &mut World, command: Command) {
+pub fn order(world: &mut World, command: Command) {
     world.entries += 1;
     let order = Order { by: Orderer::Operator, at_ms: world.now_ms, command };
     Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();

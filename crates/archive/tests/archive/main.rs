@@ -10,5 +10,6 @@ mod objects;
 mod replies;
 mod retention;
 mod storms;
+mod story;
 mod volumes;
 mod world;
