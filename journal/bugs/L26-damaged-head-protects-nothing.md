@@ -6,8 +6,10 @@ Status: fixed
 
 **Cause.** `pin` deleted any head that it could not decode, and `collect` skipped it. It may have been the head of a history that was given up, and the bad read may have been passing.
 
-**Fix.** It stays, nothing is collected meanwhile, and `archive-failing` says to put it back or delete it.
+**Fix.** Nothing is collected while a head is damaged. `pin` reads it again, marks every checkpoint that is there as spared, and only then deletes it.
 
-**Test.** `a_damaged_head_stays_with_all_that_it_may_name_and_an_alarm_until_it_is_deleted` in `crates/archive/tests/archive/deletions.rs`.
+The first fix kept the head, with an alarm until an operator deleted it. A storm's seed then never settled, and checkpoints would have piled up meanwhile.
 
-**Cost.** If both copies of the live head are damaged, the nodes write a new one, but an operator must delete the old.
+**Test.** `all_that_a_damaged_head_may_have_named_stays_until_an_operator_says_otherwise` in `crates/archive/tests/archive/deletions.rs`. It replaces the first fix's test, and another helper checked that.
+
+**Cost.** About three checkpoints stay until an operator deletes their marks. Only the node's log says so.

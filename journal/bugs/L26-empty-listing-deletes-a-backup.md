@@ -8,6 +8,15 @@ Status: fixed
 
 **Fix.** [Storage answers has, lacks or unknown](../storage-answers.md). `collect` also lists twice, and deletes nothing unless it sees the head that must be there. In a backup it leaves other ids' checkpoints alone.
 
-**Test.** `crates/archive/tests/archive/replies.rs`, `no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint`, which spoils each request of a run in nine ways, and `a_history_that_was_given_up_outlasts_empty_listings_of_the_heads`. The testers' scripts fail `statx` in the C library, which folders no longer call, so their passes in a folder show nothing. These tests stand in for them. Three older tests needed another set-up: heads in a simulation, and two names. Another helper found none weaker.
+**Test.** `crates/archive/tests/archive/replies.rs`, `no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint`, which spoils each request of a run in nine ways, and `a_history_that_was_given_up_outlasts_empty_listings_of_the_heads`. Three older tests needed another set-up: heads in a simulation, and two names. Another helper found none weaker.
+
+**Replaced fault.** Four of the testers' scripts fail `statx` in the C library, which folders no longer call. So each was run unchanged with a library that fails the system call itself, for the same paths, and counts that.
+
+| Script | 0.5.0 | Now | Faults that fired now |
+|---|---|---|---|
+| `empty-listing-makes-backup-delete-itself` | Fails | Passes | 18 |
+| `failed-lstat-deletes-a-given-up-history` | Fails | Passes | 56 |
+| `forced-start-takes-an-unread-volume-for-empty` | Fails | Passes | 12 |
+| `restore-takes-a-drill-for-the-ledger` | Fails | Passes | 2 |
 
 **Cost.** One more listing for each collection, and one read for each head that is written.

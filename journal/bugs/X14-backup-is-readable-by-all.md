@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** Folders were made with the umask alone. So were an archive's.
 
-**Fix.** A folder that is made at the top of a place is closed to other users. One `chmod` there opens it again.
+**Fix.** The folders that are made in a home are closed to other users, but for `heads/`. Closing the home itself came first. The tester of fixes found that it stopped the restores and the thinning of another user's cluster in the same place.
 
-**Test.** `other_users_cannot_enter_what_is_stored_in_a_folder` in `crates/archive/tests/archive/moves.rs`.
+**Test.** `other_users_can_read_only_the_heads_in_a_folder` in `crates/archive/tests/archive/moves.rs`.
 
 **Cost.** Folders that exist keep their modes, since somebody may rely on them.

@@ -4,6 +4,7 @@
 //! ```text
 //! HOME/heads/NUMBER.head    "FWHEAD\0" and the version (1), `Head` with tagged fields, CRC-32 of both
 //! HOME/heads/NUMBER.spare   the same again
+//! HOME/checkpoints/ID/STEP-spared   keeps that step's objects, which a head that was damaged may have named
 //! ```
 //!
 //! A head is written after all that it names, and before any that it replaces is deleted. So a power cut
@@ -18,6 +19,7 @@ use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
 
 use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
+use crate::backup::gaps::Gaps;
 use crate::tail::{self, Piece};
 use crate::{Archive, Checkpoint, Error, Mark, Objects, Result, Saved, Source, cipher};
 
@@ -59,9 +61,9 @@ pub(crate) struct Head {
     /// In a backup: random for each run, so that it can tell its own head from another run's.
     #[n(12)]
     pub writer: Option<ArchiveId>,
-    /// In a backup: the last block of the last period that lacks an object or write sets, or 0. 0.5.0 did not say.
+    /// In a backup: its gaps, and the last block of the last, or 0. 0.5.0 did not say.
     #[n(13)]
-    pub gaps_through: Option<u64>,
+    pub gaps: Option<(Gaps, u64)>,
     /// In a backup: the Unix time of the last run that scrubbed.
     #[n(14)]
     pub scrubbed_ms: Option<u64>,
@@ -193,7 +195,7 @@ pub(crate) fn delete(archive: &Archive, number: u64) -> Result<()> {
 
 /// Makes an archive's head say what the cluster's log does. Any node may, at any time. It deletes only heads
 /// that lie on this node's chain and reach no further, so one of a history that was given up stays.
-/// So does one that is damaged, which may have been such a one. That is an error, once all else is done.
+/// One that is damaged may have been such a one, so every checkpoint that it may have named is spared for good.
 pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Notes) -> Result<()> {
     // First, so that a head which is written meanwhile is not taken for an older one.
     let found = list(&*archive.objects, &archive.home)?;
@@ -232,7 +234,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
     };
     let newest = |it: &Head| it.checkpoints.last().map(|it| it.block);
     let mut outcome = Ok(());
-    for (&other, Found { head, damaged }) in found.iter().filter(|it| *it.0 != number) {
+    for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
         // Two nodes must not each delete the other's, so equals are ranked by number.
         let is_behind = |it: &Head| {
             (it.end().index, newest(it), ordered(it), other)
@@ -245,14 +247,57 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
         match head.as_ref().filter(|it| is_behind(it)).map(has) {
             Some(Ok(true)) => delete(archive, other)?,
             Some(Err(error)) if error.is_unknown() => outcome = Err(error),
-            None if head.is_none() => {
-                outcome = Err(Error::LostHead(damaged.clone().unwrap_or_default()))
-            }
+            None if head.is_none() => give_up(archive, other, &own.checkpoints)?,
             // One whose last block is thin or lost by now cannot be compared.
             _ => {}
         }
     }
     outcome
+}
+
+/// Deletes a damaged head. `own` are checkpoints that a listing must show.
+fn give_up(archive: &Archive, number: u64, own: &[CheckpointId]) -> Result<()> {
+    let stored = BTreeSet::from_iter([stored(archive)?, stored(archive)?].concat());
+    if let Some(unseen) =
+        own.iter().map(|it| archive.path(&(*it).into())).find(|it| !stored.contains(it))
+    {
+        return Err(Error::NotShown(unseen));
+    } else if read(&*archive.objects, &archive.home, number)?.is_none_or(|it| it.head.is_some()) {
+        return Ok(());
+    }
+    for mark in
+        stored.iter().filter(|it| it.ends_with(".checkpoint")).filter_map(|it| sparing_mark(it))
+    {
+        archive.objects.replace(&mark, "spared".into())?;
+        archive.objects.get(&mark, 0..1)?.ok_or(Error::NotShown(mark))?;
+    }
+    tracing::warn!(
+        "head {number} of {} is damaged. It may have been of a history that was given up, so the checkpoints that \
+         are there stay until their `-spared` files are deleted",
+        archive.objects
+    );
+    delete(archive, number)
+}
+
+/// The paths of all checkpoints' objects and tails.
+fn stored(archive: &Archive) -> Result<Vec<String>> {
+    let (objects, top) = (&archive.objects, format!("{}/checkpoints", archive.home));
+    let mut all = Vec::new();
+    for folder in objects.folders(&top)?.iter().map(|it| format!("{top}/{it}")) {
+        objects.tidy(&folder)?;
+        all.extend(objects.list(&folder)?.iter().map(|file| format!("{folder}/{file}")));
+    }
+    Ok(all)
+}
+
+/// Such an object's folder and step.
+fn origin(path: &str) -> Option<(&str, u64)> {
+    let (folder, file) = path.rsplit_once('/')?;
+    Some((folder, file.split_once('-')?.0.parse().ok()?))
+}
+
+fn sparing_mark(path: &str) -> Option<String> {
+    origin(path).map(|(folder, step)| format!("{folder}/{step}-spared"))
 }
 
 /// Deletes the checkpoints and tails that neither a head nor `kept` names. Those of `step` and later may be
@@ -265,19 +310,13 @@ pub(crate) fn collect(
     kept: impl IntoIterator<Item = CheckpointId>,
     as_expected: impl FnOnce(&BTreeMap<u64, Head>) -> bool,
 ) -> Result<()> {
-    let (objects, top) = (&archive.objects, format!("{}/checkpoints", archive.home));
-    let mut unnamed = BTreeSet::new();
-    for folder in objects.folders(&top)?.iter().map(|it| format!("{top}/{it}")) {
-        objects.tidy(&folder)?;
-        let is_over = |file: &String| {
-            let made = file.split_once('-').and_then(|it| it.0.parse::<u64>().ok());
-            // A backup has one id for good, so another is that of a backup whose heads are lost or unseen.
-            let is_own = folder == archive.checkpoints();
-            made.is_some_and(|it| if is_own { it < step } else { &*archive.home != BACKUP_HOME })
-        };
-        let files = objects.list(&folder)?.into_iter().filter(is_over);
-        unnamed.extend(files.map(|file| format!("{folder}/{file}")));
-    }
+    let (objects, own) = (&archive.objects, archive.checkpoints());
+    // A backup has one id for good, so another is that of a backup whose heads are lost or unseen.
+    let is_over = |(folder, made): (&str, u64)| {
+        if folder == own { made < step } else { &*archive.home != BACKUP_HOME }
+    };
+    let mut unnamed = BTreeSet::from_iter(stored(archive)?);
+    unnamed.retain(|it| origin(it).is_some_and(is_over));
     // An archive that has since taken this one's place may be making its first checkpoint.
     if unnamed.iter().any(|it| !it.starts_with(&archive.checkpoints())) {
         archive.confirm()?;
@@ -297,6 +336,12 @@ pub(crate) fn collect(
                 }
                 Ok(it) => it.names(id).iter().for_each(|it| _ = unnamed.remove(&archive.path(it))),
             }
+        }
+    }
+    // After the heads, since one is deleted only once its marks are written.
+    for mark in BTreeSet::from_iter(unnamed.iter().filter_map(|it| sparing_mark(it))) {
+        if unnamed.contains(&mark) || objects.get(&mark, 0..1)?.is_some() {
+            unnamed.retain(|it| origin(it) != origin(&mark));
         }
     }
     Ok(unnamed.iter().try_for_each(|it| objects.delete(it))?)

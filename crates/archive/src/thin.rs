@@ -151,6 +151,9 @@ fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
         let heads = match head::list_twice(&**objects, home) {
             // With another key it could not read them.
             Err(Error::Io(error)) if cipher::is_refusal(&error) && !is_own => continue,
+            Err(Error::Io(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
+                return Ok(Some(format!("{objects}/{home}")));
+            }
             heads => heads?,
         };
         if heads.is_empty() && home == BACKUP_HOME {

@@ -2,6 +2,7 @@
 
 use forewarn_cluster::archives::Holding;
 
+use super::gaps::Lack;
 use super::protocol::{Gift, Question, failed};
 use super::{Description, Update};
 use crate::archive::{Kind, Name};
@@ -42,7 +43,7 @@ impl Update<'_> {
         let Some((first, last)) = dropped.zip(old.last()) else { return Ok(()) };
         for period in self.saved.periods_through(first.after.block)?..self.saved.periods() {
             let seal = self.saved.seal(period)?;
-            self.read_blocks(&seal)?;
+            blocks_of(&seal).try_for_each(|it| archive.read(&it).map(drop))?;
             if seal.end().index >= last.last_index {
                 break;
             }
@@ -54,27 +55,13 @@ impl Update<'_> {
             .try_for_each(|it| archive.read(&it.name()).map(drop))
     }
 
-    pub(super) fn read_blocks(&self, seal: &Seal) -> Result<()> {
-        blocks_of(seal).try_for_each(|it| self.saved.archive.read(&it).map(drop))
-    }
-
-    /// Whether some of the period's objects are missing, or its blocks lack their write sets.
-    pub(super) fn has_gap(&self, seal: &Seal) -> Result<bool> {
-        let archive = &self.saved.archive;
-        let presence = match archive.presence(seal)? {
-            Presence::Thin => archive.presence_of(seal.period, blocks_of(seal))?,
-            presence => presence,
-        };
-        Ok(presence != Presence::Whole)
-    }
-
     /// Returns the bytes of their entries.
     fn add_periods(&mut self, periods: u64) -> Result<u64> {
         let (mut last, mut bytes) = (self.saved.head.tip.map(|it| self.seal(it)).transpose()?, 0);
         for period in self.saved.periods()..periods {
             let left = if self.run.doubts { None } else { self.left_over(period, last.as_ref())? };
             let fetch = || self.fetch_period(period, last.as_ref());
-            let (seal, has_gap) = match left.map_or_else(fetch, |it| Ok((it, false))) {
+            let (seal, lack) = match left.map_or_else(fetch, |it| Ok((it, Lack::Nothing))) {
                 // It may only be making its index again.
                 Err(Error::Donor(why)) => {
                     tracing::warn!("{why}; the blocks from period {period} on go into the tail");
@@ -82,14 +69,13 @@ impl Update<'_> {
                 }
                 fetched => fetched?,
             };
-            if has_gap && !self.is_new {
+            if lack > Lack::Nothing && !self.is_new {
                 return Err(Error::Discontinued(period));
-            } else if has_gap {
-                self.saved.head.gaps_through = Some(seal.last_block);
             }
             self.doubt_after(last.as_ref().map_or(0, |it| it.last_block));
             bytes += seal.parts.iter().map(|it| u64::from(it.object.bytes)).sum::<u64>();
             self.saved.head.tip = Some(last.insert(seal).id());
+            self.note_lack(period, lack)?;
         }
         Ok(bytes)
     }
@@ -114,12 +100,12 @@ impl Update<'_> {
     }
 
     /// An object that is there already is read, and written only if it is damaged. The seal comes last.
-    /// Returns it, and whether the donor lacked any object, or the blocks' write sets.
+    /// Returns it, and what the donor lacked.
     pub(super) fn fetch_period(
         &self,
         period: u64,
         previous: Option<&Seal>,
-    ) -> Result<(Seal, bool)> {
+    ) -> Result<(Seal, Lack)> {
         let (archive, mut sent) = (&self.saved.archive, Vec::new());
         let last = self.fetch(&Question::Period(period), |gift| {
             let Gift::Object(kind, bytes) = gift else { return None };
@@ -129,13 +115,18 @@ impl Update<'_> {
         let Some(Gift::Seal(seal)) = last else { return Err(failed("it sent no seal")) };
         let seal = seal.after(previous);
         copies(seal.id()).iter().try_for_each(|it| archive.write(it, seal.encode()))?;
-        let has_gap = blocks_of(&seal).any(|it| !sent.contains(&it))
-            || seal.objects().any(|own| sent.iter().all(|it| it.digest != own.digest));
+        let lack = if seal.objects().any(|own| sent.iter().all(|it| it.digest != own.digest)) {
+            Lack::Objects
+        } else if blocks_of(&seal).any(|it| !sent.contains(&it)) {
+            Lack::WriteSets
+        } else {
+            Lack::Nothing
+        };
         // No check reads what comes before a gap.
         let written = sent.into_iter().chain(copies(seal.id()));
         match archive.presence_of(period, written)? {
             Presence::Lacks(path) => Err(Error::NotShown(path)),
-            _ => Ok((seal, has_gap)),
+            _ => Ok((seal, lack)),
         }
     }
 
@@ -166,6 +157,6 @@ impl Update<'_> {
     }
 }
 
-fn blocks_of(seal: &Seal) -> impl Iterator<Item = Name> {
+pub(super) fn blocks_of(seal: &Seal) -> impl Iterator<Item = Name> {
     seal.objects().filter(|it| it.kind == Kind::Blocks)
 }

@@ -14,6 +14,7 @@
 //! cluster's history has. One that holds blocks already is not continued across a gap.
 
 mod entries;
+pub(crate) mod gaps;
 pub(crate) mod protocol;
 mod scrub;
 
@@ -135,7 +136,7 @@ impl Update<'_> {
 
     /// Some blocks up to this one are lost, or lack their write sets. 0 if the backup is whole.
     pub fn gaps_through(&self) -> u64 {
-        self.saved.head.gaps_through.unwrap_or(0).max(self.saved.beginning().after.block)
+        self.saved.head.gaps.as_ref().map_or(0, |it| it.1).max(self.saved.beginning().after.block)
     }
 
     /// The block after which no check has been, and the checkpoints that none has seen.

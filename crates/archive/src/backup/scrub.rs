@@ -3,6 +3,8 @@
 
 use forewarn_cluster::archives::{CheckpointId, SealId};
 
+use super::entries::blocks_of;
+use super::gaps::Lack;
 use super::{RECENT_BLOCKS, Update};
 use crate::archive::{Kind, Name};
 use crate::seal::walk;
@@ -115,17 +117,42 @@ impl Update<'_> {
 
     /// Finds the gaps of a backup whose head does not say.
     pub(super) fn find_gaps(&mut self) -> Result<()> {
-        if self.saved.head.gaps_through.is_none() {
-            let (mut periods, mut last) = (self.saved.beginning().period..self.saved.periods(), 0);
-            while let Some(period) =
-                periods.next_back().filter(|_| self.cluster_has_gaps && last == 0)
-            {
-                let seal = self.seal_of(period)?;
-                last = if self.has_gap(&seal)? { seal.last_block } else { 0 };
+        let is_unknown = self.saved.head.gaps.is_none();
+        self.saved.head.gaps.get_or_insert_default();
+        if is_unknown && self.cluster_has_gaps {
+            for period in self.saved.beginning().period..self.saved.periods() {
+                self.note_lack(period, self.listed_lack(&self.seal_of(period)?)?)?;
             }
-            self.saved.head.gaps_through = Some(last);
         }
         Ok(())
+    }
+
+    fn known_lack(&self, period: u64) -> Lack {
+        self.saved.head.gaps.as_ref().map_or(Lack::Nothing, |it| it.0.get(period))
+    }
+
+    pub(super) fn note_lack(&mut self, period: u64, lack: Lack) -> Result<()> {
+        if lack != self.known_lack(period) {
+            let (mut gaps, _) = self.saved.head.gaps.clone().unwrap_or_default();
+            gaps.set(period, lack);
+            let last = gaps.last().map(|it| self.seal_of(it)).transpose()?;
+            self.saved.head.gaps = Some((gaps, last.map_or(0, |it| it.last_block)));
+        }
+        Ok(())
+    }
+
+    /// By names alone.
+    fn listed_lack(&self, seal: &Seal) -> Result<Lack> {
+        let archive = &self.saved.archive;
+        let presence = match archive.presence(seal) {
+            Ok(Presence::Thin) => archive.presence_of(seal.period, blocks_of(seal)),
+            presence => presence,
+        };
+        match presence {
+            Ok(Presence::Lacks(_)) | Err(Error::Unreadable(..)) => Ok(Lack::Objects),
+            Ok(Presence::Thin) => Ok(Lack::WriteSets),
+            presence => presence.map(|_| Lack::Nothing),
+        }
     }
 
     pub(super) fn scrub_periods(&mut self, added: u64) -> Result<()> {
@@ -160,18 +187,8 @@ impl Update<'_> {
         for _ in 0..count {
             let period = self.in_turn(self.saved.head.list_next.unwrap_or(0));
             let seal = self.seal_of(period)?;
-            let presence = match self.saved.archive.presence(&seal) {
-                Err(Error::Unreadable(path, _)) => Presence::Lacks(path),
-                presence => presence?,
-            };
-            match presence {
-                Presence::Lacks(path) => self.mend(&seal, Error::Damaged(path))?,
-                Presence::Thin
-                    if seal.last_block > self.gaps_through() && self.has_gap(&seal)? =>
-                {
-                    self.mend(&seal, Error::Thinned(period))?
-                }
-                Presence::Thin | Presence::Whole => {}
+            if self.listed_lack(&seal)? != self.known_lack(period) {
+                self.mend(&seal)?;
             }
             self.saved.head.list_next = Some(period + 1);
         }
@@ -199,35 +216,55 @@ impl Update<'_> {
     ) -> Result<(u64, usize)> {
         let seal = self.seal_of(period)?;
         self.saved.archive.tidy(period)?;
+        let known = self.known_lack(period);
         for (nth, name) in seal.names().enumerate().skip(first) {
-            let may_be_thin = name.kind != Kind::Blocks || seal.last_block <= self.gaps_through();
+            let may_be_thin = name.kind != Kind::Blocks || known > Lack::Nothing;
             if *budget == 0 {
                 return Ok((period, nth));
-            } else if let Some(fault) = self.fault_of(&name, may_be_thin, budget)? {
-                self.mend(&seal, fault)?;
+            } else if self.fault_of(&name, may_be_thin, budget)?.is_some() {
+                self.mend(&seal)?;
+                break;
             }
         }
         Ok((period + 1, 0))
     }
 
-    /// Fetches the period again. If the cluster has a gap there, the backup may now have one too.
-    fn mend(&mut self, seal: &Seal, fault: Error) -> Result<()> {
-        let previous = seal.earlier.last().map(|it| self.seal(*it)).transpose()?;
-        let (fetched, has_gap) = self.fetch_period(seal.period, previous.as_ref())?;
-        if fetched != *seal {
-            return Err(Error::Differs(seal.period));
-        } else if !has_gap {
-            tracing::warn!("{fault}; what the cluster has of its period was copied again");
-        } else if seal.last_block > self.gaps_through() {
-            match self.read_blocks(seal) {
-                Err(damage @ Error::Damaged(_)) => {
-                    self.saved.head.gaps_through = Some(seal.last_block);
-                    self.findings.damage = Some(damage);
+    /// Reads all of a period. Returns its worst fault, if it has any.
+    fn examine(&self, seal: &Seal) -> Result<Option<(Lack, Error)>> {
+        let mut worst = None;
+        for name in seal.names() {
+            if let Some(fault) = self.fault_of(&name, name.kind != Kind::Blocks, &mut 0)? {
+                if self.fault_of(&name, true, &mut 0)?.is_some() {
+                    return Ok(Some((Lack::Objects, fault)));
                 }
-                Err(unknown @ Error::Unreadable(..)) => self.findings.damage = Some(unknown),
-                read => read?,
+                worst = Some((Lack::WriteSets, fault));
             }
         }
+        Ok(worst)
+    }
+
+    /// Fetches the period again if it has a fault, and notes what it then lacks. A new lack is damage.
+    fn mend(&mut self, seal: &Seal) -> Result<()> {
+        let (known, mut found) = (self.known_lack(seal.period), self.examine(seal)?);
+        if let Some((lack, fault)) = found {
+            if lack > known {
+                tracing::warn!("{fault}; its period is copied again");
+            }
+            let previous = seal.earlier.last().map(|it| self.seal(*it)).transpose()?;
+            let (fetched, donors) = self.fetch_period(seal.period, previous.as_ref())?;
+            if fetched != *seal {
+                return Err(Error::Differs(seal.period));
+            }
+            found = match self.examine(seal)? {
+                Some((lack, fault)) if lack > donors => return Err(fault),
+                found => found,
+            };
+        }
+        let (lack, fault) = found.map_or((Lack::Nothing, None), |it| (it.0, Some(it.1)));
+        if !fault.as_ref().is_some_and(Error::is_unknown) {
+            self.note_lack(seal.period, lack)?;
+        }
+        self.findings.damage = fault.filter(|_| lack > known).or(self.findings.damage.take());
         Ok(())
     }
 

@@ -74,11 +74,13 @@ impl Folder {
     }
 }
 
-/// Durably. Other users cannot enter one that is made at the top, unless an operator lets them.
+/// Durably. Other users cannot enter those in a home, unless an operator lets them. But another user's cluster
+/// in the same place must read the heads, which hold no payment.
 fn make_folder(volume: &dyn Volume, root: &Path, dir: &Path) -> io::Result<()> {
     let (false, Some(parent)) = (volume.exists(dir)?, dir.parent()) else { return Ok(()) };
     make_folder(volume, root, parent)?;
-    if unless(ErrorKind::AlreadyExists, volume.create_dir(dir))?.is_some() && parent == root {
+    let is_private = parent.parent() == Some(root) && !dir.ends_with("heads");
+    if unless(ErrorKind::AlreadyExists, volume.create_dir(dir))?.is_some() && is_private {
         // Some file systems have no modes.
         let closed = dir.metadata().map(|it| Permissions::from_mode(it.mode() & !0o007));
         let _ = closed.and_then(|it| fs::set_permissions(dir, it));

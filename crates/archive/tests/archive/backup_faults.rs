@@ -255,3 +255,25 @@ fn a_new_backup_is_checked_from_soon_after_its_last_gap() {
         assert_eq!(place.checked_after.get(), first);
     }
 }
+
+#[test]
+fn a_gap_hides_no_earlier_loss_and_ends_when_its_object_is_put_back() {
+    let (chain, place) = (chain(), Place::new());
+    place.run(&at(&chain, 65)).unwrap();
+    let mut sound = place.memory.shelf().objects.clone();
+    sound.retain(|it, _| it.ends_with(".blocks"));
+    let donor = Trimmed::at(&chain, 70).without_blocks_of(0).without_blocks_of(2);
+    for _ in 0..2 {
+        for period in [2, 0] {
+            lose_blocks(&place.memory, period);
+            assert!(
+                place
+                    .run(&donor)
+                    .is_err_and(|it| it.to_string().contains(&format!("/00{period}/")))
+            );
+            place.run(&donor).unwrap();
+        }
+        place.memory.shelf().objects.extend(sound.clone());
+        place.run(&donor).unwrap();
+    }
+}

@@ -1,6 +1,6 @@
 //! One place's life, drawn from a seed: a cluster grows, drops write sets and is backed up, beside a history that
 //! it has given up, while the storage errs. Nothing harms a stored byte, so whatever could once be read in full
-//! must stay so. `STORIES=0..5000` runs other seeds.
+//! must stay so. `FOREWARN_ARCHIVE_SEEDS=0..5000` runs other seeds.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -101,7 +101,7 @@ fn story(seed: u64) -> (usize, bool) {
 
 #[test]
 fn no_upkeep_or_backup_reduces_what_can_be_restored() {
-    let seeds = std::env::var("STORIES").unwrap_or("0..12".into());
+    let seeds = std::env::var("FOREWARN_ARCHIVE_SEEDS").unwrap_or("0..12".into());
     let [first, end] =
         <[_; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse().unwrap());
     let told = Vec::from_iter((first..end).inspect(|it| println!("seed {it}")).map(story));
