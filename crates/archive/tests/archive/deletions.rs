@@ -64,16 +64,20 @@ fn a_history_that_was_given_up_outlasts_empty_listings_of_the_heads() {
 }
 
 #[test]
-fn a_damaged_head_stays_with_all_that_it_may_name_and_an_alarm_until_it_is_deleted() {
+fn all_that_a_damaged_head_may_have_named_stays_until_an_operator_says_otherwise() {
     let (lost, store) = settled(Chain::new(10, 3, 10));
-    let (heads, states) = (named(&store, "/heads/"), named(&store, "/checkpoints/"));
-    store.shelf().objects.extend(heads.iter().map(|it| (it.clone(), "rot".into())));
+    let states = named(&store, "/checkpoints/");
+    let mut heads = store.shelf().objects.clone();
+    heads.retain(|it, _| it.contains("/heads/"));
+    store.shelf().objects.extend(heads.keys().map(|it| (it.clone(), "rot".into())));
     let mut rival = rival_of(&lost, Chain::new(30, 3, 11));
-    rival.run_for(5 * TIMING.checkpoint);
-    assert!(heads.is_subset(&named(&store, "")) && states.is_subset(&named(&store, "")));
-    assert!(rival.alarms().contains(&Code::ArchiveFailing));
+    rival.run_for(9 * TIMING.checkpoint);
+    assert!(rival.is_settled() && named(&store, ".checkpoint").len() <= 6);
+    store.shelf().objects.extend(heads.clone());
+    let put_back = Saved::find_in(&rival.stores[0], [CLUSTER]).unwrap().remove(1).unwrap();
+    assert_eq!(read(&put_back, &lost.chain).unwrap(), 30);
 
-    store.shelf().objects.retain(|it, _| !heads.contains(it));
+    store.shelf().objects.retain(|it, _| !heads.contains_key(it) && !it.ends_with("-spared"));
     rival.run_until(|it| it.is_settled() && states.is_disjoint(&named(&store, "")));
     assert!(gives_all(&rival, 0));
 }

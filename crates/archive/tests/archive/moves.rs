@@ -64,10 +64,16 @@ fn a_head_alone_does_not_give_a_place_the_old_id() {
 }
 
 #[test]
-fn other_users_cannot_enter_what_is_stored_in_a_folder() {
+fn other_users_can_read_only_the_heads_in_a_folder() {
     let dir = tempfile::tempdir().unwrap();
-    folder(dir.path(), DEADLINE).unwrap().replace("home/a/b", "x".into()).unwrap();
-    assert_eq!(dir.path().join("home").metadata().unwrap().mode() & 0o007, 0);
+    let objects = folder(dir.path(), DEADLINE).unwrap();
+    ["home/periods/a", "home/heads/a"]
+        .iter()
+        .for_each(|it| objects.replace(it, "x".into()).unwrap());
+    fs::create_dir(dir.path().join("usual")).unwrap();
+    let [usual, modes @ ..] = ["usual", "home", "home/heads", "home/periods"]
+        .map(|it| dir.path().join(it).metadata().unwrap().mode() & 0o007);
+    assert_eq!(modes, [usual, usual, 0]);
 }
 
 #[test]
