@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A mount whose root is the very folder beneath it is no mount point: the parent's entry gives that inode. Shared folders are noted in `archive-mount` too.
 
-0.5.0 noted plain folders that were only bound to themselves, and those must go on working. So such a folder is refused only while it is empty. One that 0.5.0 has already filled cannot be told from a plain one.
+0.5.0 noted plain folders that were only bound to themselves, and those must go on working. So such a folder passes if it holds a node's files. At first any file would do, and the tester of fixes got past with one named `NOT_MOUNTED`. One that 0.5.0 has already filled cannot be told from a plain one.
 
 **Test.** Both in `crates/cli/tests/mounts.rs`. They make the bind mount by hand, and run no systemd.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Test.** `crates/archive/tests/archive/replies.rs`, `no_mishap_or_burst_of_them_costs_a_block_or_the_oldest_checkpoint`, which spoils each request of a run in nine ways, and `a_history_that_was_given_up_outlasts_empty_listings_of_the_heads`. Three older tests needed another set-up: heads in a simulation, and two names. Another helper found none weaker.
 
-**Replaced fault.** Four of the testers' scripts fail `statx` in the C library, which folders no longer call. So each was run unchanged with a library that fails the system call itself, for the same paths, and counts that.
+**Replaced fault.** Four of the testers' scripts fail `statx` in the C library, which folders no longer call. So each was run unchanged with a library that fails the system call itself, for the same paths, and counts that. Another helper read it, and found it as strict.
 
 | Script | 0.5.0 | Now | Faults that fired now |
 |---|---|---|---|

@@ -25,6 +25,7 @@ fn unmounted(is_shared: bool) -> (Devnet, PathBuf) {
     eventually("it uses the volume", || point.read_dir().unwrap().next().map(drop));
     devnet.end_node(0, Signal::KILL);
     fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
+    fs::write(point.join("NOT_MOUNTED"), "").unwrap();
     (devnet, point)
 }
 
@@ -43,7 +44,7 @@ fn start_with_self_bind(devnet: &mut Devnet, dir: &Path) {
 
 fn await_refusal(devnet: &Devnet, point: &Path) {
     eventually("it warns", || {
-        assert!(point.read_dir().unwrap().next().is_none(), "the mount point is written");
+        assert_eq!(point.read_dir().unwrap().count(), 1, "the mount point is written");
         devnet.problems().find("is not mounted")
     });
 }

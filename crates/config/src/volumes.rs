@@ -85,11 +85,21 @@ pub fn is_mount_point(dir: &Path) -> io::Result<bool> {
 }
 
 /// Whether a folder that was noted as a mount point lacks its volume. 0.5.0 and earlier also noted one that was
-/// only bound to itself, so such a one passes unless it is empty.
+/// only bound to itself, so such a one passes if a node is using it.
 pub fn is_unmounted(dir: &Path) -> io::Result<bool> {
-    let was_never_one =
-        || Ok::<_, io::Error>(is_bound_to_itself(dir)? && dir.read_dir()?.next().is_some());
+    let was_never_one = || {
+        Ok::<_, io::Error>(is_bound_to_itself(dir)? && dir.read_dir()?.flatten().any(is_a_nodes))
+    };
     Ok(!(dir.try_exists()? && (is_mount_point(dir)? || was_never_one()?)))
+}
+
+/// Whether it is one of those by which an archive's folder, `data/` or a folder in that is known.
+fn is_a_nodes(entry: fs::DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy().into_owned();
+    matches!(&*name, "log" | "genesis" | "manifest")
+        || name.starts_with("node-")
+        || name.ends_with(".log")
+        || entry.path().join("archive").is_file()
 }
 
 /// As systemd does with each of a unit's `ReadWritePaths`. The parent's entry names the folder beneath a mount.
