@@ -72,7 +72,11 @@ fn all_that_a_damaged_head_may_have_named_stays_until_an_operator_says_otherwise
     store.shelf().objects.extend(heads.keys().map(|it| (it.clone(), "rot".into())));
     let mut rival = rival_of(&lost, Chain::new(30, 3, 11));
     rival.run_for(9 * TIMING.checkpoint);
-    assert!(rival.is_settled() && named(&store, ".checkpoint").len() <= 6);
+    assert_eq!(rival.alarms(), BTreeSet::<Code>::new());
+    // A mark spares a step, and both histories have used the first ones.
+    let (mut others, marks) = (named(&store, ".checkpoint"), named(&store, "-spared"));
+    others.retain(|it| !marks.contains(&format!("{}-spared", it.split_once('-').unwrap().0)));
+    assert_eq!((marks.len(), others.len()), (2, 3));
     store.shelf().objects.extend(heads.clone());
     let put_back = Saved::find_in(&rival.stores[0], [CLUSTER]).unwrap().remove(1).unwrap();
     assert_eq!(read(&put_back, &lost.chain).unwrap(), 30);

@@ -1,0 +1,5 @@
+# A place's life, drawn from a seed
+
+`crates/archive/tests/archive/story.rs` runs the real upkeep, thinning and backup on storage that gives empty listings, false 404s, errors, lost replies and repeats. After each step, a backup and a history that was given up must still give all that they once did. CI runs 12 seeds.
+
+It is a beginning. Its chain is made up, so it has no index, ledger, `verify` or `restore`. No stored byte is harmed, no loss is accepted, and no archive is replaced.
