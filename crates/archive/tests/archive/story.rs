@@ -74,7 +74,10 @@ fn story(seed: u64) -> (usize, bool) {
             let donor = Trimmed::over(at(&world.chain, head), store.clone(), CLUSTER, tip);
             if let Ok(saved) = backup.run(&donor) {
                 (promised, runs) = (Some(head), runs + 1);
-                oldest.get_or_insert((saved.checkpoints()[0], backup.checked_after.get() == 0));
+                oldest.get_or_insert((
+                    saved.checkpoints()[0],
+                    world.state.archives().thinned().is_none(),
+                ));
             }
         }
         store.shelf().mishap = None;
