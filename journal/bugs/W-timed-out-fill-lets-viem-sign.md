@@ -12,3 +12,5 @@ A timeout is not handed to another node, or one slow call would hold up each in 
 **Tests**, seen to fail first: `only_a_payments_own_failure_keeps_its_code` and `a_fill_that_is_refused_with_its_batch_is_not_filled_in`.
 
 **Cost.** viem throws for such a payment, where it used to go on.
+
+The fix at first left the refusal of an equal transaction unmarked, so that it said `not filled in` twice.

@@ -67,7 +67,7 @@ fn equal() -> Error {
         "not filled in: an equal transaction was, within {lifetime:?}, and the two would pay once. To repeat \
          that payment, send its signed bytes. To make another, try again later"
     );
-    Error::new(DO_NOT_SIGN, message)
+    Error { is_the_calls_own: true, ..Error::new(DO_NOT_SIGN, message) }
 }
 
 pub(super) fn explain(request: &Request, error: Error) -> Error {
@@ -295,6 +295,7 @@ fn only_a_payments_own_failure_keeps_its_code() {
     for error in nodes.into_iter().chain([Error::no_such_block(7.into())]) {
         assert_eq!(for_viem(error.clone()).code, DO_NOT_SIGN, "{error:?}");
     }
+    assert_eq!(for_viem(equal()), equal());
     let own = [CallError::Failed("funds".into()), CallError::BadRequest("type".into())];
     for error in own.into_iter().chain([CallError::Reverted([1].into())]).map(Error::from) {
         assert_eq!(for_viem(error.clone()), error);
