@@ -128,3 +128,18 @@ async fn the_gas_that_a_fill_chose_is_good_for_one_payment_that_gives_it() {
         assert_error(&cluster.nodes[2].error(FILL, payment).await, 3, EQUAL);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug refused-payment-is-not-filled-in-again")]
+async fn a_payment_that_was_refused_is_filled_in_again() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut payment) = (&cluster.nodes[0], fixed(1));
+    payment[0]["nonce"] = json!("0x0");
+    let raw = node.ask(FILL, payment.clone()).await["raw"].take();
+    let refusal = forewarn_types::Refusal::Invalid("insufficient funds".into());
+    cluster.script().verdict = Some(forewarn_rpc::SubmitError::Refused(refusal));
+    assert_error(&node.error("eth_sendRawTransaction", json!([raw])).await, -32000, "funds");
+    let again = node.try_ask(FILL, payment).await;
+    let is_claimed = again.is_err_and(|it| it.to_string().contains(EQUAL));
+    assert!(!is_claimed, "known bug refused-payment-is-not-filled-in-again");
+}

@@ -1,0 +1,18 @@
+# W25: a refused payment is not filled in again for 10 s
+Status: open. The fix that was left has been tried, and failed
+
+**Found by** the tester of [claimed fills](../claimed-fills.md). viem's payment with fixed gas and fees is refused for a lack of funds. Prepared again once the funds are there, it gets `not filled in`, which viem shows as a revert.
+
+**Cause.** The first fill's claim still stands, and [there are no other terms to give](P-estimate-uses-up-its-payment.md).
+
+**Tried:** a node that refuses a payment as invalid works out its claim from the signed bytes, and frees that on every node. On five real nodes, caller A filled in a payment, sent it and was refused. The payer got funds. Caller B asked for an equal payment, and sent it if it could. 3 s later A sent its bytes again, which the manual calls always safe.
+
+| Claims | B's fill | Successes | Payments made |
+|---|---|---|---|
+| Kept | `not filled in` | 1 | 1 |
+| Freed | A's bytes | 2 | 1 |
+
+So the change turns a refusal into a false success, and was dropped. A claim is safe to free only if its bytes can never be applied, and then nobody needs them filled in again.
+Refusing to fill in what the payer cannot yet afford was rejected by reasoning: it breaks programs that sign first and fund afterwards.
+
+**Test**, expected to fail: `a_payment_that_was_refused_is_filled_in_again`.
