@@ -152,6 +152,7 @@ fn grown_by_an_earlier_release() -> Cluster {
     }
     cluster.run(0..12);
     cluster.check();
+    succeeds(&mut cluster.nodes.command(&["finalize-upgrade"]));
     cluster.pay(5);
     cluster
 }

@@ -56,7 +56,8 @@ fn unused_disks_with_an_order_do_not_pass_for_sound_once_they_have_copied_a_log(
     use forewarn_types::{Entry, LogId, Payload};
     let (cluster, command) = (Cluster::create(5), Command::SetAccess(Default::default()));
     let payload = Payload::Command(Order { by: Orderer::Operator, at_ms: 0, command }.to_bytes());
-    let entries = [Entry { id: LogId { term: 0, index: 2 }, payload }];
+    // After the members, their five announcements and the raise.
+    let entries = [Entry { id: LogId { term: 0, index: 8 }, payload }];
     (0..5).for_each(|id| cluster.writer(id).append(&entries).unwrap());
     go_far_back(cluster, false);
 }
