@@ -177,6 +177,20 @@ pub struct BackupNotes {
     pub retirements: Vec<u8>,
     /// The block for which the audit has halted the cluster.
     pub wrong_block: Option<u64>,
+    /// What operators have ordered. 0.5.0 gives none.
+    #[serde(default)]
+    pub decrees: Option<Encoded>,
+    /// `None` if the node has no archive, or runs 0.5.0.
+    #[serde(default)]
+    pub archived_order: Option<ArchivedOrder>,
+}
+
+/// The last order that a node has seen in the heads of all its archives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedOrder {
+    pub index: u64,
+    /// How many it shares with others. None, if it has a volume of its own.
+    pub shared: usize,
 }
 
 /// One node's account of itself.

@@ -57,6 +57,12 @@ pub struct Row {
     pub digest: [u8; 16],
 }
 
+/// The start of a whole part.
+pub fn table_of(part: &[u8]) -> Option<&[u8]> {
+    let count = part.get(MAGIC.len()..)?.first_chunk()?;
+    part.get(..MAGIC.len() + count.len() + u32::from_le_bytes(*count) as usize * ROW_BYTES)
+}
+
 /// The rows of a table's blocks, in order.
 pub fn blocks(table: &[u8]) -> Result<Vec<Row>, DecodeError> {
     Ok(rows(table)?

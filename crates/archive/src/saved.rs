@@ -1,17 +1,21 @@
 //! Reads what a head names, with no cluster to ask. It writes nothing, and takes no lock.
 
+mod check;
+mod find;
+mod mended;
+mod salvage;
+
 use std::sync::Arc;
 use std::{fmt, iter};
 
-use forewarn_cluster::Decrees;
 use forewarn_cluster::archives::{
     Ancestor, Archives, Beginning, CheckpointId, Holding, Inheritance, SealId,
 };
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Position};
 
-use crate::archive::{BACKUP_HOME, Kind, Name, is_home};
-use crate::head::{self, Found, Head};
+use crate::archive::{BACKUP_HOME, Kind, Name};
+use crate::head::{self, Head};
 use crate::seal::{Part, walk};
 use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
 
@@ -42,61 +46,6 @@ impl Recorded {
 }
 
 impl Saved {
-    /// Every history in a place, less those that another of the same cluster continues. An error stands for
-    /// a head that is lost, and that may have reached further than any.
-    pub fn find(objects: &Arc<dyn Objects>) -> Result<Vec<Result<Self>>> {
-        Self::find_in(objects, objects.folders("")?.iter().map(|it| &**it).filter(|it| is_home(it)))
-    }
-
-    /// The same for some of the folders at its top.
-    pub fn find_in<'a>(
-        objects: &Arc<dyn Objects>,
-        homes: impl IntoIterator<Item = &'a str>,
-    ) -> Result<Vec<Result<Self>>> {
-        let (mut sound, mut lost) = (Vec::new(), Vec::new());
-        for home in homes {
-            let wanted = if home == BACKUP_HOME { 1 } else { usize::MAX };
-            for (number, Found { head, damaged }) in
-                head::list(&**objects, home)?.into_iter().rev().take(wanted)
-            {
-                match head {
-                    Some(head) if head.marks.is_empty() => {}
-                    Some(head) => sound.push(Self {
-                        number,
-                        damaged,
-                        ..Self::new(objects.clone(), home, head)
-                    }),
-                    None => lost.extend(damaged.map(|it| Err(Error::Damaged(it)))),
-                }
-            }
-        }
-        let ordered = |it: &Self| it.notes().access.as_ref().map(|it| it.0);
-        sound.sort_by_key(|it| {
-            std::cmp::Reverse((it.end().index, !it.checkpoints().is_empty(), ordered(it)))
-        });
-        let mut longest = Vec::<Self>::new();
-        'each: for one in sound {
-            for other in &mut longest {
-                if other.cluster() == one.cluster()
-                    && other.beginning() == one.beginning()
-                    && !other.checkpoints().is_empty()
-                    && other.has(&one.head.marks).unwrap_or(false)
-                {
-                    // A halt ends the chain, so one that goes on has had it cleared.
-                    if one.end().block == other.end().block {
-                        other.head.notes.wrong_block =
-                            other.notes().wrong_block.or(one.notes().wrong_block);
-                    }
-                    let both = [other.head.notes.decrees.take(), one.head.notes.decrees];
-                    other.head.notes.decrees = Decrees::latest(both.into_iter().flatten());
-                    continue 'each;
-                }
-            }
-            longest.push(one);
-        }
-        Ok(longest.into_iter().map(Ok).chain(lost).collect())
-    }
-
     pub(crate) fn new(objects: Arc<dyn Objects>, home: &str, head: Head) -> Self {
         let archive = Archive::at(objects, home, &head.cluster, &head.ancestors, head.id);
         Self { archive, head, number: 0, damaged: None }
@@ -210,17 +159,6 @@ impl Saved {
         Ok(ends.into_iter().nth_back(bytes as usize / part::OBJECT_BYTES).unwrap_or(first))
     }
 
-    /// Reads all that no restore would, from `block` on: the heads' copies, and the index.
-    pub fn check_the_rest(&self, block: u64) -> Result<()> {
-        self.damaged.clone().map_or(Ok(()), |it| Err(Error::Damaged(it)))?;
-        for period in self.periods_through(block)?..self.periods() {
-            let seal = self.seal(period)?;
-            let mut rest = seal.names().filter(|it| it.kind != Kind::Blocks);
-            rest.try_for_each(|it| self.archive.read_either(&it).map(drop))?;
-        }
-        Ok(())
-    }
-
     pub(crate) fn sealed(&self) -> Result<Position> {
         self.start_of(self.periods())
     }
@@ -326,7 +264,9 @@ impl Saved {
     fn read_part(&self, (name, part): (Name, Part), entries: &mut Vec<Recorded>) -> Result<()> {
         let whole = match self.archive.read_either(&name) {
             Ok((found, _)) if found != name => return Err(Error::Thinned(name.number)),
-            read => read.ok().map(|it| it.1),
+            Ok((_, whole)) => Some(whole),
+            Err(error) if error.needs_repair() => None,
+            Err(error) => return Err(error),
         };
         let read = |range: std::ops::Range<u64>, digest: &[u8]| match &whole {
             Some(whole) if range.end > whole.len() as u64 => Err(GAP.into()),

@@ -20,6 +20,14 @@ pub enum Error {
     State { block: u64, entries: u64, scanned: B256, expected: B256 },
     #[error("the store is at entry {}, block {}, which the log does not hold", .0.index, .0.block)]
     Position(Position),
+    #[error("block {from} cannot be checked here, but only the blocks {first} to {last}")]
+    Range { from: u64, first: u64, last: u64 },
+    #[error(
+        "it cannot be restored yet: it has gaps up to block {0}, and no checkpoint {lead} blocks after \
+         those. Once the chain is that long, wait for the archive's next, or begin a new backup",
+        lead = crate::Archived::BLOCKS_BEFORE
+    )]
+    NoCheckpointAfter(u64),
     #[error("this node has yet to apply the orders before it")]
     OrdersUnapplied,
     #[error("the genesis is {found}, but the node's configuration names {configured}")]
@@ -50,6 +58,11 @@ impl Error {
     pub fn is_thinned(&self) -> bool {
         use forewarn_archive::Error::{GivenUp, Thinned};
         matches!(self, Self::Archive(Thinned(_) | GivenUp(_)))
+    }
+
+    /// Whether a backup or an archive gave no answer, and so may be sound.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Archive(error) if error.is_unknown())
     }
 
     pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {

@@ -27,8 +27,9 @@ pub fn command(Args { dir, from, choice }: &Args, executes: bool) -> Result<()> 
     let is_node = folder.as_ref().is_some_and(|it| it.config_file().exists());
     let (report, wrong_block) = match (if is_node { None } else { choice.open(dir)? }, folder) {
         (Some(archived), folder) => {
+            // The state is made in the clear.
             let room = folder
-                .filter(|_| archived.saved.is_backup())
+                .filter(|_| archived.saved.is_backup() && choice.key.key_file.is_none())
                 .map_or_else(std::env::temp_dir, |it| it.dir().into());
             let report = run(|progress| archived.check(*from, executes, &room, progress))?;
             (report, archived.saved.notes().wrong_block)

@@ -58,7 +58,7 @@ enum Command {
     /// Give up a period that no archive can repair, or old blocks that are lost everywhere.
     AcceptLoss(operate::history::LossArgs),
     /// List the latest changes to what the cluster agrees on, and who ordered each.
-    Orders(operate::ClusterDir),
+    Orders(orders::ListArgs),
     /// Let a client use the cluster, and print its key.
     AddClient(clients::TermsArgs),
     /// Change a client's roles or quotas. It keeps its key.
@@ -135,7 +135,7 @@ fn main() {
         Command::DropWriteSets(args) => operate::history::drop_write_sets(&args),
         Command::AcceptLoss(args) => operate::history::accept_loss(&args),
         Command::FinalizeUpgrade(dir) => orders::finalize_upgrade(&dir),
-        Command::Orders(dir) => orders::list(&dir),
+        Command::Orders(args) => orders::list(&args),
         Command::AddClient(args) => clients::add(&args),
         Command::ChangeClient(args) => clients::change(&args),
         Command::RemoveClient(args) => clients::remove(&args),

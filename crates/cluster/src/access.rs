@@ -7,7 +7,7 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use crate::{Command, Outcome};
+use crate::Outcome;
 
 /// Every save of the store carries them all, and each has its own metrics.
 const CLIENTS_MAX: usize = 1_024;
@@ -116,20 +116,6 @@ impl Access {
         let client = self.clients.get_mut(name).ok_or("there is no such client")?;
         client.1 = terms.clone();
         Ok(())
-    }
-
-    /// The commands that make it `later`.
-    pub fn commands_to_become(&self, later: &Self) -> Vec<Command> {
-        let Self { is_closed, origins, balancers, clients } = later.clone();
-        let gone = self.clients.iter().filter(|(name, it)| clients.get(*name) != Some(it));
-        let mut all = Vec::from_iter(gone.map(|it| Command::RemoveClient(it.0.clone())));
-        let new = clients.into_iter().filter(|(name, it)| self.clients.get(name) != Some(it));
-        all.extend(new.map(|(name, (key, terms))| Command::AddClient(name, key, terms)));
-        if (self.is_closed, &self.origins, &self.balancers) != (is_closed, &origins, &balancers) {
-            let (is_closed, origins, balancers) = (Some(is_closed), Some(origins), Some(balancers));
-            all.push(Command::SetAccess(AccessChange { is_closed, origins, balancers }));
-        }
-        all
     }
 
     pub fn change(&mut self, change: &AccessChange) -> Outcome {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
-pub use inheritance::{Ancestor, Inheritance};
+pub use inheritance::{Ancestor, Gaps, Inheritance};
 pub use losses::{Beginning, Limit, Thinning};
 pub use safe::Cover;
 pub use summaries::{Batch, Shards, Summaries, Summary, Work, binomial_cover};

@@ -149,6 +149,7 @@ impl Command {
             Self::SetLabel(_) => Versions::NEXT,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
+            Self::Bequeath(Inheritance { gaps: Some(_), .. }) => Versions::SIXTH,
             Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => Versions::FIRST,
             Self::AddClient(..)
             | Self::ChangeClient(..)
@@ -184,15 +185,15 @@ impl Command {
     /// Whether it holds in a cluster that is restored to a block before it.
     pub fn outlives_its_blocks(&self) -> bool {
         match self {
-            // A later command may need the version, and that the announcements.
-            Self::Announce(_) | Self::RaiseVersion(_) => true,
+            // Like any new cluster, it begins at its executable's newest version.
+            Self::Announce(_) | Self::RaiseVersion(_) => false,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) | Self::RevivePaths(_) => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
             Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
             Self::SetSite(..) | Self::PreferSite(_) => false,
-            // Going back must not lift a restriction. But the allowlist is state, and goes back with the rest.
+            // Going back must not lift a restriction. The allowlist is state, so its part is in `Bars`.
             Self::ChangeRules(..) | Self::CancelRules(_) => true,
             Self::CallSystem(..) => false,
             #[cfg(feature = "next-version")]

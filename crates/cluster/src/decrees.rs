@@ -3,10 +3,10 @@
 //! An archive's entries may be a day behind, but its head has these at once. A forced start that goes on from
 //! its last entry puts them back, so that a key which was ended stays so.
 
-use forewarn_types::{LogId, tagged_wire};
+use forewarn_types::{LogId, SystemCall, tagged_wire};
 
 use crate::replicas::Replicas;
-use crate::{Access, DisabledPaths, Revision, Sites, Trust};
+use crate::{Access, Bars, DisabledPaths, Head, Revision, Sites, Trust};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Decrees {
@@ -26,6 +26,18 @@ pub struct Decrees {
     pub(crate) sites: Sites,
     #[n(6)]
     pub(crate) disabled_paths: DisabledPaths,
+    /// 0.5.0 noted none of the rest, and a cluster heeds it from version 6 on.
+    #[n(7)]
+    pub(crate) bars: Option<Bars>,
+    /// The last block whose write set may be dropped, and the periods whose loss was accepted.
+    #[n(8)]
+    pub(crate) given_up: Option<(u64, Vec<u64>)>,
+    /// That of the newest block. The rules up to then were in force.
+    #[n(9)]
+    pub time_ms: Option<u64>,
+    /// That of the chain into which they are put back.
+    #[n(10)]
+    pub head: Option<Head>,
 }
 
 tagged_wire!(Decrees);
@@ -33,5 +45,19 @@ tagged_wire!(Decrees);
 impl Decrees {
     pub fn latest(all: impl IntoIterator<Item = Self>) -> Option<Self> {
         all.into_iter().max_by_key(|it| it.last)
+    }
+
+    pub fn lost_periods(&self) -> &[u64] {
+        self.given_up.as_ref().map_or(&[], |it| &it.1)
+    }
+
+    /// Whether they have every right that the system calls after that `number` took.
+    pub fn has_bars_after(&self, number: u64) -> bool {
+        self.bars.as_ref().is_some_and(|it| it.forgotten <= number)
+    }
+
+    /// Adds the rights that `call` takes to those that are to be taken again.
+    pub fn owe(&mut self, call: &SystemCall) {
+        self.bars.get_or_insert_default().owe(call);
     }
 }

@@ -22,6 +22,7 @@
 
 mod access;
 pub mod archives;
+mod bars;
 mod command;
 mod decrees;
 mod leaves;
@@ -37,6 +38,7 @@ mod trust;
 mod versions;
 
 pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
+pub use bars::Bars;
 pub use command::{Command, Order, Orderer};
 pub use decrees::Decrees;
 pub use leaves::Leaves;

@@ -10,7 +10,7 @@ use std::fmt;
 
 use forewarn_types::{Allowed, Fork, Rules, SystemCall};
 
-use crate::Outcome;
+use crate::{Bars, Outcome};
 
 const SCHEDULED_MAX: usize = 8;
 /// Far more than the orders that can commit while one block waits for its check.
@@ -68,6 +68,9 @@ pub struct Rulebook {
     /// The entry that ordered it.
     #[n(2)]
     called_at: u64,
+    /// From version 6 on.
+    #[n(3)]
+    bars: Option<Bars>,
 }
 
 impl Rulebook {
@@ -94,6 +97,50 @@ impl Rulebook {
 
     pub(crate) fn system_call_after(&self, index: u64) -> Option<&SystemCall> {
         self.system_call.as_ref().filter(|_| self.called_at > index)
+    }
+
+    /// How many system calls have been ordered.
+    pub fn calls(&self) -> u64 {
+        self.system_call.as_ref().map_or(0, |it| it.number)
+    }
+
+    pub fn bars(&self) -> Option<&Bars> {
+        self.bars.as_ref()
+    }
+
+    /// Whether any revision heeds the allowlist.
+    pub fn has_lists(&self) -> bool {
+        self.revisions
+            .iter()
+            .any(|it| [it.rules.senders, it.rules.deployers].contains(&Allowed::Listed))
+    }
+
+    pub(crate) fn known_bars(&self) -> Bars {
+        self.bars.clone().unwrap_or_else(|| Bars::of_last(self.system_call.as_ref()))
+    }
+
+    pub(crate) fn keep_bars(&mut self) {
+        self.bars = Some(self.known_bars());
+    }
+
+    /// Owes the rights that `later` has seen taken since the last call.
+    pub(crate) fn owe(&mut self, later: &Bars) {
+        let mut bars = self.known_bars();
+        bars.owe_after(self.calls(), later);
+        if bars.next_call().is_some() {
+            self.bars = Some(bars);
+        }
+    }
+
+    /// For a chain that has gone back to `head` from a block time that was ahead of the clock's `now_ms`. What was
+    /// in force `then_ms` holds at once, and only what was still to come stays scheduled.
+    pub(crate) fn bring_forward(&mut self, then_ms: u64, now_ms: u64, head: Head) {
+        let is_early = |it: &&Revision| it.from_ms > now_ms.max(head.time_ms);
+        if let Some(&Revision { rules, .. }) = self.at(then_ms).filter(is_early) {
+            let later = self.scheduled_after(then_ms);
+            self.push(head.time_ms, rules.into(), head);
+            later.into_iter().for_each(|it| self.push(it.from_ms, it.change, head));
+        }
     }
 
     fn at(&self, time_ms: u64) -> Option<&Revision> {
@@ -133,8 +180,9 @@ impl Rulebook {
         if self.at(head.time_ms).is_none() {
             self.insert(head.time_ms, RuleChange::default(), head);
         }
-        let number = self.system_call.as_ref().map_or(1, |last| last.number + 1);
-        self.system_call = Some(SystemCall { number, ..call.clone() });
+        let call = SystemCall { number: self.calls() + 1, ..call.clone() };
+        self.bars.iter_mut().for_each(|it| it.note(&call));
+        self.system_call = Some(call);
         self.called_at = index;
         Ok(())
     }

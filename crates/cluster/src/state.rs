@@ -213,21 +213,71 @@ impl ClusterState {
 
     /// `last` is the entry at [`Self::last_decree`].
     pub fn decrees(&self, last: LogId) -> Decrees {
-        let Self { access, rulebook, trust, replicas, sites, disabled_paths, .. } = self.clone();
-        let revisions = rulebook.revisions;
-        Decrees { last, access, revisions, trust, replicas, sites, disabled_paths }
+        // Each field is named, so that a new one is not left out unawares.
+        let Self {
+            access,
+            rulebook,
+            trust,
+            replicas,
+            sites,
+            disabled_paths,
+            archives,
+            nodes: _,
+            records: _,
+            versioning: _,
+            periods: _,
+            leaves: _,
+            backup: _,
+            #[cfg(feature = "next-version")]
+                labels: _,
+        } = self.clone();
+        let (bars, given_up) = (Some(rulebook.known_bars()), Some(archives.given_up()));
+        let (revisions, time_ms, head) = (rulebook.revisions, None, None);
+        Decrees {
+            last,
+            access,
+            revisions,
+            trust,
+            replicas,
+            sites,
+            disabled_paths,
+            bars,
+            given_up,
+            time_ms,
+            head,
+        }
     }
 
-    fn reinstate(&mut self, later: Decrees) {
-        (self.access, self.replicas, self.sites) = (later.access, later.replicas, later.sites);
+    fn reinstate(&mut self, later: Decrees, now_ms: u64) {
+        let Decrees {
+            last: _,
+            access,
+            revisions,
+            trust,
+            replicas,
+            sites,
+            disabled_paths,
+            bars,
+            given_up,
+            time_ms,
+            head,
+        } = later;
+        (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
         // These go on from its own, so every block so far still names one of them.
-        self.rulebook.revisions = later.revisions;
+        self.rulebook.revisions = revisions;
         // Nodes add to these two, and may have since.
-        self.disabled_paths.add(&later.disabled_paths);
-        if !later.trust.cluster.is_empty() {
-            let own = std::mem::replace(&mut self.trust, later.trust);
+        self.disabled_paths.add(&disabled_paths);
+        if !trust.cluster.is_empty() {
+            let own = std::mem::replace(&mut self.trust, trust);
             self.trust.merge(&own);
+        }
+        if self.version() >= Versions::SIXTH {
+            bars.iter().for_each(|it| self.rulebook.owe(it));
+            given_up.into_iter().for_each(|it| self.archives.give_up(it));
+            if let Some((then_ms, head)) = time_ms.zip(head) {
+                self.rulebook.bring_forward(then_ms, now_ms, head);
+            }
         }
     }
 
@@ -304,12 +354,15 @@ impl ClusterState {
             }
             Command::CancelRules(head) => next.rulebook.cancel_scheduled(*head),
             Command::CallSystem(call, head) => {
+                if self.version() >= Versions::SIXTH {
+                    next.rulebook.keep_bars();
+                }
                 next.rulebook.order_call(call, *head, stamp.index)?
             }
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
             Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
-            Command::Reinstate(later) => next.reinstate((**later).clone()),
+            Command::Reinstate(later) => next.reinstate((**later).clone(), stamp.at_ms),
             Command::SetAccess(change) => next.access.change(change)?,
         }
         Ok(next)

@@ -17,6 +17,7 @@ use crate::{ConfigError, Mistake, NodeConfig, NodeFolder, replace_file};
 const FILE: &str = "added-settings";
 /// The settings that some release lacks to which an operator could go back from this one.
 const ADDED: &[&str] = &[
+    "upkeep.archive_is_shared",
     #[cfg(feature = "next-version")]
     "label",
 ];

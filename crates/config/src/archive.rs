@@ -16,10 +16,12 @@ pub enum Location {
 
 impl Upkeep {
     /// The node's second volume, which holds an archive of its own. That is what one folder means,
-    /// unless it is declared durable: it could never be the cluster's only copy.
+    /// unless it is declared durable or shared: it could never be the cluster's only copy.
     pub fn own_archive(&self) -> Option<&PathBuf> {
         match &self.archive[..] {
-            [Location::Folder(path)] if !self.archive_is_durable => Some(path),
+            [Location::Folder(path)] if !self.archive_is_durable && !self.archive_is_shared => {
+                Some(path)
+            }
             _ => None,
         }
     }
@@ -28,12 +30,6 @@ impl Upkeep {
     pub fn keeping(&self) -> Option<Keeping> {
         let shared = if self.archive_is_durable { Keeping::Durable } else { Keeping::Shared };
         self.archive.first().map(|_| self.own_archive().map_or(shared, |_| Keeping::Own))
-    }
-
-    /// Leaves none, nor any word of their durability.
-    pub fn take_archives(&mut self) -> Vec<Location> {
-        (self.archive_is_durable, self.archive_key_file) = (false, None);
-        std::mem::take(&mut self.archive)
     }
 
     /// Where the cluster keeps one copy of its history each.
@@ -100,6 +96,7 @@ fn the_setting_is_read_as_users_write_it() {
         ("archive = ['/mnt/a']", ""),
         ("archive = []", ""),
         ("archive = '/mnt/a'\narchive_is_durable = true", "/mnt/a"),
+        ("archive = '/mnt/a'\narchive_is_shared = true", "/mnt/a"),
         ("archive = ' S3://bank '", "s3://bank/"),
         ("archive = ['s3://bank/a/b/', '/mnt/\"a\"']", "s3://bank/a/b /mnt/\"a\""),
     ] {

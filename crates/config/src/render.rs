@@ -113,6 +113,8 @@ impl Display for Upkeep {
         let hash_span = format_duration(self.hash_span);
         let archive_is_durable =
             optional("archive_is_durable", self.archive_is_durable.then_some(true), "true");
+        let archive_is_shared =
+            optional("archive_is_shared", self.archive_is_shared.then_some(true), "true");
         let key = self.archive_key_file.as_ref().map(|it| value(it.display().to_string()));
         let archive_key_file = optional("archive_key_file", key, "\"/etc/forewarn/archive.key\"");
         write!(
@@ -129,6 +131,8 @@ segment = "{segment}"
 {archive}
 # Says that one archive is as safe as two. A single folder is then shared too.
 {archive_is_durable}
+# Says only that a single folder is shared. Nodes drop nothing until there is a second archive.
+{archive_is_shared}
 # Encrypts archives. The file has 64 hex digits, the same on every node.
 {archive_key_file}
 # How much of the newest log a node keeps, although an archive holds it.

@@ -111,6 +111,8 @@ pub struct Upkeep {
     pub archive: Vec<Location>,
     /// The operator's word that any one of them may be the only copy of history.
     pub archive_is_durable: bool,
+    /// A single folder is shared, though it is not as safe as two.
+    pub archive_is_shared: bool,
     /// The key that encrypts archives. A relative path starts at the node's folder.
     pub archive_key_file: Option<std::path::PathBuf>,
     /// A segment that is archived stays until this much of the log follows it.
@@ -220,6 +222,7 @@ impl Default for Upkeep {
             segment: ByteSize::mib(256),
             archive: Vec::new(),
             archive_is_durable: false,
+            archive_is_shared: false,
             archive_key_file: None,
             archive_after: ByteSize::gib(16),
             hash_span: Duration::from_hours(30 * 24),

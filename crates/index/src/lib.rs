@@ -33,6 +33,7 @@ mod posting;
 mod search;
 mod shards;
 mod sort;
+mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,7 @@ pub use index::{Index, Options, Period};
 pub use leave::Leave;
 pub use posting::{Edge, Kind, Order, Posted, Posting};
 pub use search::HashSpan;
+pub use stored::check_pages;
 pub use upkeep::Workers;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -97,7 +97,7 @@ pub(crate) fn options(
     log: &LogReader,
     (memory_bytes, hash_span): (usize, Duration),
 ) -> forewarn_index::Options {
-    let (dir, seed) = (Folders::new(data_dir).index, tagger.hash(b"index") as u32);
+    let (dir, seed) = (Folders::new(data_dir).index, tagger.seed());
     let genesis = tagger.edge(0, &genesis.block().hash);
     forewarn_index::Options { dir, seed, genesis, memory_bytes, base: log.base().block, hash_span }
 }

@@ -2,7 +2,8 @@
 
 use forewarn_block::Block;
 use forewarn_cluster::Head;
-use forewarn_types::{BlockSpec, Rules, Transaction};
+use forewarn_disk::Priority;
+use forewarn_types::{BlockSpec, Key, Rules, SystemCall, Transaction};
 
 use crate::Ledger;
 
@@ -25,6 +26,15 @@ impl Ledger {
     /// The only one that a new block may hold. It may have been applied already.
     pub fn system_transaction(&self) -> Option<Transaction> {
         self.cluster().system_call().map(|call| call.transaction(self.spec().chain_id))
+    }
+
+    /// That one's call, unless a block has it. It reads the store.
+    pub fn pending_system_call(&self) -> crate::Result<Option<SystemCall>> {
+        let Some(call) = self.cluster().system_call().cloned() else { return Ok(None) };
+        let sender = call.transaction(self.spec().chain_id).recover_sender();
+        let sender = Key::Account(sender.expect("its signature is valid for any hash"));
+        Ok((self.store().get_blocking(&sender, Priority::Needed)?.account().nonce == 0)
+            .then_some(call))
     }
 
     /// Whether the cluster's state has every order that the log has before this block. It reads the log.

@@ -86,6 +86,16 @@ impl Subject<'_> {
 pub struct Tagger(pub Salt);
 
 impl Tagger {
+    /// Of the index's checksums.
+    pub(crate) fn seed(&self) -> u32 {
+        self.hash(b"index") as u32
+    }
+
+    /// [`forewarn_index::check_pages`], for this chain.
+    pub fn check_pages(&self, start: &[u8], offset: u64, bytes: &[u8]) -> Option<u64> {
+        forewarn_index::check_pages(self.seed(), start, offset, bytes)
+    }
+
     #[inline(always)]
     pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
         sip_hash::<1, 3>(&self.0.0, bytes)

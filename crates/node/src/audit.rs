@@ -100,7 +100,15 @@ impl Replica {
             "its data/retired is damaged, and the cluster names no retired program. If none is \
              retired, delete that file and restart the node",
         )?;
-        Ok(BackupNotes { settings, retirements, wrong_block })
+        let decrees = crate::owed::decrees(&self.ledger.cluster(), &self.ledger, &self.log);
+        let decrees = Some(forewarn_admin::Encoded(decrees.to_bytes().into()));
+        Ok(BackupNotes {
+            settings,
+            retirements,
+            wrong_block,
+            decrees,
+            archived_order: self.archiver.archived_order(),
+        })
     }
 }
 

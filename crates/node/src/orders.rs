@@ -13,6 +13,7 @@ use bytes::Bytes;
 use forewarn_admin::Declined;
 use forewarn_cluster::{ClusterState, Command, Order, Orderer};
 use forewarn_ledger::Ledger;
+use forewarn_log::LogReader;
 use forewarn_peers::{Peers, Service};
 use forewarn_replication::{Replication, Role};
 use forewarn_types::wire::Wire;
@@ -27,7 +28,8 @@ const TICK: Duration = Duration::from_millis(100);
 type Wish = Box<dyn FnMut(&ClusterState) -> Option<Command> + Send>;
 
 pub(crate) struct Orders {
-    ledger: Ledger,
+    pub ledger: Ledger,
+    log: LogReader,
     replication: Replication,
     peers: Peers,
     /// One order at a time, so that each is tried on the state that it will meet.
@@ -37,9 +39,14 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn start(peers: Peers, replication: Replication, ledger: Ledger) -> io::Result<Arc<Self>> {
+    pub fn start(
+        peers: Peers,
+        replication: Replication,
+        ledger: Ledger,
+        log: LogReader,
+    ) -> io::Result<Arc<Self>> {
         let ((turn, wishes), (waker, woken)) = (Default::default(), mpsc::sync_channel(1));
-        let orders = Arc::new(Self { ledger, replication, peers, turn, wishes, waker });
+        let orders = Arc::new(Self { ledger, log, replication, peers, turn, wishes, waker });
         let (server, pursuer) = (orders.clone(), orders.clone());
         orders.peers.serve_for(Service::Orders, move |from, call| {
             let command = call.receive()?;
@@ -77,6 +84,12 @@ impl Orders {
         }
         let unknown = |_| Declined::ForGood("the leader's version lacks that command".into());
         let mut command = Command::from_bytes(command).map_err(unknown)?;
+        if let (Orderer::Node(_), Command::Reinstate(noted)) = (&by, &command) {
+            // It has them from the operator who forced the start. No order may have come since.
+            let is_due = |state: &ClusterState| crate::owed::is_given_up(noted, state, &self.log);
+            self.give_for_operator(|state| is_due(state).then(|| command.clone()));
+            return Ok(false);
+        }
         let (_turn, term) = self.take_turn()?;
         if let Command::TakeLeave(_, able) = &mut command {
             // The operator's command may have been held up since they were counted.
@@ -96,7 +109,8 @@ impl Orders {
     pub fn give_for_operator(&self, wanted: impl FnOnce(&ClusterState) -> Option<Command>) {
         if self.replication.status().leader == Some(self.peers.id())
             && let Ok((_turn, term)) = self.take_turn()
-            && let Some(command) = wanted(&self.ledger.cluster())
+            && let Some(mut command) = wanted(&self.ledger.cluster())
+            && crate::rules::prepare(&self.ledger, &mut command).is_ok()
         {
             let order = Order { by: Orderer::Operator, at_ms: Moment::now().wall_ms, command };
             // The caller asks until the state has it.
@@ -141,6 +155,12 @@ impl Orders {
         self.replication.when_current(term, Box::new(move || _ = sender.send(term)));
         let unsure = |_| Declined::ForNow("it cannot confirm that it leads".into());
         current.recv_timeout(PATIENCE).map_err(unsure)
+    }
+
+    /// That of the leader, if this node knows one.
+    pub fn led_term(&self) -> Option<u64> {
+        let status = self.replication.status();
+        status.leader.map(|_| status.term)
     }
 
     /// Has the wishes asked before their time. Never blocks.

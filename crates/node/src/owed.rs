@@ -1,20 +1,24 @@
-//! The operators' orders that a forced start gives up with its entries, until they are in the log again.
+//! The operators' orders that a forced start or a restore gives up with its entries, until they hold again.
 //!
 //! ```text
 //! owed-orders   "FWOWED\0" and 1, the `Decrees` in CBOR, CRC-32 of both; absent once the state has them
 //! ```
 //!
 //! Every node that is told to force a start notes them first, since any may come to lead, and after the operator's
-//! command has ended. From that start on it serves no client until the leader has ordered them.
+//! command has ended. From that start on it serves no client until the leader has ordered them. It sends them to
+//! a leader that lacks them. A note that cannot be read holds its node back just as long.
+//!
+//! The rights that they took from accounts must be taken again, in blocks. Clients wait for that too.
 
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use forewarn_cluster::{ClusterState, Command, Decrees};
-use forewarn_config::{NodeFolder, replace_file};
+use forewarn_cluster::{Bars, ClusterState, Command, Decrees};
+use forewarn_config::{NodeFolder, read_sealed, replace_file};
+use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_types::{LogId, tagged};
 use parking_lot::Mutex;
@@ -26,59 +30,128 @@ const MAGIC: &[u8; 8] = b"FWOWED\0\x01";
 
 pub(crate) struct Owed {
     file: PathBuf,
-    noted: Mutex<Option<Decrees>>,
+    noted: Mutex<Option<Note>>,
     /// Spares each request the lock.
     is_noted: AtomicBool,
+    /// Some rights that are owed are in no block yet.
+    is_repaying: AtomicBool,
+    /// The last such call that was seen in a block, so that the store is not asked again.
+    repaid: AtomicU64,
+}
+
+#[derive(Clone)]
+enum Note {
+    Sound(Box<Decrees>),
+    Unread,
 }
 
 impl Owed {
     pub fn load(folder: &NodeFolder) -> Arc<Self> {
         let file = folder.dir().join("owed-orders");
-        let noted = fs::read(&file).ok().and_then(|it| tagged::unseal(MAGIC, &it).ok());
-        Arc::new(Self { file, is_noted: noted.is_some().into(), noted: noted.into() })
+        let noted = read_sealed(&file, MAGIC).map(|it| it.map(Note::Sound)).unwrap_or_else(|error| {
+            tracing::error!(
+                "{error}. This node serves nobody until another has put back the orders from before the forced \
+                 start. If none does, delete that file, restart this node, and give those orders again"
+            );
+            Some(Note::Unread)
+        });
+        let (is_noted, is_repaying) = (noted.is_some().into(), false.into());
+        Arc::new(Self { file, noted: noted.into(), is_noted, is_repaying, repaid: 0.into() })
     }
 
     pub fn note(&self, decrees: Decrees) {
         let mut noted = self.noted.lock();
-        if noted.as_ref().map(|it| it.last).unwrap_or_default() >= decrees.last {
+        if matches!(&*noted, Some(Note::Sound(it)) if it.last >= decrees.last) {
             return;
         }
-        // A full disk must not stop the start.
+        // A full disk must not stop the start, and any one node's note is enough.
         if let Err(error) = replace_file(&self.file, &tagged::seal(MAGIC, &decrees)) {
             tracing::warn!(%error, "cannot keep the archives' orders for the next start");
         }
-        *noted = Some(decrees);
+        *noted = Some(Note::Sound(decrees.into()));
         self.is_noted.store(true, SeqCst);
     }
 
     pub fn is_due(&self, Replica { ledger, log, .. }: &Replica) -> bool {
-        self.is_noted.load(SeqCst)
-            && self.noted.lock().as_ref().is_some_and(|it| is_given_up(it, &ledger.cluster(), log))
+        let waits = |note: &Note| {
+            let state = ledger.cluster();
+            note.is_due(&state, log) || state.rulebook().bars().is_some_and(may_owe)
+        };
+        // In this order, since the note goes only once the other flag stands in for it.
+        self.is_noted.load(SeqCst) && self.noted.lock().as_ref().is_some_and(waits)
+            || self.is_repaying.load(SeqCst)
     }
 
     pub fn follow(self: &Arc<Self>, orders: &Arc<Orders>, log: LogReader) {
         let (own, leader) = (self.clone(), orders.clone());
+        self.check_bars(&orders.ledger);
         orders.pursue(move |state| {
+            let head = leader.ledger.head_rules();
+            if own.check_bars(&leader.ledger) {
+                leader.give_for_operator(|state| {
+                    Some(Command::CallSystem(state.rulebook().bars()?.next_call()?, head))
+                });
+            }
             let mut noted = own.noted.lock();
-            if noted.take_if(|it| it.last <= last_decree(state, &log)).is_some() {
+            let is_over = |note: &mut Note| match &*note {
+                Note::Sound(it) => it.last <= last_decree(state, &log),
+                Note::Unread => {
+                    leader.led_term() == Some(log.shape().last().term) && !note.is_due(state, &log)
+                }
+            };
+            if noted.take_if(is_over).is_some() {
                 own.is_noted.store(false, SeqCst);
                 // One that stays is dropped again at the next start.
                 let _ = fs::remove_file(&own.file);
             }
-            let due = noted.as_ref().filter(|it| is_given_up(it, state, &log))?.clone();
-            drop(noted);
-            leader.give_for_operator(|state| {
-                is_given_up(&due, state, &log).then(|| Command::Reinstate(due.into()))
-            });
-            None
+            match noted.as_ref().filter(|it| it.is_due(state, &log))? {
+                Note::Sound(due) => Some(Command::Reinstate(due.clone())),
+                Note::Unread => None,
+            }
         });
+    }
+
+    fn check_bars(&self, ledger: &Ledger) -> bool {
+        let state = ledger.cluster();
+        let (rulebook, calls) = (state.rulebook(), state.rulebook().calls());
+        let is_in_a_block = || {
+            self.repaid.load(SeqCst) == calls
+                || matches!(ledger.pending_system_call(), Ok(None)) && {
+                    self.repaid.store(calls, SeqCst);
+                    true
+                }
+        };
+        let is_repaying = (rulebook.bars())
+            .is_some_and(|it| it.next_call().is_some() || it.is_repaying() && !is_in_a_block());
+        self.is_repaying.store(is_repaying, SeqCst);
+        is_repaying
     }
 }
 
-fn is_given_up(decrees: &Decrees, state: &ClusterState, log: &LogReader) -> bool {
+impl Note {
+    fn is_due(&self, state: &ClusterState, log: &LogReader) -> bool {
+        match self {
+            Self::Sound(decrees) => is_given_up(decrees, state, log),
+            Self::Unread => log.shape().last_forced() > Some(last_decree(state, log)),
+        }
+    }
+}
+
+fn may_owe(bars: &Bars) -> bool {
+    bars.is_repaying() || bars.next_call().is_some()
+}
+
+pub(crate) fn is_given_up(decrees: &Decrees, state: &ClusterState, log: &LogReader) -> bool {
     log.shape().last_forced() > Some(decrees.last) && last_decree(state, log) < decrees.last
 }
 
-pub(crate) fn last_decree(state: &ClusterState, log: &LogReader) -> LogId {
+/// For the head of an archive or a backup.
+pub(crate) fn decrees(state: &ClusterState, ledger: &Ledger, log: &LogReader) -> Decrees {
+    let mut decrees = state.decrees(last_decree(state, log));
+    decrees.time_ms = Some(ledger.head_rules().time_ms);
+    decrees
+}
+
+fn last_decree(state: &ClusterState, log: &LogReader) -> LogId {
     log.shape().id_at(state.last_decree())
 }

@@ -142,7 +142,8 @@ impl Replica {
                 _ => Standing::Recovering,
             }
         });
-        let orders = Orders::start(peers.clone(), replication.clone(), ledger.clone())?;
+        let orders =
+            Orders::start(peers.clone(), replication.clone(), ledger.clone(), reader.clone())?;
         node.owed.follow(&orders, reader.clone());
         crate::versions::follow(node, &orders);
         crate::keys::follow(node, &orders);

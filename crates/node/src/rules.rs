@@ -34,6 +34,7 @@ pub(crate) fn prepare(ledger: &Ledger, command: &mut Command) -> Result<(), Decl
             head
         }
         Command::CancelRules(head) => head,
+        Command::Reinstate(decrees) => decrees.head.insert(ledger.head_rules()),
         _ => return Ok(()),
     };
     // The operator's command may have been held up since it looked.

@@ -38,6 +38,11 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// Whether that folder has an authority's key.
+    pub fn is_in(dir: &Path) -> io::Result<bool> {
+        Ok(dir.join(KEY).try_exists()? || dir.join(NEXT_KEY).try_exists()?)
+    }
+
     /// That of a new cluster.
     pub fn generate() -> io::Result<Self> {
         let [certificate, key] = Self::generate_pem()?;

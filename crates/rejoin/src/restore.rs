@@ -5,11 +5,12 @@ mod orders;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use forewarn_archive::{Recorded, Saved};
-use forewarn_audit::{Progress, Record, Start};
+use forewarn_audit::{Archived, Progress, Record, Start};
 use forewarn_block::Escrow;
-use forewarn_cluster::{Access, ClusterState, Command};
+use forewarn_cluster::archives::{Archives, Gaps, Inheritance};
+use forewarn_cluster::{Access, Command};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, Ledger};
@@ -18,16 +19,22 @@ use forewarn_store::Checkpoint;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Members, Payload};
 
+use self::orders::{Applied, Later};
 use crate::saved::base_before;
 use crate::{Report, folder};
 
 /// Of the log at a time.
 const READ_BYTES: usize = 16 << 20;
+const RUN_AGAIN: &str = "That shows no damage: run the command again once the storage answers";
 
 pub struct Restore<'a> {
     pub record: &'a dyn Record,
-    /// The same, if the new cluster is to read its old blocks from there.
-    pub stays: Option<&'a Saved>,
+    /// The same, unless 0.4.0 or earlier wrote it. Those had no orders.
+    pub archived: Option<&'a Archived>,
+    /// The new cluster is to read its old blocks from there.
+    pub stays: bool,
+    /// The operator accepts the loss of orders that cannot be read.
+    pub may_lose_orders: bool,
     /// The block that the new cluster goes on from.
     pub head: u64,
     pub members: &'a Members,
@@ -54,26 +61,36 @@ impl Restore<'_> {
             let checked = found.and_then(|it| {
                 if self.verifies || nth > 0 { (self.check)().map(|()| it) } else { Ok(it) }
             });
+            if let Some(error) = checked.as_ref().err().and_then(|it| it.downcast_ref()) {
+                ensure!(!is_outage(error), "{error}. {RUN_AGAIN}");
+            }
             made = if nth == 0 { checked } else { checked.or(made) };
         }
         made
     }
 
-    /// Where the new log begins: at the start of a period, so that the nodes hold the last one whole.
-    fn base(&self, start: Start) -> Result<Base> {
-        let Some(saved) = self.stays else { return Ok(Base::default()) };
+    /// Where the new log begins, if old blocks stay in `saved`: at the start of a period, so that the nodes hold
+    /// the last one whole.
+    fn base(&self, saved: &Saved, start: Start) -> Result<Base> {
         let last = saved.periods_through(self.head)?.saturating_sub(1);
-        let later = saved.checkpoints().iter().filter(|it| it.block >= start.block);
-        let opened =
-            later.flat_map(|id| forewarn_archive::Checkpoint::open(saved.archive(), *id)).next();
-        Ok(opened
-            .map_or(Ok(Base::default()), |it| base_before(saved, start.block, last, &it.logged))?)
+        for &id in saved.checkpoints().iter().filter(|it| it.block >= start.block) {
+            match forewarn_archive::Checkpoint::open(saved.archive(), id) {
+                Err(error) if error.needs_repair() => {}
+                opened => return Ok(base_before(saved, start.block, last, &opened?.logged)?),
+            }
+        }
+        Ok(Base::default())
+    }
+
+    fn staying(&self) -> Option<&Archived> {
+        self.archived.filter(|_| self.stays)
     }
 
     /// Makes a log of the entries before block `head + 1`.
     fn copy_log(&self, to: &Path, start: Start) -> Result<(LogWriter, LogReader)> {
+        let base = self.staying().map(|it| self.base(&it.saved, start)).transpose()?;
         let (disk, Base { after: base, shape }, head) =
-            (Disk::cached()?, self.base(start)?, self.head);
+            (Disk::cached()?, base.unwrap_or_default(), self.head);
         Log::create_after(to, &disk, shape, base.block)?;
         let (mut writer, log) = Log::open(to, disk)?;
         writer.set_segment_bytes(Upkeep::default().segment.as_u64());
@@ -81,16 +98,9 @@ impl Restore<'_> {
             (Report::new("copying the log", "blocks", head), base.block);
         for entries in self.record.entries_after(base.block) {
             let entries = match entries {
+                // The search for later orders meets it again.
                 Err(_) if reached == head && log.end().index > 0 => break,
-                Err(error) if error.is_thinned() => bail!(
-                    "{error}. The new chain must also reach a checkpoint after them, and those are at \
-                     the blocks {:?}",
-                    self.record.states()
-                ),
-                entries => entries.map_err(|error| anyhow!(
-                    "{error}. The backup can be restored only up to block {reached}. With --to-block {reached} \
-                     the rest is left out"
-                ))?,
+                entries => entries.map_err(|error| self.explain(&error, reached))?,
             };
             let wanted = entries.iter().take_while(|it| it.block() <= Some(head));
             reached = wanted.clone().filter_map(Recorded::block).last().unwrap_or(reached);
@@ -105,6 +115,49 @@ impl Restore<'_> {
         Ok((writer, log))
     }
 
+    /// Names each way round an `error` that came after block `reached`.
+    fn explain(&self, error: &forewarn_audit::Error, reached: u64) -> anyhow::Error {
+        let states = self.record.states();
+        if is_outage(error) {
+            return anyhow!("{error}. {RUN_AGAIN}");
+        } else if error.is_thinned() {
+            return anyhow!(
+                "{error}. The new chain must also reach a checkpoint after them, and those are at the \
+                 blocks {states:?}"
+            );
+        }
+        let mut said = error.to_string();
+        if error.is_unknown() {
+            said += ". That may pass, so first run the command again";
+        }
+        if self.archived.is_some() {
+            said += ". If another backup or archive has that period, name it with --or-from";
+        }
+        if !self.stays && self.can_begin_after(reached) {
+            said += &format!(
+                ". With --as-archive it can be restored up to block {}, less the damaged blocks",
+                self.head
+            );
+        }
+        // A later state could only be undone across the damage.
+        if states.first().is_some_and(|it| *it <= reached) {
+            said += &format!(
+                ". Otherwise it can be restored only up to block {reached}. With --to-block {reached} the rest is left out"
+            );
+        }
+        anyhow!(said)
+    }
+
+    /// Whether the new log could begin after `block`, and all from there can be read.
+    fn can_begin_after(&self, block: u64) -> bool {
+        let first = self.archived.zip(self.record.starts(self.head, 0).into_iter().next());
+        let base = first.and_then(|(it, start)| self.base(&it.saved, start).ok());
+        base.map(|it| it.after.block).is_some_and(|base| {
+            let mut read = self.record.entries_after(base).map_while(Result::ok).flatten();
+            base > block && read.any(|it| it.block() == Some(self.head))
+        })
+    }
+
     /// Makes the state, and ends the log with the entry that names the new members.
     fn found(
         &self,
@@ -117,46 +170,70 @@ impl Restore<'_> {
         tracing::info!("reading the state at block {}", start.block);
         record.copy_start(start, &to.store, progress)?;
         let has_genesis = log.base().index == 0 && record.states().first() == Some(&0);
-        let warn =
-            |error: &_| tracing::warn!("{error}; the new nodes do without the genesis state");
-        if !has_genesis || record.copy_state(0, &to.genesis, progress).inspect_err(warn).is_err() {
+        let is_copied = match has_genesis.then(|| record.copy_state(0, &to.genesis, progress)) {
+            Some(Err(error)) if is_outage(&error) => return Err(error.into()),
+            Some(Err(error)) => {
+                tracing::warn!("{error}; the new nodes do without the genesis state");
+                false
+            }
+            copied => copied.is_some(),
+        };
+        if !is_copied {
             folder::remove_all(&Disk::plain(), &to.genesis)?;
             fs::create_dir(&to.genesis)?;
             Checkpoint::hollow(&to.genesis)?;
         }
         fs::write(to.genesis_record(), record.genesis().to_bytes())?;
 
-        let (mut payloads, last_term) = orders::carried_over(record, log.end(), self.commands)?;
-        let term = last_term.max(log.shape().last().term) + 1;
-        let entries = |term, payloads: &mut Vec<Payload>| {
+        let later = Later::read(record, log.end(), log.shape().last())?;
+        let term = later.last.term + 1;
+        let entries = |term, payloads: Vec<Payload>| {
             let entry = |(index, payload)| Entry { id: LogId { term, index }, payload };
-            Vec::from_iter((log.end().index + 1..).zip(payloads.drain(..)).map(entry))
+            Vec::from_iter((log.end().index + 1..).zip(payloads).map(entry))
         };
-        writer.append(&entries(term, &mut payloads))?;
         // Up to the new members' entry, so that a check of the store covers every block.
-        let mut state = apply_log(data, log)?;
-        if let Some(saved) = self.stays {
-            let noted = saved.notes().access.iter().filter(|it| it.0 > saved.end().index);
-            let later = noted.flat_map(|it| match saved.notes().decrees.clone() {
-                Some(all) => vec![Command::Reinstate(all.into())],
-                None => state.access().commands_to_become(&it.1),
-            });
-            let bequest = Command::Bequeath(saved.inheritance(self.head, state.archives())?);
-            writer.append(&entries(
-                term,
-                &mut later.chain([bequest]).map(orders::ordered).collect(),
-            ))?;
-            state = apply_log(data, log)?;
-        }
+        let mut apply = |payloads| {
+            writer.append(&entries(term, payloads))?;
+            apply_log(data, log)
+        };
+        // A list that opened the term would pass for a founding.
+        let restored = apply(vec![Payload::NoOp])?;
+        let carried = [orders::raising(&restored.state), later.kept.clone()].concat();
+        let state = apply(carried)?.state;
+        let noted = self.archived.and_then(|it| it.saved.notes().decrees.as_ref());
+        let may_lose = self.may_lose_orders || self.archived.is_none();
+        let mut commands = Vec::from_iter(later.reinstating(&restored, &state, noted, may_lose)?);
+        commands.extend_from_slice(self.commands);
+        commands.extend(self.bequest(state.archives())?.map(Command::Bequeath));
+        let state = match commands.is_empty() {
+            true => state,
+            false => apply(commands.into_iter().map(orders::ordered).collect())?.state,
+        };
         let term = term.max(log.shape().last().term + 1);
         writer.set_term(term)?;
-        writer.append(&entries(term, &mut vec![Payload::Members(self.members.clone())]))?;
+        writer.append(&entries(term, vec![Payload::Members(self.members.clone())]))?;
         Ok(state.access().clone())
+    }
+
+    /// `None` if the founding would leave the same without one.
+    fn bequest(&self, old: &Archives) -> Result<Option<Inheritance>> {
+        let Some(archived @ Archived { saved, .. }) = self.staying() else {
+            let whole = Inheritance { gaps: Some(Gaps::default()), ..Inheritance::default() };
+            return Ok((!old.is_whole()).then_some(whole));
+        };
+        let periods = saved.beginning().period..saved.periods_through(self.head)?;
+        let gaps = Some(archived.gaps(periods, &Progress::default())?);
+        Ok(Some(Inheritance { gaps, ..saved.inheritance(self.head, old)? }))
     }
 }
 
+/// Whether the whole place gave no answer. One object may fail for good.
+fn is_outage(error: &forewarn_audit::Error) -> bool {
+    matches!(error, forewarn_audit::Error::Archive(it) if it.is_unknown() && !it.needs_repair())
+}
+
 /// Brings the store in `data` up to the log's end.
-fn apply_log(data: &Path, log: &LogReader) -> Result<ClusterState> {
+fn apply_log(data: &Path, log: &LogReader) -> Result<Applied> {
     let last = log.end().index;
     let ledger = Ledger::open_to_apply(data, log.clone())?;
     let mut report = Report::new("applying", "blocks", log.end().block);
@@ -174,7 +251,7 @@ fn apply_log(data: &Path, log: &LogReader) -> Result<ClusterState> {
         report.show(ledger.head_number());
     }
     ledger.store().flush()?;
-    Ok(ClusterState::clone(&ledger.cluster()))
+    Applied::of(&ledger)
 }
 
 /// Gives a new cluster's node the `data/` of another. They share what never changes by hard links.

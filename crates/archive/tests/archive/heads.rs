@@ -25,7 +25,8 @@ pub fn read(saved: &Saved, chain: &Chain) -> Result<u64> {
         })?;
         assert!(id.block <= saved.end().block && chain.state(id.block).eq(entries));
     }
-    saved.check_the_rest(0).map(|()| saved.end().block)
+    (0..saved.periods()).try_for_each(|it| saved.check_period(it, true, &|_, _, _| Some(1)))?;
+    saved.check_head().map(|()| saved.end().block)
 }
 
 fn histories(world: &World, store: usize) -> Vec<Result<Saved>> {

@@ -66,7 +66,8 @@ fn a_restored_cluster_reads_the_summaries_that_it_inherits_and_deletes_none() {
     let id = *world.state.archives().iter().next().unwrap().0;
     let ancestors = vec![Ancestor { cluster: "00000000000000ab".into(), periods: 75 }];
     let tips = [(id, world.truth[74].0)].into();
-    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, beginning: None })).unwrap();
+    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, ..Inheritance::default() }))
+        .unwrap();
     world.log_members(9);
     let summaries = &world.state.archives().get(&id).unwrap().summaries;
     assert!(summaries.periods() == 72 && summaries.whole().all(|it| it.maker == Some(0xab)));
@@ -80,7 +81,8 @@ fn a_restored_cluster_that_has_dropped_write_sets_writes_no_shard_for_its_ancest
     let id = *world.state.archives().iter().next().unwrap().0;
     let ancestors = vec![Ancestor { cluster: "00000000000000ab".into(), periods: PERIODS }];
     let tips = [(id, world.truth[PERIODS as usize - 1].0)].into();
-    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, beginning: None })).unwrap();
+    order(&mut world, Command::Bequeath(Inheritance { ancestors, tips, ..Inheritance::default() }))
+        .unwrap();
     world.log_members(9);
     let summaries = |it: &World| it.state.archives().get(&id).unwrap().summaries.clone();
     let first = summaries(&world).inputs(&(0..PERIODS))[0];

@@ -1,21 +1,26 @@
 //! A backup or an archive as a [`Record`], and its checks.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+mod gaps;
 
-use forewarn_archive::{Checkpoint, Saved, Stored};
-use forewarn_block::{Genesis, Lattice};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use forewarn_archive::{Checkpoint, Logged, Objects, Presence, Saved, Stored};
+use forewarn_block::{Block, Genesis, Lattice};
 use forewarn_cluster::archives::CheckpointId;
 use forewarn_disk::Disk;
+use forewarn_ledger::Tagger;
 use forewarn_store::{Salt, Store, Tie};
 use forewarn_types::Position;
 use forewarn_types::wire::Wire;
 use rayon::prelude::*;
 
 use super::record::{Entries, Record, import};
-use super::walk::{Depth, Walk};
-use super::{Report, with_room};
+use super::walk::{Depth, LEAD_BLOCKS, Walk};
+use super::{Report, check_range, with_room};
 use crate::{Error, Progress, Result};
 
 /// Parts of a checkpoint that are read at once. Each takes up to 48 MiB.
@@ -23,25 +28,40 @@ const READERS: usize = 8;
 
 const SCRATCH_PREFIX: &str = "scratch-forewarn-";
 
+/// Heads that a writer may outdate during a check, one after another.
+const HEADS_MAX: usize = 20;
+
 pub struct Archived {
     pub saved: Saved,
     genesis: Genesis,
+    tagger: Tagger,
 }
 
 impl Archived {
     pub fn new(saved: Saved) -> Result<Self> {
         let mut opened = Err(forewarn_archive::Error::NoCheckpoint);
         for &id in saved.checkpoints() {
-            opened = opened.or_else(|_| Checkpoint::open(saved.archive(), id));
+            opened = opened.or_else(|first| {
+                let next = Checkpoint::open(saved.archive(), id);
+                next.map_err(|error| if first.is_unknown() { first } else { error })
+            });
         }
-        let genesis = Genesis::from_bytes(&opened?.logged.genesis);
-        Ok(Self { genesis: genesis.map_err(forewarn_archive::Error::from)?, saved })
+        let Logged { genesis, salt, .. } = opened?.logged;
+        let genesis = Genesis::from_bytes(&genesis).map_err(forewarn_archive::Error::from)?;
+        Ok(Self { saved, genesis, tagger: Tagger(Salt(salt)) })
+    }
+
+    /// See [`Saved::mended`].
+    pub fn mended(self, spares: Vec<Arc<dyn Objects>>) -> Self {
+        let genesis = self.genesis.clone();
+        let hash = move |bytes: &[u8]| Some(Block::decode(&genesis.spec, bytes).ok()?.hash.0);
+        Self { saved: self.saved.mended(spares, Box::new(hash)), ..self }
     }
 
     /// Checks every object and block from the last checkpoint before block `from`, or all if that is 1,
     /// and that they lead to a state which matches the last root. That state is made in the folder
     /// `room`, or else in the temporary folder. With `executes`, the blocks from `from` on are executed again.
-    /// Where write sets were dropped, "all" begins at the first checkpoint after those.
+    /// Before the first checkpoint that follows every gap, objects are checked only by their digests.
     pub fn check(
         &self,
         from: u64,
@@ -49,37 +69,81 @@ impl Archived {
         room: &Path,
         progress: &Progress,
     ) -> Result<Report> {
-        let first =
-            self.states().into_iter().rfind(|it| *it < from).unwrap_or(from.saturating_sub(1));
-        let depth =
-            |first| if executes { Depth::Execute(from.max(first + 1)) } else { Depth::Apply };
-        let mut later = self.states().into_iter().filter(|it| from <= 1 && *it > first);
-        let mut checked = self.check_after(first, depth(first), room, progress);
-        while checked.as_ref().is_err_and(Error::is_thinned)
-            && let Some(first) = later.next()
-        {
-            checked = self.check_after(first, depth(first), room, progress);
+        let mut newer = None;
+        for _ in 0..HEADS_MAX {
+            let own: &Self = newer.as_ref().unwrap_or(self);
+            let error = match own.check_once(from, executes, room, progress) {
+                Err(error @ Error::Archive(forewarn_archive::Error::Damaged(_))) => error,
+                checked => return checked,
+            };
+            // A writer deletes only what its new head does not name, and never a period.
+            let is_of_a_period = error.to_string().contains("/periods/");
+            let successor = own.saved.successor()?.filter(|_| !is_of_a_period);
+            newer = Some(Self::new(successor.ok_or(error)?)?);
         }
-        checked
+        newer.as_ref().unwrap_or(self).check_once(from, executes, room, progress)
     }
 
-    fn check_after(
+    fn check_once(
         &self,
-        first: u64,
-        depth: Depth,
+        from: u64,
+        executes: bool,
         room: &Path,
         progress: &Progress,
     ) -> Result<Report> {
-        self.saved.check_the_rest(first)?;
-        for &id in self.saved.checkpoints().iter().filter(|it| it.block >= first) {
-            self.check_checkpoint(id, progress)?;
+        let (saved, states) = (&self.saved, self.states());
+        check_range(from, 0, saved.end().block)?;
+        saved.check_head()?;
+        let asked = states.iter().copied().rfind(|it| *it < from).unwrap_or(from.saturating_sub(1));
+        let periods = saved.periods_through(asked.saturating_sub(LEAD_BLOCKS))?..saved.periods();
+        let gaps = self.gaps(periods.clone(), progress)?;
+        let first = self.first_after(&gaps, asked)?;
+        if first > asked {
+            check_range(from, first, saved.end().block)?;
         }
-        with_room(room, |room| {
+        let depth = if executes { Depth::Execute(from.max(first + 1)) } else { Depth::Apply };
+        // Checkpoints come first, since a writer replaces those.
+        for &id in saved.checkpoints().iter().filter(|it| it.block >= asked) {
+            match id.block >= first {
+                true => _ = self.check_checkpoint(id, progress)?,
+                false => _ = Checkpoint::read(saved.archive(), id, &|_| Ok(()), |_, _| ())?,
+            }
+        }
+        let report = with_room(room, |room| {
             let (own, _lock) = own_folder(room).map_err(forewarn_store::Error::from)?;
             let mut walk = Walk::new(self, first, depth, own.path().join("store"), progress)?;
             let report = walk.run(|_| Ok(()))?;
             Ok(Report { store: Some((report.blocks, walk.check_state()?)), ..report })
+        })?;
+        let walked = saved.periods_through(first)? + u64::from(first > 0);
+        let kept = periods.filter(|it| !gaps.lost.contains(it));
+        self.check_periods(kept.collect(), walked, progress)?;
+        if from <= 1 && !saved.is_backup() {
+            self.check_summaries()?;
+        }
+        Ok(Report { gaps, ..report })
+    }
+
+    /// It leaves out the blocks of the periods from `walked` on.
+    fn check_periods(&self, periods: Vec<u64>, walked: u64, progress: &Progress) -> Result<()> {
+        progress.start("reading periods", Some(periods.len() as u64));
+        in_parallel(periods.len(), progress, |nth| {
+            self.check_period(periods[nth], periods[nth] < walked)
         })
+        .map(drop)
+    }
+
+    fn check_period(&self, period: u64, with_blocks: bool) -> Result<()> {
+        let shards = |start: &_, offset, bytes: &_| self.tagger.check_pages(start, offset, bytes);
+        Ok(self.saved.check_period(period, with_blocks, &shards)?)
+    }
+
+    fn check_summaries(&self) -> Result<()> {
+        let shards = |start: &_, offset, bytes: &_| self.tagger.check_pages(start, offset, bytes);
+        let periods = self.saved.beginning().period..self.recorded()?.summarised;
+        let check = || self.saved.check_summaries(periods.clone(), &shards);
+        // The nodes may have merged some between the listing and the reads.
+        Ok(check().or_else(|_| check())?)
     }
 
     /// Checks the blocks after `block`, and those checkpoints. It costs nothing for the rest.
@@ -90,6 +154,10 @@ impl Archived {
         progress: &Progress,
     ) -> Result<Report> {
         let mut report = Walk::of_chain(self, block, progress).run(|_| Ok(()))?;
+        // The run itself deals with what is lacking, and knows which losses were accepted.
+        let periods = self.saved.periods_through(block)?..self.saved.periods();
+        let has = |it: &u64| !matches!(self.saved.presence(*it), Ok(Presence::Lacks(_)));
+        self.check_periods(periods.filter(has).collect(), 0, progress)?;
         for &id in checkpoints {
             report.store = Some((id.block, self.check_checkpoint(id, progress)?));
         }
@@ -122,7 +190,9 @@ impl Archived {
 /// A new folder in `room`, and its lock. Those that no process has locked were left by checks that were killed.
 fn own_folder(room: &Path) -> io::Result<(tempfile::TempDir, File)> {
     clear_scratch(room);
-    let own = tempfile::Builder::new().prefix(SCRATCH_PREFIX).tempdir_in(room)?;
+    let private = Permissions::from_mode(0o700);
+    let own =
+        tempfile::Builder::new().prefix(SCRATCH_PREFIX).permissions(private).tempdir_in(room)?;
     let lock = File::create(own.path().join("lock"))?;
     lock.lock().map(|()| (own, lock))
 }
@@ -149,6 +219,14 @@ fn each_part<T: Send>(
 ) -> Result<Vec<T>> {
     let count = checkpoint.part_count();
     progress.start("reading a checkpoint's parts", Some(count as u64));
+    in_parallel(count, progress, read)
+}
+
+fn in_parallel<T: Send>(
+    count: usize,
+    progress: &Progress,
+    read: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
     let parts = (0..count).into_par_iter().with_min_len(count.div_ceil(READERS).max(1));
     parts.map(|nth| read(nth).inspect(|_| progress.advance(1))).collect()
 }

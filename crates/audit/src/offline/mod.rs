@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_block::Genesis;
+use forewarn_cluster::archives::Gaps;
 use forewarn_config::{FolderLock, NodeFolder, is_unwritable};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, IndexCheck, Tagger, check_index, read_genesis};
@@ -49,6 +50,8 @@ pub struct Report {
     pub store: Option<(u64, u64)>,
     /// Blocks after the last that nothing has passed, and that were left out.
     pub unpassed: u64,
+    /// What an operator has given up of a backup's or an archive's history.
+    pub gaps: Gaps,
 }
 
 /// Checks every checksum, hash and root in the log, the genesis state and the newest state against
@@ -74,6 +77,13 @@ fn check(node_dir: &Path, executed_from: Option<u64>, progress: &Progress) -> Re
         }
     }
     with_room(&node.data(), |scratch| check_in(scratch, &node, &genesis, executed_from, progress))
+}
+
+/// Fails if a check is to begin at a block that is not among those that follow `after`, up to `last`.
+/// Block 1 stands for all that there are.
+fn check_range(from: u64, after: u64, last: u64) -> Result<()> {
+    let is_held = from <= 1 || (after + 1..=last).contains(&from);
+    is_held.then_some(()).ok_or(Error::Range { from, first: after + 1, last })
 }
 
 /// Does `work` with `data` for its scratch, and again in a temporary folder if it could not write there.
@@ -116,6 +126,7 @@ fn check_in(
     if !(log.base().index..=log.end().index).contains(&stored.index) {
         return Err(Error::Position(stored));
     }
+    executed_from.map_or(Ok(()), |from| check_range(from, first, record.end().block))?;
     let mut walk = match executed_from {
         Some(from) => Walk::new(&record, first, Depth::Execute(from), for_genesis, progress)?,
         None => Walk::of_chain(&record, first, progress),
@@ -129,6 +140,9 @@ fn check_in(
         }
         Ok(())
     })?;
+    if let Some((from, begun)) = executed_from.zip(report.executed_from) {
+        check_range(from, begun - 1, report.blocks)?;
+    }
     log.verify()?;
 
     progress.start("scanning the newest state", None);
@@ -160,6 +174,12 @@ impl fmt::Display for Report {
         write!(out, "to the state root {state_root}")?;
         if unpassed > 0 {
             write!(out, "; {unpassed} later blocks have no pass here, and were left out")?;
+        }
+        if let Some(thin) = self.gaps.thinned {
+            write!(out, "; write sets up to block {} were dropped", thin.last_block)?;
+        }
+        if !self.gaps.lost.is_empty() {
+            write!(out, "; the loss of periods {:?} was accepted", self.gaps.lost)?;
         }
         let matched =
             |(block, entries)| write!(out, "; the store's {entries} entries match block {block}");

@@ -18,7 +18,7 @@ use crate::{Error, Progress, Result};
 
 /// A pass begins this far before the first block that it answers for. That gives `BLOCKHASH` its hashes,
 /// and the chain a block that carries the lattice.
-const LEAD_BLOCKS: u64 = BLOCKHASH_REACH as u64;
+pub(super) const LEAD_BLOCKS: u64 = BLOCKHASH_REACH as u64;
 
 #[derive(Clone, Copy)]
 pub(super) enum Depth {
@@ -106,6 +106,7 @@ impl<'a> Walk<'a> {
             log_time: started.elapsed(),
             store: None,
             unpassed: 0,
+            gaps: Default::default(),
         })
     }
 

@@ -95,6 +95,7 @@ pub fn change(args: &TermsArgs) -> Result<()> {
     let (cluster, access) = args.client.open()?;
     let (name, terms) = (&args.client.name, args.laid_over(args.client.terms(&access)?));
     cluster.spread(&Command::ChangeClient(name.clone(), terms.clone()))?;
+    cluster.await_archives()?;
     print(format_args!("the client {name} has: {terms}"));
     Ok(())
 }
@@ -103,6 +104,7 @@ pub fn remove(client: &Named) -> Result<()> {
     let (cluster, access) = client.open()?;
     client.terms(&access)?;
     cluster.spread(&Command::RemoveClient(client.name.clone()))?;
+    cluster.await_archives()?;
     print(format_args!("removed the client {}", client.name));
     Ok(())
 }
@@ -114,6 +116,7 @@ pub fn set_access(args: &AccessArgs) -> Result<()> {
         origins: args.origins.clone(),
         balancers: args.balancers.clone(),
     }))?;
+    cluster.await_archives()?;
     describe(cluster.state()?.access());
     Ok(())
 }
@@ -199,8 +202,9 @@ impl Cluster {
         let state = self.state().unwrap_or_default();
         let index = state.records().next_back().map_or(u64::MAX, |it| it.stamp.index);
         let deadline = Instant::now() + SPREAD_PATIENCE;
+        let mut found = self.roster.clone();
         loop {
-            let mut unsure = self.survey();
+            let mut unsure = self.survey_all(&mut found);
             // One that has restarted catches up before it serves.
             unsure.0.retain(|(_, it)| {
                 !it.as_ref().is_ok_and(|it| {

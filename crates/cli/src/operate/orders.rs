@@ -1,5 +1,7 @@
 //! `forewarn finalize-upgrade` and `forewarn orders`, and how any command reaches the cluster's state.
 
+mod archived;
+
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
@@ -24,8 +26,21 @@ pub fn finalize_upgrade(dir: &ClusterDir) -> Result<()> {
     Ok(())
 }
 
-pub fn list(dir: &ClusterDir) -> Result<()> {
-    let state = Cluster::open(dir)?.state()?;
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// First wait until the archives have them all, or fail
+    #[arg(long)]
+    await_archives: bool,
+}
+
+pub fn list(args: &ListArgs) -> Result<()> {
+    let cluster = Cluster::open(&args.cluster)?;
+    if args.await_archives {
+        cluster.await_archives()?;
+    }
+    let state = cluster.state()?;
     print(format_args!("{:>12}  {:<20}  {:<9} order", "entry", "time", "by"));
     for Record { stamp: Stamp { index, by, at_ms }, command, refusal } in state.records() {
         // The format ends with the year 9999, and a wrong clock need not.

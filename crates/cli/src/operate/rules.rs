@@ -59,6 +59,7 @@ pub fn set(args: &SetArgs) -> Result<()> {
         true => Command::CancelRules(head),
         false => Command::ChangeRules(change, at, head),
     })?;
+    cluster.await_archives()?;
     let state = cluster.state()?;
     retry("the change is ordered, and waits for a block", LEADER_PATIENCE, || {
         let (time_ms, rules) = cluster.ask(&cluster.find_leader()?.0, &Request::Rules)?;

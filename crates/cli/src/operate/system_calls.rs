@@ -43,6 +43,9 @@ pub fn set_rights(args: &ListArgs, allows: bool) -> Result<()> {
         let contracts = vec![predeploys::allowlist()];
         cluster.call_system(SystemCall { number: 0, contracts, accounts, granted, revoked })?;
     }
+    if !allows {
+        cluster.await_archives()?;
+    }
     let who = match accounts[..] {
         [Raw(only)] => only.to_string(),
         _ => format!("each of {} accounts", accounts.len()),

@@ -96,3 +96,11 @@ fn with_no_leader_a_revocation_holds_at_the_nodes_that_answer() {
     assert!(fails(&mut from(&devnet.dir(), "revoke alice")).contains("no node leads"));
     assert_eq!(succeeds(&mut from(&alice, "keys")).matches("replaced or revoked").count(), 2);
 }
+
+#[test]
+fn no_operator_is_given_the_folder_that_has_the_authoritys_key() {
+    let devnet = Devnet::start(4, &[]);
+    let mut add = devnet.command(&["add-operator", "auditor", "--role", "read", "--out"]);
+    assert!(fails(add.arg(devnet.dir())).contains("has the authority's key"));
+    succeeds(&mut devnet.command(&["add-client", "bank", "--role", "pay"]));
+}

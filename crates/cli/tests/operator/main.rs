@@ -4,6 +4,7 @@ mod alarms;
 mod backups;
 mod deployments;
 mod durable;
+mod going_back;
 mod halts;
 #[path = "../harness/mod.rs"]
 mod harness;

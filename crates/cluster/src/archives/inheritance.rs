@@ -26,6 +26,20 @@ pub struct Inheritance {
     pub tips: BTreeMap<ArchiveId, SealId>,
     #[n(2)]
     pub beginning: Option<Beginning>,
+    /// 0.5.0 gave none, and its clusters kept their ancestor's.
+    #[n(3)]
+    pub gaps: Option<Gaps>,
+}
+
+/// What the restored history lacks. The old cluster may have given up more, or have done so after the last block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Gaps {
+    /// The last period that has no write sets.
+    #[n(0)]
+    pub thinned: Option<SealId>,
+    /// Ascending. An operator has accepted the loss of each.
+    #[n(1)]
+    pub lost: Vec<u64>,
 }
 
 impl Archives {
@@ -38,7 +52,12 @@ impl Archives {
     }
 
     pub(super) fn refound(&mut self) {
-        let Inheritance { ancestors, tips, beginning } = self.bequest.take().unwrap_or_default();
+        let Inheritance { ancestors, tips, beginning, gaps } =
+            self.bequest.take().unwrap_or_default();
+        if let Some(Gaps { thinned, lost }) = gaps {
+            // The old order would thin what a backup had kept, or new blocks that have the old ones' numbers.
+            (self.thin_through, self.thinned, self.lost) = (0, thinned, lost);
+        }
         let held = |(id, tip): (ArchiveId, SealId)| {
             let new = Holding::new(beginning);
             let old = self.holdings.get(&id).zip(ancestors.last());

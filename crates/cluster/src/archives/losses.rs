@@ -69,7 +69,10 @@ impl Archives {
 
     /// Whether the chain can still be replayed from its genesis.
     pub fn is_whole(&self) -> bool {
-        self.thin_through == 0 && self.lost.is_empty() && self.beginning.is_none()
+        self.thin_through == 0
+            && self.thinned.is_none()
+            && self.lost.is_empty()
+            && self.beginning.is_none()
     }
 
     pub fn beginning(&self) -> Option<Beginning> {
@@ -97,6 +100,19 @@ impl Archives {
             *holding = Holding { nodes, lanes, is_volume, ..Holding::new(self.beginning) };
         }
         Ok(())
+    }
+
+    pub(crate) fn given_up(&self) -> (u64, Vec<u64>) {
+        (self.thin_through, self.lost.clone())
+    }
+
+    /// The state may go back, but what the archives have lost stays lost.
+    pub(crate) fn give_up(&mut self, (thin_through, lost): (u64, Vec<u64>)) {
+        self.drop_write_sets(thin_through);
+        self.holdings.values_mut().for_each(|it| it.suspects.retain(|it, _| !lost.contains(it)));
+        self.lost.extend(lost);
+        self.lost.sort_unstable();
+        self.lost.dedup();
     }
 
     pub(crate) fn drop_write_sets(&mut self, through: u64) {

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use forewarn_admin::ArchivedOrder;
 use forewarn_archive::Notes;
 use forewarn_cluster::archives::{CheckpointId, SealId};
 use forewarn_config::{Faults, NodeConfig};
@@ -11,6 +12,8 @@ use forewarn_types::{Moment, NodeId};
 use super::Archiver;
 
 const INTERVAL: Duration = Duration::from_secs(20);
+/// After an order, whose command waits for the head, each other member looks this long after the one before.
+const TURN: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Pins {
@@ -19,12 +22,20 @@ pub struct Pins {
     /// What the last try was for, with the halt and the last order.
     tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>, u64),
     due: Instant,
+    /// The last order that it has seen.
+    decree: u64,
 }
 
 impl Pins {
     pub fn new(config: &NodeConfig) -> Self {
         let settings = NodeConfig { faults: Faults::default(), ..config.clone() }.to_string();
-        Self { id: config.id, settings, tried: Default::default(), due: Instant::now() + INTERVAL }
+        Self {
+            id: config.id,
+            settings,
+            tried: Default::default(),
+            due: Instant::now() + INTERVAL,
+            decree: 0,
+        }
     }
 
     pub fn keep_up(&mut self, archiver: &Archiver, place: usize) {
@@ -44,6 +55,10 @@ impl Pins {
         let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
         let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block, ordered);
         let writer = holding.owner().or(leader);
+        if std::mem::replace(&mut self.decree, state.last_decree()) != self.decree {
+            let turns = holding.nodes.range(..=self.id).count() as u32;
+            self.due = self.due.min(Instant::now() + TURN * turns);
+        }
         if Instant::now() < self.due && (writer != Some(self.id) || wanted == self.tried) {
             return;
         }
@@ -56,12 +71,23 @@ impl Pins {
             wrong_block,
             version,
             access,
-            decrees: Some(state.decrees(crate::owed::last_decree(&state, &archiver.own.log))),
+            decrees: Some(crate::owed::decrees(&state, &archiver.own.ledger, &archiver.own.log)),
             at_ms: Moment::now().wall_ms,
         };
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
         (self.tried, self.due) =
             (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });
+        if matches!(pinned, Ok(()) | Err(forewarn_archive::Error::LostHead(_))) {
+            archiver.pinned.lock()[place] = ordered;
+        }
         archiver.machine.lock().pinned(place, pinned);
+    }
+}
+
+impl Archiver {
+    /// `None` if this node has no archive.
+    pub fn archived_order(&self) -> Option<ArchivedOrder> {
+        let index = self.pinned.lock().iter().copied().min()?;
+        Some(ArchivedOrder { shared: self.upkeep.shared_archives().len(), index })
     }
 }

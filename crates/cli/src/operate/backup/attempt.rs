@@ -10,10 +10,12 @@ use forewarn_admin::{BackupNotes, Request};
 use forewarn_archive::backup::{Findings, Line, Replies, Run, SCRUB_DAYS, Update};
 use forewarn_archive::{Error, Notes};
 use forewarn_audit::Archived;
+use forewarn_cluster::Decrees;
 use forewarn_config::Host;
 use forewarn_rejoin::Pace;
 use forewarn_types::alarm::Code;
 use forewarn_types::tagged::Raw;
+use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, certificate_stamp};
 use indicatif::HumanBytes;
 
@@ -145,7 +147,9 @@ impl Backup<'_> {
             |progress: &_| Archived::new(saved.clone())?.check_new(block, &checkpoints, progress);
         let checked = checks.then(|| check::run(check));
         // A block may be found wrong long after it was made, so this is asked as late as can be.
-        let BackupNotes { settings, retirements, wrong_block } = cluster.ask_notes(donor)?;
+        let BackupNotes { settings, retirements, wrong_block, decrees, .. } =
+            cluster.ask_notes(donor)?;
+        let decrees = decrees.map(|it| Decrees::from_bytes(&it.0.into())).transpose()?;
         let wrong_block = wrong_block.or(old_halt);
         match (wrong_block, checked.transpose()) {
             (Some(wrong), _) => {
@@ -155,7 +159,7 @@ impl Backup<'_> {
         }
         let (version, at_ms) = (self.raise_version()?, Moment::now().wall_ms);
         Ok((
-            Notes { settings, retirements, wrong_block, version, at_ms, ..Notes::default() },
+            Notes { settings, retirements, wrong_block, version, at_ms, decrees, access: None },
             checks && wrong_block.is_none(),
         ))
     }

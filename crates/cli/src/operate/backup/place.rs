@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use forewarn_archive::{Objects, Saved};
+use forewarn_archive::{Error, Objects, Saved};
 use forewarn_audit::Archived;
 use forewarn_config::Location;
 use forewarn_types::Versions;
@@ -17,6 +17,8 @@ use crate::local_paths::local;
 
 /// For one object, of about 16 MiB.
 const DEADLINE: Duration = Duration::from_secs(300);
+/// After a folder's name, it names the history that its objects give without a head.
+const SALVAGE: &str = "/salvage";
 
 #[derive(clap::Args)]
 pub struct KeyFile {
@@ -60,40 +62,93 @@ impl KeyFile {
 impl Choice {
     /// `None` if the place has no head. It never guesses: the newest history may be that of a drill.
     pub fn open(&self, location: &Location) -> Result<Option<Archived>> {
-        let mut all =
-            Saved::find(&self.key.open(location)?).with_context(|| location.to_string())?;
-        let listed = Vec::from_iter(all.iter().map(describe)).join("\n");
-        if all.is_empty() {
-            return Ok(None);
-        } else if let Some(name) = &self.history {
-            all.retain(|it| it.as_ref().is_ok_and(|it| it.to_string().starts_with(name.trim())));
-        }
-        let Ok([only]) = <[_; 1]>::try_from(all) else {
-            bail!("{location} holds these histories. Name one with --history:\n{listed}");
+        let (objects, name) = (self.key.open(location)?, self.history.as_deref().map(str::trim));
+        let only = match self.salvaged_home() {
+            Some(home) => Saved::salvage(&objects, home).with_context(|| location.to_string())?,
+            None => match choose(&objects, location, name)? {
+                Some(only) => only,
+                None => return Ok(None),
+            },
         };
-        let (only, supported) = (only?, Versions::SUPPORTED);
-        let version = only.notes().version;
+        let (version, supported) = (only.notes().version, Versions::SUPPORTED);
         ensure!(
             version <= supported.newest,
             "{location} is of a cluster at version {version}, and this executable supports {supported}"
         );
         Archived::new(only).map(Some).with_context(|| location.to_string())
     }
+
+    /// The folder that is to be read without its heads.
+    pub fn salvaged_home(&self) -> Option<&str> {
+        self.history.as_deref()?.trim().strip_suffix(SALVAGE)
+    }
 }
 
-fn describe(history: &forewarn_archive::Result<Saved>) -> String {
-    history.as_ref().map_or_else(
-        |lost| format!("  unknown, since {lost}"),
-        |it| {
-            let at =
-                UNIX_EPOCH + Duration::from_secs((it.notes().at_ms / 1000).min(u32::MAX.into()));
-            let at = humantime::format_rfc3339_seconds(at);
-            format!(
-                "  {it}  up to block {}, written at {at} to {}.*",
-                it.end().block,
-                it.head_files()
-            )
-        },
+fn choose(
+    objects: &Arc<dyn Objects>,
+    place: &Location,
+    name: Option<&str>,
+) -> Result<Option<Saved>> {
+    let (mut sound, mut unknown) = (Vec::new(), Vec::new());
+    for home in Saved::homes(objects).with_context(|| place.to_string())? {
+        let lost =
+            |why| anyhow!("{why}. With --history {home}{SALVAGE}, what is left there is read");
+        let found = Saved::is_headless(objects, &home)
+            .and_then(|is_headless| Ok((is_headless, Saved::find_in(objects, [&*home])?)));
+        let all = match found {
+            Ok((true, all)) if all.is_empty() => vec![Err(lost(format!("{home}/heads is empty")))],
+            Ok((_, all)) => {
+                all.into_iter().map(|it| it.map_err(|why| lost(why.to_string()))).collect()
+            }
+            Err(error) => vec![Err(error.into())],
+        };
+        for history in all {
+            match history {
+                Ok(saved) => sound.push(saved),
+                Err(error) => unknown.push((home.clone(), error)),
+            }
+        }
+    }
+    let is_named = |it: &&Saved| it.to_string().starts_with(name.unwrap_or_default());
+    let mut named = Saved::longest(sound.iter().filter(is_named).cloned().collect())?;
+    // A whole name leaves no doubt. With less, what cannot be read may be what is meant.
+    let may_be_meant = |it: &(String, _)| it.0.starts_with(name.unwrap_or_default());
+    match (named.len(), unknown.iter().filter(|it| may_be_meant(it)).count()) {
+        (0, 0) if sound.is_empty() && unknown.is_empty() => Ok(None),
+        (0, 1) => {
+            let (_, error) = unknown.into_iter().find(may_be_meant).expect("there is one");
+            Err(error.context(place.to_string()))
+        }
+        (1, 0) => {
+            let mut only = named.remove(0);
+            let is_own = |it: &(String, anyhow::Error)| {
+                it.0 == only.cluster() && it.1.downcast_ref().is_some_and(Error::is_unknown)
+            };
+            if let Some((home, error)) = unknown.into_iter().find(is_own) {
+                return Err(error.context(format!("{place}/{home} may have later orders")));
+            }
+            let name = only.to_string();
+            for other in sound.iter().filter(|it| it.to_string() != name) {
+                only.heed(other)?;
+            }
+            Ok(Some(only))
+        }
+        _ => {
+            let unknown =
+                unknown.iter().map(|(home, why)| format!("  {home}  unknown, since {why:#}"));
+            let listed = Vec::from_iter(Saved::longest(sound)?.iter().map(describe).chain(unknown));
+            bail!("{place} holds these histories. Name one with --history:\n{}", listed.join("\n"))
+        }
+    }
+}
+
+fn describe(history: &Saved) -> String {
+    let at = UNIX_EPOCH + Duration::from_secs((history.notes().at_ms / 1000).min(u32::MAX.into()));
+    format!(
+        "  {history}  up to block {}, written at {} to {}.*",
+        history.end().block,
+        humantime::format_rfc3339_seconds(at),
+        history.head_files()
     )
 }
 

@@ -3,14 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use forewarn_archive::Saved;
 use forewarn_audit::{Archived, Record, Stopped};
 use forewarn_block::Genesis;
-use forewarn_cluster::archives::Archives;
 use forewarn_config::{FolderLock, Location, Logging, NodeConfig, NodeFolder, Upkeep};
 use forewarn_disk::Disk;
 use forewarn_rejoin::{PathList, Restore};
-use forewarn_types::Members;
+use forewarn_types::{Members, Versions};
 
 use super::place::{Choice, absolute, holds_nothing, location};
 use crate::check;
@@ -23,12 +21,18 @@ pub struct RestoreArgs {
     /// A backup, or a shared archive: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "DIR|URL", value_parser = location())]
     from: Location,
+    /// Another backup or archive of the same cluster, with the same key, for what is damaged in the first. May be repeated
+    #[arg(long, value_name = "DIR|URL", value_parser = location())]
+    or_from: Vec<Location>,
     /// The new cluster's last block, such as the one before a wrong block [default: the backup's last]
     #[arg(long, value_name = "NUMBER")]
     to_block: Option<u64>,
     /// Accept that the new cluster lacks every payment receipted after its last block
     #[arg(long)]
     lose_later_blocks: bool,
+    /// Accept that the new cluster lacks any orders that cannot be read, such as a client's removal
+    #[arg(long)]
+    lose_later_orders: bool,
     /// Skip the scan of the restored chain against its state root
     #[arg(long)]
     no_verify: bool,
@@ -61,9 +65,10 @@ pub enum Kept {
 }
 
 impl Source {
-    fn open(RestoreArgs { from, to_block, choice, .. }: &RestoreArgs) -> Result<Self> {
+    fn open(RestoreArgs { from, or_from, to_block, choice, .. }: &RestoreArgs) -> Result<Self> {
         let archived = match (choice.open(from)?, from) {
-            (Some(archived), _) => archived,
+            (Some(archived), _) => archived
+                .mended(or_from.iter().map(|it| choice.key.open(it)).collect::<Result<_>>()?),
             (None, Location::Folder(dir)) => return Self::earlier(dir, *to_block),
             (None, _) => bail!(holds_nothing(from)),
         };
@@ -71,12 +76,11 @@ impl Source {
         let head = to_block.unwrap_or(last);
         ensure!(head <= last, "the backup ends at block {last}, before block {head}");
         // An executable wrote them, so an unknown name is a later release's, and no typo.
-        let settings = NodeConfig::parse_later(&notes.settings, false, |_| true);
+        let settings = Some(&notes.settings).filter(|_| choice.salvaged_home().is_none());
+        let settings = settings.map(|it| NodeConfig::parse_later(it, false, |_| true)).transpose();
         Ok(Self {
             kept: Kept::Archived(archived),
-            settings: Some(
-                settings.map_err(|mistake| anyhow!("the settings in {from}, {mistake}"))?,
-            ),
+            settings: settings.map_err(|mistake| anyhow!("the settings in {from}, {mistake}"))?,
             retirements: Some(notes.retirements).filter(|it| !it.is_empty()),
             head,
             last,
@@ -102,13 +106,20 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
          {head}, and gives their block numbers to other blocks. If any node of the old cluster has its data, recover \
          from that instead. Otherwise stop the old cluster for good, and run again with --lose-later-blocks"
     );
-    let (record, stays): (&dyn Record, _) = match &source.kept {
-        Kept::Archived(it) => (it, Some(&it.saved).filter(|it| args.as_archive || !it.is_backup())),
+    let is_salvaged = args.choice.salvaged_home().is_some();
+    ensure!(
+        !is_salvaged || args.lose_later_orders,
+        "only a head has the nodes' settings, any halt, and the orders after block {last}, such as a client's \
+         removal. To do without those, add --lose-later-orders"
+    );
+    let (record, archived): (&dyn Record, _) = match &source.kept {
+        Kept::Archived(it) => (it, Some(it)),
         Kept::Earlier(_) if args.as_archive => {
             bail!("a backup of 0.4.0 or earlier cannot be an archive")
         }
         Kept::Earlier(it) => (it, None),
     };
+    let stays = archived.map(|it| &it.saved).filter(|it| args.as_archive || !it.is_backup());
     let (mut settings, mut former_volume) = (source.settings.take(), None);
     let key_file = args.choice.key.key_file.as_deref();
     match settings.as_mut().map(|it| &mut it.upkeep) {
@@ -127,14 +138,25 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
             former_volume = Some(volume);
         }
         Some(upkeep) if stays.is_some() => read_from(upkeep, dir, key_file)?,
-        // A separate copy of the ledger must not write to them unasked.
-        upkeep => upkeep.into_iter().flat_map(Upkeep::take_archives).for_each(|archive| {
-            say(format_args!("upkeep.archive was {archive}: give the new nodes another"))
-        }),
+        Some(upkeep) => leave_archives(upkeep),
+        None if stays.is_some() => say(format_args!(
+            "old blocks stay in {dir}. On each new node, name it in upkeep.archive, with archive_is_durable \
+             and any archive_key_file"
+        )),
+        None => {}
     }
-    let (verifies, retirements) = (!args.no_verify, source.retirements.as_deref());
-    let restoration =
-        Restoration { record, stays, former_volume, head, verifies, retirements, settings };
+    let (verifies, retirements) = (!args.no_verify || is_salvaged, source.retirements.as_deref());
+    let restoration = Restoration {
+        record,
+        archived,
+        stays: stays.is_some(),
+        may_lose_orders: args.lose_later_orders,
+        former_volume,
+        head,
+        verifies,
+        retirements,
+        settings,
+    };
     args.cluster.create(Origin::Backup(&restoration))?;
     print(format_args!(
         "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
@@ -142,21 +164,43 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-/// Makes `from` one of the old cluster's archives, if it is not.
-fn read_from(upkeep: &mut Upkeep, from: &Location, key_file: Option<&Path>) -> Result<()> {
-    let (from, mut all) = (absolute(from)?, upkeep.shared_archives().to_vec());
-    if !all.iter().any(|it| absolute(it).is_ok_and(|it| it == from)) {
-        // Archives that have another key cannot be listed with it.
-        all.retain(|_| key_file.is_some() == upkeep.archive_key_file.is_some());
-        all.truncate(Archives::PER_NODE_MAX - 1);
-        all.insert(0, from);
-        // Alone, it is the only copy whatever the setting says.
-        (upkeep.archive_is_durable, upkeep.archive, upkeep.archive_key_file) =
-            (all.len() == 1, all, None);
+/// A separate copy of the ledger must not write to them unasked. The next archive is as secret as they were.
+fn leave_archives(upkeep: &mut Upkeep) {
+    let kept = |it: &PathBuf| format!(". It is encrypted with the key in {}", it.display());
+    let key = upkeep.archive_key_file.as_ref().map(kept).unwrap_or_default();
+    if std::mem::take(&mut upkeep.archive_is_durable) {
+        say(
+            "archive_is_durable was said of the old archive: set it again if the new one is as safe as two",
+        );
+        upkeep.archive_is_shared = true;
     }
+    for archive in std::mem::take(&mut upkeep.archive) {
+        say(format_args!("upkeep.archive was {archive}: give the new nodes another{key}"));
+    }
+}
+
+/// Unless `from` is one of the old cluster's archives, it becomes the only one. Those may be gone, have another
+/// key, or still be in use.
+fn read_from(upkeep: &mut Upkeep, from: &Location, key_file: Option<&Path>) -> Result<()> {
+    let from = absolute(from)?;
+    if !upkeep.shared_archives().iter().any(|it| absolute(it).is_ok_and(|it| it == from)) {
+        if upkeep.archive_key_file.is_some() && key_file.is_none() {
+            say(format_args!("{from} is not encrypted, so upkeep.archive_key_file is left out"));
+        }
+        for old in std::mem::replace(&mut upkeep.archive, vec![from]) {
+            say(format_args!("upkeep.archive was {old}, which the new nodes do not use"));
+        }
+        // Nobody has said of this place that it is as safe as two.
+        (upkeep.archive_is_durable, upkeep.archive_key_file) = (false, None);
+    }
+    // A folder that is left alone in the list must not pass for each node's own volume.
+    upkeep.archive_is_shared = !upkeep.archive_is_durable;
     let key = use_key(upkeep, key_file)?;
     let places = Vec::from_iter(upkeep.archive.iter().map(Location::to_string)).join(", ");
     say(format_args!("old blocks stay in upkeep.archive, so each new node needs {places}{key}"));
+    if !upkeep.archive_is_durable && upkeep.archive.len() == 1 {
+        say("they keep every new block until you add a second archive, or set archive_is_durable");
+    }
     Ok(())
 }
 
@@ -172,7 +216,9 @@ fn use_key(upkeep: &mut Upkeep, key_file: Option<&Path>) -> Result<String> {
 /// What a new cluster takes from a backup.
 pub struct Restoration<'a> {
     record: &'a dyn Record,
-    stays: Option<&'a Saved>,
+    archived: Option<&'a Archived>,
+    stays: bool,
+    may_lose_orders: bool,
     /// An old node's own archive, from which the new nodes fill theirs.
     former_volume: Option<PathBuf>,
     head: u64,
@@ -187,13 +233,23 @@ impl Restoration<'_> {
         // The copy reports its progress to the log.
         start_logging(&Logging::default());
         let noted = self.retirements.map_or(Ok(None), forewarn_audit::inherit_retirements)?;
-        let Self { record, stays, head, verifies, .. } = *self;
+        let Self { record, archived, stays, may_lose_orders, head, verifies, .. } = *self;
         let check =
             &|| check::run(|progress| forewarn_audit::verify(nodes[0].dir(), progress)).map(say);
-        let restore =
-            Restore { record, stays, head, members, commands: noted.as_slice(), verifies, check };
+        let restore = Restore {
+            record,
+            archived,
+            stays,
+            may_lose_orders,
+            head,
+            members,
+            commands: noted.as_slice(),
+            verifies,
+            check,
+        };
         let access = restore.into_folder(&nodes[0].data())?;
         nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
+        nodes.iter().try_for_each(|node| node.raise_version(Versions::SUPPORTED.newest))?;
         for (node, volume) in nodes.iter().zip(self.former_volume.iter().cycle()) {
             PathList(node.archive_folders_file())
                 .write(&Disk::plain(), &[volume.clone()].into())?;

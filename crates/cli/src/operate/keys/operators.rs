@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use forewarn_cluster::{Grant, Holder, OperatorRole};
 use forewarn_config::OperatorFolder;
-use forewarn_peers::Subject;
+use forewarn_peers::{Authority, Subject};
 use forewarn_types::NodeId;
 
 use super::{Lifetime, expiry, now};
@@ -43,6 +43,11 @@ pub struct RevokeArgs {
 
 pub fn add(AddArgs { cluster, name, role, lifetime, out }: &AddArgs) -> Result<()> {
     let (mut cluster, folder) = (Cluster::open(cluster)?, OperatorFolder::new(out));
+    ensure!(
+        !Authority::is_in(&folder.keys())?,
+        "{} has the authority's key, which gives every role. Choose a new folder for --out",
+        out.display()
+    );
     // The certificate that is being replaced may be this folder's own, or have expired.
     cluster.act_as_authority()?;
     cluster.list_members()?;
@@ -105,6 +110,7 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
     }
     cluster.order_trust(&change)?;
     cluster.announce_trust();
+    cluster.await_archives()?;
     print(format_args!("{holder} is revoked"));
     Ok(())
 }

@@ -1,0 +1,101 @@
+//! Orders that outlast the blocks around them.
+
+use alloy_primitives::hex;
+
+use super::*;
+
+#[track_caller]
+fn assert_barred(new: &Devnet, mut wallet: Wallet) {
+    let raw = json!([hex::encode_prefixed(wallet.pay(PAYEE, 1))]);
+    let error = new.client(0).try_call("eth_sendRawTransactionSync", raw).unwrap_err();
+    assert!(error.to_string().contains("not authorized"), "{error}");
+}
+
+impl Old {
+    /// Admits a client, and the wallets 0 to 2.
+    fn admit(&self) {
+        run(&self.devnet, "add-client stolen --role pay");
+        (0..3).for_each(|it| {
+            drop(run(&self.devnet, &format!("allow send {}", Wallet::new(it).address)))
+        });
+        run(&self.devnet, "set-rules --senders listed");
+    }
+
+    fn restrict(&self) {
+        (1..3).for_each(|it| {
+            drop(run(&self.devnet, &format!("disallow send {}", Wallet::new(it).address)))
+        });
+        run(&self.devnet, "set-rules --deployers listed");
+        run(&self.devnet, "remove-client stolen");
+    }
+}
+
+#[track_caller]
+fn assert_restricted(new: Devnet) {
+    let new = started(new);
+    (1..3).for_each(|it| assert_barred(&new, Wallet::new(it)));
+    assert!(!run(&new, "clients").contains("stolen"));
+    assert!(run(&new, "rules").contains("deployers listed"));
+}
+
+#[test]
+fn restrictions_outlast_a_restore_from_an_archive_though_a_backup_lies_beside_it() {
+    let mut old = Old::start();
+    old.admit();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    old.await_head();
+    succeeds(old.devnet.command(&["backup"]).arg("--to").arg(&old.archive));
+    old.restrict();
+    NODES.for_each(|id| old.devnet.end_node(id, Signal::KILL));
+    assert_restricted(restored(&old.archive, ""));
+    fs::remove_dir_all(old.archive.join("backup")).unwrap();
+    assert_restricted(restored(&old.archive, ""));
+}
+
+#[test]
+fn restrictions_outlast_a_restore_to_an_earlier_block_with_or_without_damage_between() {
+    let mut old = Old::start();
+    old.admit();
+    old.fill(3);
+    old.restrict();
+    let (place, back) = (old.back_up(), format!("--to-block {}", block_of(&old.receipts[1])));
+    old.devnet.stop();
+    assert_restricted(restored(&place, &back));
+    flip(&object(&place, 1, "blocks"), |length| length / 2);
+    assert_restricted(restored(&place, &back));
+}
+
+#[test]
+fn an_order_is_not_confirmed_while_an_archive_lacks_it() {
+    let mut old = Old::start();
+    old.admit();
+    old.grow_until("forewarn_archive_safe_periods", 1);
+    old.await_head();
+    let away = old.archive.with_extension("away");
+    fs::rename(&old.archive, &away).unwrap();
+    let said = fails(&mut old.devnet.command(&["remove-client", "stolen"]));
+    assert!(said.contains("an archive lacks it"), "{said}");
+    assert!(!run(&old.devnet, "clients").contains("stolen"));
+    fs::rename(&away, &old.archive).unwrap();
+    run(&old.devnet, "orders --await-archives");
+    NODES.for_each(|id| old.devnet.end_node(id, Signal::KILL));
+    assert!(!run(&started(restored(&old.archive, "")), "clients").contains("stolen"));
+}
+
+#[test]
+fn a_rule_that_was_set_while_block_time_was_ahead_holds_at_once_after_a_restore() {
+    let (mut devnet, mut wallet) = (Devnet::start(NODES.end, &[]), Wallet::new(0));
+    run(&devnet, &format!("allow send {}", wallet.address));
+    let before = pay(&devnet, &mut wallet, 1);
+    for ahead in [30 * 86_400, 0] {
+        devnet.stop();
+        NODES.for_each(|id| devnet.shift_clock(id, ahead));
+        devnet = started(devnet);
+        devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1));
+    }
+    run(&devnet, "set-rules --senders listed");
+    succeeds(&mut backup(&devnet, &[]));
+    devnet.stop();
+    let new = started(restored(&backup_dir(&devnet), &format!("--to-block {before}")));
+    assert_barred(&new, Wallet::new(1));
+}

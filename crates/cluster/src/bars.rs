@@ -1,0 +1,79 @@
+//! The rights that operators have lately taken from accounts. The allowlist is part of the chain's state, and goes
+//! back with it. So a cluster that has gone back takes them again, before it serves anybody.
+
+use std::collections::BTreeMap;
+
+use forewarn_types::tagged::Raw;
+use forewarn_types::{Address, Right, SystemCall};
+
+/// Every save of the store, and every head of an archive, carries these.
+const BARS_MAX: usize = 4096;
+/// In place of a call's number: the right has yet to be taken again.
+const OWED: u64 = u64::MAX;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Bars {
+    /// By a right's bit and an account: the number of the call that took it.
+    #[n(0)]
+    taken: BTreeMap<(u8, Raw<Address>), u64>,
+    /// The calls up to this one may have taken others.
+    #[n(1)]
+    pub(crate) forgotten: u64,
+    /// The last call took rights that were owed.
+    #[n(2)]
+    is_repaying: bool,
+}
+
+impl Bars {
+    /// All that a state knows which has only its last call.
+    pub(crate) fn of_last(call: Option<&SystemCall>) -> Self {
+        let mut bars = Self { forgotten: call.map_or(0, |it| it.number - 1), ..Self::default() };
+        call.into_iter().for_each(|it| bars.note(it));
+        bars
+    }
+
+    pub(crate) fn note(&mut self, call: &SystemCall) {
+        self.is_repaying = self.next_call().is_some();
+        self.set(call, call.number);
+        while self.taken.values().filter(|it| **it != OWED).count() > BARS_MAX {
+            let oldest = *self.taken.values().min().expect("there are many");
+            self.taken.retain(|_, number| *number != oldest);
+            self.forgotten = self.forgotten.max(oldest);
+        }
+    }
+
+    /// For a call that the chain has lost.
+    pub(crate) fn owe(&mut self, call: &SystemCall) {
+        self.set(call, OWED);
+    }
+
+    /// Owes what `later` has of the calls after that `number`.
+    pub(crate) fn owe_after(&mut self, number: u64, later: &Self) {
+        self.taken.extend(later.taken.iter().filter(|it| *it.1 > number).map(|it| (*it.0, OWED)));
+    }
+
+    fn set(&mut self, call: &SystemCall, number: u64) {
+        for bit in Right::ALL.map(|it| it as u8) {
+            for key in call.accounts.iter().map(|it| (bit, *it)) {
+                if call.revoked & bit != 0 {
+                    self.taken.insert(key, number);
+                } else if call.granted & bit != 0 {
+                    self.taken.remove(&key);
+                }
+            }
+        }
+    }
+
+    /// It takes some of the rights that are owed, if any are.
+    pub fn next_call(&self) -> Option<SystemCall> {
+        let mut owed = self.taken.iter().filter(|it| *it.1 == OWED).map(|it| *it.0).peekable();
+        let revoked = owed.peek()?.0;
+        let alike = owed.take_while(|it| it.0 == revoked).take(SystemCall::ACCOUNTS_MAX);
+        Some(SystemCall { accounts: alike.map(|it| it.1).collect(), revoked, ..Default::default() })
+    }
+
+    /// Whether the last call was such a one.
+    pub fn is_repaying(&self) -> bool {
+        self.is_repaying
+    }
+}
