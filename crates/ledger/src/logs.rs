@@ -5,6 +5,8 @@
 //! each step reads one page of every condition's postings and follows the page that reaches
 //! furthest. The work grows with the rarest condition's blocks, not with the range.
 
+mod wide;
+
 use std::ops::RangeInclusive;
 use std::thread;
 
@@ -190,14 +192,21 @@ impl Iterator for Candidates {
     type Item = Result<u64>;
 
     fn next(&mut self) -> Option<Result<u64>> {
-        if self.conditions.is_empty() {
-            return self.unsearched.next().map(|it| Ok(rank(self.order, it)));
-        }
         while self.found.len() == 0 && !self.unsearched.is_empty() {
-            if let Err(error) = self.search() {
-                return Some(Err(error));
+            if self.conditions.is_empty() {
+                return self.unsearched.next().map(|it| Ok(rank(self.order, it)));
+            }
+            match wide::try_step(self.conditions.iter().map(Vec::len).sum(), || self.search()) {
+                Ok(true) => {}
+                Ok(false) => self.conditions.clear(),
+                Err(error) => return Some(Err(error)),
             }
         }
         self.found.next().map(|it| Ok(rank(self.order, it)))
+    }
+
+    /// At least those that it has found already.
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.found.len(), None)
     }
 }

@@ -5,13 +5,13 @@
 //! once for each block however many there are. Clients take turns on it, by time.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U128;
 use forewarn_block::Block;
-use forewarn_ledger::{Ledger, Offset, Order, Selection, for_each_event};
+use forewarn_ledger::{Leave, Ledger, Offset, Order, Selection, for_each_event};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -40,6 +40,8 @@ const PONG_PATIENCE: Duration = Duration::from_secs(2);
 const QUERY_WAIT: Duration = Duration::from_millis(250);
 /// The most old blocks that one search of the index finds.
 const PAST_BLOCKS_MAX: usize = 64;
+const ARCHIVED_BLOCKS_MAX: usize = 512;
+const ARCHIVE_STEP_MAX: Duration = Duration::from_secs(120);
 /// A feed that is this near the head has delivered its past.
 const LIVE_LAG_MAX: u64 = 256;
 const GONE: &str = "the node no longer follows the chain, or cannot read it; subscribe on another";
@@ -260,19 +262,12 @@ impl Feed {
         let search = || {
             let (ledger, selection) = (ledger.clone(), selection.clone());
             api.work(&self.client, pool, move |_, deadline| {
-                let mut found = Vec::new();
-                for number in ledger.candidates(
-                    &selection,
-                    first..=last,
-                    Order::Ascending,
-                    PAST_BLOCKS_MAX,
-                )? {
-                    let number = *found.push_mut(number?);
-                    if found.len() == PAST_BLOCKS_MAX || Instant::now() > deadline {
-                        return Ok((found, number));
-                    }
-                }
-                Ok((found, last))
+                // No reply waits for it, so one step in an archive may take long.
+                let leave = match Leave::current() {
+                    Leave::Until(_) => Leave::until(Instant::now() + ARCHIVE_STEP_MAX),
+                    leave => leave,
+                };
+                leave.during(|| candidates(&ledger, &selection, first..=last, deadline))
             })
         };
         patiently(search).await
@@ -357,6 +352,33 @@ impl Feed {
         }
         (batch.messages, after, rest)
     }
+}
+
+/// See [`Feed::search`].
+fn candidates(
+    ledger: &Ledger,
+    selection: &Selection,
+    range: RangeInclusive<u64>,
+    deadline: Instant,
+) -> Result<(Vec<u64>, u64)> {
+    let (last, mut found) = (*range.end(), Vec::new());
+    let mut all = ledger.candidates(selection, range, Order::Ascending, PAST_BLOCKS_MAX)?;
+    while let Some(number) = all.next() {
+        let number = match (number, found.last()) {
+            (Err(_), Some(&through)) => return Ok((found, through)),
+            (number, _) => *found.push_mut(number?),
+        };
+        // What an archive has given is too dear to look up again.
+        let has_more = Leave::current() != Leave::None && all.size_hint().0 > 0;
+        let has_enough = match has_more {
+            true => found.len() >= ARCHIVED_BLOCKS_MAX,
+            false => found.len() >= PAST_BLOCKS_MAX || Instant::now() > deadline,
+        };
+        if has_enough {
+            return Ok((found, number));
+        }
+    }
+    Ok((found, last))
 }
 
 /// One subscription's notifications.
