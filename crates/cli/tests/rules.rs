@@ -333,3 +333,25 @@ fn a_keyless_deployment_may_have_the_signature_of_a_system_transaction() {
     devnet.client(0).send(&Wallet::new(0).pay(sender.unwrap(), 100_000_000));
     assert_eq!(devnet.client(0).send(&raw)["status"], "0x1");
 }
+
+#[test]
+fn a_dated_order_that_schedules_nothing_fails() {
+    let devnet = Devnet::start(4, &[]);
+    let at = |year| format!("--at {year}-01-01T00:00:00Z");
+    declines(
+        &devnet,
+        &format!("set-rules --deployers anyone {}", at(2098)),
+        "nothing is scheduled",
+    );
+    for _twice in 0..2 {
+        operate(&devnet, &format!("set-rules --base-fee 30 {}", at(2098)));
+    }
+    declines(&devnet, &format!("set-rules --base-fee 30 {}", at(2099)), "--cancel");
+    declines(
+        &devnet,
+        &format!("set-rules --deployers anyone {}", at(2098)),
+        "nothing is scheduled",
+    );
+    // No later order can undo a fork.
+    operate(&devnet, &format!("set-rules --fork osaka {}", at(2099)));
+}

@@ -232,7 +232,8 @@ impl RuleChange {
         }
     }
 
-    fn or(self, other: Self) -> Self {
+    /// With what `other` sets and this does not.
+    pub fn or(self, other: Self) -> Self {
         Self {
             fork: self.fork.or(other.fork),
             base_fee: self.base_fee.or(other.base_fee),

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forewarn_admin::{Declined, Encoded, Request};
-use forewarn_cluster::{Command, Head, RuleChange};
+use forewarn_cluster::{Command, Head, RuleChange, Rulebook};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Allowed, Fork};
 use humantime_serde::re::humantime::{format_rfc3339, parse_rfc3339};
@@ -61,6 +61,9 @@ pub fn set(args: &SetArgs) -> Result<()> {
     })?;
     cluster.await_archives()?;
     let state = cluster.state()?;
+    if let Some(at_ms) = at {
+        check_scheduled(state.rulebook(), change, at_ms, cluster.head_rules()?)?;
+    }
     retry("the change is ordered, and waits for a block", LEADER_PATIENCE, || {
         let (time_ms, rules) = cluster.ask(&cluster.find_leader()?.0, &Request::Rules)?;
         let is_in_force = state.rulebook().for_block(Some(rules), time_ms) == Some(rules);
@@ -69,13 +72,31 @@ pub fn set(args: &SetArgs) -> Result<()> {
     describe(&cluster, false)
 }
 
+/// The schedule drops a change that would alter nothing at its time, though a later order may come before it.
+fn check_scheduled(rulebook: &Rulebook, change: RuleChange, at_ms: u64, head: Head) -> Result<()> {
+    let revision =
+        rulebook.scheduled_after(head.time_ms).into_iter().find(|it| it.from_ms == at_ms);
+    let kept = revision.map(|it| it.change).unwrap_or_default();
+    // Nothing can undo a fork that is in force.
+    let change = RuleChange { fork: change.fork.filter(|it| *it > head.rules.fork), ..change };
+    ensure!(
+        at_ms <= head.time_ms || change.or(kept) == kept,
+        "nothing is scheduled, since the rules at that time are already so. To change them until \
+         then, do that first, and give this order again. To put a change off, run `forewarn \
+         set-rules --cancel` first"
+    );
+    Ok(())
+}
+
 pub fn show(args: &ShowArgs) -> Result<()> {
     describe(&Cluster::open(&args.cluster)?, args.json)
 }
 
 fn describe(cluster: &Cluster, as_json: bool) -> Result<()> {
+    // First, or a change that is made meanwhile would be shown as still to come.
+    let state = cluster.state()?;
     let Head { time_ms, rules } = cluster.head_rules()?;
-    let scheduled = cluster.state()?.rulebook().scheduled_after(time_ms);
+    let scheduled = state.rulebook().scheduled_after(time_ms);
     if as_json {
         print(json!({"rules": rules, "scheduledRules": scheduled}));
         return Ok(());
