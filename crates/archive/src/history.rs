@@ -258,7 +258,7 @@ fn thin_or_full<T>(
 ) -> Result<T> {
     let is_thin = state.thinned().is_some_and(|it| period <= it.period);
     match read(is_thin) {
-        Err(damage @ Error::Damaged(_)) => match read(!is_thin) {
+        Err(damage) if damage.needs_repair() => match read(!is_thin) {
             Err(thin @ Error::Thinned(_)) => Err(thin),
             other => other.inspect(|_| on_other()).or(Err(damage)),
         },

@@ -8,6 +8,8 @@
 //! A *place* is an entry of `upkeep.archive`. A node does one job at a time in each lane of each place, so
 //! a slow one holds up no other.
 
+mod roll;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -16,8 +18,9 @@ use forewarn_cluster::{ClusterState, Command};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{NodeId, alarm};
 
+use self::roll::Roll;
 use crate::archive::digest;
-use crate::{Error, Result};
+use crate::{Absent, Error, Result, RollCall};
 
 /// The wait after a failure doubles this many times.
 const DOUBLINGS_MAX: u32 = 5;
@@ -78,9 +81,11 @@ struct Place {
     unreachable: Option<String>,
     /// Why its head could not be written, and how many times running.
     unpinned: Option<(String, u32)>,
-    /// Periods in which a read of this node has met damage. It looks at each before it tells the log.
+    /// Periods in which a read or a roll call of this node has met damage. It looks at each before it tells the log.
     doubts: BTreeSet<u64>,
     lanes: [Watch; LANES],
+    /// It outlasts an outage.
+    roll: Roll,
 }
 
 /// A node's view of one lane.
@@ -115,7 +120,7 @@ impl Retention {
         self.observe(view);
         let is_first = self.first_with(self.places[place].id()) == Some(place);
         let (archive, holding) = self.places[place].holding(view).filter(|_| is_first)?;
-        let Place { doubts, lanes, .. } = &mut self.places[place];
+        let Place { doubts, lanes, roll, .. } = &mut self.places[place];
         let is_news = |it: &u64| {
             !holding.suspects.contains_key(it) && !view.state.archives().lost().contains(it)
         };
@@ -130,6 +135,12 @@ impl Retention {
                 step: holding.lanes[lane].step,
             });
         }
+        let kept = &holding.checkpoints;
+        let may_review = lane == Task::Review.lane() && kept.offer.is_none();
+        if may_review && roll.absent_checkpoint.take().is_some_and(|it| Some(it) == kept.newest) {
+            let (period, step) = (kept.periods, holding.lanes[lane].step);
+            return Some(Job { archive, task: Task::Review, period, step });
+        }
         let job = next_job(archive, holding, lane, view, self.timing)?;
         let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
         (self.places[place].lanes[lane].due?.1 + wait_ms <= view.now_ms).then_some(job)
@@ -141,6 +152,25 @@ impl Retention {
         doubts.filter(|it| it.len() < DOUBTS_MAX).map(|it| it.insert(period));
     }
 
+    /// A call to [run](RollCall::run) now, and tell [`Self::called`] of.
+    pub fn roll_call(&mut self, place: usize, view: &View) -> Option<RollCall> {
+        let is_first = self.first_with(self.places[place].id()) == Some(place);
+        let held = self.places[place].holding(view).filter(|_| is_first)?;
+        self.places[place].roll.next(held, self.timing, view.now_ms)
+    }
+
+    pub fn called(&mut self, place: usize, call: &RollCall, outcome: Result<Absent>, now_ms: u64) {
+        self.places[place].roll.called(call, &outcome, self.timing, now_ms);
+        for (period, _) in outcome.iter().flat_map(|it| &it.periods) {
+            self.doubt(call.archive, *period);
+        }
+    }
+
+    /// The oldest period that was absent from a place, until all have been found there since.
+    pub fn lack(&self, place: usize) -> Option<u64> {
+        self.places[place].roll.lack.as_ref().map(|it| it.0)
+    }
+
     fn patience(&self, lane: usize, view: &View) -> u64 {
         self.timing.patience + if lane == Task::Make.lane() { view.checkpoint_ms } else { 0 }
     }
@@ -150,7 +180,8 @@ impl Retention {
         let wait_ms = if found.is_ok() { self.timing.look } else { self.timing.retry };
         let (unreachable, found) = (found.as_ref().err().map(Error::to_string), found.ok());
         if place.id() != found {
-            *place = Place { archive: found.map(|id| (id, now_ms)), ..Place::default() };
+            let roll = std::mem::take(&mut place.roll);
+            *place = Place { archive: found.map(|id| (id, now_ms)), roll, ..Place::default() };
         }
         (place.look_at_ms, place.unreachable) = (now_ms + wait_ms, unreachable);
     }
@@ -242,8 +273,11 @@ impl Retention {
             }
             let failure = [Task::Repair, Task::Add, Task::Make, Task::Summarise, Task::Thin]
                 .iter()
-                .find_map(|it| place.lanes[it.lane()].failure.as_ref());
-            let alarm = match holding.suspects.keys().next() {
+                .find_map(|it| place.lanes[it.lane()].failure.as_ref().map(|it| &it.1));
+            // Once or twice, it may only have met the start of an outage.
+            let uncalled = place.roll.failure.as_ref().filter(|it| it.1 > 2).map(|it| &it.0);
+            let (lack, failure) = (place.roll.lack.as_ref(), failure.or(uncalled));
+            let alarm = match holding.suspects.keys().next().or(lack.map(|it| &it.0)) {
                 Some(&at) => Some(alarm!(
                     ArchiveDamaged,
                     "archive {} is in doubt from period {}",
@@ -252,7 +286,8 @@ impl Retention {
                 )),
                 None => failure.map(|_| alarm!(ArchiveFailing, "work on archive {} fails", number)),
             };
-            all.extend(alarm.map(|it| failure.iter().fold(it, |it, (_, why)| it.because(why))));
+            let cause = failure.or(lack.map(|it| &it.1));
+            all.extend(alarm.map(|it| cause.iter().fold(it, |it, why| it.because(why))));
             // Once or twice, it may only have met another writer.
             let unpinned = place.unpinned.as_ref().filter(|it| it.1 > 2);
             let stale = alarm!(ArchiveFailing, "archive {}'s head cannot be written", number);

@@ -2,6 +2,7 @@
 //! period's objects must be, read each, and write those that are missing or wrong.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -74,6 +75,14 @@ impl Visit<'_> {
                 checked => checked.map(|()| Finding::Sound),
             },
         };
+        if self.job.task == Task::Scrub && matches!(outcome, Ok(Finding::Whole(_))) {
+            match thin::release(self, target, holding, self.job.period) {
+                Ok(()) | Err(Error::Overtaken) => {}
+                Err(why) => {
+                    tracing::warn!("period {} keeps its write sets: {why}", self.job.period)
+                }
+            }
+        }
         target.confirm()?;
         match outcome {
             Ok(finding) => Ok((finding, None)),
@@ -110,7 +119,9 @@ impl Visitor<'_> {
     fn add(&self) -> Outcome {
         let Visit { job, source, .. } = *self.visit;
         let previous = match self.tip(self.target).map(|it| self.target.seal(it)) {
-            Some(Err(Error::Damaged(_))) if self.visit.state.lost().contains(&(job.period - 1)) => {
+            Some(Err(it))
+                if it.needs_repair() && self.visit.state.lost().contains(&(job.period - 1)) =>
+            {
                 return self.copy().map(Ok);
             }
             Some(Err(damage)) if damage.needs_repair() => return Ok(Err(damage)),
@@ -139,7 +150,7 @@ impl Visitor<'_> {
         let (id, seal) = self.seal_from_holders()?;
         let is_lost = self.visit.state.lost().contains(&period);
         let seal = match seal {
-            Err(Error::Damaged(_)) if is_lost => return Ok(id),
+            Err(error) if is_lost && error.needs_repair() => return Ok(id),
             seal => seal?,
         };
         self.ensure(|push| seal.names().try_for_each(|it| push((it, None), seal.parts.len() > 1)))?;
@@ -261,9 +272,18 @@ impl Visitor<'_> {
                 seal => Ok((last, seal)),
             }
         };
-        let mut tips = self.later_tips();
-        let first = from(tips.next().ok_or_else(|| Error::NotHeld(format!("period {period}")))?);
-        tips.fold(first, |found, tip| found.or_else(|why| from(tip).or(Err(why))))
+        // A volume has one maker, who may have sealed damage in. So the seal that most archives have is taken.
+        let tips = Vec::from_iter(self.later_tips());
+        let distinct = tips.iter().enumerate().filter(|(at, it)| !tips[..*at].contains(it));
+        let found = Vec::from_iter(distinct.map(|(_, tip)| (*tip, from(*tip))));
+        let id_by = |tip: &SealId| Some(found.iter().find(|it| it.0 == *tip)?.1.as_ref().ok()?.0);
+        let ids = Vec::from_iter(tips.iter().filter_map(id_by));
+        let rank = |it: &Result<(SealId, Result<Seal>)>| {
+            let votes = |id: &SealId| ids.iter().filter(|it| *it == id).count();
+            Reverse(it.as_ref().ok().map(|(id, seal)| (votes(id), seal.is_ok())))
+        };
+        let best = found.into_iter().map(|it| it.1).min_by_key(rank);
+        best.ok_or_else(|| Error::NotHeld(format!("period {period}")))?
     }
 
     fn borrow(&self, name: &Name) -> Result<(Name, Bytes)> {
@@ -300,7 +320,7 @@ impl Visitor<'_> {
             }
             let borrow = || from_any(others.iter().copied(), name, |it| it.read_either(&name));
             let (name, bytes) = match bytes.map_or_else(borrow, |it| Ok((name, it))) {
-                Err(Error::Damaged(_)) if is_lost => return Ok((0, false)),
+                Err(error) if is_lost && error.needs_repair() => return Ok((0, false)),
                 found => found?,
             };
             target.write(&name, bytes.clone()).map(|()| (bytes.len(), true))

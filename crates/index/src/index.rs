@@ -68,6 +68,7 @@ pub struct Period {
     pub blocks: RangeInclusive<u64>,
     /// Of its piece, which is the same on every node.
     pub digest: [u8; 32],
+    pub bytes: u64,
     pub path: PathBuf,
 }
 
@@ -186,8 +187,16 @@ impl Index {
         Ok(piece.transpose()?.map(|it| Period {
             blocks: it.span().blocks(),
             digest: it.header.digest,
+            bytes: it.header.pages * PAGE_BYTES as u64,
             path: it.path().into(),
         }))
+    }
+
+    /// Whole pages of the node's own piece of a period. Each is checked, and a damaged piece is made again.
+    pub fn piece_bytes(&self, period: u64, bytes: std::ops::Range<u64>) -> Result<Vec<u8>> {
+        let piece = self.piece(&self.view(), period, Priority::Background)?;
+        let [start, end] = [bytes.start, bytes.end].map(|it| it / PAGE_BYTES as u64);
+        self.heed(&piece, piece.pages(start..end))
     }
 
     /// Adds the next block, or does nothing for the last one again. One thread only.

@@ -12,8 +12,10 @@
 //! |---|---|---|
 //! | Up: [`LogReader::trim`] | | The segments before it are removed |
 //! | Down: [`Earlier`] | A segment before it is written | |
+//! | Down: [`Disowned`] | An ignored segment is checked | |
 //! | Past the log's end: [`crate::LogWriter::rebase`] | An empty segment's draft is written | It is renamed, if need be by the next start |
 
+mod disowned;
 mod earlier;
 
 use std::ops::Range;
@@ -24,6 +26,7 @@ use forewarn_disk::{Access, Disk};
 use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, planted, tagged};
 
+pub use self::disowned::Disowned;
 pub use self::earlier::Earlier;
 use crate::catalog::Shared;
 use crate::format::SEGMENT_MAGIC;
@@ -146,6 +149,17 @@ impl LogReader {
         }
         self.raise(after)?;
         self.shared.remove_segments(0..after.index)
+    }
+
+    /// The sealed segment that begins at `after` must end at the base.
+    fn lower(&self, after: Position) -> Result<()> {
+        let shared @ Shared { dir, disk, .. } = &*self.shared;
+        // They were ignored, and would be no more. That segment has all of them that committed.
+        shared.remove_segments(after.index + 1..self.base().index)?;
+        self.base_at(after).write(disk, dir)?;
+        shared.catalog.write().sealed.insert(0, after);
+        shared.forget(after);
+        Ok(())
     }
 
     fn raise(&self, after: Position) -> Result<()> {

@@ -37,7 +37,7 @@ mod writer;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-pub use base::{Base, Earlier};
+pub use base::{Base, Disowned, Earlier};
 pub use catalog::Far;
 use catalog::{Catalog, Found, Shared};
 use forewarn_disk::{Disk, Fault};

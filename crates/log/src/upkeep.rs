@@ -68,6 +68,27 @@ impl LogReader {
         self.shared.damage.lock().iter().copied().collect()
     }
 
+    /// A log that has lost the file of its base takes all before that for its first segment, which may take weeks to
+    /// repair. This has the repair begin.
+    pub fn check_start(&self) {
+        if let Some((_, error)) = self.unsealed_start().filter(|it| it.1.needs_repair()) {
+            self.shared.note_damage(self.base(), &error);
+        }
+    }
+
+    /// The last block of such a segment, until it is whole. It does I/O only while the first segment is damaged.
+    pub fn lost_start(&self) -> Option<u64> {
+        let is_damaged = self.all_damage().contains(&(self.base().index + 1));
+        Some(is_damaged.then(|| self.unsealed_start())??.0)
+    }
+
+    /// The first segment's last block, and why its footer cannot be read. Links are left alone.
+    fn unsealed_start(&self) -> Option<(u64, crate::Error)> {
+        let Bounds { after, end, sealed } = self.bounds(self.base().index + 1);
+        let read = || self.shared.by_footer((after, end), self.priority).err();
+        Some((end.block, (sealed && !self.shared.is_archived(after)).then(read)??))
+    }
+
     /// Whether the file that is being written has been removed or replaced. No repair helps then,
     /// since the writer keeps the old one: the log must be opened again.
     pub fn has_lost_its_end(&self) -> Result<bool> {

@@ -90,3 +90,53 @@ fn nor_does_one_while_the_links_of_an_earlier_release_are_dropped() {
         }
     }
 }
+
+/// It had entries 1 to 12, and has copied all after `copied` since its base rose.
+fn rebased(memory: &Memory, copied: u64) -> LogReader {
+    Log::create_on(Path::new(DIR), &memory.disk(), None).unwrap();
+    let (mut writer, log) = Log::open(Path::new(DIR), memory.disk()).unwrap();
+    writer.set_segment_bytes(1500);
+    (1..=12).for_each(|index| writer.append(&[block(index)]).unwrap());
+    let mut shape = LogShape::default();
+    (1..=20).for_each(|index| shape.push(&block(index)));
+    writer.rebase(&Base { after: at(20), shape }).unwrap();
+    let mut segment = log.begin_earlier(at(copied)).unwrap();
+    segment.append(&Vec::from_iter(segment.lacking().map(block))).unwrap();
+    segment.finish().unwrap();
+    log
+}
+
+fn take_back(log: &LogReader) -> Result<()> {
+    let mut disowned = log.disowned();
+    while disowned.take_back()? {}
+    Ok(())
+}
+
+#[test]
+fn a_log_takes_back_the_files_that_its_base_has_reached_whenever_the_power_fails() {
+    for copied in 1..=13 {
+        for changes in 0.. {
+            let memory = Memory::new(copied);
+            let log = rebased(&memory, copied);
+            memory.kill_after(changes);
+            let has_ended = take_back(&log).is_ok();
+            memory.cut_power(Tearing::Unordered);
+
+            let (_, log) = Log::salvage(Path::new(DIR), memory.disk()).unwrap();
+            take_back(&log).and_then(|()| log.verify()).unwrap();
+            assert_eq!(log.base(), at(if copied == 13 { 13 } else { 0 }));
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_file_is_not_taken_back() {
+    let memory = Memory::new(0);
+    let log = rebased(&memory, 12);
+    memory.flip_bit(&Path::new(DIR).join(format!("{0:016}-{0:016}.log", 1)), 100);
+    take_back(&log).and_then(|()| log.verify()).unwrap();
+    assert!((1..12).contains(&log.base().index));
+}

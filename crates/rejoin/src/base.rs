@@ -1,6 +1,7 @@
 //! Moves a running node's base: up to its floor, or down until it holds all that no archive does.
 //! [`Needs`] has the rule.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::thread;
@@ -11,7 +12,7 @@ use forewarn_archive::Saved;
 use forewarn_cluster::archives::Cover;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
-use forewarn_log::LogReader;
+use forewarn_log::{Disowned, LogReader};
 use forewarn_recovery::{BackWriter, Failure, Needs, Reach, Standing, fetch_back, holds};
 use forewarn_store::Checkpoint;
 use forewarn_types::alarm;
@@ -21,22 +22,31 @@ use metrics::gauge;
 
 use crate::donor::{self, Donor, blocking};
 use crate::upkeep::Job;
-use crate::{Report, Site};
+use crate::{Pace, Report, Site};
 
 const TRIMMING: Job = (Code::RepairFailing, "trimming the log");
 const COPYING: Job = (Code::RepairFailing, "copying history");
 const POLL: Duration = Duration::from_millis(200);
 /// Between searches that find nothing to copy.
 const SEARCH_PAUSE: Duration = Duration::from_secs(2);
+/// Segments that are dropped at once, so that all their blocks have only just been seen in the archives.
+const TRIMMED_MAX: usize = 256;
 /// Each has up to about 4 MiB.
 const STRETCHES_AHEAD: usize = 2;
 
-/// A node's archives, as its log needs them. Neither call does I/O.
+/// A node's archives, as its log needs them. The first two calls do no I/O.
 pub trait Archived: Send + Sync {
     fn cover(&self) -> Cover;
 
     /// What each archive that it can read holds, those of other nodes among them.
     fn saved(&self) -> Vec<Saved>;
+
+    /// See [`forewarn_archive::sees_safe`].
+    fn sees_safe(&self, blocks: RangeInclusive<u64>) -> bool;
+
+    /// If no log can hold `period`, which has the last block before `base`, it copies all that the log lacks to
+    /// the node's annex. Returns whether it did.
+    fn annex(&self, base: Position, period: u64) -> forewarn_archive::Result<bool>;
 }
 
 /// See [`forewarn_recovery::supports`].
@@ -55,7 +65,9 @@ impl Site {
     ) -> std::io::Result<()> {
         let (ledger, log) = (ledger.clone(), log.with_priority(Priority::Background));
         // Before the node serves, and so might pass for healthy.
+        log.check_start();
         self.lack_of_history(&log);
+        let mut disowned = log.disowned();
         let (mut trimmed, mut search_at) = (None, Instant::now());
         self.repeat("log-base", TRIMMING, POLL, move |site| {
             gauge!("forewarn_log_base_block").set(log.base().block as f64);
@@ -63,15 +75,26 @@ impl Site {
                 *site.has_peer_with_more.lock() = Some(false);
                 site.note(COPYING, Ok(()));
             } else if Instant::now() >= search_at {
-                site.note(COPYING, site.copy_history(&log).and(site.copy_from_volumes(&log)));
+                site.take_back(&log, &mut disowned);
+                let copied = site.copy_history(&log, &mut disowned);
+                site.note(COPYING, copied.and(site.copy_from_volumes(&log, &mut disowned)));
                 (trimmed, search_at) = (None, Instant::now() + SEARCH_PAUSE);
             }
             let mut needs = site.needs(&ledger, checked_block());
             let wanted = needs.floor(&log.starts()).map_or(0, |after| after.block + 1);
             needs.unfinished_block =
                 needs.unfinished_block.min(ledger.state().needs_log_from(wanted));
-            let floor = needs.floor(&log.starts());
-            if let Some(after) = floor.filter(|_| floor != trimmed) {
+            let starts = log.starts();
+            let floor = needs
+                .floor(&starts)
+                .map(|it| starts.get(TRIMMED_MAX).map_or(it, |most| it.min(*most)));
+            // The entries after a block are in the period of the next.
+            let is_seen = |after: &Position| {
+                site.archived
+                    .get()
+                    .is_some_and(|it| it.sees_safe(starts[0].block + 1..=after.block + 1))
+            };
+            if let Some(after) = floor.filter(|it| floor != trimmed && is_seen(it)) {
                 log.trim(after)?;
                 // The genesis state is history too. It is made again by undoing the archives' blocks,
                 // unless one had a wrong old value.
@@ -90,12 +113,15 @@ impl Site {
         let (base, archived) = (log.base(), self.cover().held);
         let (is_lacking, has_donor) = (!holds(base, archived), *self.has_peer_with_more.lock());
         self.is_copying_history.store(is_lacking && has_donor != Some(false), Relaxed);
-        (is_lacking || has_donor == Some(true)).then(|| {
+        // Until the first search has ended, any peer may have more.
+        let may_have_donor = has_donor.unwrap_or_else(|| !holds(base, self.cover().stored));
+        let lacking = (is_lacking || may_have_donor).then_some(base.block);
+        log.lost_start().filter(|it| *it > archived).or(lacking).map(|last_block| {
             alarm!(
                 HistoryIncomplete,
                 "this node lacks blocks up to {} that none of its archives safely holds, and copies them from \
                  any peer that has them",
-                base.block
+                last_block
             )
         })
     }
@@ -132,8 +158,18 @@ impl Site {
         (self.upkeep.archive_after.as_u64() / self.upkeep.segment.as_u64()).max(1) as usize
     }
 
+    /// A file that cannot be read is copied like any history.
+    fn take_back(&self, log: &LogReader, disowned: &mut Disowned) {
+        let report = |error: &_| tracing::debug!("an old segment is not taken back: {error}");
+        while !holds(log.base(), self.cover().stored)
+            && disowned.take_back().inspect_err(report).unwrap_or(false)
+        {
+            gauge!("forewarn_log_base_block").set(log.base().block as f64);
+        }
+    }
+
     /// Newest first. What one donor lacks is asked of the next.
-    fn copy_history(&self, log: &LogReader) -> Result<()> {
+    fn copy_history(&self, log: &LogReader, disowned: &mut Disowned) -> Result<()> {
         let donors = donor::search(self, u64::MAX, Standing::Recovering, Reach::All);
         let least = donors.iter().map(|it| it.description.base.index).min().unwrap_or(u64::MAX);
         let wants = |first| first < log.base().index && !holds(log.base(), self.cover().stored);
@@ -142,9 +178,14 @@ impl Site {
         let mut report =
             Report::new("copying history", "blocks", from.saturating_sub(self.cover().stored));
         for mut donor in donors {
-            if wants(donor.description.base.index) {
-                outcome =
-                    self.copy_from(&mut donor, log, |base| report.show(from.saturating_sub(base)));
+            while wants(donor.description.base.index) {
+                let (base, until) = (log.base(), disowned.newest()?.unwrap_or_default());
+                let moved = |base| report.show(from.saturating_sub(base));
+                outcome = self.copy_from(&mut donor, log, until, moved);
+                self.take_back(log, disowned);
+                if outcome.is_err() || log.base() == base {
+                    break;
+                }
             }
         }
         *self.has_peer_with_more.lock() = Some(wants(least));
@@ -153,11 +194,12 @@ impl Site {
     }
 
     /// [`forewarn_recovery::copy_back`] for each segment in turn, with entries arriving while the disk is
-    /// waited for. `moved` gets the block of each new base.
+    /// waited for. It stops at `until`. `moved` gets the block of each new base.
     fn copy_from(
         &self,
         donor: &mut Donor,
         log: &LogReader,
+        until: Position,
         mut moved: impl FnMut(u64) + Send,
     ) -> Result<()> {
         let (mut writer, mut end) = (BackWriter::new(donor.id, log), log.base());
@@ -171,7 +213,9 @@ impl Site {
             })
         };
         let mut fetch = |sender: mpsc::SyncSender<_>| {
-            while donor.description.base.index < end.index && !holds(end, self.cover().stored) {
+            while donor.description.base.index.max(until.index) < end.index
+                && !holds(end, self.cover().stored)
+            {
                 if self.upkeep.own_archive().is_some() {
                     self.ensure_room()?;
                 }
@@ -188,15 +232,18 @@ impl Site {
 
     /// A node with no archive keeps all history in its log, though the others may have it only in their volumes.
     /// Each period becomes a segment.
-    fn copy_from_volumes(&self, log: &LogReader) -> Result<()> {
+    fn copy_from_volumes(&self, log: &LogReader, disowned: &mut Disowned) -> Result<()> {
         let Some(archived) = self.archived.get().filter(|_| self.upkeep.archive.is_empty()) else {
             return Ok(());
         };
-        let mut outcome = Ok(());
+        let (mut outcome, mut pace) = (Ok(()), Pace::new(self.upkeep.copy_rate.as_u64()));
         for saved in archived.saved() {
-            while log.base().index > 0 && holds(log.base(), saved.last_sealed_block()) {
+            while !holds(log.base(), self.cover().stored)
+                && holds(log.base(), saved.last_sealed_block())
+            {
                 self.ensure_room()?;
-                outcome = copy_period(&saved, log);
+                outcome = copy_period(&**archived, &saved, log, &mut pace);
+                self.take_back(log, disowned);
                 if outcome.is_err() {
                     break;
                 }
@@ -219,13 +266,23 @@ impl Site {
     }
 }
 
-/// Moves the base down to the start of its period.
-fn copy_period(saved: &Saved, log: &LogReader) -> Result<()> {
+/// Moves the base down to the start of its period, unless only the annex can hold that.
+fn copy_period(
+    archived: &dyn Archived,
+    saved: &Saved,
+    log: &LogReader,
+    pace: &mut Pace,
+) -> Result<()> {
     let base = log.base();
-    let after = saved.start_of(saved.periods_through(base.block.saturating_sub(1))?)?;
+    let period = saved.periods_through(base.block.saturating_sub(1))?;
+    if archived.annex(base, period)? {
+        return Ok(());
+    }
+    let after = saved.start_of(period)?;
     let mut segment = log.begin_earlier(after)?;
     for entries in saved.entries_after(after.block) {
         let entries = entries?.into_iter().map(|it| it.entry);
+        let entries = entries.inspect(|it| pace.pay(it.weight_bytes() as u64));
         segment.append(&Vec::from_iter(entries.take_while(|it| it.id.index <= base.index)))?;
         if segment.lacking().is_empty() {
             break;

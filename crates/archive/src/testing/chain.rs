@@ -57,6 +57,11 @@ impl Chain {
         chain
     }
 
+    pub fn spoil_index(&mut self, period: u64) {
+        let index = &mut self.periods[period as usize].1;
+        *index = index.iter().map(|it| it ^ 1).collect();
+    }
+
     /// After `block`. Each block adds its own bytes, as code.
     pub fn state(&self, block: u64) -> impl Iterator<Item = (Key, Value)> {
         let entry = |it: &Bytes| (Key::Code(digest(it).into()), Value::code(it.clone().into()));

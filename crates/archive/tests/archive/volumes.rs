@@ -1,12 +1,16 @@
 //! Nodes that each have an archive of their own.
 
-use forewarn_archive::testing::Chain;
-use forewarn_cluster::archives::{Cover, Keeping};
+use std::sync::Arc;
+
+use forewarn_archive::testing::{Chain, Memory};
+use forewarn_archive::{Archive, Visit};
+use forewarn_cluster::archives::{Archives, Cover, Finding, Job, Keeping, Task};
 use forewarn_types::alarm::Code;
+use forewarn_types::tagged::Raw;
 use rand::RngExt;
 
 use crate::storms::harm;
-use crate::world::{TICK_MS, TIMING, World};
+use crate::world::{CLUSTER, TICK_MS, TIMING, World};
 
 const PERIODS: u64 = 16;
 
@@ -94,4 +98,22 @@ fn damage_that_a_read_meets_is_repaired_long_before_the_scrub_comes_by() {
         assert!(world.has(0, 9) && world.now_ms < TIMING.scrub);
         world.run_until(|it| it.alarms().is_empty());
     }
+}
+
+#[test]
+fn a_new_volume_takes_the_seals_that_most_others_have() {
+    let chain = Chain::new(PERIODS, 3, 20);
+    let (mut spoilt, truth) = (chain.clone(), chain.objects(CLUSTER));
+    spoilt.spoil_index(0);
+    let (mut state, mut archives) = (Archives::default(), Vec::new());
+    for (id, periods) in (0..).zip([&[][..], &spoilt.objects(CLUSTER), &truth[..9], &truth[..10]]) {
+        let store = Arc::<Memory>::default();
+        store.shelf().objects.extend(periods.iter().flat_map(|it| it.1.clone()));
+        archives.push(Archive::reach(store, CLUSTER, Raw([id; 16])).unwrap());
+        state = state.with(Raw([id; 16]), periods.last().map(|it| it.0));
+    }
+    let job = Job { archive: archives[0].id(), task: Task::Add, period: 0, step: 0 };
+    let (state, archives, source) = (&state, &archives[..], &Chain::default());
+    let (finding, _) = Visit { job, state, archives, source, pace: &|_| Ok(()) }.run().unwrap();
+    assert_eq!(finding, Finding::Written(truth[0].0));
 }

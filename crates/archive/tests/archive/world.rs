@@ -52,6 +52,7 @@ pub struct World {
     /// Nodes write heads.
     pub pins: bool,
     keeping: Keeping,
+    timing: Timing,
     in_flight: Vec<(u64, Order)>,
     /// The digests of the checkpoints that nodes with the true chain have made.
     made_right: BTreeSet<[u8; 32]>,
@@ -183,6 +184,7 @@ impl World {
             is_lossy: false,
             pins: false,
             keeping,
+            timing: TIMING,
             in_flight: Vec::new(),
             homes: BTreeMap::new(),
             visits: BTreeMap::new(),
@@ -222,7 +224,7 @@ impl World {
 
     pub fn restart(&mut self, node: usize) {
         let node = &mut self.nodes[node];
-        node.machine = Retention::new(node.id, node.places.len(), self.keeping, TIMING);
+        node.machine = Retention::new(node.id, node.places.len(), self.keeping, self.timing);
         node.places.iter_mut().for_each(|it| *it = Place { store: it.store, ..Place::default() });
         node.history = History::default();
     }
@@ -307,6 +309,7 @@ impl World {
             self.nodes[node].log.head = self.head();
             for place in 0..self.nodes[node].places.len() {
                 self.look(node, place);
+                self.call_roll(node, place);
                 (0..LANES).for_each(|lane| self.work(node, place, lane));
             }
             self.send(node);
@@ -348,6 +351,23 @@ impl World {
                 self.pin(at, nth);
             }
         }
+    }
+
+    fn call_roll(&mut self, at: usize, place: usize) {
+        let state = self.nodes[at].state.clone();
+        let (view, Node { machine, places, .. }) = (self.view(&state), &mut self.nodes[at]);
+        if let Some((call, archive)) =
+            machine.roll_call(place, &view).zip(places[place].archive.as_ref())
+        {
+            machine.called(place, &call, call.run(state.archives(), archive), self.now_ms);
+        }
+    }
+
+    /// As with real sizes, where it takes months.
+    pub fn stop_scrub(&mut self) {
+        self.timing =
+            Timing { scrub: u64::MAX, scrub_gap: u64::MAX, checkpoint: u64::MAX, ..TIMING };
+        (0..self.nodes.len()).for_each(|it| self.restart(it));
     }
 
     pub fn pin(&mut self, at: usize, place: usize) {

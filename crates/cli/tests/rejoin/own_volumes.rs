@@ -91,3 +91,83 @@ fn a_replica_keeps_the_history_that_is_otherwise_only_in_the_members_volumes() {
     chain.outgrow(&[4]);
     chain.await_history(4);
 }
+
+#[test]
+fn a_flipped_bit_of_the_index_does_not_reach_a_volume() {
+    let mut chain = Chain::start(4, |upkeep, _| upkeep.scrub_rate = ByteSize::b(0));
+    let has_pieces = || chain.devnet.client(2).metric("forewarn_index_periods") >= 17.0;
+    eventually("the index is frozen", || has_pieces().then_some(()));
+    chain.devnet.stop();
+    let folder = fs::read_dir(chain.data(2).join("index/periods")).unwrap().next().unwrap();
+    let pieces = files(&folder.unwrap().path(), |it| it == "piece");
+    flip(&pieces[0], fs::metadata(&pieces[0]).unwrap().len() - 4000);
+    (0..4).for_each(|id| {
+        configure(&chain.devnet, id, |it| with_own_volume(it, chain.devnet.scratch()))
+    });
+    chain.devnet.open(&[]);
+    let names = |id: u8| {
+        let safe = || chain.devnet.client(id).try_metric("forewarn_archive_safe_periods");
+        eventually("it is archived", || safe().filter(|it| *it >= 2.0));
+        let objects = archive::objects(&chain.devnet.scratch().join(format!("own/node-{id}")));
+        Vec::from_iter(objects.keys().map(|it| it.file_name().unwrap().to_owned()))
+    };
+    assert_eq!(names(2), names(1));
+}
+
+#[test]
+fn a_replica_that_was_away_copies_only_what_it_missed() {
+    let mut chain = Chain::start(4, with_own_volume);
+    chain.devnet.add_replica(4);
+    eventually("it has everything", || chain.base(4).filter(|it| *it == 0));
+    chain.devnet.end_node(4, Signal::KILL);
+    let (first, kept) = (segments(&chain.data(4)).remove(0), chain.devnet.scratch().join("kept"));
+    fs::hard_link(&first, &kept).unwrap();
+    chain.grow(300, 32 << 10);
+    chain.outgrow(&[0, 1, 2, 3]);
+    chain.devnet.start_node(4);
+    chain.devnet.wait_until_serving(4);
+    chain.await_history(4);
+    eventually("it has everything", || chain.base(4).filter(|it| *it == 0));
+    assert_eq!(fs::metadata(first).unwrap().ino(), fs::metadata(kept).unwrap().ino());
+}
+
+#[test]
+fn a_replica_keeps_the_blocks_that_have_lost_their_write_sets() {
+    let mut chain = Chain::start(4, with_own_volume);
+    succeeds(&mut chain.devnet.command(&["drop-write-sets", "--through", "150"]));
+    let thinned = r#"forewarn_archive_thinned_periods{archive="1"}"#;
+    while (0..4).any(|id| chain.devnet.client(id).try_metric(thinned) < Some(3.0)) {
+        assert!(chain.head() < 8000, "the checkpoints never pass");
+        chain.grow(64, 32 << 10);
+    }
+    chain.devnet.add_replica(4);
+    chain.await_calm();
+    chain.await_history(4);
+    (0..4).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.await_history(4);
+
+    // Every volume is then filled from it.
+    fs::remove_dir_all(chain.devnet.scratch().join("own")).unwrap();
+    fs::create_dir(chain.devnet.scratch().join("own")).unwrap();
+    (0..4).for_each(|id| chain.devnet.start_node(id));
+    succeeds(&mut chain.devnet.command(&["resume"]));
+    succeeds(&mut chain.devnet.command(&["promote-node", "4"]));
+    chain.await_calm();
+    (0..5).for_each(|id| chain.await_history(id));
+}
+
+#[test]
+fn a_node_that_loses_its_base_while_it_copies_history_says_what_it_lacks() {
+    let mut chain = Chain::start(4, |_, _| {});
+    let id = chain.devnet.follower();
+    chain.empty(id, ByteSize::kib(100));
+    let saved = |it: &Chain| forewarn_store::Checkpoint::read(&it.data(id).join("store"));
+    let wanted = chain.head() + 400;
+    while !saved(&chain).is_ok_and(|it| it.position.block > wanted) {
+        chain.grow(50, 8 << 10);
+    }
+    chain.devnet.end_node(id, Signal::TERM);
+    fs::remove_file(Log::base_file(&chain.data(id).join("log"))).unwrap();
+    chain.start_with(id, ByteSize::kib(100));
+    assert!(chain.devnet.problems().contains("history-incomplete"));
+}

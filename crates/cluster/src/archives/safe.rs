@@ -34,6 +34,13 @@ impl Archives {
         self.held_twice(nodes, |it| if it.has_checkpoint() { it.last_block_if_sound() } else { 0 })
     }
 
+    /// For one node's own use: the same, and an archive of which the log knows nothing.
+    pub fn with(&self, id: super::ArchiveId, tip: Option<super::SealId>) -> Self {
+        let mut all = self.clone();
+        all.holdings.insert(id, Holding { tip, is_volume: true, ..Holding::new(self.beginning) });
+        all
+    }
+
     pub fn volume_of(&self, node: NodeId) -> Option<&Holding> {
         self.holdings.values().find(|it| it.owner() == Some(node))
     }

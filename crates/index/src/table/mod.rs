@@ -454,6 +454,28 @@ impl Table {
         chunk
     }
 
+    /// Checked, by the seed of headers.
+    fn first_page(&self) -> io::Result<Bytes> {
+        let seed = self.medium.seed;
+        let page = self.medium.read(&self.source, seed, &(0..1), Priority::Background)?;
+        Page::parse(seed, 0, &page).map_err(damaged(self.path(), 0))?;
+        Ok(page)
+    }
+
+    /// Their bytes, checked.
+    pub fn pages(&self, mut pages: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut all = Vec::new();
+        if pages.contains(&0) {
+            all.extend_from_slice(&self.first_page()?);
+            pages.start = 1;
+        }
+        while !pages.is_empty() {
+            let chunk = self.take_chunk(&mut pages);
+            all.extend_from_slice(&self.read(chunk, Priority::Background, |_| Ok(()))?);
+        }
+        Ok(all)
+    }
+
     /// Checks every page, and the digest. `pace` is told each read's length.
     pub fn verify(&self, mut pace: impl FnMut(u64)) -> io::Result<()> {
         self.copy(|bytes, _| {
@@ -464,10 +486,8 @@ impl Table {
 
     /// The same, and gives `take` all the bytes, with their offsets.
     pub fn copy(&self, mut take: impl FnMut(&[u8], u64) -> io::Result<()>) -> io::Result<()> {
-        let (path, seed, mut digest) = (self.path(), self.medium.seed, blake3::Hasher::new());
-        let header = self.medium.read(&self.source, seed, &(0..1), Priority::Background)?;
-        Page::parse(seed, 0, &header).map_err(damaged(path, 0))?;
-        take(&header, 0)?;
+        let (path, mut digest) = (self.path(), blake3::Hasher::new());
+        take(&self.first_page()?, 0)?;
         let mut pages = 1..self.header.pages;
         while !pages.is_empty() {
             let offset = pages.start * PAGE_BYTES as u64;

@@ -119,7 +119,9 @@ impl Index {
         if is_past_all {
             return Ok(most);
         }
-        Ok(most.min(archive.period_of(base + 1).map_err(Error::Archive)?))
+        let wanted = most.min(archive.period_of(base + 1).map_err(Error::Archive)?);
+        // A thin piece cannot be fetched, and is searched where it is.
+        Ok(wanted.max(archive.thinned().min(view.floor.0)))
     }
 
     fn move_floor(&self, target: u64, base: u64) -> Result<bool> {

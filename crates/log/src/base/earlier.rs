@@ -79,11 +79,6 @@ impl Earlier {
         }
         disk.volume().rename(&dir.join(DRAFT_FILE), &segment::path(dir, after))?;
         disk.sync_dir(dir)?;
-        // They were ignored, and would be no more. The new segment has all of them that committed.
-        shared.remove_segments(after.index + 1..end.index)?;
-        log.base_at(after).write(disk, dir)?;
-        shared.catalog.write().sealed.insert(0, after);
-        shared.forget(after);
-        Ok(())
+        log.lower(after)
     }
 }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use forewarn_archive::{Archive, Visit};
 use forewarn_cluster::ClusterState;
-use forewarn_cluster::archives::{Job, Task};
+use forewarn_cluster::archives::{ArchiveId, Job, Task};
 use forewarn_recovery::holds;
-use forewarn_rejoin::Pace;
+use forewarn_rejoin::{Archived, Pace};
 use forewarn_types::Position;
 
 use super::{Archiver, Place, Reached, Volume};
@@ -25,17 +25,21 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
     let mut places = BTreeMap::from_iter(folders.map(|it| (it.clone(), Place::new(it.into()))));
     if !places.is_empty() {
         archiver.repeat(move |own| own.find_formers(&mut places))?;
-        let mut periods_read = 0;
+        let mut periods_read = BTreeMap::new();
         archiver.repeat(move |own| own.leave_formers(&mut periods_read))?;
     }
     let Some(volume) = archiver.volume.clone() else { return Ok(()) };
-    let (mut tried, mut files) = (Position::default(), None);
+    let (mut done, mut files) = (Position::default(), None);
     archiver.repeat(move |own| {
-        if let Some(base) = own.safe_base(&own.own.ledger.cluster()).filter(|it| *it != tried) {
-            tried = base;
-            if let Err(error) = own.remove_segments(&volume, base, &mut files) {
-                tracing::warn!("old segments stay in {} for now: {error}", volume.dir.display());
+        if let Some(base) = own.safe_base(&own.own.ledger.cluster()).filter(|it| *it != done) {
+            match own.remove_segments(&volume, (done, base), &mut files) {
+                Ok(true) => return done = base,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!("old segments stay in {} for now: {error}", volume.dir.display())
+                }
             }
+            std::thread::sleep(RETRY);
         }
     })
 }
@@ -49,53 +53,61 @@ impl Archiver {
         *self.formers.reached.lock() = found.collect();
     }
 
-    /// A volume that was copied by hand has the old one's id, and perhaps not all its objects. So it is read
-    /// through first, and repaired.
-    fn leave_formers(&self, periods_read: &mut u64) {
+    /// An archive that was copied by hand has the old one's id, and perhaps not all its objects. Any may have lost
+    /// some since it was filled. So each is read through first, and repaired.
+    fn leave_formers(&self, periods_read: &mut BTreeMap<ArchiveId, u64>) {
         let state = self.own.ledger.cluster();
-        if self.formers.folders().is_empty() || self.safe_base(&state).is_none() {
-            return;
-        }
-        let own = state.archives().iter().find(|it| it.1.owner() == Some(self.id));
-        *periods_read = own.map_or(0, |it| it.1.first_period()).max(*periods_read);
+        let base = self.safe_base(&state).filter(|_| !self.formers.folders().is_empty());
+        let Some(base) = base else { return };
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
-        while let Some((&archive, _)) = own.filter(|it| *periods_read < it.1.periods()) {
-            let job = Job { archive, task: Task::Repair, period: *periods_read, step: 0 };
-            let archives = &Vec::from_iter(self.readable(&state).map(|it| it.for_jobs));
-            let pace = &|bytes| {
-                rate.borrow_mut().pay(bytes);
-                Ok(())
-            };
-            match (Visit { job, state: state.archives(), archives, source: &self.own, pace }).run()
-            {
-                Ok((_, None)) => *periods_read += 1,
-                _ => {
-                    self.machine.lock().doubt(archive, job.period);
+        let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
+        for (&archive, holding) in own.filter(|it| it.1.counts(state.nodes())) {
+            let read = periods_read.entry(archive).or_default();
+            for period in holding.first_period().max(*read)..holding.periods() {
+                let job = Job { archive, task: Task::Repair, period, step: 0 };
+                let archives = &Vec::from_iter(self.readable(&state).map(|it| it.for_jobs));
+                let pace = &|bytes| {
+                    rate.borrow_mut().pay(bytes);
+                    Ok(())
+                };
+                let visit =
+                    Visit { job, state: state.archives(), archives, source: &self.own, pace };
+                if !matches!(visit.run(), Ok((_, None))) {
+                    self.machine.lock().doubt(archive, period);
                     return std::thread::sleep(RETRY);
                 }
+                *read = period + 1;
             }
+        }
+        // That may have taken days.
+        if !self.upkeep.archive.is_empty() && !self.sees_safe(1..=base.block) {
+            return std::thread::sleep(RETRY);
         }
         // The alarm stays until this works.
         let _ = self.formers.forget();
     }
 
-    /// `left` are the files that are still there, once they have been listed.
+    /// `left` are the files that are still there, once they have been listed. Those before `done` have gone.
+    /// False if the archive does not show their blocks.
     fn remove_segments(
         &self,
         volume: &Volume,
-        base: Position,
+        (done, base): (Position, Position),
         left: &mut Option<Vec<PathBuf>>,
-    ) -> forewarn_log::Result<()> {
+    ) -> forewarn_log::Result<bool> {
         let files = match left {
             Some(files) => files,
             None => left.insert(self.own.log.tagged_files(&volume.dir, &self.cluster)?),
         };
+        if !files.is_empty() && !self.sees_safe(done.block + 1..=base.block + 1) {
+            return Ok(false);
+        }
         while let Some(file) = files.last()
             && self.own.log.remove_if_before(file, base)?
         {
             files.pop();
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The log's base, if all before it is safe in the archives that the node's places have now.
@@ -105,6 +117,8 @@ impl Archiver {
         let is_current = self.has_caught_up.load(Relaxed)
             && self.reached.lock().iter().all(|it| it.as_ref().is_some_and(is_logged));
         let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), 0);
-        Some(self.own.log.base()).filter(|it| is_current && holds(*it, cover.safe))
+        let safe =
+            self.upkeep.keeping().map_or(self.annex.last_block(state.archives()), |_| cover.safe);
+        Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe))
     }
 }

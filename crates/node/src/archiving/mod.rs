@@ -1,8 +1,10 @@
 //! Runs this node's part in the archives: [`Retention`] decides, and threads do as it says.
 //!
-//! Each place has a thread for each lane, one that looks at which archive is there, and one for its head.
+//! Each place has a thread for each lane, one that looks at which archive is there, one that calls the roll of
+//! its periods, and one for its head.
 //! Nothing else waits for an archive, but a read of a block that the node's own log has failed to give.
 
+mod annex;
 mod beginning;
 mod formers;
 mod giving;
@@ -14,6 +16,7 @@ mod reads;
 mod source;
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{io, thread};
 
+use annex::Annex;
 use forewarn_archive::{Archive, Error, History, Retention, Saved, Timing, View, Visit};
 use forewarn_audit::Auditor;
 use forewarn_cluster::archives::{Cover, Job, Keeping, LANES, Task};
@@ -33,7 +37,7 @@ use forewarn_rejoin::{Archived, Mounts, Pace, Volume};
 use forewarn_replication::Replication;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
-use forewarn_types::{Moment, Niceness, NodeId, alarm, certificate_stamp};
+use forewarn_types::{Moment, Niceness, NodeId, Position, alarm, certificate_stamp};
 use formers::Formers;
 use lending::Lenders;
 pub use places::open_place;
@@ -78,6 +82,7 @@ pub(crate) struct Archiver {
     mounts: Mounts,
     far: Arc<Far>,
     formers: Formers,
+    annex: Annex,
     lenders: Arc<Lenders>,
     /// For reads of the node's own places.
     history: History,
@@ -118,6 +123,7 @@ impl Archiver {
         let archiver = Arc::new(Self {
             id,
             formers: Formers::of(node, volume.clone(), &log),
+            annex: Annex::of(&forewarn_ledger::Folders::new(&node.folder.data()).log)?,
             own: Own { ledger: ledger.clone(), log, disk: node.disk.clone() },
             leader: Mutex::default(),
             has_caught_up: false.into(),
@@ -143,6 +149,7 @@ impl Archiver {
             *own.leader.lock() = replication.status().leader;
             own.ask(state, Retention::wish)
         });
+        annex::start(&archiver)?;
         node.site.archived.get_or_init(|| archiver.clone());
         reads::serve(&archiver);
         leaving::start(&archiver)?;
@@ -152,6 +159,7 @@ impl Archiver {
         for (number, location) in places.into_iter().enumerate() {
             let mut place = Place::new(location);
             archiver.repeat(move |own| own.look(number, &mut place))?;
+            archiver.repeat(move |own| own.call_roll(number))?;
             let mut pins = pins::Pins::new(&node.config);
             archiver.repeat(move |own| pins.keep_up(own, number))?;
             (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(number, lane)))?;
@@ -166,7 +174,8 @@ impl Archiver {
     pub fn alarms(&self) -> Vec<Alarm> {
         let hung = self.check_folders().err();
         let hung = hung.map(|it| alarm!(ArchiveFailing, "an archive hangs").because(it));
-        let found = self.alarms.lock().clone();
+        let mut found = self.alarms.lock().clone();
+        found.extend(self.annex.alarm());
         found.into_iter().chain(hung).chain(self.formers.alarm(self.own.log.base())).collect()
     }
 
@@ -180,10 +189,16 @@ impl Archiver {
         Ok(self.own.log.check_links()?)
     }
 
-    /// Those in its places, and those that it had before.
+    /// Those in its places, those that it had before, and its annex.
     fn own_archives(&self) -> Vec<Reached> {
+        let annex = self.annex.reached();
         let present = self.reached.lock().clone();
-        present.into_iter().flatten().chain(self.formers.reached.lock().clone()).collect()
+        present
+            .into_iter()
+            .flatten()
+            .chain(self.formers.reached.lock().clone())
+            .chain(annex)
+            .collect()
     }
 
     /// Its own, and then other nodes'.
@@ -240,13 +255,15 @@ impl Archiver {
         let own = archives.volume_of(self.id).map(|it| it.sound_periods());
         let safe = own.unwrap_or_else(|| archives.safe_periods(state.nodes()));
         gauge!("forewarn_archive_safe_periods").set(safe as f64);
-        for (number, reached) in (1..).zip(self.reached.lock().clone()) {
+        let places = self.reached.lock().clone();
+        for (number, reached) in (1..).zip(places) {
             let Some(held) = reached.and_then(|it| archives.get(&it.for_jobs.id())) else {
                 continue;
             };
             let (labels, checkpoint) =
                 ([("archive", format!("{number}"))], held.checkpoints.newest);
-            gauge!("forewarn_archive_periods", &labels).set(held.sound_periods() as f64);
+            let lack = self.machine.lock().lack(number - 1).unwrap_or(u64::MAX);
+            gauge!("forewarn_archive_periods", &labels).set(held.sound_periods().min(lack) as f64);
             gauge!("forewarn_archive_summarised_periods", &labels)
                 .set(held.summaries.periods() as f64);
             gauge!("forewarn_archive_thinned_periods", &labels).set(held.thinning.periods as f64);
@@ -281,6 +298,16 @@ impl Archiver {
         self.machine.lock().looked(number, found, Moment::now().steady_ms);
     }
 
+    fn call_roll(&self, place: usize) {
+        let (state, reached) = (self.own.ledger.cluster(), self.reached.lock()[place].clone());
+        if let Some(reached) = reached.filter(|_| self.has_caught_up.load(Relaxed))
+            && let Some(call) = self.ask(&state, |machine, view| machine.roll_call(place, view))
+        {
+            let outcome = call.run(state.archives(), &reached.for_jobs);
+            self.machine.lock().called(place, &call, outcome, Moment::now().steady_ms);
+        }
+    }
+
     fn work(&self, place: usize, lane: usize) {
         if !self.has_caught_up.load(Relaxed) {
             return;
@@ -292,7 +319,7 @@ impl Archiver {
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         let visit = Visit {
             job,
-            state: state.archives(),
+            state: &self.annex.beside(state.archives()),
             archives: &Vec::from_iter(self.readable(&state).map(|it| it.for_jobs)),
             source: &self.own,
             pace: &|bytes| {
@@ -319,14 +346,30 @@ impl Archiver {
 impl Archived for Archiver {
     fn cover(&self) -> Cover {
         let state = self.own.ledger.cluster();
-        let former = self.formers.last_block(state.archives());
-        state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), former)
+        let annexed = self.annex.last_block(state.archives());
+        let former = self.formers.last_block(state.archives()).max(annexed);
+        let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), former);
+        Cover { stored: cover.stored.max(annexed), ..cover }
+    }
+
+    fn annex(&self, base: Position, period: u64) -> forewarn_archive::Result<bool> {
+        self.fill_annex(base, period)
+    }
+
+    fn sees_safe(&self, blocks: RangeInclusive<u64>) -> bool {
+        let places = self.reached.lock().clone().into_iter().flatten();
+        let archives = Vec::from_iter(places.map(|it| it.for_jobs));
+        let doubt = |archive, period| self.machine.lock().doubt(archive, period);
+        forewarn_archive::sees_safe(&self.own.ledger.cluster(), &archives, blocks, doubt)
     }
 
     fn saved(&self) -> Vec<Saved> {
         let state = self.own.ledger.cluster();
+        let known = self.annex.beside(state.archives());
         let held = |Reached { for_jobs, .. }| {
-            Some(Saved::periods_of(&for_jobs, state.archives().get(&for_jobs.id())?))
+            let holding = known.get(&for_jobs.id())?;
+            // It may have sealed damage in, which a backup or a log would then have too.
+            (!state.archives().is_outvoted(holding)).then(|| Saved::periods_of(&for_jobs, holding))
         };
         self.readable(&state).filter_map(held).collect()
     }

@@ -37,12 +37,9 @@ impl Reads {
         question: impl Fn(&History, &Archives, &[Archive]) -> forewarn_archive::Result<T>,
     ) -> io::Result<T> {
         let state = self.0.own.ledger.cluster();
+        let known = self.0.annex.beside(state.archives());
         let ask = |history, all: Vec<Reached>| {
-            question(
-                history,
-                state.archives(),
-                &Vec::from_iter(all.into_iter().map(|it| it.for_reads)),
-            )
+            question(history, &known, &Vec::from_iter(all.into_iter().map(|it| it.for_reads)))
         };
         let own = || ask(&self.0.history, self.0.own_archives());
         let lent = || ask(&self.1, self.0.lenders.volumes(&self.0.cluster, state.archives()));

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forewarn_archive::{Bounds, Logged, Result, Source, Stored};
-use forewarn_disk::{Disk, Priority};
+use forewarn_disk::Disk;
 use forewarn_ledger::{Ledger, Period};
 use forewarn_log::LogReader;
 use forewarn_types::tagged::{self, Raw};
@@ -44,11 +44,11 @@ impl Source for Own {
     }
 
     fn bounds(&self, period: u64) -> io::Result<Bounds> {
-        let Period { blocks, path, .. } = self.period(period)?;
+        let Period { blocks, bytes: index_bytes, .. } = self.period(period)?;
         Ok(Bounds {
             entries: self.entry_of(blocks.start() - 1)? + 1..=self.entry_of(*blocks.end())?,
             last_hash: self.hash(*blocks.end())?,
-            index_bytes: self.disk.open(&path)?.size()?,
+            index_bytes,
             blocks,
         })
     }
@@ -66,12 +66,7 @@ impl Source for Own {
     }
 
     fn index(&self, period: u64, range: Range<u64>) -> io::Result<Bytes> {
-        let (file, mut bytes) = (self.disk.open(&self.period(period)?.path)?, Vec::new());
-        for start in range.clone().step_by(READ_BYTES) {
-            let length = READ_BYTES.min((range.end - start) as usize);
-            bytes.extend(self.disk.read_blocking(&file, start, length, Priority::Background)?);
-        }
-        Ok(bytes.into())
+        Ok(self.ledger.index().piece_bytes(period, range).map_err(Error::other)?.into())
     }
 
     fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {

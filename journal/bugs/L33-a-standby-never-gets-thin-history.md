@@ -1,0 +1,20 @@
+# L33: after `drop-write-sets`, a standby never got old blocks
+Status: fixed
+
+**Found by** the recovery tester and the archive tester. After a promotion, 335 of the first 400 receipts were gone. A node whose archive was unset kept its alarm for good.
+
+**Cause.** Such a node copies the members' volumes into its log, which needs whole entries with no gap.
+
+**Fix.** It copies those periods, as they are, into an annex beside its log. That is an archive which only this node knows of. The usual visits fill and scrub it, and fill the node's volume from it after a promotion.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Refuse replicas beside dropped write sets | A cluster that has dropped some could never have a standby |
+| Put thin blocks into the log | Periods' bounds follow from the blocks' lengths, so that node would cut them elsewhere |
+| Use the replica's own volume | It need not be mounted before a promotion, and a node with no archive has none |
+
+**Test.** `a_replica_keeps_the_blocks_that_have_lost_their_write_sets`.
+
+**Cost.** 0.5.0 ignores the annex, and lacks those blocks again.
+
+**What remains.** Peers do not read an annex. If no node has an archive, a new node keeps `history-incomplete` until one is given a volume.
