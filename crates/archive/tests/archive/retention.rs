@@ -1,8 +1,11 @@
 //! One fault at a time.
 
+mod presence;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use forewarn_archive::sees_safe;
 use forewarn_archive::testing::{Chain, Memory, Shelf};
 use forewarn_cluster::archives::Task;
 use forewarn_types::alarm::Code;
@@ -109,7 +112,13 @@ fn archives_repair_each_other_once_no_node_has_the_log() {
     let names = world.truth.iter().flat_map(|it| it.1.keys());
     names.zip(stores.iter().cycle()).for_each(|(name, it)| _ = it.shelf().objects.remove(name));
     world.run_until(|it| it.alarms().contains(&Code::ArchiveDamaged));
-    assert_eq!(world.safe_periods(), 0);
+    for (node, block) in world.nodes.iter().cycle().zip(1..=world.head()) {
+        assert!(!sees_safe(&world.state, &node.archives(), block..=block, |_, _| ()));
+    }
+    let alarmed_ms = world.now_ms;
+    world.run_until(|it| it.safe_periods() == 0);
+    assert!(world.now_ms < alarmed_ms + TIMING.look);
+    assert!(world.alarms().contains(&Code::ArchiveDamaged));
     world.run_until(World::is_settled);
     assert!((0..PERIODS).all(|period| world.has(0, period) && world.has(1, period)));
 }
