@@ -138,10 +138,18 @@ impl Recovery {
                 let is_below = donors.iter().any(|(_, it)| self.is_below(it));
                 let goal = self.fetch.highest_base.min(self.last().index + 1);
                 let ahead = donors.iter().filter(|(_, it)| is_ahead(it));
+                // One that suits may have a hole, so the last attempts go to the others.
+                let tried = |id, it| {
+                    self.fetch.turns.get(id).unwrap_or(&0)
+                        + if self.suits(it) { 0 } else { u64::from(ATTEMPTS - 1) }
+                };
                 let best = ahead
-                    .min_by_key(|(_, it)| (is_below && it.position.index < goal, !self.suits(it)));
+                    .min_by_key(|(id, it)| (is_below && it.position.index < goal, tried(id, it)));
                 match best.filter(|(_, it)| is_below || self.is_far_behind(it)) {
-                    Some(&donor) => self.fetch_from(donor),
+                    Some(&donor) => {
+                        *self.fetch.turns.entry(donor.0).or_default() += 1;
+                        self.fetch_from(donor)
+                    }
                     None => self.plan(),
                 }
             }

@@ -39,6 +39,12 @@ fn a_forced_start_takes_the_archives_entries_over_a_dead_end_that_reaches_past_t
     assert!(run_on_bad_volumes(5705, |it| with_bases(it, false)).unwrap().was_forced);
 }
 
+/// The only log that joins theirs has a hole, and the leader's begins after it.
+#[test]
+fn emptied_nodes_turn_to_another_donor_when_the_one_that_suits_keeps_failing() {
+    assert!(run_on_bad_volumes(5743, |it| with_bases(it, false)).unwrap().was_forced);
+}
+
 #[test]
 fn bases_break_no_promise_in_storms_and_forced_starts() {
     let reports = check_seeds(|seed, trace| {
