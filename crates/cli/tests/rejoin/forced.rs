@@ -248,6 +248,43 @@ fn members_that_were_all_put_back_wait_for_an_archive_that_is_ahead() {
 }
 
 #[test]
+fn a_replica_that_was_removed_after_the_last_archived_block_gets_no_copy() {
+    let (mut chain, [one, other, emptied, lost @ ..], _) =
+        left_behind_after(with_two_archives, |chain| {
+            let running = chain.devnet.ids();
+            chain.devnet.add_replica(5);
+            chain.devnet.end_node(5, Signal::KILL);
+            fs::rename(chain.devnet.node_dir(5), chain.devnet.scratch().join("kept")).unwrap();
+            chain.outgrow(&running);
+            succeeds(&mut chain.devnet.command(&["remove-node", "5"]));
+            succeeds(&mut chain.devnet.command(&["add-client", "newest", "--role", "read"]));
+            await_head_with_client(chain, "newest");
+        });
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    chain.force(lost, &[]);
+    fs::rename(chain.devnet.scratch().join("kept"), chain.devnet.node_dir(5)).unwrap();
+    let log = |id| chain.devnet.node_dir(id).join("node.log");
+    let (own, members) = (log(5), [one, other, emptied].map(log));
+    fs::remove_dir_all(chain.data(5)).and_then(|()| fs::remove_file(&own)).unwrap();
+    chain.devnet.start_node(5);
+    eventually("it is refused", || {
+        assert!(!fs::read_to_string(&own).unwrap().contains("copying donor="), "it gets a copy");
+        members.iter().find_map(|it| fs::read_to_string(it).unwrap().find("replaced or revoked"))
+    });
+}
+
+fn await_head_with_client(chain: &Chain, name: &str) {
+    let deadline = std::time::Duration::from_secs(20);
+    let archive =
+        forewarn_archive::folder(&chain.devnet.scratch().join("other"), deadline).unwrap();
+    eventually("a head has the orders", || {
+        let saved = forewarn_archive::Saved::find(&archive).ok()?.pop()?.ok()?;
+        saved.notes().access.as_ref()?.1.clients.contains_key(name).then_some(())
+    });
+}
+
+#[test]
 fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
     let run = |chain: &Chain, args: &[&str]| succeeds(&mut chain.devnet.command(args));
     let mut clients = String::new();
@@ -260,15 +297,7 @@ fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
             run(chain, &["set-rules", "--gas-limit", "987654321"]);
             run(chain, &["add-client", "newest", "--role", "read"]);
             clients = run(chain, &["clients", "--json"]);
-            let archive = forewarn_archive::folder(
-                &chain.devnet.scratch().join("other"),
-                std::time::Duration::from_secs(20),
-            )
-            .unwrap();
-            eventually("a head has the orders", || {
-                let saved = forewarn_archive::Saved::find(&archive).ok()?.pop()?.ok()?;
-                saved.notes().access.as_ref()?.1.clients.contains_key("newest").then_some(())
-            });
+            await_head_with_client(chain, "newest");
         });
     assert!(clients.contains("newest") && !clients.contains("leaked"), "{clients}");
     fs::remove_dir_all(chain.data(emptied)).unwrap();
