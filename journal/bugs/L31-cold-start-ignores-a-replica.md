@@ -11,4 +11,4 @@ The same was the one fix left for [snapshots that no member can notice](../../do
 
 **Tests.** `old_disks_wait_for_a_replica_that_is_ahead_…` and `members_that_were_all_put_back_wait_for_an_archive_that_is_ahead`.
 
-**Cost.** A replica's stolen keys can hold up a cold start until it is named. A silent archive delays a cold start by 5 s.
+**Cost.** A replica's stolen keys can hold up a cold start until it is named. A silent archive delays a cold start by 5 s. Every cold start but the first takes 0.6 s longer, so that a replica which the disks never knew has time to call.

@@ -27,6 +27,8 @@ pub(crate) const PATIENCE_MS: u64 = 5_000;
 const PERIOD: Duration = Duration::from_secs(1);
 /// Between looks at who has called. It is a small part of the time for which a cold start listens.
 const LOOK: Duration = Duration::from_millis(25);
+/// A replica with no source has called by then, even one that was added after this disk was copied.
+const LISTEN: Duration = Duration::from_secs(1);
 /// A dialler that still runs has tried again by then.
 const REBUFF_LASTS: Duration = Duration::from_secs(10);
 const NEWS_BYTES_MAX: usize = 256 << 10;
@@ -84,6 +86,8 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
     let archived = read_archives(node.clone())?;
     let run = move || {
         let replication = &node.replica.wait().replication;
+        let has_run = replication.status().last.term > 0;
+        let listens_until = Instant::now() + if has_run { LISTEN } else { Duration::ZERO };
         let (own, mut had_leader, mut found) = (node.peers.id(), false, Findings::default());
         let known = |found: &Findings| {
             union([node.known_replicas()].into_iter().chain(found.borrowed.clone()))
@@ -118,9 +122,9 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
             node.peers.withhold_copies(found.is_superseded || node.is_removed());
             let next = Instant::now() + PERIOD;
             while Instant::now() < next && known(&found) == replicas {
-                let has_read_archives = archived.lock().is_some();
+                let has_heard_all = archived.lock().is_some() && Instant::now() >= listens_until;
                 tell_doubts(&found);
-                if has_read_archives {
+                if has_heard_all {
                     replication.end_canvass();
                 }
                 thread::sleep(if had_leader { PERIOD } else { LOOK });

@@ -127,6 +127,18 @@ impl Node {
         lost: &[NodeId],
         absent: &[NodeId],
     ) -> Result<(Archived, Option<Encoded>), Declined> {
+        // Its promotion would otherwise fail only after it had stopped serving.
+        if self.peers.is_replica()
+            && !lost.contains(&archive_id(1))
+            && let Ok(next) = self.folder.load_config()
+            && let Some(root) = next.upkeep.own_archive().filter(|it| !it.is_dir())
+        {
+            return Err(Declined::ForGood(format!(
+                "as a member, node {} needs its volume, so mount that at {}",
+                self.config.id,
+                root.display()
+            )));
+        }
         let mut all = self.histories(self.places(), lost)?;
         let attached = self.attached(absent, lost).into_iter().map(|dir| Place {
             number: ARCHIVE_IDS.into(),

@@ -131,6 +131,22 @@ fn a_promotion_that_is_refused_leaves_the_replicas_serving() {
     assert_paid(&devnet, &[2, 3, 4, 5], 1);
 }
 
+#[test]
+fn a_replica_without_its_volume_is_refused_before_it_stops_serving() {
+    let mut devnet = cluster(5, 1, &[]);
+    let (folder, volume) = (NodeFolder::new(devnet.node_dir(5)), devnet.scratch().join("volume"));
+    let mut config = folder.load_config().unwrap();
+    config.upkeep.archive = vec![volume.clone().into()];
+    folder.save_config(&config).unwrap();
+    (0..3).for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.start_node(2);
+    let said = refusal(&devnet, "resume --lost 0,1 --promote 5");
+    assert_eq!(devnet.client(5).role().unwrap(), "replica");
+    assert!(said.contains("needs its volume"), "{said}");
+    fs::create_dir(volume).unwrap();
+    run(&devnet, "resume --lost 0,1 --promote 5");
+}
+
 /// The members 0 to 4 are stopped, and have paid 1 wei. The members 5 to 8 have paid another, and 9 follows them.
 pub fn superseded() -> Devnet {
     superseded_but(&[])

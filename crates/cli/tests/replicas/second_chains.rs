@@ -104,6 +104,16 @@ fn old_disks_wait_for_a_replica_that_is_ahead_until_it_is_promoted_or_named() {
     }
 }
 
+#[test]
+fn old_disks_wait_for_a_replica_that_they_never_knew() {
+    let mut devnet = cluster(5, 0, &[]);
+    undo(&mut devnet, |devnet| {
+        devnet.add_replica(5);
+        devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
+    });
+    start_and_wait(&mut devnet, "resume --promote 5");
+}
+
 fn old_founders_wait_for_new_keys_after(line: &str) {
     let mut devnet = cluster(5, 0, &[]);
     undo(&mut devnet, |devnet| {
