@@ -7,7 +7,7 @@ Status: fixed
 
 **Fix.** Being turned away is a `Doubt`, which holds up a cold start. Only a forced start overrides it.
 
-- A member that asks a replica sees the refusal of its keys, its authority or its version.
+- A member that asks a replica sees the refusal of its keys. [At first](L31-holes-in-the-first-fix.md) any failed handshake counted.
 - A member that is dialled by a node which it has never heard of sees only an alert. So a dialler now names its cluster and its certificate's date in its first flight. See `peers/src/rebuff.rs`.
 - A follower of a second chain retires once a promoted replica has twice called its certificate revoked. That replica has proved its own by then.
 

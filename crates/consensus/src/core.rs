@@ -164,7 +164,10 @@ impl Core {
         if body == Body::Dismissed && self.voter.dismissed_by.is_none() {
             self.ask_others();
         }
-        if term > self.term + TERM_JUMP_MAX || !self.voter.heeds(now_ms, from, &body) {
+        if term > self.term + TERM_JUMP_MAX
+            || !self.voter.heeds(now_ms, from, &body)
+            || self.doubts(&body)
+        {
             return;
         }
         // A campaign moves nobody's term unless it is granted a vote, so a node that was cut off

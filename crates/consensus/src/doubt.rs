@@ -6,6 +6,7 @@
 
 use forewarn_types::{LogId, NodeId};
 
+use crate::message::Body;
 use crate::{Core, Wait};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,16 +29,30 @@ impl Core {
         self.campaign.doubts = doubts;
     }
 
-    /// The operator's word settles what nobody has contradicted.
-    pub(crate) fn check_doubts(&self) -> Result<(), Wait> {
-        let (last, has_word) = (self.log.last(), self.campaign.word.is_some());
+    /// Fails if anything shows that a log which ends with `last` is behind. Each voter may have seen other signs.
+    pub(crate) fn check_signs(&self, last: LogId) -> Result<(), Wait> {
         self.campaign.doubts.iter().try_for_each(|doubt| match *doubt {
             Doubt::Replica(id, committed) if committed > last => Err(Wait::ReplicaAhead(id)),
             Doubt::Archive(committed) if committed > last => Err(Wait::ArchiveAhead(self.id)),
             Doubt::Refused => Err(Wait::Refused(self.id)),
-            Doubt::ReplicasSilent(ref ids) if !has_word => Err(Wait::ReplicasSilent(ids.clone())),
-            Doubt::ReplicasUnknown if !has_word => Err(Wait::ReplicasUnknown),
             _ => Ok(()),
         })
+    }
+
+    /// For the candidate. The operator's word settles a silence, unless it names a member that this log lacks.
+    pub(crate) fn check_doubts(&self) -> Result<(), Wait> {
+        self.check_signs(self.log.last())?;
+        let (members, word) = (self.electorate(), self.campaign.word.as_ref());
+        let has_word = word.is_some_and(|ids| ids.iter().all(|id| members.contains(id)));
+        self.campaign.doubts.iter().filter(|_| !has_word).try_for_each(|doubt| match doubt {
+            Doubt::ReplicasSilent(ids) => Err(Wait::ReplicasSilent(ids.clone())),
+            Doubt::ReplicasUnknown => Err(Wait::ReplicasUnknown),
+            _ => Ok(()),
+        })
+    }
+
+    /// Whether that asks for a vote in a cold start which this node has seen a sign against.
+    pub(crate) fn doubts(&self, body: &Body) -> bool {
+        matches!(body, Body::RequestVote { muster: Some(_), forced: false, last, .. } if self.check_signs(*last).is_err())
     }
 }

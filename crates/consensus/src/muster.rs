@@ -257,6 +257,7 @@ impl Core {
             Some((&id, answer)) if answer.unable => return Err(Wait::NewestUnable(id)),
             Some((&id, answer)) if forced && !answer.member => return Err(Wait::Stranger(id)),
             Some((&id, _)) if id == self.id => {}
+            Some((_, best)) if !forced => return self.check_signs(best.last).map(|()| None),
             _ => return Ok(None),
         }
         if present().filter(|(id, _)| voters.contains(**id)).count() < voters.majority()

@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use forewarn_admin::Declined;
 use forewarn_peers::{Rebuff, Service};
 use forewarn_replication::{Doubt, Force};
-use forewarn_types::{LogId, Member, Members, NodeId};
+use forewarn_types::{LogId, Member, Members, Moment, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -93,9 +94,7 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
             union([node.known_replicas()].into_iter().chain(found.borrowed.clone()))
         };
         let tell_doubts = |found: &Findings| {
-            let is_rebuffed =
-                node.peers.keyring().rebuffed().is_some_and(|at| at.elapsed() < REBUFF_LASTS);
-            let mut doubts = Vec::from_iter(is_rebuffed.then_some(Doubt::Refused));
+            let mut doubts = Vec::from_iter(node.is_rebuffed().then_some(Doubt::Refused));
             doubts.extend(archived.lock().map(Doubt::Archive));
             doubts.extend(found.doubts(node.replica_list.saved()));
             replication.set_doubts(doubts);
@@ -144,9 +143,12 @@ fn read_archives(node: Arc<Node>) -> io::Result<Arc<Mutex<Option<LogId>>>> {
     let found = archived.clone();
     let read = move || {
         loop {
-            let (last, have_all_answered) = node.last_archived();
-            let before = *found.lock();
-            *found.lock() = before.max(Some(last));
+            let note = |last| {
+                let mut found = found.lock();
+                *found = Option::max(*found, Some(last));
+            };
+            let have_all_answered = node.tell_archived(note);
+            note(LogId::default());
             if have_all_answered || node.serving().is_some() || node.is_removed() {
                 return;
             }
@@ -157,6 +159,24 @@ fn read_archives(node: Arc<Node>) -> io::Result<Arc<Mutex<Option<LogId>>>> {
 }
 
 impl Node {
+    fn is_rebuffed(&self) -> bool {
+        self.peers.keyring().rebuffed().is_some_and(|at| at.elapsed() < REBUFF_LASTS)
+    }
+
+    /// Before a forced start: fails while there may be a holder that this node's report cannot name.
+    pub(crate) fn check_callers(&self) -> Result<(), Declined> {
+        let up = Duration::from_millis(Moment::now().wall_ms.abs_diff(self.started_ms));
+        let why = match () {
+            _ if self.is_rebuffed() => {
+                "is refused by a node of this cluster, which may hold later blocks. Give the members new \
+                 keys and its executable, or stop that node to give up what only it holds"
+            }
+            _ if up < 2 * LISTEN => "has just started, and listens for replicas",
+            _ => return Ok(()),
+        };
+        Err(Declined::ForNow(format!("node {} {why}", self.config.id)))
+    }
+
     fn news_for(&self, caller: NodeId) -> News {
         let remembered = self.remembered.past.remembered;
         let Some(replica) = self.replica.get() else {

@@ -3,10 +3,10 @@
 //! The operator's command first asks every node where its archives end, and its order then names the furthest.
 //! Consensus lets no log lead that lacks that entry, and `forewarn-recovery` copies up to it.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, thread};
 
 use forewarn_admin::{Archived, Declined, Encoded};
 use forewarn_archive::Objects;
@@ -127,6 +127,7 @@ impl Node {
         lost: &[NodeId],
         absent: &[NodeId],
     ) -> Result<(Archived, Option<Encoded>), Declined> {
+        self.check_callers()?;
         // Its promotion would otherwise fail only after it had stopped serving.
         if self.peers.is_replica()
             && !lost.contains(&archive_id(1))
@@ -151,12 +152,21 @@ impl Node {
         Ok((end, decrees.map(|it| Encoded(it.to_bytes().into()))))
     }
 
-    /// The last entry that its archives know to have committed, and whether all could be read.
-    pub(crate) fn last_archived(&self) -> (LogId, bool) {
-        let all = self.places().histories(&[], None);
+    /// Tells the last entry that each archive knows to have committed, as soon as that one has answered.
+    /// Returns whether all have.
+    pub(crate) fn tell_archived(&self, tell: impl Fn(LogId) + Sync) -> bool {
         let last = |it: &History| it.decrees().map_or(it.last, |orders| orders.last.max(it.last));
-        let known = all.iter().flat_map(|it| &it.1).map(last).max();
-        (known.unwrap_or_default(), all.iter().all(|it| it.1.is_ok()))
+        let read = &|place| {
+            let found = self.these_places(vec![place]).histories(&[], None);
+            found.iter().all(|it| it.1.as_ref().map(|it| tell(last(it))).is_ok())
+        };
+        thread::scope(|scope| {
+            let start = |place| thread::Builder::new().spawn_scoped(scope, move || read(place));
+            let readers = Vec::from_iter(self.places().all.into_iter().map(start));
+            readers
+                .into_iter()
+                .all(|it| it.is_ok_and(|it| it.join().expect("a read does not panic")))
+        })
     }
 
     pub(crate) fn note_decrees(&self, Encoded(decrees): &Encoded) -> Result<(), Declined> {

@@ -124,7 +124,7 @@ impl Identity {
             Answer::NotReady => {
                 Err(io::Error::other("it is still starting, or has no room for that"))
             }
-            Answer::Refused(reason) => Err(Rebuff::error(reason, false)),
+            Answer::Refused(reason) => Err(refused(reason)),
         }
     }
 
@@ -186,16 +186,13 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
         Some(
             InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
             | AlertReceived(AlertDescription::UnknownCA),
-        ) => Rebuff::error(
+        ) => refused(
             "another cluster: the two nodes' keys come from different authorities, or from one that has been replaced",
-            false,
         ),
         Some(InvalidCertificate(CertificateError::Revoked)) => {
             refused("its certificate has been replaced or revoked")
         }
-        Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
-            Rebuff::error("the certificate shown to it has been replaced or revoked", true)
-        }
+        Some(AlertReceived(AlertDescription::CertificateRevoked)) => Rebuff::error(),
         Some(InvalidCertificate(cause @ CertificateError::NotValidForNameContext { .. })) => {
             refused(format!("another node answers at that address: {cause}"))
         }

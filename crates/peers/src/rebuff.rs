@@ -17,11 +17,10 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
 
-/// Within the error of a call that was turned away so.
+/// Within the error of a call to a node that knows this node's certificate to have ended. No other refusal shows
+/// which of the two is behind.
 #[derive(Debug)]
 pub struct Rebuff {
-    reason: String,
-    is_revocation: bool,
     is_from_member: bool,
 }
 
@@ -33,9 +32,8 @@ pub(crate) struct Ear {
 }
 
 impl Rebuff {
-    pub(crate) fn error(reason: impl Into<String>, is_revocation: bool) -> io::Error {
-        let rebuff = Self { reason: reason.into(), is_revocation, is_from_member: false };
-        io::Error::new(io::ErrorKind::PermissionDenied, rebuff)
+    pub(crate) fn error() -> io::Error {
+        io::Error::new(io::ErrorKind::PermissionDenied, Self { is_from_member: false })
     }
 
     /// For an `error` from a node whose own certificate has been accepted.
@@ -48,7 +46,7 @@ impl Rebuff {
 
     /// Whether the other node has shown a member's certificate, and has called this node's revoked.
     pub fn is_proven(&self) -> bool {
-        self.is_revocation && self.is_from_member
+        self.is_from_member
     }
 
     pub fn of(error: &io::Error) -> Option<&Self> {
@@ -58,7 +56,7 @@ impl Rebuff {
 
 impl fmt::Display for Rebuff {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&self.reason)
+        out.write_str("the certificate shown to it has been replaced or revoked")
     }
 }
 

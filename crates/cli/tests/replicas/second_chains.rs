@@ -9,7 +9,8 @@ use serde_json::json;
 use crate::disaster::{
     PAYEE, assert_no_second_chain, assert_paid, await_dismissals, start_a_second_chain, superseded,
 };
-use crate::harness::{Devnet, Signal, Wallet, eventually, succeeds};
+use crate::harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
+use crate::old_folders::OldFolder;
 use crate::{cluster, run};
 
 /// Starts the nodes 0 to 4, which must wait with those `words`.
@@ -112,6 +113,52 @@ fn old_disks_wait_for_a_replica_that_they_never_knew() {
         devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
     });
     start_and_wait(&mut devnet, "resume --promote 5");
+}
+
+#[test]
+fn a_word_that_names_a_promoted_member_does_not_start_old_disks() {
+    let mut devnet = cluster(5, 1, &[]);
+    eventually("all list it", || {
+        (0..5).all(|id| devnet.node_dir(id).join("replicas").exists()).then_some(())
+    });
+    undo(&mut devnet, |devnet| drop(run(devnet, "promote-node 5")));
+    devnet.end_node(5, Signal::KILL);
+    start_and_wait(&mut devnet, "none of the replicas [5] answers");
+    assert!(fails(&mut devnet.command(&["resume"])).contains("does not list node 5"));
+}
+
+#[test]
+fn a_forced_start_waits_for_an_unknown_replica_that_refuses_the_members_keys() {
+    let mut devnet = cluster(5, 0, &[]);
+    let old = OldFolder::copy(&devnet);
+    undo(&mut devnet, |devnet| {
+        devnet.add_replica(5);
+        run(devnet, "renew-keys");
+        devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
+    });
+    start_and_wait(&mut devnet, "refuses this node's keys");
+    assert!(fails(&mut old.command("resume --lost 0")).contains("stop that node"));
+    devnet.end_node(5, Signal::KILL);
+    eventually("it is forced", || {
+        old.command("resume --lost 0").output().ok().filter(|it| it.status.success())
+    });
+}
+
+#[test]
+fn a_replica_with_a_replaced_authority_holds_up_no_cold_start() {
+    let mut devnet = cluster(5, 2, &[]);
+    let (dir, saved) = (devnet.node_dir(6), devnet.scratch().join("saved"));
+    devnet.end_node(6, Signal::KILL);
+    succeeds(Command::new("cp").arg("-a").args([&dir, &saved]));
+    devnet.start_node(6);
+    devnet.wait_until_serving(6);
+    run(&devnet, "replace-authority");
+    [0, 1, 2, 3, 4, 6].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    devnet.start_node(6);
+    eventually("it runs", || devnet.client(6).role());
+    (0..5).for_each(|id| devnet.start_node(id));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
 }
 
 fn old_founders_wait_for_new_keys_after(line: &str) {

@@ -97,6 +97,16 @@ fn a_node_votes_in_a_forced_start_only_while_it_holds_the_order_and_for_a_log_th
 }
 
 #[test]
+fn a_node_that_has_seen_a_later_entry_elsewhere_votes_in_no_cold_start() {
+    let [mut node, _] = both(false);
+    for (now_ms, index, votes) in [(1, LAST.index + 1, false), (2, LAST.index, true)] {
+        let Node::Running(core) = &mut node else { unreachable!() };
+        core.set_doubts(vec![crate::Doubt::Archive(LogId { index, ..LAST })]);
+        assert_eq!(node.votes(now_ms, false), votes);
+    }
+}
+
+#[test]
 fn a_stuck_disk_does_not_answer_a_forced_start_that_would_give_up_what_it_hides() {
     let mut voter = Voter::new(0, NONCE, Past::default());
     let (pre_vote, disk) = (voter.pre_vote(LAST), Shown { is_stuck: true, ..Shown::default() });
