@@ -175,7 +175,9 @@ fn measure(kind: Kind) -> (f64, [f64; 3]) {
             cfg.set_spec_and_mainnet_gas_params(SpecId::OSAKA);
             (cfg.chain_id, cfg.disable_nonce_check) = (SPEC.chain_id, true);
         })
-        .modify_block_chained(|it| (it.basefee, it.beneficiary) = (SPEC.base_fee, SPEC.coinbase))
+        .modify_block_chained(|it| {
+            (it.basefee, it.beneficiary) = (SPEC.first_rules().base_fee, SPEC.coinbase)
+        })
         .build_mainnet_with_inspector(Taint::default());
     evm.inspector.take();
     let (mut machine, mut env) =
