@@ -1,0 +1,33 @@
+//! Orders about clients that succeed, and do not hold.
+
+use crate::page::Page;
+use crate::*;
+
+/// An order that repeats the roles which its command read undoes any change to them since.
+#[test]
+#[should_panic(expected = "known bug X12")]
+fn a_change_of_quota_orders_no_roles() {
+    let devnet = Devnet::start(5, &[]);
+    run(&devnet, "add-client bank --role monitor");
+    run(&devnet, "change-client bank --reads-per-second 54321");
+    let orders = run(&devnet, "orders");
+    let change = orders.lines().find(|it| it.contains("54321")).expect(&orders);
+    assert!(!change.contains("monitor"), "known bug X12: {change}");
+}
+
+#[test]
+#[should_panic(expected = "known bug X12")]
+fn a_websocket_ends_when_its_origin_is_removed() {
+    let (devnet, old) = (Devnet::start(5, &[]), "https://old.example");
+    run(&devnet, &format!("set-access --origins {old},https://new.example"));
+    let mut page = eventually("the page connects", || Page::open(&devnet, old).ok());
+    assert!(page.is_served("eth_chainId", json!([])));
+    run(&devnet, "set-access --origins https://new.example");
+    eventually("the node refuses that origin", || {
+        Page::open(&devnet, old).err().filter(|status| status.contains("403"))
+    });
+    assert!(
+        !page.is_served("eth_chainId", json!([])),
+        "known bug X12: only the handshake checks the origin"
+    );
+}

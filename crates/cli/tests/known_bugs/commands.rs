@@ -1,0 +1,49 @@
+//! Commands that do something else, report falsely, or advise harm.
+
+use crate::harness::write_genesis;
+use crate::*;
+
+#[test]
+#[should_panic(expected = "known bug P15")]
+fn add_client_fails_if_it_cannot_write_the_key() {
+    let devnet = Devnet::start(5, &[]);
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let error = error_of(from(&devnet, CLUSTER, "add-client bank --role pay").stdout(full));
+    assert!(error.is_some(), "known bug P15: the key is lost, and the command succeeds");
+}
+
+#[test]
+#[should_panic(expected = "known bug P15")]
+fn senders_are_not_limited_to_an_empty_list_after_a_disallow() {
+    let devnet = Devnet::start(5, &[]);
+    let limit = || error_of(&mut from(&devnet, CLUSTER, "set-rules --senders listed"));
+    assert!(limit().unwrap().contains("nobody could send"));
+    run(&devnet, &format!("disallow send {}", Wallet::new(0).address));
+    assert!(limit().is_some(), "known bug P15: nobody can send now");
+}
+
+#[test]
+#[should_panic(expected = "known bug P15")]
+fn a_second_init_does_not_advise_removing_the_authoritys_key() {
+    let devnet = Devnet::unstarted();
+    write_genesis(&devnet.scratch().join("genesis.json"));
+    let hosts = Vec::from_iter((0..5).map(|id| devnet.host(id))).join(",");
+    let init = format!("init --genesis genesis.json --hosts {hosts}");
+    run(&devnet, &init);
+    let said = fails(&mut from(&devnet, CLUSTER, &init));
+    assert!(!said.contains("remove it") || said.contains(" key"), "known bug P15: {said}");
+}
+
+#[test]
+#[should_panic(expected = "known bug P15")]
+fn an_authority_whose_name_repeats_an_attribute_is_the_issuer_of_what_it_signs() {
+    let devnet = Devnet::start(5, &[]);
+    shell(
+        &devnet,
+        "openssl req -x509 -newkey ed25519 -nodes -days 900 -keyout ca.key -out ca.pem \
+         -subj /DC=example/DC=bank/CN=ledger",
+    );
+    let mut replace = from(&devnet, CLUSTER, "replace-authority --certificate ca.pem --key ca.key");
+    let said = error_of(&mut replace).unwrap_or_default();
+    assert!(!said.contains("UnknownIssuer"), "known bug P15: {said}");
+}

@@ -1,0 +1,45 @@
+//! Bugs that are open. Each test asserts what should hold, and is expected to fail at that assertion
+//! alone. With the fix, drop its `should_panic`, and move it beside the tests of its subject.
+
+mod access;
+mod batches;
+mod certificates;
+mod commands;
+#[path = "../harness/mod.rs"]
+mod harness;
+mod page;
+mod replicas;
+mod room;
+
+use std::fs;
+use std::process::Command;
+
+use alloy_primitives::Address;
+use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use serde_json::{Value, json};
+
+/// The folder that has the authority's key.
+const CLUSTER: &str = "cluster";
+
+/// A command from an operator's folder. That, and its other paths, are in the test's own.
+fn from(devnet: &Devnet, folder: &str, line: &str) -> Command {
+    let mut command = forewarn(line.split(' '));
+    command.args(["--dir", folder]).current_dir(devnet.scratch());
+    command
+}
+
+#[track_caller]
+fn run(devnet: &Devnet, line: &str) -> String {
+    succeeds(&mut from(devnet, CLUSTER, line))
+}
+
+/// Its standard error, if it fails.
+fn error_of(command: &mut Command) -> Option<String> {
+    let output = command.output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[track_caller]
+fn shell(devnet: &Devnet, script: &str) {
+    succeeds(Command::new("sh").args(["-ec", script]).current_dir(devnet.scratch()));
+}

@@ -1,0 +1,72 @@
+//! Memory and disk that a node takes beyond what the manual says.
+
+use alloy_primitives::{B256, U256, keccak256};
+use forewarn_config::{ByteSize, NodeFolder};
+
+use crate::harness::objects;
+use crate::page::Page;
+use crate::*;
+
+fn resident_mib(devnet: &Devnet, id: u8) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", devnet.pid(id))).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+#[test]
+#[should_panic(expected = "known bug H29")]
+fn one_clients_subscriptions_take_only_tens_of_megabytes_outside_the_budget() {
+    let devnet = Devnet::start(5, &[]);
+    // A connection may have 128.
+    let mut pages = [(); 4].map(|()| Page::open(&devnet, "https://bank.example").unwrap());
+    let mut accounts = (1u64..).map(|it| format!("0x{it:040x}"));
+    let before = resident_mib(&devnet, 0);
+    for at in (0..pages.len()).cycle().take(500) {
+        let accounts = Vec::from_iter(accounts.by_ref().take(1000));
+        assert!(pages[at].is_served("eth_subscribe", json!(["transfers", {"account": accounts}])));
+    }
+    let counted = devnet.client(0).metric("forewarn_rpc_held_bytes") as u64 >> 20;
+    let uncounted = resident_mib(&devnet, 0).saturating_sub(before + counted);
+    assert!(uncounted < 100, "known bug H29: they take {uncounted} MiB");
+}
+
+#[test]
+#[should_panic(expected = "known bug P16")]
+fn a_node_closes_the_genesis_state_that_it_drops() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &["--witness-share", "0"]), Wallet::new(0));
+    devnet.stop();
+    shell(&devnet, "mkdir one other");
+    for id in 0..5 {
+        let folder = NodeFolder::new(devnet.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        let upkeep = &mut config.upkeep;
+        (upkeep.segment, upkeep.archive_after) = (ByteSize::kib(256), ByteSize::mib(1));
+        upkeep.archive = ["one", "other"].map(|it| devnet.scratch().join(it).into()).into();
+        folder.save_config(&config).unwrap();
+    }
+    devnet.open(&[]);
+    let genesis = devnet.node_dir(0).join("data/genesis").canonicalize().unwrap();
+    let is_open = || {
+        let files = fs::read_dir(format!("/proc/{}/fd", devnet.pid(0))).unwrap().flatten();
+        files.flat_map(|it| fs::read_link(it.path())).any(|it| it.parent() == Some(&genesis))
+    };
+    let client = devnet.client(0);
+    let mut cold = (0x1000u64..).map(|it| format!("0x{it:040x}"));
+    eventually("a read without sums opens the genesis state", || {
+        client.try_call("eth_getBalance", json!([cold.next(), "latest"])).ok().filter(|_| is_open())
+    });
+
+    let noise = std::iter::successors(Some(B256::ZERO), |it| Some(keccak256(it)));
+    let noise = Vec::from_iter(noise.flatten().take(32 << 10));
+    let mut pay = |data: &[u8]| client.send(&wallet.sign(Address::ZERO.into(), U256::ONE, data));
+    // A node keeps its last 256 blocks, and its last periods.
+    for (blocks, data) in [(100, &noise[..]), (260, &[]), (100, &noise)] {
+        (0..blocks).for_each(|_| _ = pay(data));
+    }
+    eventually("the node drops the genesis state", || {
+        pay(&noise);
+        objects(&genesis, "entries").is_empty().then_some(())
+    });
+    pay(&[]);
+    assert!(!is_open(), "known bug P16: the deleted files keep their room");
+}
