@@ -581,3 +581,18 @@ fn an_archive_that_turns_up_after_its_loss_was_accepted_keeps_its_old_history() 
     assert_eq!(names.len(), 2, "{listing}");
     names.iter().for_each(|name| drop(succeeds(verify().args(["--history", name]))));
 }
+
+#[test]
+fn an_accounts_newest_page_needs_no_archive() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let shop = Address::repeat_byte(0x54);
+    for _ in 0..6 {
+        let raw = cluster.wallet.pay(shop, 1);
+        cluster.send(&raw);
+    }
+    cluster.restart(|_, _| fs::rename(&archive, archive.with_extension("away")).unwrap());
+    let question = ("forewarn_getTransfers", json!([{"account": shop, "limit": 5}]));
+    let page = eventually("the page comes", || cluster.ask(0, &question).ok());
+    let given = page["transfers"].as_array().unwrap().iter().map(|it| &it["transactionHash"]);
+    assert!(given.eq(cluster.sent.iter().rev().take(5).map(|it| &it.1["transactionHash"])));
+}

@@ -160,7 +160,8 @@ impl Candidates {
     fn read(&self, tags: &[u64]) -> Result<Page> {
         let most = if Leave::current() == Leave::None { usize::MAX } else { ARCHIVED_POSTINGS_MAX };
         let (order, page_postings) = (self.order, self.page_postings.min(most));
-        let mut page = Page { blocks: Vec::new(), through: *self.unsearched.end() };
+        let reach = self.ledger.index().reach(ranks(order, self.unsearched.clone()), order);
+        let mut page = Page { blocks: Vec::new(), through: *ranks(order, reach).end() };
         for &tag in tags {
             let range = ranks(order, *self.unsearched.start()..=page.through);
             let blocks = self.ledger.index().find(tag, range, order, page_postings)?;

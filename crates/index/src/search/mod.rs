@@ -62,6 +62,19 @@ impl Index {
         outcome.map(|()| found)
     }
 
+    /// The first of `blocks`, in `order`, up to where the archive or a gap begins or ends. A search of just those
+    /// does not fail for want of the rest. It does no I/O.
+    pub fn reach(&self, blocks: RangeInclusive<u64>, order: Order) -> RangeInclusive<u64> {
+        let (view, (first, last)) = (self.view(), blocks.into_inner());
+        let gaps = view.gaps().flat_map(|it| [it.after.block, it.last.block]);
+        let ends = gaps.chain([view.floor.1.block, self.beginning().after.block]);
+        let ends = ends.filter(|it| (first.max(1)..last).contains(it));
+        match order {
+            Order::Ascending => first..=ends.min().unwrap_or(last),
+            Order::Descending => ends.max().map_or(first, |it| it + 1)..=last,
+        }
+    }
+
     /// What `check` makes of some block that has `tag`. For things that are in one block at most: a
     /// part of the index that is lacking matters only if no other has the answer. A hash is
     /// searched for only in [the span](Self::hash_span).

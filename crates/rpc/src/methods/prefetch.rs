@@ -14,7 +14,7 @@ use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use forewarn_block::Block;
 use forewarn_evm::{Sandbox, StateView, Unavailable};
-use forewarn_ledger::{Ledger, View};
+use forewarn_ledger::{Leave, Ledger, View};
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 
@@ -50,14 +50,21 @@ pub(super) fn prefetch(
                 .explore(&decode(included), included.sender);
         }
     };
+    let threads = 0..THREADS_MAX.min(count / TRANSACTIONS_PER_THREAD);
+    let threads = threads.take_while(|_| spare.grow(RUN_BYTES_MAX + FOUND_BYTES_MAX, Claim::Read));
+    side_by_side(threads.count(), work);
+    known.into_inner()
+}
+
+/// Each thread may wait for the archive as long as this one may.
+fn side_by_side(threads: usize, work: impl Fn() + Sync) {
+    let leave = Leave::current();
     thread::scope(|scope| {
-        let threads = 0..THREADS_MAX.min(count / TRANSACTIONS_PER_THREAD);
-        for _ in threads.take_while(|_| spare.grow(RUN_BYTES_MAX + FOUND_BYTES_MAX, Claim::Read)) {
+        for _ in 0..threads {
             // With fewer threads, or none, the replay is only slower.
-            let _ = thread::Builder::new().spawn_scoped(scope, work);
+            let _ = thread::Builder::new().spawn_scoped(scope, || leave.during(&work));
         }
     });
-    known.into_inner()
 }
 
 struct Recorder<'a> {
@@ -83,5 +90,14 @@ impl StateView for Recorder<'_> {
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         self.view.block_hash(number)
+    }
+}
+
+#[test]
+fn prefetching_threads_may_read_the_archive_if_their_job_may() {
+    for leave in [Leave::None, Leave::until(Instant::now())] {
+        let seen = Mutex::new(Vec::new());
+        leave.during(|| side_by_side(3, || seen.lock().push(Leave::current())));
+        assert_eq!(seen.into_inner(), [leave; 3]);
     }
 }
