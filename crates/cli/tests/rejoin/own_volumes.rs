@@ -139,6 +139,12 @@ fn a_replica_keeps_the_blocks_that_have_lost_their_write_sets() {
     while (0..4).any(|id| chain.devnet.client(id).try_metric(thinned) < Some(3.0)) {
         assert!(chain.head() < 8000, "the checkpoints never pass");
         chain.grow(64, 32 << 10);
+        // A volume that lags keeps its old checkpoint, and so thins nothing.
+        for client in (0..4).map(|id| chain.devnet.client(id)) {
+            let ready = client.metric("forewarn_archive_ready_periods");
+            let is_stored = || client.metric("forewarn_archive_safe_periods") >= ready;
+            eventually("the volume keeps up", || is_stored().then_some(()));
+        }
     }
     chain.devnet.add_replica(4);
     chain.await_calm();
