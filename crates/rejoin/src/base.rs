@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use forewarn_archive::Saved;
-use forewarn_cluster::archives::Cover;
+use forewarn_cluster::archives::{Cover, Keeping};
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::{Disowned, LogReader};
@@ -25,6 +25,7 @@ use crate::upkeep::Job;
 use crate::{Pace, Report, Site};
 
 const TRIMMING: Job = (Code::RepairFailing, "trimming the log");
+const COUNTING: Job = (Code::ArchiveUnshared, "trimming the log");
 const COPYING: Job = (Code::RepairFailing, "copying history");
 const POLL: Duration = Duration::from_millis(200);
 /// Between searches that find nothing to copy.
@@ -80,6 +81,7 @@ impl Site {
                 site.note(COPYING, copied.and(site.copy_from_volumes(&log, &mut disowned)));
                 (trimmed, search_at) = (None, Instant::now() + SEARCH_PAUSE);
             }
+            site.note(COUNTING, site.ensure_enough_archives(&log));
             let mut needs = site.needs(&ledger, checked_block());
             let wanted = needs.floor(&log.starts()).map_or(0, |after| after.block + 1);
             needs.unfinished_block =
@@ -151,6 +153,19 @@ impl Site {
             unfinished_block: checked_block.min(ledger.needs_log_from()),
             window_segments: self.window_segments(),
         }
+    }
+
+    /// Fails once the log has outgrown its window, if these settings can never make a period safe. Only the
+    /// operator knows whether one bucket may be the only copy.
+    fn ensure_enough_archives(&self, log: &LogReader) -> Result<()> {
+        let is_lone =
+            self.upkeep.archive.len() == 1 && self.upkeep.keeping() == Some(Keeping::Shared);
+        ensure!(
+            !is_lone || self.cover().safe > 0 || log.starts().len() <= self.window_segments() + 1,
+            "one bucket is not safe. List a second archive, or set upkeep.archive_is_durable if that bucket may be \
+             the only copy of history"
+        );
+        Ok(())
     }
 
     /// Opening the log reads the newest sealed segment, so that one always stays.

@@ -177,3 +177,21 @@ fn a_node_that_loses_its_base_while_it_copies_history_says_what_it_lacks() {
     chain.start_with(id, ByteSize::kib(100));
     assert!(chain.devnet.problems().contains("history-incomplete"));
 }
+
+#[test]
+fn one_bucket_is_no_volume_and_a_node_says_why_it_cannot_trim() {
+    let mut chain = Chain::start(4, |_, _| {});
+    let id = chain.devnet.follower();
+    chain.devnet.end_node(id, Signal::TERM);
+    // It never answers, which does not matter here.
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    chain.devnet.env.extend([
+        ("AWS_ENDPOINT_URL", &*format!("http://{}", server.local_addr().unwrap()).leak()),
+        ("AWS_ACCESS_KEY_ID", "test-key"),
+        ("AWS_SECRET_ACCESS_KEY", "test-secret"),
+    ]);
+    let bucket = forewarn_config::Location::Bucket { name: "test".into(), prefix: "ledger".into() };
+    configure(&chain.devnet, id, |it| it.archive = vec![bucket]);
+    chain.devnet.start_node(id);
+    eventually("it says so", || chain.devnet.problems().find("upkeep.archive_is_durable"));
+}
