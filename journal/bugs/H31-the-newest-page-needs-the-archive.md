@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** A step ends where the archive, a gap of the index or given-up history begins or ends.
 
-**Test.** `an_accounts_newest_page_needs_no_archive`.
+**Tests.** `a_step_from_the_newest_block_needs_no_archive` shows that the whole range fails, and the step does not. `an_accounts_newest_page_needs_no_archive` also passes on 0.5.0, even with an emptied node, and I did not find out why. So only the tester's script shows that statements take such steps.
 
 **Cost.** One more step for a search that crosses such a place.

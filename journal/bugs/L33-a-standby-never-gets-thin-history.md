@@ -13,7 +13,9 @@ Status: fixed
 | Put thin blocks into the log | Periods' bounds follow from the blocks' lengths, so that node would cut them elsewhere |
 | Use the replica's own volume | It need not be mounted before a promotion, and a node with no archive has none |
 
-**Test.** `a_replica_keeps_the_blocks_that_have_lost_their_write_sets`.
+**Test.** `a_replica_keeps_the_blocks_that_have_lost_their_write_sets`. Its set-up first paid faster than the volumes stored, so that nothing was thinned. Another model checked the added wait.
+
+My first fix failed that test. A copy into the log also reads the end of the period before, so the annex needs one period more.
 
 **Cost.** 0.5.0 ignores the annex, and lacks those blocks again.
 

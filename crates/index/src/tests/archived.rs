@@ -357,3 +357,17 @@ fn a_period_that_summaries_leave_out_as_lost_is_never_passed_over() {
     }
     assert!(node.refusals(&model, 300) > 0);
 }
+
+#[test]
+fn a_step_from_the_newest_block_needs_no_archive() {
+    let (model, _, shelf) = grown(12, 150);
+    let mut node = shelf.open(Memory::new(1), &model);
+    node.settle(&model).unwrap();
+    shelf.line.is_away.store(true, Relaxed);
+    let (index, all) = (&node.index, 1..=model.head());
+    let find = |blocks| index.find(Kind::Transfer.tag(7), blocks, Order::Descending, 9);
+    let step = index.reach(all.clone(), Order::Descending);
+    assert!(find(all.clone()).is_err() && find(step.clone()).unwrap().is_empty());
+    assert!(*step.start() <= model.base + 1 && *step.end() == model.head());
+    assert_eq!(index.reach(all, Order::Ascending), 1..=step.start() - 1);
+}
