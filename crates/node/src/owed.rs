@@ -155,3 +155,42 @@ pub(crate) fn decrees(state: &ClusterState, ledger: &Ledger, log: &LogReader) ->
 fn last_decree(state: &ClusterState, log: &LogReader) -> LogId {
     log.shape().id_at(state.last_decree())
 }
+
+#[cfg(test)]
+mod tests {
+    use forewarn_disk::Disk;
+    use forewarn_log::Log;
+    use forewarn_types::{Entry, Member, Members, Payload};
+
+    use super::*;
+
+    /// Whether a node that starts with that file holds its clients back, just after a forced start.
+    fn waits(file: Option<&[u8]>) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        file.iter().for_each(|it| fs::write(dir.path().join("owed-orders"), it).unwrap());
+        let path = dir.path().join("log");
+        Log::create(&path, &Members(vec![Member::new(0, "h:1".into())])).unwrap();
+        let (mut writer, log) = Log::open(&path, Disk::cached().unwrap()).unwrap();
+        for (index, term) in [(2, 1), (3, 3 << 24)] {
+            writer.set_term(term).unwrap();
+            writer.append(&[Entry { id: LogId { term, index }, payload: Payload::NoOp }]).unwrap();
+        }
+        let note = Owed::load(&NodeFolder::new(dir.path())).noted.lock().clone();
+        note.is_some_and(|it| it.is_due(&ClusterState::default(), &log))
+    }
+
+    #[test]
+    fn a_damaged_note_holds_clients_back_as_a_sound_one_does() {
+        let decrees = ClusterState::default().decrees(LogId { term: 1, index: 9 });
+        let mut file = tagged::seal(MAGIC, &decrees);
+        assert!(waits(Some(&file)));
+        file[10] ^= 1;
+        assert!(waits(Some(&file)));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug X11-node-without-a-note")]
+    fn a_node_that_missed_the_forced_start_holds_clients_back_too() {
+        assert!(waits(None), "known bug X11-node-without-a-note");
+    }
+}

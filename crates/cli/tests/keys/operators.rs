@@ -100,7 +100,7 @@ fn with_no_leader_a_revocation_holds_at_the_nodes_that_answer() {
 #[test]
 fn no_operator_is_given_the_folder_that_has_the_authoritys_key() {
     let devnet = Devnet::start(4, &[]);
-    let mut add = devnet.command(&["add-operator", "auditor", "--role", "read", "--out"]);
-    assert!(fails(add.arg(devnet.dir())).contains("has the authority's key"));
+    let mut add = devnet.command(&["add-operator", "auditor", "--role", "read"]);
+    assert!(fails(add.arg("--out").arg(devnet.dir())).contains("has the authority's key"));
     succeeds(&mut devnet.command(&["add-client", "bank", "--role", "pay"]));
 }
