@@ -45,6 +45,13 @@ impl Cluster {
             &succeeds(&mut self.restore_into(&devnet, from, flags)),
             "goes on from block ",
         );
+        // Only the operator can say that a backup's place is as safe as two.
+        for id in (0..NODES).filter(|_| flags.contains(&"--as-archive")) {
+            let folder = NodeFolder::new(devnet.node_dir(id));
+            let mut config = folder.load_config().unwrap();
+            assert!(!std::mem::replace(&mut config.upkeep.archive_is_durable, true));
+            folder.save_config(&config).unwrap();
+        }
         (0..NODES).for_each(|id| devnet.start_node(id));
         (0..NODES).for_each(|id| devnet.wait_until_serving(id));
         let (client, mut wallet) = (devnet.client(1), Wallet::new(0));
