@@ -1,4 +1,4 @@
-//! A web page's WebSocket to node 0, for calls of under 64 KiB whose replies are under 126 bytes.
+//! A web page's WebSocket to node 0, for messages of under 126 bytes.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -8,8 +8,6 @@ use crate::*;
 
 const TEXT: u8 = 0x81;
 const MASKED: u8 = 0x80;
-/// In place of a length: the next two bytes have it.
-const LONG: u8 = 126;
 
 pub struct Page(BufReader<TcpStream>);
 
@@ -36,10 +34,7 @@ impl Page {
     }
 
     fn ask(&mut self, call: &[u8]) -> io::Result<Value> {
-        let head = match u16::try_from(call.len()).unwrap().to_be_bytes() {
-            [0, low @ ..LONG] => vec![TEXT, MASKED | low],
-            [high, low] => vec![TEXT, MASKED | LONG, high, low],
-        };
+        let head = [TEXT, MASKED | call.len() as u8];
         let mask = [0; 4];
         self.0.get_mut().write_all(&[&head[..], &mask, call].concat())?;
         loop {

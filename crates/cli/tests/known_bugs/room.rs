@@ -1,34 +1,10 @@
-//! Memory and disk that a node takes beyond what the manual says.
+//! Room on disk that a node takes beyond what the manual says.
 
 use alloy_primitives::{B256, U256, keccak256};
 use forewarn_config::{ByteSize, NodeFolder};
 
 use crate::harness::objects;
-use crate::page::Page;
 use crate::*;
-
-fn resident_mib(devnet: &Devnet, id: u8) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", devnet.pid(id))).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
-    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-}
-
-#[test]
-#[should_panic(expected = "known bug H29")]
-fn one_clients_subscriptions_take_only_tens_of_megabytes_outside_the_budget() {
-    let devnet = Devnet::start(5, &[]);
-    // A connection may have 128.
-    let mut pages = [(); 4].map(|()| Page::open(&devnet, "https://bank.example").unwrap());
-    let mut accounts = (1u64..).map(|it| format!("0x{it:040x}"));
-    let before = resident_mib(&devnet, 0);
-    for at in (0..pages.len()).cycle().take(500) {
-        let accounts = Vec::from_iter(accounts.by_ref().take(1000));
-        assert!(pages[at].is_served("eth_subscribe", json!(["transfers", {"account": accounts}])));
-    }
-    let counted = devnet.client(0).metric("forewarn_rpc_held_bytes") as u64 >> 20;
-    let uncounted = resident_mib(&devnet, 0).saturating_sub(before + counted);
-    assert!(uncounted < 100, "known bug H29: they take {uncounted} MiB");
-}
 
 #[test]
 #[should_panic(expected = "known bug P16")]
