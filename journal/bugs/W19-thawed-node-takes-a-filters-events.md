@@ -11,3 +11,5 @@ A try that may have a forgotten second takes nothing. A second try that may have
 **Tests**, seen to fail first: `a_late_try_takes_nothing_however_many_polls_were_tried_again_meanwhile` and `a_filter_ends_if_it_has_forgotten_a_try_that_may_have_lost_changes`.
 
 **Cost.** Behind a balancer that sends `Forewarn-Request` with no `Forewarn-Time`, a second try can end a filter that has had over 16 polls.
+
+The tester of this fix found that a second try through a node of 0.5.0 ended a sound filter, since that node passes on no time. Such a try now counts as the newest, as it did then: `a_try_that_an_older_node_passes_on_…`.

@@ -30,8 +30,13 @@ pub(crate) struct Attempt {
     /// Tells second tries apart, since a balancer names all but the first alike.
     arrival: u32,
     /// When the request came to the balancer, by its clock. It is the same for each try.
-    #[serde(default)]
+    #[serde(default = "unsaid_time")]
     pub time_ms: Option<u64>,
+}
+
+/// For a try that a node of 0.5.0 has passed on, without the balancer's time. It counts as the newest.
+pub(crate) fn unsaid_time() -> Option<u64> {
+    Some(u64::MAX)
 }
 
 impl Attempt {

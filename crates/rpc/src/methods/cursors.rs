@@ -444,7 +444,14 @@ fn remember(attempt: Attempt, kept: &mut VecDeque<Attempt>, forgotten: &mut Forg
         return;
     }
     if kept.len() >= ATTEMPTS_KEPT {
-        forgotten.0 = forgotten.0.max(kept.pop_back().map(|it| it.time_ms.unwrap_or(0)));
+        let dropped = kept.pop_back().filter(|it| it.time_ms != crate::attempt::unsaid_time());
+        forgotten.0 = forgotten.0.max(dropped.map(|it| it.time_ms.unwrap_or(0)));
     }
     kept.push_front(attempt);
+}
+
+#[test]
+fn a_try_that_an_older_node_passes_on_is_not_taken_for_a_forgotten_one() {
+    let passed_on = r#"{"request": 1, "is_second": true, "arrival": 2}"#;
+    assert!(!Forgotten(Some(5)).may_have(serde_json::from_str(passed_on).unwrap()));
 }
