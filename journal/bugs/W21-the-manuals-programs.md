@@ -16,3 +16,5 @@ The tester proposed that `sendAll` go on past `nonce too low`. That was not take
 
 **Test:** `tests/clients/examples.test.mjs`. It does not end the key of `pay.mjs` between its signing and its send.
 **Cost:** a ping every 5 s for each listener. After a refusal, `sendAll` returns once the early nonces have timed out, as before.
+
+The first fix for "from now" also replaced a `fromBlock` that was a number. The tester of these fixes found that, and only tags are now replaced.

@@ -10,7 +10,7 @@ import { parseTransaction, toHex } from "viem";
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
 import { until } from "./support/rpc.mjs";
-import { chain, connect, key, newAccount } from "./support/setting.mjs";
+import { chain, connect, deployToken, key, newAccount } from "./support/setting.mjs";
 
 const cluster = await startCluster("examples");
 const client = connect(cluster.url);
@@ -78,6 +78,17 @@ test("the listener goes on after its connection falls silent", LIMIT, async (con
     const { transactionHash } = await client.sendTransactionSync({ to, value: 1n });
     assert.equal((await event).value.transactionHash, transactionHash);
   }
+  await events.return();
+});
+
+test("the listener starts at a block that is given as a number", LIMIT, async () => {
+  const token = await deployToken(client, 10n);
+  const sent = await client.writeContractSync({ ...token, functionName: "transfer", args: [token.address, 1n] });
+  const { listen } = await example("feeds.md", "listen.mjs");
+  await client.sendTransactionSync({ to: newAccount().address, value: 1n });
+  const filter = { address: token.address, fromBlock: Number(sent.blockNumber) };
+  const events = listen(cluster.url.replace("http", "ws"), chain.id, "logs", filter);
+  assert.equal((await events.next()).value.transactionHash, sent.transactionHash);
   await events.return();
 });
 
