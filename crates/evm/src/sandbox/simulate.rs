@@ -3,7 +3,7 @@
 use alloy_consensus::{SignableTransaction, TxEnvelope, TxType};
 use alloy_primitives::{Address, B256, Bytes, Log, Signature, U256, keccak256};
 use alloy_rpc_types_eth::TransactionRequest;
-use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX, Value, check_deadline};
+use forewarn_types::{Account, Key, Refusal, TRANSACTION_GAS_MAX, Value, check_deadline};
 use revm::Inspector;
 use revm::bytecode::opcode::{CALL, CALLCODE, DELEGATECALL, GAS, STATICCALL};
 use revm::context::TxEnv;
@@ -108,7 +108,13 @@ impl Sandbox<'_> {
 
     /// The chain's rules that a call is spared, but for those on signatures and senders with code.
     fn validate(&mut self, tx: &TxEnv, time_ms: u64) -> Result<()> {
-        check_deadline(&tx.access_list, time_ms).map_err(|it| CallError::Failed(it.to_string()))?;
+        check_deadline(&tx.access_list, time_ms).map_err(|refusal| {
+            CallError::Failed(match refusal {
+                // A send's words are final, but this block's time may be ahead of the chain's.
+                Refusal::Expired { .. } => "transaction expired in this simulated block, though the chain may still apply it".into(),
+                other => other.to_string(),
+            })
+        })?;
         let (gas_limit, cap) = (tx.gas_limit, TRANSACTION_GAS_MAX);
         if tx.gas_price < self.base_fee().into() {
             return Err(self.explain(Invalid::GasPriceLessThanBasefee.into(), tx));

@@ -213,6 +213,7 @@ async fn validation_holds_a_call_to_its_deadline() {
     };
     assert_eq!(simulate(next_ms).await.unwrap()[0]["calls"][0]["status"], "0x1");
     assert_error(&simulate(next_ms - 1).await.unwrap_err(), -32000, "transaction expired");
+    assert!(!simulate(next_ms - 1).await.unwrap_err().to_string().contains("never"));
 }
 
 #[tokio::test]
