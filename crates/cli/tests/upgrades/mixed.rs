@@ -192,7 +192,7 @@ fn a_mixed_cluster_copies_from_the_other_executable_starts_cold_and_cannot_be_fi
             succeeds(&mut cluster.devnet.command(&["move-leader", "--to", leader]));
             let error = fails(&mut cluster.devnet.command(&["finalize-upgrade"]));
             assert!(
-                error.contains(&format!("supports version {OLD}, and could not follow")),
+                error.contains(&format!("supports versions 5 to {OLD}, and could not follow")),
                 "{error}"
             );
             cluster.check();
