@@ -56,8 +56,11 @@ impl Decrees {
         self.bars.as_ref().is_some_and(|it| it.forgotten <= number)
     }
 
-    /// Adds the rights that `call` takes to those that are to be taken again.
-    pub fn owe(&mut self, call: &SystemCall) {
-        self.bars.get_or_insert_default().owe(call);
+    /// Adds the rights that `calls` leave taken to those that are to be taken again. The decrees are later than
+    /// those calls, so none gives back a right that the decrees have as taken.
+    pub fn owe<'a>(&mut self, calls: impl IntoIterator<Item = &'a SystemCall>) {
+        let mut lost = Bars::default();
+        calls.into_iter().for_each(|it| lost.owe(it));
+        self.bars.get_or_insert_default().owe_after(0, &lost);
     }
 }

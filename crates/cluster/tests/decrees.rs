@@ -63,3 +63,17 @@ fn a_nodes_retirement_of_programs_dates_the_decrees() {
     order(&mut state, Orderer::Node(0), Command::DisablePaths(Default::default()));
     assert!(state.last_decree() > 0, "known bug X11-forced-start-revives-a-program");
 }
+
+#[test]
+fn an_earlier_allow_does_not_cancel_a_later_bar() {
+    let mut state = ClusterState::default();
+    order(&mut state, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+    let (mut later, accounts) = (state.clone(), vec![Raw(Address::ZERO)]);
+    let allow = SystemCall { accounts, granted: Right::Send as u8, ..Default::default() };
+    call(&mut later, allow.clone());
+    call(&mut later, SystemCall { granted: 0, revoked: allow.granted, ..allow.clone() });
+    let mut decrees = later.decrees(LogId::default());
+    decrees.owe([&allow]);
+    order(&mut state, Orderer::Operator, Command::Reinstate(decrees.into()));
+    assert_eq!(state.rulebook().bars().unwrap().next_call().unwrap().accounts, allow.accounts);
+}

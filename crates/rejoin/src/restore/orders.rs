@@ -115,7 +115,7 @@ impl Later {
         let noted = noted.filter(|it| it.last > self.last);
         let mut decrees = noted.cloned().unwrap_or_else(|| state.decrees(self.last));
         let has_bars = decrees.has_bars_after(state.rulebook().calls() + self.calls.len() as u64);
-        restored.pending.iter().chain(&self.calls).for_each(|it| decrees.owe(it));
+        decrees.owe(restored.pending.iter().chain(&self.calls));
         (decrees.time_ms, decrees.head) = (decrees.time_ms.max(self.time_ms), Some(restored.head));
 
         let (order, mut next) =
