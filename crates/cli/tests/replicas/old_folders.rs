@@ -115,3 +115,16 @@ fn a_replacement_has_the_role_and_the_settings_that_the_cluster_has_now() {
     assert!(made.load_roster().unwrap().members().contains(6), "it is made a replica");
     assert_eq!(made.node(6).load_config().unwrap().upkeep.archive, config.upkeep.archive);
 }
+
+#[test]
+fn remove_client_names_a_newer_node_that_has_not_confirmed_it() {
+    let mut devnet = cluster(5, 0, &[]);
+    run(&devnet, "add-client bank --role read");
+    let old = OldFolder::copy(&devnet);
+    devnet.add_node(5);
+    devnet.add_replica(6);
+    (5..7).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let said =
+        String::from_utf8(old.command("remove-client bank").output().unwrap().stderr).unwrap();
+    assert!(said.contains("node 5") && said.contains("node 6"), "{said}");
+}
