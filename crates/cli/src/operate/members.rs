@@ -344,9 +344,6 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
         cluster.order(&Command::SetSite(vec![id], None))?;
     }
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
-    if cluster.host(id).is_ok_and(|it| it.is_replica) {
-        cluster.end_keys_of(id)?;
-    }
     cluster.retire(id)?;
     // Not its data: after a forced start, that may have the only copy of what was given up.
     print(format_args!("node {id} is removed; stop it, and destroy its keys/"));

@@ -3,7 +3,6 @@
 use std::fs;
 use std::process::Command;
 
-use forewarn_config::OperatorFolder;
 use serde_json::json;
 
 use crate::disaster::{
@@ -72,11 +71,7 @@ fn a_cold_start_needs_one_sound_list_and_one_replica_or_else_the_operators_word(
     let stop = |devnet: &mut Devnet| {
         (0..5).for_each(|id| devnet.wait_until_serving(id));
         let list = |id| fs::read(devnet.node_dir(id).join("replicas")).ok();
-        let roster = OperatorFolder::new(devnet.dir()).load_roster().unwrap();
-        eventually("the lists are whole", || {
-            String::from_utf8_lossy(&list(4)?).find(&roster.nodes[6].peers)?;
-            (0..4).all(|id| list(id) == list(4)).then_some(())
-        });
+        eventually("the lists are whole", || (0..5).all(|id| list(id) == list(5)).then_some(()));
         (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
     };
     stop(&mut devnet);

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use forewarn_admin::{Encoded, Error, Report, Request, Role};
-use forewarn_cluster::{Grant, Holder};
+use forewarn_cluster::Holder;
 use forewarn_config::Host;
 use forewarn_peers::{Authority, Subject};
 use forewarn_types::NodeId;
@@ -100,13 +100,6 @@ impl Cluster {
         let new = Subject { validity, ..change(old) };
         let certificate = Encoded(issuer.certify(&new, &public_key)?.into());
         self.ask::<()>(host, &Request::Install(certificate)).map(|()| new)
-    }
-
-    /// For a removed replica. Its bar in the log goes back with a forced start, and the trust does not.
-    pub(in crate::operate) fn end_keys_of(&mut self, id: NodeId) -> Result<()> {
-        let grant = Grant { issued: u64::MAX, is_revoked: true, ..Grant::default() };
-        self.learn(self.state()?.trust())?;
-        self.order_trust(&self.roots.trust.granting(Holder::Node(id), grant))
     }
 
     /// Needs no node to be running. The old key works until the node has started with the new one.
