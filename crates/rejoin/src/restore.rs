@@ -204,11 +204,17 @@ impl Restore<'_> {
         let may_lose = self.may_lose_orders || self.archived.is_none();
         let mut commands = Vec::from_iter(later.reinstating(&restored, &state, noted, may_lose)?);
         commands.extend_from_slice(self.commands);
-        commands.extend(self.bequest(state.archives())?.map(Command::Bequeath));
+        let bequest = self.bequest(state.archives())?;
+        let was_whole = bequest.is_none();
+        commands.extend(bequest.map(Command::Bequeath));
         let state = match commands.is_empty() {
             true => state,
             false => apply(commands.into_iter().map(orders::ordered).collect())?.state,
         };
+        // The reinstated orders may have brought the old history's gaps.
+        if was_whole && let Some(bequest) = self.bequest(state.archives())? {
+            apply(vec![orders::ordered(Command::Bequeath(bequest))])?;
+        }
         let term = term.max(log.shape().last().term + 1);
         writer.set_term(term)?;
         writer.append(&entries(term, vec![Payload::Members(self.members.clone())]))?;
