@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 
 use super::{Report, SETTLE_MS_MAX, Storm};
 use crate::checkers::{Promise, Violation, require};
-use crate::disk::Image;
+use crate::disk::{Image, Stored};
 use crate::world::Setup;
 
 /// After the storm a bare majority goes on alone, and all of it or all but one is lost. One that is
@@ -44,7 +44,12 @@ impl Storm {
             world.run_for(patience_ms)?;
             world.start(id);
         }
-        world.settle(patience_ms)?;
+        if let Err(mut violation) = world.settle(patience_ms) {
+            if world.history.members.ids().any(|id| world.is_up(id) && world.waits_in_vain(id)) {
+                violation.detail += "; known bug H27-hole: no sound copy of an old entry is left";
+            }
+            return Err(violation);
+        }
 
         let mut stopped = Vec::new();
         for &id in returning {
@@ -61,7 +66,15 @@ impl Storm {
             let is_kept = |mark| world.history.entries().any(|entry| entry.id == mark);
             let knows_of_loss = disk.commit_mark.is_some_and(|mark| !is_kept(mark));
             let has_block = blocks.iter().any(|block| disk.copy_of(*block).is_some());
-            world.restore(id, disk);
+            if disk.remains.is_empty() {
+                world.restore(id, disk);
+            } else {
+                // An image is written only up to its first hole.
+                let files = world.files(id);
+                files.set_store(Stored::after(&disk.log[..0]));
+                files.set_commit_mark(disk.commit_mark);
+                world.swap_disk(id, &files.snapshot());
+            }
             world.start(id);
             world.settle(SETTLE_MS_MAX)?;
             require(!knows_of_loss || world.alarm(id).is_some(), Promise::NeverLost, || {
