@@ -45,6 +45,8 @@ impl Core {
         let (members, word) = (self.electorate(), self.campaign.word.as_ref());
         let has_word = word.is_some_and(|ids| ids.iter().all(|id| members.contains(id)));
         self.campaign.doubts.iter().filter(|_| !has_word).try_for_each(|doubt| match doubt {
+            // The list is from just before their promotion, which this log has.
+            Doubt::ReplicasSilent(ids) if ids.iter().all(|id| members.contains(id)) => Ok(()),
             Doubt::ReplicasSilent(ids) => Err(Wait::ReplicasSilent(ids.clone())),
             Doubt::ReplicasUnknown => Err(Wait::ReplicasUnknown),
             _ => Ok(()),
