@@ -52,11 +52,11 @@ fn new_nodes_get_no_archive_of_the_old_cluster_but_the_source_and_keep_its_key()
 
     let given = |flags: &str| {
         let it = upkeep(&restored(&place, &format!("{flag} {flags}")));
-        assert!(it.archive_is_shared && !it.archive_is_durable);
-        (it.archive, it.archive_key_file)
+        assert!(!it.archive_is_durable);
+        (it.archive, it.archive_is_shared, it.archive_key_file)
     };
-    assert_eq!(given("--as-archive"), (vec![place.clone().into()], Some(own_key)));
-    assert_eq!(given(""), (vec![], Some(key(old.devnet.scratch()))));
+    assert_eq!(given("--as-archive"), (vec![place.clone().into()], true, Some(own_key)));
+    assert_eq!(given(""), (vec![], false, Some(key(old.devnet.scratch()))));
 }
 
 #[test]
