@@ -172,8 +172,8 @@ fn leave_archives(upkeep: &mut Upkeep) {
         say(
             "archive_is_durable was said of the old archive: set it again if the new one is as safe as two",
         );
-        upkeep.archive_is_shared = true;
     }
+    upkeep.archive_is_shared = false;
     for archive in std::mem::take(&mut upkeep.archive) {
         say(format_args!("upkeep.archive was {archive}: give the new nodes another{key}"));
     }
