@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use forewarn_admin::{ArchivedOrder, BackupNotes, Declined, Report, Request, Role};
+use forewarn_cluster::archives::{Archives, Keeping};
 use forewarn_types::NodeId;
 
 use crate::operate::{Cluster, retry};
@@ -20,17 +21,24 @@ impl Cluster {
             if state.archives().iter().next().is_none() {
                 return Ok(());
             }
+            let mut found = self.roster.clone();
             retry("waiting for the archives", PATIENCE, || {
-                let (survey, mut told) = (self.survey(), BTreeMap::new());
+                let (survey, mut told) = (self.survey_all(&mut found), BTreeMap::new());
                 let members = survey.reports().filter(|it| it.1.members.contains(it.0.id));
-                // The others cannot learn of the order yet, so neither can their volumes.
+                // The others cannot learn of the order yet.
                 let follows = |it: &Report| !it.leaderless && it.role != Role::Recovering;
                 for (host, _) in members.filter(|it| follows(it.1)) {
                     let notes = self.ask::<BackupNotes>(host, &Request::BackupNotes)?;
                     told.insert(host.id, notes.archived_order);
                 }
+                let absent =
+                    Vec::from_iter(owners(state.archives()).filter(|it| !told.contains_key(it)));
                 let why = match lacking(&told, state.last_decree()) {
                     _ if told.is_empty() => "no member answers".into(),
+                    _ if !absent.is_empty() => format!(
+                        "the nodes {absent:?} are down or cut off, and only they can write it to their \
+                         volumes. Start them, or remove them"
+                    ),
                     nodes if nodes.is_empty() => return Ok(()),
                     nodes => format!("the nodes {nodes:?} have not written it there"),
                 };
@@ -42,6 +50,11 @@ impl Cluster {
              `forewarn status`, mend the archive, and run `forewarn orders --await-archives`",
         )
     }
+}
+
+/// The members that have a volume.
+fn owners(archives: &Archives) -> impl Iterator<Item = NodeId> {
+    archives.iter().flat_map(|it| &it.1.nodes).filter(|it| *it.1 == Keeping::Own).map(|it| *it.0)
 }
 
 /// Each volume needs its owner's word. For the shared archives, that of one node which names them all will do.
