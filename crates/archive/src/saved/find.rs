@@ -92,6 +92,19 @@ impl Saved {
         Ok(is_shown)
     }
 
+    /// The same for each of this cluster's heads in another place. One that cannot be read is an error, once the
+    /// rest have been heeded.
+    pub fn heed_place(&mut self, objects: &Arc<dyn Objects>) -> Result<()> {
+        let (mut homes, mut failure) = (Self::homes(objects)?, Ok(()));
+        homes.retain(|it| it == self.cluster() || it == BACKUP_HOME);
+        for home in homes {
+            for other in Self::find_in(objects, [&*home]).unwrap_or_else(|error| vec![Err(error)]) {
+                failure = failure.and(other.and_then(|it| self.heed(&it)).map(drop));
+            }
+        }
+        failure
+    }
+
     /// The head that a writer has since put in this one's place. What only this one names may be gone.
     pub fn successor(&self) -> Result<Option<Self>> {
         for it in Self::find_in(&self.archive.objects, [&*self.archive.home])?.into_iter().flatten()

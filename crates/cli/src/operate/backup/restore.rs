@@ -21,7 +21,7 @@ pub struct RestoreArgs {
     /// A backup, or a shared archive: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "DIR|URL", value_parser = location())]
     from: Location,
-    /// Another backup or archive of the same cluster, with the same key, for what is damaged in the first. May be repeated
+    /// Another backup or archive of the same cluster, with the same key, for what is damaged in the first, and for later orders. May be repeated
     #[arg(long, value_name = "DIR|URL", value_parser = location())]
     or_from: Vec<Location>,
     /// The new cluster's last block, such as the one before a wrong block [default: the backup's last]
@@ -65,10 +65,10 @@ pub enum Kept {
 }
 
 impl Source {
-    fn open(RestoreArgs { from, or_from, to_block, choice, .. }: &RestoreArgs) -> Result<Self> {
+    fn open(args: &RestoreArgs) -> Result<Self> {
+        let RestoreArgs { from, to_block, choice, .. } = args;
         let archived = match (choice.open(from)?, from) {
-            (Some(archived), _) => archived
-                .mended(or_from.iter().map(|it| choice.key.open(it)).collect::<Result<_>>()?),
+            (Some(archived), _) => with_spares(archived, args)?,
             (None, Location::Folder(dir)) => return Self::earlier(dir, *to_block),
             (None, _) => bail!(holds_nothing(from)),
         };
@@ -88,6 +88,22 @@ impl Source {
             _lock: None,
         })
     }
+}
+
+fn with_spares(archived: Archived, args: &RestoreArgs) -> Result<Archived> {
+    let spares = args.or_from.iter().map(|it| args.choice.key.open(it));
+    let spares = spares.collect::<Result<Vec<_>>>()?;
+    let mut archived = archived.mended(spares.clone());
+    for (place, spare) in args.or_from.iter().zip(&spares) {
+        if let Err(error) = archived.saved.heed_place(spare) {
+            ensure!(
+                args.lose_later_orders,
+                "{place} may have later orders, such as a client's removal: {error}. To do without \
+                 those, add --lose-later-orders"
+            );
+        }
+    }
+    Ok(archived)
 }
 
 pub fn restore(args: &RestoreArgs) -> Result<()> {
