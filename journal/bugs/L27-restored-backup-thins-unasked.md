@@ -4,4 +4,4 @@ The tester of the restore's fixes found it, and those fixes caused it. 184 of 24
 
 The head's decrees brought the old `drop-write-sets` back, after `restore` had found no gaps to clear. It now looks again once they are applied.
 
-**Test:** only the tester's script. The project has none yet. **Cost:** none.
+**Test:** `operator/going_back/`: `a_drop_of_write_sets_that_lies_past_damage_…`. **Cost:** none.

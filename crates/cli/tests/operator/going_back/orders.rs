@@ -1,8 +1,23 @@
 //! Orders that outlast the blocks around them.
 
 use alloy_primitives::hex;
+use forewarn_admin::{Encoded, Request};
+use forewarn_cluster::ClusterState;
+use forewarn_config::{Host, OperatorFolder};
+use forewarn_peers::{Operator, Roots};
+use forewarn_types::wire::Wire;
 
 use super::*;
+
+fn state(devnet: &Devnet) -> ClusterState {
+    let folder = OperatorFolder::new(devnet.dir());
+    let operator = Operator::load(&folder.keys(), &Roots::load(&folder.keys()).unwrap()).unwrap();
+    let hosts = folder.load_roster().unwrap().nodes;
+    let ask =
+        |it: &Host| forewarn_admin::ask(&operator, it.id, &it.admin, &Request::ClusterState).ok();
+    let (Encoded(state), _) = eventually("the leader answers", || hosts.iter().find_map(ask));
+    ClusterState::from_bytes(&state.into()).unwrap()
+}
 
 #[track_caller]
 fn assert_barred(new: &Devnet, mut wallet: Wallet) {
@@ -98,4 +113,60 @@ fn a_rule_that_was_set_while_block_time_was_ahead_holds_at_once_after_a_restore(
     devnet.stop();
     let new = started(restored(&backup_dir(&devnet), &format!("--to-block {before}")));
     assert_barred(&new, Wallet::new(1));
+}
+
+#[test]
+fn an_order_is_not_confirmed_while_a_member_with_a_volume_is_down() {
+    let mut old = Old::with(|it, _| it.archive_is_durable = false);
+    old.admit();
+    old.grow_until("forewarn_archive_safe_periods", 1);
+    let absent = old.devnet.follower();
+    old.devnet.end_node(absent, Signal::KILL);
+    let said = fails(&mut old.devnet.command(&["remove-client", "stolen"]));
+    assert!(said.contains(&format!("the nodes [{absent}] are down")), "{said}");
+    old.devnet.start_node(absent);
+    old.devnet.wait_until_serving(absent);
+    run(&old.devnet, "orders --await-archives");
+    old.archive = old.archive.join(format!("node-{absent}"));
+    old.await_head();
+    NODES.for_each(|id| old.devnet.end_node(id, Signal::KILL));
+    assert!(!run(&started(restored(&old.archive, "")), "clients").contains("stolen"));
+}
+
+#[test]
+fn a_restore_takes_later_orders_from_its_second_place() {
+    let mut old = Old::start();
+    old.admit();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    old.await_head();
+    let (place, second) = (old.back_up(), format!("--or-from {}", old.archive.display()));
+    old.restrict();
+    old.devnet.stop();
+    assert_restricted(restored(&place, &second));
+
+    let heads = files(&old.archive.join(old.tag()).join("heads"), Path::is_file);
+    heads.iter().for_each(|it| flip(it, |_| 20));
+    assert!(refusal(&place, &second).contains("may have later orders"));
+    restored(&place, &format!("{second} --lose-later-orders"));
+}
+
+#[test]
+fn a_drop_of_write_sets_that_lies_past_damage_does_not_reach_the_new_clusters_blocks() {
+    let mut old = Old::start();
+    let place = old.back_up();
+    old.grow_until("forewarn_archive_safe_periods", 5);
+    old.back_up();
+    run(&old.devnet, &format!("drop-write-sets --through {}", block_of(&old.receipts[30])));
+    old.pay(1);
+    old.back_up();
+    old.devnet.stop();
+    flip(&object(&place, 2, "blocks"), |length| length / 2);
+
+    let new = restored(&place, &format!("--to-block {}", block_of(&old.receipts[1])));
+    let archive = new.scratch().join("archive");
+    fs::create_dir(&archive).unwrap();
+    configure(&new, |it| {
+        (it.archive, it.archive_is_durable) = (vec![archive.clone().into()], true)
+    });
+    assert!(state(&started(new)).archives().is_whole());
 }
