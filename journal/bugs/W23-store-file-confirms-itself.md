@@ -10,7 +10,6 @@ A peer whose own sums dispute such a value gives a bare answer. If it polled in 
 
 **Test:** `the_genesis_that_a_store_was_made_from_does_not_confirm_it`. `a_node_without_sums_asks_its_log_…` required the genesis to confirm, and was replaced. A model that wrote none of this found the new one as strict.
 
-**Cost:** with no usable sums anywhere, a first read of an unwritten key asks every peer, as on a trimmed cluster. A node without sums that is cut off gives an error for it. Nodes with sums pay nothing.
+**Cost:** with no usable sums anywhere, a first read of an unwritten key asks every peer, as on a trimmed cluster. A node without sums that is cut off gives an error for it, until it has scanned its store. Nodes with sums pay nothing.
 
-**Open, and caused by this fix.** Its tester found that, with no sums, a replica 30 ms from its members fails 166 of 200 batched balances, since its source polls for one key at a time. A minority also passes `/health?reads` while it fails such reads.
-The fix stays, since an error is better than a wrong balance. Starting each poll with its read should end the first. Neither has a test yet.
+This fix caused two more bugs: [a far replica failed batches](H-replica-without-sums-fails-a-batch.md), and [a minority read no unwritten key](H-minority-without-sums-reads-no-imported-balance.md).

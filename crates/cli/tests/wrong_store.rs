@@ -177,3 +177,13 @@ fn a_wrong_file_that_is_also_the_genesis_is_not_used_for_its_own_repair() {
     let sound = devnet.node_dir(0).join("data/genesis").join(name);
     assert!(std::fs::read(genesis).unwrap() == std::fs::read(sound).unwrap());
 }
+
+#[test]
+fn a_minority_without_sums_reads_unwritten_keys_once_its_store_has_matched_the_root() {
+    let mut devnet = without_sums(&[]);
+    let funds = first_balance(&devnet, Wallet::new(0).address);
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    let unread = json!([Wallet::new(1).address, "0x0"]);
+    let ask = || devnet.client(FAULTY).try_call("eth_getBalance", unread.clone()).ok();
+    assert_eq!(eventually("it has scanned its store", ask), json!(funds));
+}

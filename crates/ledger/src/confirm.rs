@@ -4,7 +4,7 @@
 //! has two gives the second. If that disputes the store's value, or no such peer answers, the log decides.
 //! Only if the log cannot either do bare stores count, and it then takes a majority of them. They may
 //! be wrong alike, so this node's own must also have matched the state root.
-//! The genesis may contradict a store, but confirms nothing, since the store began as links to its files.
+//! The genesis may contradict a store. It confirms only one that has matched the root, since the store began as links to its files.
 //! So a store is given up only for a value that the chain itself contradicts. Sums that are
 //! wrong on every node, as after a block with a wrong old value, cost reads of the log and no node.
 
@@ -16,12 +16,15 @@ use forewarn_disk::Priority;
 use forewarn_state::{Confirmation, Use};
 use forewarn_types::{Key, Value};
 use metrics::counter;
+use parking_lot::Mutex;
 
 use crate::readers::Readers;
 use crate::{Error, Ledger, Result};
 
-/// Waits for a peer's answer, and says whether that is this value. `None` if no answer counts.
-pub type Opinion = Box<dyn FnOnce(&Value) -> Option<bool>>;
+/// Waits for peers' answers, and says whether that is this value. `None` if no answer counts.
+/// A later call asks no peer again.
+pub type Opinion = Box<dyn FnMut(&Value, Poll) -> Option<bool>>;
+type Peers<'a> = &'a mut dyn FnMut(&Value, Poll) -> Option<bool>;
 type AskPeer = Box<dyn Fn(u64, Key, Poll) -> Opinion + Send + Sync>;
 
 /// Whose answers make an [`Opinion`].
@@ -33,6 +36,17 @@ pub enum Poll {
     All,
     /// The same, but no number of bare stores will do.
     Sure,
+}
+
+/// What scans have shown of the store since this node's start.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Scan {
+    /// None can judge it.
+    #[default]
+    Useless,
+    /// It has yet to match the state root, so no majority of bare stores confirms it.
+    Awaited,
+    Matched,
 }
 
 /// This node's word on a value, for a peer.
@@ -47,8 +61,12 @@ pub struct Testimony {
 enum Records {
     /// This node's, though it may have only one.
     Own,
-    Two,
+    /// With the poll to begin with, if it has only one.
+    Two(Poll),
 }
+
+/// For reads that start together and are finished in turn. A poll that began later would cost each its own round trip.
+const TWO_AT_ONCE: Records = Records::Two(Poll::All);
 
 #[derive(Default)]
 pub(crate) struct Confirming {
@@ -57,7 +75,7 @@ pub(crate) struct Confirming {
     is_unsound: AtomicBool,
     readers: OnceLock<Readers>,
     is_undecided: AtomicBool,
-    awaits_scan: AtomicBool,
+    scan: Mutex<Scan>,
 }
 
 impl Ledger {
@@ -68,7 +86,7 @@ impl Ledger {
         self.0.confirming.readers.get_or_init(|| Readers::start(self.state().clone()));
     }
 
-    /// `ask` starts to get a peer's record of a key after a block. It must not block.
+    /// `ask` starts to get the records that a poll needs, of a key after a block. It must not block.
     pub fn consult_peers(&self, ask: impl Fn(u64, Key, Poll) -> Opinion + Send + Sync + 'static) {
         self.0.confirming.ask_peer.get_or_init(|| Box::new(ask));
     }
@@ -87,9 +105,12 @@ impl Ledger {
         self.0.confirming.is_undecided.swap(false, SeqCst)
     }
 
-    /// While its store has yet to match the state root, no majority of bare stores confirms it.
-    pub fn await_scan(&self, awaits: bool) {
-        self.0.confirming.awaits_scan.store(awaits, SeqCst);
+    pub fn note_scan(&self, scan: Scan) {
+        *self.0.confirming.scan.lock() = scan;
+    }
+
+    fn scan(&self) -> Scan {
+        *self.0.confirming.scan.lock()
     }
 
     /// Asks for a peer's store, since the chain contradicts this one.
@@ -110,7 +131,7 @@ impl Ledger {
 
     /// Starts to read and confirm the key's value after a recent block. The result waits for the disk, or a peer.
     pub fn confirm_at(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Value> {
-        let read = self.read_at(number, key, Priority::Guess, Records::Two);
+        let read = self.read_at(number, key, Priority::Guess, TWO_AT_ONCE);
         move || Ok(read()?.0)
     }
 
@@ -123,7 +144,7 @@ impl Ledger {
     /// The same for a replica, which can ask no other node. So this one asks its peers and its log, as for a client.
     /// If they confirm nothing, the replica gets this node's own word.
     pub fn vouch(&self, number: u64, key: Key) -> impl FnOnce() -> Result<Testimony> {
-        let read = self.read_at(number, key, Priority::Query, Records::Two);
+        let read = self.read_at(number, key, Priority::Query, TWO_AT_ONCE);
         move || match read() {
             Ok((value, is_bare)) => Ok(Testimony { value, is_bare }),
             Err(_) => self.testify(number, key)(),
@@ -173,7 +194,8 @@ impl Ledger {
             None if priority == Priority::Query && self.confirms_reads() => {
                 let (done, value) = sync_channel(1);
                 self.read_soon(*key, move |value| _ = done.send(value));
-                value.recv().or_else(|_| Ok(self.confirm(*key, priority, Records::Two)()?.0))
+                let records = Records::Two(Poll::Quick);
+                value.recv().or_else(|_| Ok(self.confirm(*key, priority, records)()?.0))
             }
             None => Ok(self.store().get_blocking(key, priority)?),
         }
@@ -188,9 +210,16 @@ impl Ledger {
     ) -> impl FnOnce() -> Result<(Value, bool)> {
         let (head, confirmation) = (self.head_number(), self.state().confirm(key, priority));
         // The peer reads while this node does.
-        let asked = (records == Records::Two && !self.state().has_second_record(&key))
-            .then(|| self.ask_peer(head, key, Poll::Quick));
-        let judge = move |confirmation| match confirmation {
+        let mut asked = match records {
+            Records::Two(poll) if !self.state().has_second_record(&key) => {
+                Some(self.ask_peer(head, key, poll))
+            }
+            _ => None,
+        };
+        let mut peers = move |value: &Value, poll| {
+            asked.get_or_insert_with(|| self.ask_peer(head, key, poll))(value, poll)
+        };
+        let mut judge = move |confirmation| match confirmation {
             Confirmation::Agreed(value) => Ok(value),
             Confirmation::StaleCache(value) => {
                 count("cache");
@@ -200,24 +229,23 @@ impl Ledger {
                 }
                 Ok(value)
             }
-            Confirmation::Disputed(stored) => self.settle(head, key, &stored, priority),
+            Confirmation::Disputed(stored) => self.settle(head, key, &stored, priority, &mut peers),
             Confirmation::Alone(stored, lease) => {
-                let agrees =
-                    asked.unwrap_or_else(|| self.ask_peer(head, key, Poll::Quick))(&stored);
+                let agrees = peers(&stored, Poll::Quick);
                 let view = self.at(head)?.with_priority(priority);
                 if view.is_overwritten(&key)? {
                     return view.value(&key);
                 }
                 let value = match agrees {
                     Some(true) => stored.clone(),
-                    Some(false) => self.settle(head, key, &stored, priority)?,
-                    None => match self.logged(head, key, &stored, priority) {
+                    Some(false) => self.settle(head, key, &stored, priority, &mut peers)?,
+                    None => match self.logged(head, key, &stored, priority, &mut peers) {
                         Ok(logged) => self.judge_store(head, key, &stored, logged)?,
                         // Every peer has just been asked. Only a scan can say more.
                         Err(cause @ Error::OnlyGenesis) => return Err(self.undecided(key, cause)),
-                        Err(cause) => match self.ask_peer(head, key, self.last_resort())(&stored) {
+                        Err(cause) => match peers(&stored, self.last_resort()) {
                             Some(true) => stored.clone(),
-                            Some(false) => self.settle(head, key, &stored, priority)?,
+                            Some(false) => self.settle(head, key, &stored, priority, &mut peers)?,
                             None => return Err(Error::Alone { key, cause: cause.into() }),
                         },
                     },
@@ -244,14 +272,14 @@ impl Ledger {
     fn ask_peer(&self, number: u64, key: Key, poll: Poll) -> Opinion {
         match self.0.confirming.ask_peer.get() {
             Some(ask) => ask(number, key, poll),
-            None => Box::new(|_| None),
+            None => Box::new(|_, _| None),
         }
     }
 
     /// The poll for a value that the log cannot give. Its use keeps scans coming.
     fn last_resort(&self) -> Poll {
         self.0.confirming.is_undecided.store(true, SeqCst);
-        if self.0.confirming.awaits_scan.load(SeqCst) { Poll::Sure } else { Poll::All }
+        if self.scan() == Scan::Awaited { Poll::Sure } else { Poll::All }
     }
 
     fn is_from_genesis(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> bool {
@@ -260,14 +288,24 @@ impl Ledger {
     }
 
     /// The chain's value at `head`, to judge what is `stored` by. One from the genesis needs the peers' word too,
-    /// unless it only condemns the store.
-    fn logged(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> Result<Value> {
+    /// unless it only condemns the store, or is that of a store which has matched the root.
+    fn logged(
+        &self,
+        head: u64,
+        key: Key,
+        stored: &Value,
+        priority: Priority,
+        peers: Peers,
+    ) -> Result<Value> {
         if let Some(written) = self.last_write(&key, head + 1, priority)? {
             return Ok(written);
         }
         let first = self.first_value(&key, priority)?;
-        let condemns = first != *stored && !self.at(head)?.is_overwritten(&key)?;
-        match condemns || self.ask_peer(head, key, Poll::All)(&first) == Some(true) {
+        let is_enough = match first == *stored {
+            true => self.scan() == Scan::Matched,
+            false => !self.at(head)?.is_overwritten(&key)?,
+        };
+        match is_enough || peers(&first, Poll::All) == Some(true) {
             true => Ok(first),
             false => Err(Error::OnlyGenesis),
         }
@@ -280,9 +318,17 @@ impl Ledger {
     }
 
     /// Has the log decide, since another record disputes what was `stored` at `head` or later.
-    fn settle(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> Result<Value> {
-        let logged =
-            self.logged(head, key, stored, priority).map_err(|cause| self.undecided(key, cause))?;
+    fn settle(
+        &self,
+        head: u64,
+        key: Key,
+        stored: &Value,
+        priority: Priority,
+        peers: Peers,
+    ) -> Result<Value> {
+        let logged = self
+            .logged(head, key, stored, priority, peers)
+            .map_err(|cause| self.undecided(key, cause))?;
         if logged == *stored {
             count("elsewhere");
         }

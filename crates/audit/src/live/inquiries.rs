@@ -47,6 +47,7 @@ struct Book {
     is_cut_off: bool,
 }
 
+#[derive(Clone, Copy)]
 struct Answer {
     from: NodeId,
     digest: B256,
@@ -57,9 +58,11 @@ struct Answer {
 struct Open {
     asker: Arc<Asker>,
     inquiry: Inquiry,
-    began: Instant,
+    last_asked: Instant,
     unasked: std::vec::IntoIter<NodeId>,
     answers: Receiver<Answer>,
+    /// Those that have been taken from `answers`.
+    heard: Vec<Answer>,
 }
 
 impl Asker {
@@ -75,7 +78,7 @@ impl Asker {
         let (mut peers, leader) = (self.cluster.members(), self.cluster.leader());
         let ((answer, answers), mut book) = (bounded(peers.len()), self.book.lock());
         if book.open.len() >= OPEN_MAX {
-            return Box::new(|_| None);
+            return Box::new(|_, _| None);
         }
         book.last_ticket += 1;
         let inquiry = Inquiry { ticket: book.last_ticket, block, key };
@@ -84,15 +87,16 @@ impl Asker {
         peers.retain(|id| *id != self.id);
         peers.sort_by_key(|id| (Some(*id) == leader, id.wrapping_sub(book.first)));
         drop(book);
-        let (began, unasked) = (Instant::now(), peers.into_iter());
-        let mut open = Open { asker: self.clone(), inquiry, began, unasked, answers };
-        open.ask_next();
-        Box::new(move |value| {
+        let (count, last_asked, unasked) = (peers.len(), Instant::now(), peers.into_iter());
+        let mut open =
+            Open { asker: self.clone(), inquiry, last_asked, unasked, answers, heard: Vec::new() };
+        while open.ask_next() && poll != Poll::Quick {}
+        Box::new(move |value, poll| {
             let (asker, ours) = (open.asker.clone(), digest(value));
             let agrees = match poll {
                 Poll::Quick => open.first_agrees(ours),
-                Poll::All => open.all_agree(ours, majority),
-                Poll::Sure => open.all_agree(ours, usize::MAX),
+                Poll::All => open.all_agree(ours, count, majority),
+                Poll::Sure => open.all_agree(ours, count, usize::MAX),
             };
             agrees.inspect(|agrees| asker.confirmed.increment((*agrees).into()))
         })
@@ -110,29 +114,33 @@ impl Asker {
 impl Open {
     /// False if every peer has been asked.
     fn ask_next(&mut self) -> bool {
-        let send = |to| self.asker.cluster.send(to, Message::Inquiry(self.inquiry).to_bytes());
-        self.unasked.next().map(send).is_some()
+        let Some(to) = self.unasked.next() else { return false };
+        self.asker.cluster.send(to, Message::Inquiry(self.inquiry).to_bytes());
+        self.last_asked = Instant::now();
+        true
     }
 
-    fn first_agrees(mut self, ours: B256) -> Option<bool> {
-        let Some(Answer { from, digest, is_bare }) = self.await_answer() else {
+    fn first_agrees(&mut self, ours: B256) -> Option<bool> {
+        let Some(answer @ Answer { from, digest, is_bare }) = self.await_answer() else {
             self.asker.book.lock().is_cut_off = true;
             return None;
         };
+        self.heard.push(answer);
         let agrees = digest == ours;
         // One that differs may be the wrong one, and another may have sums. So the next try goes there.
         self.asker.book.lock().first = from.wrapping_add((!agrees || is_bare).into());
         (!agrees || !is_bare).then_some(agrees)
     }
 
-    fn all_agree(mut self, ours: B256, majority: usize) -> Option<bool> {
-        let peers = self.unasked.len() + 1;
+    fn all_agree(&mut self, ours: B256, peers: usize, majority: usize) -> Option<bool> {
         while self.ask_next() {}
         let patience = if self.asker.book.lock().is_cut_off { HEDGE } else { PATIENCE };
         let mut stores = HashSet::from([self.asker.id]);
-        for _ in 0..peers {
-            let Answer { from, digest, is_bare } =
-                self.answers.recv_deadline(self.began + patience).ok()?;
+        for place in 0..peers {
+            if place == self.heard.len() {
+                self.heard.push(self.answers.recv_deadline(self.last_asked + patience).ok()?);
+            }
+            let Answer { from, digest, is_bare } = self.heard[place];
             stores.insert(from);
             if digest != ours || !is_bare || stores.len() >= majority {
                 return Some(digest == ours);
@@ -144,13 +152,12 @@ impl Open {
     fn await_answer(&mut self) -> Option<Answer> {
         if self.asker.book.lock().is_cut_off {
             while self.ask_next() {}
-            return self.answers.recv_deadline(self.began + HEDGE).ok();
+            return self.answers.recv_deadline(self.last_asked + HEDGE).ok();
         }
-        let mut hedge_at = self.began + HEDGE;
         loop {
-            match self.answers.recv_deadline(hedge_at) {
+            match self.answers.recv_deadline(self.last_asked + HEDGE) {
                 Ok(answer) => return Some(answer),
-                Err(_) if self.ask_next() => hedge_at = Instant::now() + HEDGE,
+                Err(_) if self.ask_next() => {}
                 Err(_) => return self.answers.recv_timeout(PATIENCE).ok(),
             }
         }
@@ -199,5 +206,54 @@ pub(super) fn answer<Read: FnOnce() -> forewarn_ledger::Result<Testimony>>(
             }
         }
         waiting.truncate(OPEN_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use forewarn_ledger::testing::TestChain;
+
+    use super::*;
+
+    /// Five members, of whom nobody answers unless the test does.
+    #[derive(Default)]
+    struct Post(Mutex<Vec<(NodeId, Inquiry)>>);
+
+    impl Cluster for Post {
+        fn members(&self) -> Vec<NodeId> {
+            (0..5).collect()
+        }
+
+        fn leader(&self) -> Option<NodeId> {
+            None
+        }
+
+        fn send(&self, to: NodeId, message: Bytes) {
+            let Ok(Message::Inquiry(inquiry)) = Message::from_bytes(&message) else { panic!() };
+            self.0.lock().push((to, inquiry));
+        }
+
+        fn pass(&self, _: u64, _: u64) {}
+
+        fn withdraw(&self, _: u64, _: u64, _: bool) {}
+    }
+
+    #[test]
+    fn a_source_without_sums_vouches_for_many_keys_in_one_round_trip() {
+        let (chain, post) = (TestChain::default(), Arc::new(Post::default()));
+        let asker = Asker::new(0, post.clone());
+        let for_ledger = asker.clone();
+        chain.ledger.consult_peers(move |block, key, poll| for_ledger.ask(block, key, poll));
+        let keys = (0x80..0x88).map(|it| Key::Account([it; 20].into()));
+        let reads = Vec::from_iter(keys.map(|key| chain.ledger.vouch(0, key)));
+        for (from, inquiry) in std::mem::take(&mut *post.0.lock()) {
+            asker.hear(from, inquiry.ticket, digest(&Value::Absent), true);
+        }
+        for read in reads {
+            let Testimony { value, is_bare } = read().unwrap();
+            assert_eq!((value, is_bare), (Value::Absent, false));
+        }
+        assert!(post.0.lock().is_empty());
     }
 }

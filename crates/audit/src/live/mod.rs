@@ -221,7 +221,7 @@ impl Auditor {
             threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
             if share >= 1.0 {
-                ledger.await_scan(true);
+                ledger.note_scan(forewarn_ledger::Scan::Awaited);
                 let (ledger, stopped) = (ledger.clone(), stopped.clone());
                 threads.push(named("audit-scan").spawn(move || scanner::run(&ledger, &stopped))?);
             }

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
-use forewarn_ledger::Ledger;
+use forewarn_ledger::{Ledger, Scan};
 use forewarn_types::Niceness;
 
 use crate::{Progress, Result, scan_state};
@@ -38,13 +38,13 @@ fn scan(ledger: &Ledger) -> Result<()> {
     let root = ledger.committed_block(snapshot.position().block)?.header.state_root;
     if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
         tracing::info!("a value had no second record, and a scan finds its store right");
-        ledger.await_scan(false);
+        ledger.note_scan(Scan::Matched);
     } else if ledger.doubted_by_audit() == 0 {
         tracing::error!("this node's store contradicts its state root");
         ledger.condemn_store();
     } else {
         // The root may be the wrong one, so no scan can say more.
-        ledger.await_scan(false);
+        ledger.note_scan(Scan::Useless);
     }
     Ok(())
 }
