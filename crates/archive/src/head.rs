@@ -19,7 +19,7 @@ use forewarn_types::wire::DecodeError;
 use forewarn_types::{Position, Version, tagged};
 
 use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
-use crate::backup::gaps::Gaps;
+use crate::backup::gaps::{Gaps, Lack};
 use crate::tail::{self, Piece};
 use crate::{Archive, Checkpoint, Error, Mark, Objects, Result, Saved, Source, cipher};
 
@@ -64,12 +64,18 @@ pub(crate) struct Head {
     /// In a backup: its gaps, and the last block of the last, or 0. 0.5.0 did not say.
     #[n(13)]
     pub gaps: Option<(Gaps, u64)>,
-    /// In a backup: the Unix time of the last run that scrubbed.
+    /// In a backup: the Unix time up to which the scrub has read its share.
     #[n(14)]
     pub scrubbed_ms: Option<u64>,
     /// In a backup: the period whose objects are listed next.
     #[n(15)]
     pub list_next: Option<u64>,
+    /// In a backup whose scrub is behind: the Unix time when it last was not.
+    #[n(16)]
+    pub behind_since_ms: Option<u64>,
+    /// In a backup: each period with damage that could not be mended, and what it lacked before.
+    #[cbor(n(17), default)]
+    pub spoilt: BTreeMap<u64, Lack>,
 }
 
 /// What is kept beside the chain.

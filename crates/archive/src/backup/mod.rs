@@ -24,7 +24,7 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{ArchiveId, CheckpointId};
 pub use protocol::{Description, Donor, Line, Replies, give};
 use protocol::{Gift, Question, failed};
-pub use scrub::SCRUB_DAYS;
+pub use scrub::{SCRUB_DAYS, Scrub};
 
 use crate::archive::{BACKUP_HOME, Kind, Name};
 use crate::head::{self, Head};
@@ -53,9 +53,7 @@ pub struct Run<'a> {
     pub follows: Option<ArchiveId>,
     pub donor: Line<'a>,
     pub is_leaderless: bool,
-    /// How much of the old objects to read, besides as much as the run adds. Unless it is 0, the run also reads
-    /// the share that has fallen due: all, in [`SCRUB_DAYS`].
-    pub scrub_bytes: u64,
+    pub scrub: Scrub<'a>,
     /// Unix time.
     pub now_ms: u64,
     /// An earlier attempt failed its check. Nothing unchecked is built on, and all that is recent is read.
@@ -71,15 +69,23 @@ pub struct Update<'a> {
     cluster_has_gaps: bool,
     /// It has held no block until now.
     is_new: bool,
+    /// How much of the time since the last scrub this one has failed to make up for.
+    owed_ms: u64,
     findings: Findings,
 }
 
 /// What a run that has done its work must still tell.
 #[derive(Debug, Default)]
 pub struct Findings {
-    /// Damage that it could not mend.
+    /// New damage that it could not mend.
     pub damage: Option<Error>,
+    /// The folder of the first period that has such damage, from this run or an earlier one.
+    pub spoilt: Option<String>,
     pub has_unread_objects: bool,
+    /// The scrub's time ran out before its share did.
+    pub is_behind: bool,
+    /// For how many days that has been so, if it is too many.
+    pub overdue_days: Option<u64>,
 }
 
 impl<'a> Run<'a> {
@@ -104,8 +110,16 @@ impl<'a> Run<'a> {
         head.notes.wrong_block = wrong_block.into_iter().chain(head.notes.wrong_block).min();
         let (is_new, findings) = (head.marks.is_empty(), Findings::default());
         let saved = Saved::new(objects, BACKUP_HOME, head);
-        let update =
-            Update { run: self, step, saved, has_genesis, cluster_has_gaps, is_new, findings };
+        let update = Update {
+            run: self,
+            step,
+            saved,
+            has_genesis,
+            cluster_has_gaps,
+            is_new,
+            owed_ms: 0,
+            findings,
+        };
         update.publish(step).map(|()| update)
     }
 
@@ -158,6 +172,7 @@ impl Update<'_> {
         self.scrub_the_recent()?;
         let added = self.add_entries()?;
         self.scrub_periods(added)?;
+        self.sum_up_the_scrub();
         let Head { checkpoints, grown, notes, .. } = &self.saved.head;
         // A halted cluster's state may not match its root.
         let is_outgrown = |it: &CheckpointId| {

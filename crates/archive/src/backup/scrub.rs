@@ -1,5 +1,7 @@
 //! Each run reads a share of what the backup holds, going on where the last one stopped, and fetches again what
-//! is damaged or unreadable. What the cluster cannot give again stays as it is, and is reported.
+//! is damaged or unreadable. What the cluster cannot give again stays as it is, and every run reports it.
+
+use std::time::Duration;
 
 use forewarn_cluster::archives::{CheckpointId, SealId};
 
@@ -8,39 +10,134 @@ use super::gaps::Lack;
 use super::{RECENT_BLOCKS, Update};
 use crate::archive::{Kind, Name};
 use crate::seal::walk;
-use crate::{Checkpoint, Error, Presence, Result, Seal};
+use crate::{Checkpoint, Error, Presence, Result, Saved, Seal};
 
 /// The scrub reads everything in about this time, however rare the runs are.
 pub const SCRUB_DAYS: u64 = 30;
-const SCRUB_MS: u64 = SCRUB_DAYS * 24 * 3_600_000;
+/// One that has been behind for so long is reported.
+const OVERDUE_DAYS: u64 = 7;
+const DAY_MS: u64 = 24 * 3_600_000;
+const SCRUB_MS: u64 = SCRUB_DAYS * DAY_MS;
 /// What a request counts as, so that small objects take no longer than large ones.
 const REQUEST_BYTES: u64 = 256 << 10;
 /// For so much of its budget, a run also lists one period. That finds a lost object a thousand times sooner.
 const BYTES_PER_LISTING: u64 = 1 << 20;
 
+/// How much of its old objects a run reads.
+#[derive(Clone, Copy)]
+pub struct Scrub<'a> {
+    /// Besides as much as the run adds. Unless it is 0, the run also reads the share that has fallen due: all, in
+    /// [`SCRUB_DAYS`].
+    pub bytes: u64,
+    /// It reads the periods, and the other objects, for at least and at most this long, whatever their share.
+    pub time: [Duration; 2],
+    /// Never goes back.
+    pub clock: &'a dyn Fn() -> Duration,
+}
+
+impl Scrub<'_> {
+    /// Just so much, however long it takes.
+    pub fn untimed(bytes: u64) -> Self {
+        Self { bytes, time: [Duration::ZERO, Duration::MAX], clock: &|| Duration::ZERO }
+    }
+}
+
+/// What one part of a scrub may still read.
+struct Budget<'a> {
+    left: Scrub<'a>,
+    began: Duration,
+    read: u64,
+}
+
+impl<'a> Budget<'a> {
+    fn of(left: Scrub<'a>) -> Self {
+        Self { left, began: (left.clock)(), read: 0 }
+    }
+
+    fn whole() -> Self {
+        Self::of(Scrub::untimed(u64::MAX))
+    }
+
+    fn pay(&mut self, bytes: u64) {
+        self.left.bytes = self.left.bytes.saturating_sub(cost(bytes));
+        self.read += cost(bytes);
+    }
+
+    fn is_spent(&self) -> bool {
+        let Scrub { bytes, time: [least, most], clock } = self.left;
+        clock() - self.began >= if bytes == 0 { least } else { most }
+    }
+}
+
 fn cost(bytes: u64) -> u64 {
     bytes.max(REQUEST_BYTES)
 }
 
-impl Update<'_> {
-    /// For the periods, or for the other objects, given what it costs to read them all.
-    fn budget(&self, whole: u64) -> u64 {
-        let (head, run) = (&self.saved.head, &self.run);
-        let last_ms = head.scrubbed_ms.unwrap_or(head.notes.at_ms);
-        let due_ms = match run.scrub_bytes == 0 || self.is_new {
+fn scale(value: u64, by: u64, over: u64) -> u64 {
+    u64::try_from(u128::from(value) * u128::from(by) / u128::from(over.max(1))).unwrap_or(u64::MAX)
+}
+
+impl<'a> Update<'a> {
+    fn scrubbed_ms(&self) -> u64 {
+        self.saved.head.scrubbed_ms.unwrap_or(self.saved.head.notes.at_ms)
+    }
+
+    fn due_ms(&self) -> u64 {
+        match self.run.scrub.bytes == 0 || self.is_new {
             true => 0,
-            false => run.now_ms.saturating_sub(last_ms).min(SCRUB_MS),
-        };
-        run.scrub_bytes / 2 + (u128::from(whole) * u128::from(due_ms) / u128::from(SCRUB_MS)) as u64
+            false => self.run.now_ms.saturating_sub(self.scrubbed_ms()).min(SCRUB_MS),
+        }
+    }
+
+    /// For the periods, or for the other objects, given what it costs to read them all.
+    fn budget(&self, whole: u64, added: u64) -> Budget<'a> {
+        let bytes = self.run.scrub.bytes / 2 + scale(whole, self.due_ms(), SCRUB_MS) + added;
+        let [least, most] = self.run.scrub.time;
+        // All of a new one is read by its check.
+        let least = if self.is_new { Duration::ZERO } else { least };
+        Budget::of(Scrub { bytes, time: [least, most], ..self.run.scrub })
+    }
+
+    /// For a part of the scrub that has ended before it had read the `whole`.
+    fn note_unread(&mut self, budget: &Budget, whole: u64) {
+        if budget.left.bytes > 0 {
+            let owed_ms = self.due_ms().saturating_sub(scale(SCRUB_MS, budget.read, whole));
+            self.owed_ms = self.owed_ms.max(owed_ms);
+        }
+        self.findings.has_unread_objects |= !self.is_new;
+    }
+
+    pub(super) fn sum_up_the_scrub(&mut self) {
+        let (last_ms, now_ms) = (self.scrubbed_ms(), self.run.now_ms);
+        let Saved { archive, head, .. } = &mut self.saved;
+        if self.run.scrub.bytes > 0 {
+            head.behind_since_ms =
+                head.behind_since_ms.or(Some(last_ms)).filter(|_| self.owed_ms > 0);
+        }
+        // The head's own time moves with every run.
+        head.scrubbed_ms = Some(match self.run.scrub.bytes > 0 || self.is_new {
+            true => now_ms - self.owed_ms,
+            false => last_ms,
+        });
+        let days = head.behind_since_ms.map(|it| now_ms.saturating_sub(it) / DAY_MS);
+        self.findings.is_behind = days.is_some();
+        self.findings.overdue_days = days.filter(|it| *it >= OVERDUE_DAYS);
+        let folder = |period: &u64| format!("{}/{}", archive.objects, archive.folder_of(*period));
+        self.findings.spoilt = head.spoilt.keys().next().map(folder);
     }
 
     /// Reads the object, out of `budget`. Returns what is wrong with it, and fails if the storage does not say.
-    fn fault_of(&self, name: &Name, may_be_thin: bool, budget: &mut u64) -> Result<Option<Error>> {
+    fn fault_of(
+        &self,
+        name: &Name,
+        may_be_thin: bool,
+        budget: &mut Budget,
+    ) -> Result<Option<Error>> {
         let archive = &self.saved.archive;
         let read =
             if may_be_thin { archive.read_either(name).map(|it| it.1) } else { archive.read(name) };
         let read = read.map(|it| it.len() as u64);
-        *budget = budget.saturating_sub(cost(*read.as_ref().unwrap_or(&0)));
+        budget.pay(*read.as_ref().unwrap_or(&0));
         match read {
             Err(fault) if fault.needs_repair() => Ok(Some(fault)),
             read => read.map(|_| None),
@@ -48,7 +145,7 @@ impl Update<'_> {
     }
 
     /// The same for an object that would be given up.
-    fn lasting_fault_of(&self, name: &Name, budget: &mut u64) -> Result<Option<Error>> {
+    fn lasting_fault_of(&self, name: &Name, budget: &mut Budget) -> Result<Option<Error>> {
         match self.fault_of(name, false, budget)? {
             Some(damage @ Error::Damaged(_)) => match self.saved.archive.is_lost(name) {
                 Err(fault @ Error::Unreadable(..)) => Ok(Some(fault)),
@@ -64,7 +161,7 @@ impl Update<'_> {
         let mut names = Vec::from_iter(head.tail.iter().map(|it| (it.name(), None)));
         let mut faults = Vec::new();
         for &id in &head.checkpoints {
-            match self.lasting_fault_of(&id.into(), &mut 0)? {
+            match self.lasting_fault_of(&id.into(), &mut Budget::whole())? {
                 Some(fault) => faults.push(((id.into(), Some(id)), fault)),
                 None => {
                     let own = Checkpoint::open(archive, id)?.names(id);
@@ -75,15 +172,17 @@ impl Update<'_> {
         let pieces = head.tail.iter().map(|it| u64::from(it.part.object.bytes));
         let bytes: u64 = head.checkpoints.iter().map(|it| it.bytes).chain(pieces).sum();
         let whole = bytes + REQUEST_BYTES * names.len() as u64;
-        let mut budget = if self.run.doubts { u64::MAX } else { self.budget(whole) };
+        let mut budget = if self.run.doubts { Budget::whole() } else { self.budget(whole, 0) };
         let (mut next, mut unread) = (head.scrub_next[1].1, names.len());
-        while unread > 0 && budget > 0 {
+        while unread > 0 && !budget.is_spent() {
             (next, unread) = ((next + 1) % names.len(), unread - 1);
             let fault = self.lasting_fault_of(&names[next].0, &mut budget)?;
             faults.extend(fault.map(|it| (names[next], it)));
         }
-        self.findings.has_unread_objects |= unread > 0;
         let oldest = head.checkpoints.first().copied().filter(|_| !self.has_genesis);
+        if unread > 0 {
+            self.note_unread(&budget, whole);
+        }
         let mut goes_on = true;
         for ((name, checkpoint), fault) in faults {
             match checkpoint {
@@ -161,19 +260,36 @@ impl Update<'_> {
                 let from = self.unchecked().0.saturating_sub(RECENT_BLOCKS).min(tip.last_block);
                 let first = walk(tip, |it| it.last_block >= from, |id| self.seal(id))?.period;
                 for period in first..=tip.period {
-                    self.scrub_period((period, 0), &mut { u64::MAX })?;
+                    self.scrub_period((period, 0), &mut Budget::whole())?;
                 }
             }
             let Seal { parts, index, .. } = self.seal(tip)?;
             let objects = parts.iter().map(|it| &it.object).chain(&index);
             let each = objects.map(|it| cost(it.bytes.into())).sum::<u64>() + 2 * REQUEST_BYTES;
             let count = self.saved.periods() - self.saved.beginning().period;
-            let budget = self.budget(each * count);
-            self.list_periods(count.min(budget / BYTES_PER_LISTING))?;
-            self.read_periods(count, budget + added)?;
+            self.look_at_the_spoilt(self.budget(each * count, 0))?;
+            self.list_periods(count, self.budget(each * count, 0))?;
+            let mut budget = self.budget(each * count, added);
+            if !self.read_periods(count, &mut budget)? {
+                self.note_unread(&budget, each * count);
+            }
         }
-        if self.run.scrub_bytes > 0 {
-            self.saved.head.scrubbed_ms = Some(self.run.now_ms);
+        Ok(())
+    }
+
+    /// An operator may have put their objects back. The first that is still spoilt is the one to report.
+    fn look_at_the_spoilt(&mut self, budget: Budget) -> Result<()> {
+        while let Some(&period) = self.saved.head.spoilt.keys().next()
+            && self.run.scrub.bytes > 0
+        {
+            match self.mend(&self.seal_of(period)?) {
+                // New blocks must not wait for it.
+                Err(Error::Donor(_)) => {}
+                mended => mended?,
+            }
+            if self.saved.head.spoilt.contains_key(&period) || budget.is_spent() {
+                break;
+            }
         }
         Ok(())
     }
@@ -183,8 +299,9 @@ impl Update<'_> {
         self.saved.beginning().period.max(period % self.saved.periods())
     }
 
-    fn list_periods(&mut self, count: u64) -> Result<()> {
-        for _ in 0..count {
+    fn list_periods(&mut self, count: u64, budget: Budget) -> Result<()> {
+        let share = 0..count.min(budget.left.bytes / BYTES_PER_LISTING);
+        for _ in share.take_while(|_| !budget.is_spent()) {
             let period = self.in_turn(self.saved.head.list_next.unwrap_or(0));
             let seal = self.seal_of(period)?;
             if self.listed_lack(&seal)? != self.known_lack(period) {
@@ -195,31 +312,31 @@ impl Update<'_> {
         Ok(())
     }
 
-    fn read_periods(&mut self, count: u64, mut budget: u64) -> Result<()> {
+    /// True if it has read them all.
+    fn read_periods(&mut self, count: u64, budget: &mut Budget) -> Result<bool> {
         let mut next = self.saved.head.scrub_next[0];
         // One more than a pass, for the start of the period in which it began.
         let mut unread = count + u64::from(next.1 > 0);
-        while unread > 0 && budget > 0 {
-            next = self.scrub_period((self.in_turn(next.0), next.1), &mut budget)?;
+        while unread > 0 && !budget.is_spent() {
+            next = self.scrub_period((self.in_turn(next.0), next.1), budget)?;
             unread -= u64::from(next.1 == 0);
         }
         self.saved.head.scrub_next[0] = next;
-        self.findings.has_unread_objects |= unread > 0 && !self.is_new;
-        Ok(())
+        Ok(unread == 0)
     }
 
     /// From that object of that period. Returns the next.
     fn scrub_period(
         &mut self,
         (period, first): (u64, usize),
-        budget: &mut u64,
+        budget: &mut Budget,
     ) -> Result<(u64, usize)> {
         let seal = self.seal_of(period)?;
         self.saved.archive.tidy(period)?;
         let known = self.known_lack(period);
         for (nth, name) in seal.names().enumerate().skip(first) {
             let may_be_thin = name.kind != Kind::Blocks || known > Lack::Nothing;
-            if *budget == 0 {
+            if nth > first && budget.is_spent() {
                 return Ok((period, nth));
             } else if self.fault_of(&name, may_be_thin, budget)?.is_some() {
                 self.mend(&seal)?;
@@ -231,10 +348,10 @@ impl Update<'_> {
 
     /// Reads all of a period. Returns its worst fault, if it has any.
     fn examine(&self, seal: &Seal) -> Result<Option<(Lack, Error)>> {
-        let mut worst = None;
+        let (mut worst, budget) = (None, &mut Budget::whole());
         for name in seal.names() {
-            if let Some(fault) = self.fault_of(&name, name.kind != Kind::Blocks, &mut 0)? {
-                if self.fault_of(&name, true, &mut 0)?.is_some() {
+            if let Some(fault) = self.fault_of(&name, name.kind != Kind::Blocks, budget)? {
+                if self.fault_of(&name, true, budget)?.is_some() {
                     return Ok(Some((Lack::Objects, fault)));
                 }
                 worst = Some((Lack::WriteSets, fault));
@@ -264,6 +381,9 @@ impl Update<'_> {
         if !fault.as_ref().is_some_and(Error::is_unknown) {
             self.note_lack(seal.period, lack)?;
         }
+        let spoilt = &mut self.saved.head.spoilt;
+        let before = spoilt.remove(&seal.period).unwrap_or(known);
+        spoilt.extend((lack > before).then_some((seal.period, before)));
         self.findings.damage = fault.filter(|_| lack > known).or(self.findings.damage.take());
         Ok(())
     }

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use forewarn_archive::backup::{Description, Donor};
+use forewarn_archive::backup::{Description, Donor, Findings, Scrub};
 use forewarn_archive::testing::{Chain, Memory, Mishap, Verb};
 use forewarn_archive::{Archive, Bounds, Logged, Result, Saved, Source, Stored};
 use forewarn_cluster::archives::{Holding, SealId};
@@ -276,4 +277,62 @@ fn a_gap_hides_no_earlier_loss_and_ends_when_its_object_is_put_back() {
         place.memory.shelf().objects.extend(sound.clone());
         place.run(&donor).unwrap();
     }
+}
+
+/// Each request takes a millisecond.
+fn timed(place: &Place, donor: &dyn Donor, time_ms: [u64; 2]) -> Findings {
+    let clock = &|| Duration::from_millis(place.memory.shelf().requests);
+    let scrub = Scrub { bytes: 1 << 10, time: time_ms.map(Duration::from_millis), clock };
+    place.scrub(donor, scrub, || ()).unwrap().1
+}
+
+#[test]
+fn a_run_reads_past_its_share_while_it_has_time() {
+    let chain = Chain::new(200, PERIOD, 30);
+    let (donor, place) = (at(&chain, 200 * PERIOD), Place::new());
+    place.run(&donor).unwrap();
+    lose_blocks(&place.memory, 150);
+    assert!(!timed(&place, &donor, [10_000, 10_000]).has_unread_objects);
+    assert_eq!(place.end(&chain).unwrap(), Some(200 * PERIOD));
+}
+
+#[test]
+fn a_scrub_that_runs_out_of_time_is_overdue_until_it_has_read_all_that_it_owes() {
+    let chain = Chain::new(200, PERIOD, 30);
+    let (donor, place) = (at(&chain, 200 * PERIOD), Place::new());
+    place.run(&donor).unwrap();
+    let indexes = |(name, _): &(&String, &mut Bytes)| name.ends_with(".index");
+    place.memory.shelf().objects.iter_mut().filter(indexes).for_each(|it| *it.1 = "rot".into());
+    place.now_ms.set(40 * 24 * 3_600_000);
+    // One that does not scrub makes up for nothing.
+    place.run_with(&donor, 0, || ()).unwrap();
+    for runs in 0.. {
+        let before = place.memory.shelf().requests;
+        let findings = timed(&place, &donor, [0, 200]);
+        assert!(place.memory.shelf().requests < before + 1000 && runs < 100);
+        if findings.overdue_days != Some(40) {
+            assert!(runs > 2 && !findings.is_behind);
+            break;
+        }
+    }
+    assert_eq!(place.end(&chain).unwrap(), Some(200 * PERIOD));
+}
+
+#[test]
+fn every_run_reports_damage_until_the_object_is_back() {
+    let (chain, place) = (chain(), Place::new());
+    place.run(&at(&chain, 65)).unwrap();
+    let mut sound = place.memory.shelf().objects.clone();
+    sound.retain(|it, _| it.ends_with(".blocks"));
+    let donor = Trimmed::at(&chain, 70).without_blocks_of(1);
+    lose_blocks(&place.memory, 1);
+    assert!(place.run(&donor).is_err());
+    for _ in 0..3 {
+        assert!(timed(&place, &donor, [0, 1]).spoilt.is_some_and(|it| it.ends_with("/001")));
+    }
+    place.memory.shelf().objects.extend(sound);
+    assert_eq!(timed(&place, &donor, [0, 1]).spoilt, None);
+    // A gap that a backup began with is no damage.
+    let new = Place::new();
+    assert!((0..2).all(|_| timed(&new, &donor, [1000, 1000]).spoilt.is_none()));
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forewarn_archive::backup::{Description, Donor, Line, Replies, Run, give};
+use forewarn_archive::backup::{Description, Donor, Findings, Line, Replies, Run, Scrub, give};
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{Error, Objects, Result, Saved, SecretKey, Source, Stored, encrypted};
 use forewarn_cluster::archives::ArchiveId;
@@ -81,6 +81,16 @@ impl Place {
         scrub_bytes: u64,
         meanwhile: impl FnOnce(),
     ) -> Result<Saved> {
+        let (saved, findings) = self.scrub(donor, Scrub::untimed(scrub_bytes), meanwhile)?;
+        findings.damage.map_or(Ok(saved), Err)
+    }
+
+    pub fn scrub(
+        &self,
+        donor: &dyn Donor,
+        scrub: Scrub,
+        meanwhile: impl FnOnce(),
+    ) -> Result<(Saved, Findings)> {
         let call = |question: Bytes| {
             let mut gifts = Vec::new();
             give(donor, &question, |it| {
@@ -98,7 +108,7 @@ impl Place {
             follows: self.follows.get(),
             donor,
             is_leaderless: false,
-            scrub_bytes,
+            scrub,
             now_ms: self.now_ms.get(),
             doubts: self.doubts.get(),
         };
@@ -106,8 +116,7 @@ impl Place {
         update.copy()?;
         self.checked_after.set(update.unchecked().0);
         meanwhile();
-        let (saved, findings) = update.keep(Default::default(), !self.doubts.get())?;
-        findings.damage.map_or(Ok(saved), Err)
+        update.keep(Default::default(), !self.doubts.get())
     }
 
     pub fn run(&self, donor: &dyn Donor) -> Result<Saved> {

@@ -14,6 +14,7 @@ use std::{io, thread};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
 use forewarn_admin::{Declined, Encoded, Report, Request, Role};
+use forewarn_archive::backup::Findings;
 use forewarn_archive::{Error, Objects, Saved};
 use forewarn_cluster::Command;
 use forewarn_cluster::archives::ArchiveId;
@@ -24,6 +25,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId, Version, Versions};
 use humantime_serde::re::humantime;
 
+use self::attempt::Kept;
 use self::earlier::Outdated;
 pub use self::earlier::check_if_backup;
 use self::place::KeyFile;
@@ -32,9 +34,21 @@ pub use self::restore::{Restoration, RestoreArgs, restore};
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
 use crate::process::{print, say, start_logging};
 
-/// How much of its old objects a run reads, at least.
-const SCRUB_BYTES: u64 = 64 << 20;
-/// While it follows the chain, it scrubs, and tells the cluster, no more often than this.
+/// The bytes and the time of a run's [`forewarn_archive::backup::Scrub`].
+#[derive(Clone, Copy)]
+struct Share(u64, [Duration; 2]);
+
+impl Share {
+    const ALL: Self = Self(u64::MAX, [Duration::MAX; 2]);
+    /// So a backup of some gigabytes is read whole, and new blocks wait only for minutes to be kept.
+    const SINGLE: Self = Self(64 << 20, [Duration::from_secs(10), Duration::from_secs(120)]);
+    const FOLLOWING: Self = Self(64 << 20, [Duration::ZERO, Duration::from_secs(2)]);
+    const NONE: Self = Self(0, Self::FOLLOWING.1);
+}
+
+/// A command that does not follow the chain makes further runs for so long, while the scrub is behind.
+const CATCH_UP: Duration = Duration::from_secs(4 * 3600);
+/// While it follows the chain, it tells the cluster no more often than this. Nor does it scrub, unless that is behind.
 const NOTE_INTERVAL: Duration = Duration::from_secs(15);
 /// For the best donor to apply what the leader has. After it, any node that has done so will do.
 const DONOR_PATIENCE: Duration = Duration::from_secs(2);
@@ -78,7 +92,7 @@ struct Backup<'a> {
     earlier: Option<Outdated>,
     /// Once a run has ended. No later one begins a new backup, as it would on a bare mount point.
     id: Option<ArchiveId>,
-    scrub_bytes: u64,
+    share: Share,
     /// Of the runs that follow the chain, only the first says what it does.
     is_first: bool,
 }
@@ -94,21 +108,27 @@ pub fn backup(args: &BackupArgs) -> Result<()> {
     let objects = args.key.open(&args.to)?;
     // The key must also be that of any archive there, whose periods a backup shares.
     Saved::find(&objects).with_context(|| args.to.to_string())?;
-    let (earlier, scrub_bytes) =
-        (earlier.flatten(), if args.scrub { u64::MAX } else { SCRUB_BYTES });
-    let mut backup =
-        Backup { args, cluster, objects, earlier, id: None, scrub_bytes, is_first: true };
-    let end = backup.run(head)?;
-    backup.tell(end, head.map(|_| began));
-    args.follow.map_or(Ok(()), |interval| backup.follow(interval, members))
+    let (earlier, share) = (earlier.flatten(), if args.scrub { Share::ALL } else { Share::SINGLE });
+    let mut backup = Backup { args, cluster, objects, earlier, id: None, share, is_first: true };
+    let mut kept = backup.run(head)?;
+    backup.is_first = false;
+    let goes_on = |it: &Findings| it.is_behind && it.damage.is_none() && args.follow.is_none();
+    while goes_on(&kept.findings) && head.is_some() && began.elapsed() < CATCH_UP {
+        kept = backup.run(backup.cluster.newest_block(args)?)?;
+    }
+    kept.describe();
+    let vouched = kept.vouch().map(|()| backup.tell(kept.end, head.map(|_| began)));
+    let Some(interval) = args.follow else { return vouched };
+    // New blocks need a backup all the same.
+    vouched.unwrap_or_else(|error| say(format_args!("{error:#}")));
+    backup.follow(interval, members)
 }
 
 impl Backup<'_> {
-    /// Returns the backup's last block.
-    fn run(&mut self, head: Option<(u64, B256)>) -> Result<u64> {
+    fn run(&mut self, head: Option<(u64, B256)>) -> Result<Kept> {
         let (wanted, block, mut failed) = (self.args.node, head.map(|it| it.0), Vec::new());
         let (mut donor, mut doubts) = (self.cluster.choose_donor(wanted, block, &failed)?, false);
-        let end = loop {
+        let kept = loop {
             if self.is_first {
                 say(format_args!("copying from node {}", donor.id));
             }
@@ -131,37 +151,38 @@ impl Backup<'_> {
                     say(format_args!("{error:#}"));
                     donor = next;
                 }
-                end => break end?,
+                kept => break kept?,
             }
         };
         if head.is_none() {
             say(format_args!(
-                "node {} knows of no committed block after {end}, but later ones may have receipts",
-                donor.id
+                "node {} knows of no committed block after {}, but later ones may have receipts",
+                donor.id, kept.end
             ));
         }
-        Ok(end)
+        Ok(kept)
     }
 
-    /// A run that fails is made again. The backup's age shows if none succeeds.
+    /// A run that fails is made again. Only one that has scrubbed, and can vouch for the backup, tells the cluster.
+    /// So the backup's age shows if none does.
     fn follow(mut self, interval: Duration, mut members: Members) -> ! {
-        let (mut told, mut last_error) = (Instant::now(), None);
-        self.is_first = false;
+        let (mut judged, mut is_behind, mut last_error) = (Instant::now(), false, None);
         loop {
             thread::sleep(interval);
-            let (began, is_due) = (Instant::now(), told.elapsed() >= NOTE_INTERVAL);
-            self.scrub_bytes = if is_due && last_error.is_none() { SCRUB_BYTES } else { 0 };
+            let (began, is_due) = (Instant::now(), judged.elapsed() >= NOTE_INTERVAL);
+            self.share = if is_due || is_behind { Share::FOLLOWING } else { Share::NONE };
             // Nodes may have been replaced.
             let reopened = Cluster::open(&self.args.cluster).map(|it| self.cluster = it);
             members = self.cluster.learn_of_members(members);
-            let end = reopened.and_then(|()| self.run(self.cluster.newest_block(self.args)?));
-            let error = end.as_ref().err().map(|it| format!("{it:#}"));
-            error.iter().filter(|_| error != last_error).for_each(say);
-            if let (Ok(end), true) = (end, is_due) {
-                self.tell(end, Some(began));
-                told = began;
-            }
-            last_error = error;
+            let kept = reopened.and_then(|()| self.run(self.cluster.newest_block(self.args)?));
+            is_behind = kept.as_ref().is_ok_and(|it| it.findings.is_behind);
+            let outcome = kept.and_then(|it| match is_due || it.findings.damage.is_some() {
+                true => it.vouch().map(|()| self.tell(it.end, Some(began))),
+                false => Ok(()),
+            });
+            let error = outcome.err().map(|it| format!("{it:#}"));
+            error.iter().filter(|_| is_due || error != last_error).for_each(say);
+            (judged, last_error) = (if is_due { began } else { judged }, error);
         }
     }
 

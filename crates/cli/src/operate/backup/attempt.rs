@@ -2,12 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anyhow::{Result, bail, ensure};
 use forewarn_admin::{BackupNotes, Request};
-use forewarn_archive::backup::{Findings, Line, Replies, Run, SCRUB_DAYS, Update};
+use forewarn_archive::backup::{Findings, Line, Replies, Run, SCRUB_DAYS, Scrub, Update};
 use forewarn_archive::{Error, Notes};
 use forewarn_audit::Archived;
 use forewarn_cluster::Decrees;
@@ -19,7 +19,7 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, certificate_stamp};
 use indicatif::HumanBytes;
 
-use super::{Backup, Cluster};
+use super::{Backup, Cluster, Share};
 use crate::check;
 use crate::process::say;
 use crate::progress::ProgressLine;
@@ -27,14 +27,60 @@ use crate::progress::ProgressLine;
 /// For a donor to save its store, and then make one object at its lowest priority.
 const DONOR_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// What a run has left.
+pub(super) struct Kept {
+    /// The backup's last block.
+    pub end: u64,
+    gaps_through: u64,
+    pub findings: Findings,
+}
+
+impl Kept {
+    /// Says what stands between the backup and a plain restore.
+    pub fn describe(&self) {
+        if let gaps_through @ 1.. = self.gaps_through {
+            say(format_args!(
+                "some blocks up to {gaps_through} are lost or lack their write sets, so restore it with --as-archive"
+            ));
+        }
+        if self.findings.has_unread_objects && !self.findings.is_behind {
+            say(format_args!(
+                "this run read only a share of the older objects: each is read within about {SCRUB_DAYS} days, \
+                 or at once with --scrub"
+            ));
+        }
+    }
+
+    /// Fails if the backup is damaged, or has been unread for so long that it may be.
+    pub fn vouch(&self) -> Result<()> {
+        let (Findings { damage, spoilt, overdue_days, .. }, end) = (&self.findings, self.end);
+        let old = spoilt
+            .as_ref()
+            .map(|it| format!("an object in {it} is missing, damaged or unreadable"));
+        if let Some(damage) = damage.as_ref().map(Error::to_string).or(old) {
+            bail!(
+                "{damage}, and the cluster cannot give it again. The backup now reaches block {end}, but not all \
+                 its earlier blocks can be restored. Put the object back from a copy, or keep this backup and \
+                 choose a new folder"
+            );
+        } else if let Some(days) = overdue_days {
+            bail!(
+                "the backup now reaches block {end}, but the reading of its older objects has been behind for \
+                 {days} days, so they may be damaged. Further runs catch up, as does one with --scrub"
+            );
+        }
+        Ok(())
+    }
+}
+
 impl Backup<'_> {
-    /// Returns the backup's last block, which is no earlier than the leader's `head`.
+    /// The backup then reaches the leader's `head`.
     pub(super) fn attempt(
         &mut self,
         donor: &Host,
         head: Option<(u64, B256)>,
         doubts: bool,
-    ) -> Result<u64> {
+    ) -> Result<Kept> {
         let cluster = &self.cluster;
         // It may have been raised since a run that follows the chain was started.
         cluster.version()?;
@@ -67,6 +113,7 @@ impl Backup<'_> {
             }
             wrong_block = earlier.note_halt(wrong_block)?;
         }
+        let (began, Share(bytes, time)) = (Instant::now(), self.share);
         let run = Run {
             objects: &self.objects,
             cluster: &certificate_stamp(cluster.roots.cluster().as_bytes()),
@@ -74,7 +121,7 @@ impl Backup<'_> {
             follows: self.id,
             donor: line,
             is_leaderless: head.is_none(),
-            scrub_bytes: self.scrub_bytes,
+            scrub: Scrub { bytes, time, clock: &|| began.elapsed() },
             now_ms: Moment::now().wall_ms,
             doubts,
         };
@@ -93,32 +140,11 @@ impl Backup<'_> {
         let (saved, findings) = update.keep(notes, is_checked)?;
         let end = saved.end().block;
         self.id = Some(saved.archive().id());
-        self.report(end, gaps_through, findings)?;
+        let is_sound = is_checked && findings.damage.is_none() && findings.spoilt.is_none();
         let is_replaced =
-            |it: &mut super::earlier::Outdated| is_checked && it.tips.iter().all(|it| it.0 <= end);
-        self.earlier.take_if(is_replaced).map_or(Ok(()), |it| it.delete()).map(|()| end)
-    }
-
-    /// Says what stands between the backup and a plain restore. Fails if that is damage.
-    fn report(&self, end: u64, gaps_through: u64, findings: Findings) -> Result<()> {
-        if gaps_through > 0 && self.is_first {
-            say(format_args!(
-                "some blocks up to {gaps_through} are lost or lack their write sets, so restore it with --as-archive"
-            ));
-        }
-        if let Some(damage) = findings.damage {
-            bail!(
-                "{damage}, and the cluster cannot give it again. The backup now reaches block {end}, but not all \
-                 its earlier blocks can be restored. Put the object back from a copy, or keep this backup and \
-                 choose a new folder"
-            );
-        } else if findings.has_unread_objects && self.is_first {
-            say(format_args!(
-                "this run read only a share of the older objects: each is read within about {SCRUB_DAYS} days, \
-                 or at once with --scrub"
-            ));
-        }
-        Ok(())
+            |it: &mut super::earlier::Outdated| is_sound && it.tips.iter().all(|it| it.0 <= end);
+        self.earlier.take_if(is_replaced).map_or(Ok(()), |it| it.delete())?;
+        Ok(Kept { end, gaps_through, findings })
     }
 
     /// Checks what is new, unless it may not. Returns the notes to keep, and whether it did.

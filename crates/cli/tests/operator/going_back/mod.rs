@@ -4,6 +4,7 @@ mod checks;
 mod damage;
 mod orders;
 mod places;
+mod rot;
 
 use alloy_primitives::{B256, TxKind, keccak256};
 use forewarn_config::{ByteSize, Upkeep};
