@@ -132,6 +132,8 @@ pub enum Request {
     FinalizeUpgrade,
     /// An encoded `Trust`. Answered once the node has merged it into its own, and saved that.
     Trust(Encoded),
+    /// Answered by the [`Encoded`] trust by which the node judges certificates.
+    Trusted,
     /// Answered by the [`Encoded`] public half of a new key.
     MakeKey,
     /// A certificate for that key, as PEM. Answered once the node has saved both, and uses them.
@@ -162,7 +164,7 @@ impl Request {
     fn patience(&self) -> Option<Duration> {
         match self {
             Self::Scan | Self::AddMember(_) | Self::AddIfFit { .. } => None,
-            Self::Status | Self::BackupNotes => Some(Duration::from_secs(5)),
+            Self::Status | Self::BackupNotes | Self::Trusted => Some(Duration::from_secs(5)),
             _ => Some(Duration::from_secs(60)),
         }
     }

@@ -114,6 +114,16 @@ impl Trust {
         self.holders.get(holder).is_some_and(|it| (issued, false) < (it.issued, it.is_revoked))
     }
 
+    /// Whether `change` dates an operator's certificate no later than the last. Both would then be accepted.
+    pub fn has_date_of(&self, change: &Self) -> bool {
+        let is_taken = |(holder, new): (&Holder, &Grant)| {
+            matches!(holder, Holder::Operator(_))
+                && !new.is_revoked
+                && self.holders.get(holder).is_some_and(|it| it.issued >= new.issued)
+        };
+        self.cluster == change.cluster && change.holders.iter().any(is_taken)
+    }
+
     pub(crate) fn apply(&mut self, change: &Self, by: &Orderer) -> Outcome {
         if let Orderer::Node(id) = by
             && !(change.is_of_holders() && change.holders.keys().eq([&Holder::Node(*id)]))

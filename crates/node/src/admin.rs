@@ -97,6 +97,9 @@ impl Node {
                 Ok(json!(Encoded(replica()?.ledger.cluster().to_bytes().into())))
             }
             Request::Trust(Encoded(trust)) => self.learn_trust(who, trust).map(Value::from),
+            Request::Trusted => {
+                Ok(json!(Encoded(self.peers.keyring().roots().trust.to_bytes().into())))
+            }
             Request::MakeKey => {
                 let key = self.peers.keyring().make_key().map_err(|it| for_good(it.into()))?;
                 Ok(json!(Encoded(key)))

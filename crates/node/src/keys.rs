@@ -1,10 +1,12 @@
 //! Keeps the node's keyring in step with the log, and warns before a certificate ends.
 
-use std::io;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use forewarn_admin::Declined;
-use forewarn_cluster::{Command, Trust};
+use forewarn_cluster::{Command, Holder, Orderer, Trust};
 use forewarn_config::is_unwritable;
 use forewarn_peers::{Keyring, Subject, Validity};
 use forewarn_types::alarm::Alarm;
@@ -14,11 +16,14 @@ use forewarn_types::{Moment, alarm};
 use crate::Node;
 use crate::orders::Orders;
 
+/// Mail may be lost, and the leader's release may not know it.
+const MAIL_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The node notes its own certificate, so its old key ends even if the new one was deployed by hand, or the
 /// operator's command was interrupted.
-pub(crate) fn follow(node: &Node, orders: &Orders) {
+pub(crate) fn follow(node: &Arc<Node>, orders: &Arc<Orders>) -> io::Result<()> {
     let (keyring, dir, mut has_failed) = (node.peers.keyring().clone(), node.folder.keys(), false);
-    let mut learnt = Trust::default();
+    let (mut learnt, mailer, mut mail_at) = (Trust::default(), node.clone(), Instant::now());
     orders.pursue(move |state| {
         if has_failed || learnt != *state.trust() {
             learnt = state.trust().clone();
@@ -30,8 +35,31 @@ pub(crate) fn follow(node: &Node, orders: &Orders) {
         }
         let own = keyring.settled_subject().filter(|it| it.validity != Validity::ALWAYS)?;
         let noted = learnt.holders.get(own.holder.as_ref()?);
-        (noted != Some(&own.grant())).then(|| note_of(&keyring, &own))?
+        if noted == Some(&own.grant()) {
+            return None;
+        } else if own.is_replica && mail_at <= Instant::now() {
+            mail_at = Instant::now() + MAIL_INTERVAL;
+            let leader = mailer.replica.get()?.replication.status().leader?;
+            mailer.tree.post.send_certificate(leader, keyring.certificate().ok()?.into());
+        }
+        note_of(&keyring, &own)
     });
+    let (keyring, orders) = (node.peers.keyring().clone(), orders.clone());
+    let mailed = node.tree.post.certificates().into_iter();
+    let notary = move || mailed.for_each(|it| _ = note_for_replica(&keyring, &orders, &it));
+    thread::Builder::new().name("notary".into()).spawn(notary).map(drop)
+}
+
+/// A replica can call no leader, so it mails its certificate. Whoever carried that, the authority has signed it.
+fn note_for_replica(keyring: &Keyring, orders: &Orders, certificate: &[u8]) -> Option<bool> {
+    let subject = keyring.judge(certificate).filter(|it| it.is_replica)?;
+    let state = orders.ledger.cluster();
+    let listed = state.replicas().0.iter().find(|it| subject.is_node(it.id));
+    let id = listed.filter(|it| it.key == subject.member_key)?.id;
+    if state.trust().holders.get(&Holder::Node(id)) == Some(&subject.grant()) {
+        return Some(false);
+    }
+    orders.take(Orderer::Node(id), &note_of(keyring, &subject)?.to_bytes()).ok()
 }
 
 /// The only change of trust that the node with this certificate may order.

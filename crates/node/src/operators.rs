@@ -5,6 +5,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
 
 use forewarn_admin::{Declined, Encoded, Request};
+use forewarn_block::Block;
 use forewarn_cluster::{Command, Holder, OperatorRole, Orderer};
 use forewarn_peers::Subject;
 use forewarn_rpc::Backend;
@@ -13,6 +14,7 @@ use forewarn_types::wire::Wire;
 use parking_lot::Mutex;
 
 use crate::Node;
+use crate::replica::Replica;
 
 /// Commands poll, so each operator's look of each kind is logged once in this time.
 const LOOK_INTERVAL: Duration = Duration::from_secs(60);
@@ -35,6 +37,7 @@ fn role_for(request: &Request) -> Option<OperatorRole> {
     use Request::{Backup, BackupNotes, ClusterState, Head, LastForced, Order, Register, Status};
     Some(match request {
         Status | Register | Head | ClusterState | LastForced | Request::Rules => OperatorRole::Read,
+        Request::Trusted => OperatorRole::Read,
         Backup | BackupNotes => OperatorRole::Backup,
         Order(Encoded(command)) => match Command::from_bytes(&command.clone().into()) {
             Ok(Command::NoteBackup(..)) => OperatorRole::Backup,
@@ -51,8 +54,8 @@ impl Node {
     pub(crate) fn authorize(&self, who: &Subject, request: &Request) -> Result<(), Declined> {
         let (operator, needed) = (orderer(who).to_string(), role_for(request));
         let refusal = match needed {
-            _ if who.validity.ends <= self.time_passed() => {
-                Some(format!("the certificate of {operator} has expired"))
+            _ if let Some(how) = self.expiry(who, request) => {
+                Some(format!("the certificate of {operator} has expired{how}"))
             }
             None if who.holder.is_some() => Some("that takes the authority's key".into()),
             Some(role) if who.role < needed => {
@@ -68,11 +71,27 @@ impl Node {
         refusal.map_or(Ok(()), |why| Err(Declined::ForGood(why)))
     }
 
-    /// A Unix time that has surely come, in seconds. This node's clock alone can make it no later.
-    fn time_passed(&self) -> u64 {
-        let Some(replica) = self.replica.get() else { return 0 };
-        let by_blocks = || replica.ledger.head().timestamp_ms.min(Moment::now().wall_ms);
-        self.time_ms().unwrap_or_else(by_blocks) / 1000
+    /// How this node knows that the certificate has expired, if it does. On its own clock's word alone it still gives
+    /// its status, which shows a wrong clock.
+    fn expiry(&self, who: &Subject, request: &Request) -> Option<&'static str> {
+        let is_past = |time_ms: u64| who.validity.ends <= time_ms / 1000;
+        match self.time_ms() {
+            Some(agreed_ms) => is_past(agreed_ms).then_some(""),
+            None if who.holder.is_none() || !is_past(Moment::now().wall_ms) => None,
+            None if self.last_block_ms().is_some_and(is_past) => Some(""),
+            None => (*request != Request::Status).then_some(
+                ", by this node's clock, which no majority confirms. If that is wrong, set it, or use the \
+                 authority's key",
+            ),
+        }
+    }
+
+    /// With no leader a node applies nothing, and its store may be hours behind its log.
+    fn last_block_ms(&self) -> Option<u64> {
+        let Replica { log, ledger, .. } = &**self.replica.get()?;
+        let logged = log.block(log.end().block).ok();
+        let logged = logged.and_then(|it| Block::decode(ledger.spec(), &it).ok());
+        Some(logged.map_or(0, |it| it.timestamp_ms).max(ledger.head().timestamp_ms))
     }
 }
 

@@ -97,6 +97,10 @@ impl Orders {
             lost.retain(|it| it.recovering || Duration::from_millis(it.silent_ms) > PATIENCE);
             able.retain(|id| lost.iter().all(|it| it.id != *id));
         }
+        if matches!(&command, Command::ChangeTrust(it) if self.ledger.cluster().trust().has_date_of(it))
+        {
+            return Ok(false);
+        }
         crate::rules::prepare(&self.ledger, &mut command)?;
         let order = Order { by, at_ms: Moment::now().wall_ms, command };
         if !self.ledger.cluster().would_change(&order).map_err(Declined::ForGood)? {

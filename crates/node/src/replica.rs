@@ -146,7 +146,7 @@ impl Replica {
             Orders::start(peers.clone(), replication.clone(), ledger.clone(), reader.clone())?;
         node.owed.follow(&orders, reader.clone());
         crate::versions::follow(node, &orders);
-        crate::keys::follow(node, &orders);
+        crate::keys::follow(node, &orders)?;
         crate::periods::follow(node, &orders, replication.clone());
         let auditor = audit::start(node, &ledger, &replication, &router, &orders)?;
         crate::rules::start(ledger.clone(), replication.clone(), router.clone(), auditor.clone())?;

@@ -146,6 +146,8 @@ impl Credentials {
                 return Err(io::Error::other(format!("{} has the keys of {other}", dir.display())));
             }
         }
+        // So that the same files are to be copied after a first renewal.
+        Roots::load(dir)?.save_trust(dir)?;
         self.save_as(dir, RENEWED_KEY)
     }
 

@@ -16,7 +16,7 @@ use rcgen::{KeyPair, PublicKeyData};
 use rustls::pki_types::CertificateDer;
 
 use crate::connection::Socket;
-use crate::credentials::RENEWED_KEY;
+use crate::credentials::{RENEWED_KEY, parse};
 use crate::handshake::{explain, refused};
 use crate::verifier::Tls;
 use crate::{Connection, Credentials, Roots, Subject};
@@ -82,6 +82,16 @@ impl Keyring {
     pub fn settled_subject(&self) -> Option<Subject> {
         let current = self.0.current.lock();
         (!current.is_renewing).then(|| current.subject.clone())
+    }
+
+    /// The one in use, as DER.
+    pub fn certificate(&self) -> io::Result<Vec<u8>> {
+        Ok(parse(&self.0.current.lock().credentials.certificate, RENEWED_KEY)?.to_vec())
+    }
+
+    /// Of a certificate that this node would accept. That does not show who has its key.
+    pub fn judge(&self, certificate: &[u8]) -> Option<Subject> {
+        self.tls().verifier.judge(&certificate.into()).ok()
     }
 
     /// When a dialler last gave this node a [rebuff](crate::Rebuff).

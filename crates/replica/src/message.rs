@@ -113,9 +113,18 @@ pub struct Mail {
     /// Then it is not for the API.
     #[n(3)]
     pub credit: Option<Credit>,
+    /// Nor with this: a replica's certificate, as DER, for the leader to note.
+    #[n(4)]
+    pub certificate: Option<tagged::Raw<Bytes>>,
 }
 
 tagged_wire!(Message, Mail);
+
+impl Mail {
+    pub(crate) fn bytes(&self) -> usize {
+        self.body.len() + self.certificate.as_ref().map_or(0, |it| it.0.len())
+    }
+}
 
 impl Message {
     /// Those of the next frame, decoded one by one.

@@ -4,6 +4,7 @@
 //! otherwise everywhere. The members are one hop apart and the rest is a tree, so none goes round. It may be lost.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_rpc::PeerHandler;
 use forewarn_types::NodeId;
+use forewarn_types::tagged::Raw;
 use forewarn_types::wire::Wire;
 use parking_lot::Mutex;
 
@@ -34,12 +36,13 @@ pub struct Post {
     sessions: Mutex<BTreeMap<Hop, Arc<Outbox>>>,
     routes: Mutex<HashMap<NodeId, (Hop, Instant)>>,
     pub(crate) credits: Credits,
+    notary: OnceLock<SyncSender<Bytes>>,
 }
 
 impl Post {
     pub fn new(peers: Peers) -> Arc<Self> {
-        let (handler, sessions, routes, credits) = Default::default();
-        Arc::new(Self { peers, handler, sessions, routes, credits })
+        let (handler, sessions, routes, credits, notary) = Default::default();
+        Arc::new(Self { peers, handler, sessions, routes, credits, notary })
     }
 
     /// Names the receiver of this node's mail. Called once.
@@ -57,12 +60,26 @@ impl Post {
 
     /// To one node, or to all others. False if it was dropped here.
     pub fn send(&self, to: Option<NodeId>, body: Bytes) -> bool {
-        self.pass_on(None, &Mail { from: self.peers.id(), to, body, credit: None })
+        self.pass_on(None, &Mail { body, ..self.blank(to) })
     }
 
     pub(crate) fn send_credit(&self, to: NodeId, credit: Credit) {
-        let (from, to, credit) = (self.peers.id(), Some(to), Some(credit));
-        self.pass_on(None, &Mail { from, to, body: Bytes::new(), credit });
+        self.pass_on(None, &Mail { credit: Some(credit), ..self.blank(Some(to)) });
+    }
+
+    pub fn send_certificate(&self, to: NodeId, certificate: Bytes) {
+        self.pass_on(None, &Mail { certificate: Some(Raw(certificate)), ..self.blank(Some(to)) });
+    }
+
+    /// Those that are sent to this node. One is dropped unless the receiver is waiting. Called once.
+    pub fn certificates(&self) -> Receiver<Bytes> {
+        let (notary, certificates) = sync_channel(0);
+        let _ = self.notary.set(notary);
+        certificates
+    }
+
+    fn blank(&self, to: Option<NodeId>) -> Mail {
+        Mail { from: self.peers.id(), to, body: Bytes::new(), credit: None, certificate: None }
     }
 
     pub(crate) fn connect(&self, hop: Hop, outbox: Arc<Outbox>) {
@@ -83,6 +100,8 @@ impl Post {
         if let Some(credit) = mail.credit {
             let reply = is_own.then(|| self.credits.hear(credit)).flatten();
             reply.inspect(|it| self.send_credit(mail.from, *it));
+        } else if let Some(Raw(certificate)) = mail.certificate {
+            self.notary.get().filter(|_| is_own).inspect(|it| _ = it.try_send(certificate));
         } else if let Some(handler) = self.handler.get().filter(|_| is_own || mail.to.is_none()) {
             handler(mail.from, mail.body);
         }

@@ -151,3 +151,17 @@ fn what_an_authority_issued_for_an_earlier_cluster_is_refused() {
         .unwrap();
     assert!(fails(&mut from(&later.dir(), "orders")).contains("replaced or revoked"));
 }
+
+#[test]
+fn a_new_authority_has_no_key_that_a_refused_run_left_behind() {
+    let mut devnet = Devnet::start(5, &[]);
+    let operator = devnet.dir().join("operator");
+    devnet.end_node(4, Signal::TERM);
+    let said = fails(&mut from(&devnet.dir(), "replace-authority"));
+    assert!(said.contains("would be locked out"), "{said}");
+    let left = fs::read(operator.join("next-authority.key")).ok();
+    devnet.start_node(4);
+    devnet.wait_until_serving(4);
+    assert!(!run(&devnet, "replace-authority").contains("an earlier run"));
+    assert!(left != Some(fs::read(operator.join("authority.key")).unwrap()));
+}

@@ -88,3 +88,38 @@ fn restart_takes_keys_from_openssl_only_if_the_members_will() {
     assert!(fails(&mut from(&devnet.dir(), "restart 1")).contains("replaced or revoked"));
     pay_through_each(&devnet, &mut Wallet::new(0));
 }
+
+#[test]
+fn a_replicas_old_key_ends_once_it_runs_with_a_written_one() {
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.add_replica(5);
+    devnet.end_node(5, Signal::TERM);
+    run(&devnet, "renew-keys 5 --lifetime 90d --out new");
+    shell(&devnet, "cp -a $CLUSTER/node5 old; cp new/renewed.key $CLUSTER/node5/keys/");
+    devnet.start_node(5);
+    devnet.wait_until_serving(5);
+    let is_noted = || run(&devnet, "orders").contains("new certificate of node 5").then_some(());
+    eventually("the log has its new key", is_noted);
+    let listed = run(&devnet, "keys");
+    assert!(listed.contains("expires 2") && !listed.contains("earlier key"), "{listed}");
+    let hash = devnet.client(5).send(&wallet.pay(Address::ZERO, 1))["transactionHash"].take();
+
+    devnet.end_node(5, Signal::TERM);
+    let has_noted = |id| devnet.node_dir(id).join("trust").exists();
+    eventually("every member has that", || (0..5).all(has_noted).then_some(()));
+    shell(&devnet, "rm -r $CLUSTER/node5 old/data old/node.log; mv old $CLUSTER/node5");
+    devnet.start_node(5);
+    await_logged(&devnet, 5, "replaced or revoked");
+    let receipt = devnet.client(5).try_call("eth_getTransactionReceipt", serde_json::json!([hash]));
+    assert!(receipt.is_err(), "{receipt:?}");
+}
+
+#[test]
+fn a_first_renewal_writes_both_files_that_are_to_be_copied() {
+    let mut devnet = Devnet::start(5, &[]);
+    run(&devnet, "renew-keys 2 --out new");
+    shell(&devnet, "cp new/renewed.key new/trust $CLUSTER/node2/keys/");
+    devnet.end_node(2, Signal::TERM);
+    devnet.start_node(2);
+    pay_through_each(&devnet, &mut Wallet::new(0));
+}

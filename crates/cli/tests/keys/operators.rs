@@ -104,3 +104,103 @@ fn no_operator_is_given_the_folder_that_has_the_authoritys_key() {
     assert!(fails(add.arg("--out").arg(devnet.dir())).contains("has the authority's key"));
     succeeds(&mut devnet.command(&["add-client", "bank", "--role", "pay"]));
 }
+
+/// Its standard error, if it fails.
+fn error_of(dir: &Path, line: &str) -> Option<String> {
+    let output = from(dir, line).output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into())
+}
+
+fn row_of(dir: &Path, name: &str) -> String {
+    succeeds(&mut from(dir, "keys")).lines().find(|it| it.starts_with(name)).unwrap().into()
+}
+
+#[test]
+fn with_no_leader_an_operator_who_is_newer_than_the_folder_is_revoked() {
+    let mut devnet = Devnet::start(5, &[]);
+    let [alice, bob] = ["alice", "bob"].map(|name| add(&devnet, name, "admin"));
+    (0..3).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let is_leaderless = |id| devnet.client(id).metric("forewarn_has_leader") == 0.0;
+    eventually("no node leads", || (3..5).all(is_leaderless).then_some(()));
+    assert!(fails(&mut from(&alice, "revoke bob")).contains("no node leads"));
+    assert_eq!(succeeds(&mut from(&bob, "keys")).matches("replaced or revoked").count(), 2);
+
+    // The log lacks it, and the other three accept him.
+    (0..3).for_each(|id| devnet.start_node(id));
+    pay_through_each(&devnet, &mut Wallet::new(0));
+    assert!(row_of(&alice, "bob").contains("may still work"));
+    succeeds(&mut from(&alice, "revoke bob"));
+    assert!(row_of(&alice, "bob").split_whitespace().eq(["bob", "admin", "revoked"]));
+}
+
+#[test]
+fn keys_does_not_list_a_revocation_that_reached_no_node() {
+    let mut devnet = Devnet::start(5, &[]);
+    let bob = add(&devnet, "bob", "admin");
+    devnet.stop();
+    fails(&mut from(&devnet.dir(), "revoke bob"));
+    devnet.open(&[]);
+    succeeds(&mut from(&bob, "orders"));
+    assert!(row_of(&devnet.dir(), "bob").contains("expires 2"));
+}
+
+#[test]
+fn an_expired_operator_stays_refused_by_a_minority_that_has_crashed_or_has_no_data() {
+    let mut devnet = Devnet::start(5, &[]);
+    let has_expired = |said: String| said.contains("of bob has expired");
+    let bob = add(&devnet, "bob", "admin --lifetime 1s");
+    eventually("bob is refused", || {
+        error_of(&bob, "orders").is_some_and(has_expired).then_some(())
+    });
+    let now = || forewarn_types::Moment::now().wall_ms / 1000;
+    let refused_at = now();
+    eventually("that second has passed", || (now() > refused_at).then_some(()));
+    pay_through_each(&devnet, &mut Wallet::new(0));
+
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
+    (2..4).for_each(|id| devnet.start_node(id));
+    eventually("node 3 refuses even its status", || {
+        has_expired(row_of(&bob, "node 3")).then_some(())
+    });
+    let said = error_of(&bob, "backup --to copy --incomplete");
+    assert!(said.clone().is_some_and(has_expired), "{said:?}");
+
+    let dir = bob.join("operator");
+    let roots = forewarn_peers::Roots::load(&dir).unwrap();
+    let operator = forewarn_peers::Operator::load(&dir, &roots).unwrap();
+    let roster = forewarn_config::OperatorFolder::new(&bob).load_roster().unwrap();
+    let ask = |request| {
+        forewarn_admin::ask::<serde_json::Value>(&operator, 2, &roster.nodes[2].admin, &request)
+    };
+    eventually("node 2 gives its status", || ask(forewarn_admin::Request::Status).ok());
+    let said = ask(forewarn_admin::Request::MakeKey).err().map(|it| it.to_string());
+    assert!(said.clone().is_some_and(has_expired), "{said:?}");
+}
+
+#[test]
+fn of_certificates_that_are_issued_to_one_name_at_once_only_one_works() {
+    let devnet = Devnet::start(5, &[]);
+    let names = ["a", "b", "c", "d"];
+    let adding = names.iter().zip(["1d", "1d", "2d", "3d"]).map(|(out, lifetime)| {
+        let line = format!("add-operator bob --role read --lifetime {lifetime} --out {out}");
+        from(&devnet.dir(), &line).stdout(std::process::Stdio::null()).spawn().unwrap()
+    });
+    assert!(Vec::from_iter(adding).iter_mut().all(|it| it.wait().unwrap().success()));
+    let works = |out: &&str| error_of(&beside(&devnet, out), "orders").is_none();
+    assert_eq!(names.into_iter().filter(works).count(), 1);
+}
+
+#[test]
+fn a_revocation_by_a_fast_clock_does_not_lengthen_the_next_certificate() {
+    let devnet = Devnet::start(5, &[]);
+    add(&devnet, "bob", "admin");
+    let mut clock = forewarn_bench::FakeClock::new(beside(&devnet, "clock")).unwrap();
+    clock.shift(400 * 86_400).unwrap();
+    let mut revoke = from(&devnet.dir(), "revoke bob");
+    clock.govern(&mut revoke);
+    succeeds(&mut revoke);
+    let bob = add(&devnet, "bob", "admin --lifetime 1s");
+    let is_refused = || error_of(&bob, "orders").filter(|it| it.contains("of bob has expired"));
+    eventually("the new one expires", is_refused);
+}

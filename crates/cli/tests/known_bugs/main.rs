@@ -3,7 +3,6 @@
 
 mod access;
 mod batches;
-mod certificates;
 mod commands;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -74,10 +74,10 @@ impl<'a> Requests<'a> {
                         _ = self.calls.lock().end(call).inspect(AbortHandle::abort)
                     }
                     Message::AskHead(question) => self.ask_head(question),
-                    Message::Mail(mail) if mailed.takes(&mail.body, MAIL_PER_SECOND_MAX) => {
+                    Message::Mail(mail) if mailed.takes(mail.bytes(), MAIL_PER_SECOND_MAX) => {
                         post.receive(Hop::Replica(replica), mail)
                     }
-                    Message::Audit(it) if asked.takes(&it, INQUIRIES_PER_SECOND_MAX) => {
+                    Message::Audit(it) if asked.takes(it.len(), INQUIRIES_PER_SECOND_MAX) => {
                         host.hear_replica(replica, &it)
                     }
                     Message::Mail(_) | Message::Audit(_) => {}
@@ -164,11 +164,11 @@ impl<'a> Requests<'a> {
 struct Allowance(Instant, usize);
 
 impl Allowance {
-    fn takes(&mut self, message: &[u8], most: usize) -> bool {
+    fn takes(&mut self, bytes: usize, most: usize) -> bool {
         if self.0.elapsed() >= Duration::from_secs(1) {
             *self = Self(Instant::now(), 0);
         }
-        self.1 += 1 + (message.len() >> 10);
+        self.1 += 1 + (bytes >> 10);
         self.1 <= most
     }
 }

@@ -59,6 +59,7 @@ pub fn replace(args: &Args) -> Result<()> {
     cluster.list_members()?;
 
     let next = cluster.choose_next(given)?;
+    let is_resumed = next.as_ref().is_none_or(|it| it.anchor().is_some());
     if let Some(next) = next.as_ref().filter(|it| it.anchor().is_none()) {
         cluster.tell_every_node()?;
         // Renewals within one second are dated ahead. A date far ahead must not become every certificate's.
@@ -91,6 +92,12 @@ pub fn replace(args: &Args) -> Result<()> {
          `forewarn add-operator` again for each operator",
         dir.display()
     ));
+    if is_resumed {
+        print(
+            "an earlier run chose this authority, so copies of operator/ from since then have its key. To \
+             end those too, replace it once more",
+        );
+    }
     Ok(())
 }
 
@@ -99,15 +106,16 @@ impl Cluster {
     fn choose_next(&self, given: Option<Authority>) -> Result<Option<Authority>> {
         let (dir, present, trusted) =
             (self.folder.keys(), self.authority()?, self.roots.authorities());
-        let next = match (Authority::load_next(&dir)?, given) {
-            (Some(begun), Some(given)) if begun.certificate() != given.certificate() => {
+        // Nothing depends on a key that the cluster does not trust, and copies of this folder may have it.
+        let begun = Authority::load_next(&dir)?.filter(|it| it.anchor().is_some());
+        let next = match (begun, given) {
+            (Some(begun), given) => {
                 ensure!(
-                    begun.anchor().is_none(),
+                    given.is_none_or(|it| it.certificate() == begun.certificate()),
                     "another replacement has begun: finish it first, by running this with no --certificate"
                 );
-                given
+                return Ok(Some(begun));
             }
-            (Some(begun), _) => return Ok(Some(begun)),
             (None, Some(given)) if given.certificate() == present.certificate() => return Ok(None),
             (None, Some(given)) => given,
             (None, None) if trusted.first() != present.anchor().as_ref() => return Ok(None),

@@ -1,9 +1,10 @@
-//! `forewarn keys`, and what the commands that change keys share. Each is safe to interrupt and run again.
+//! What the commands that change keys share. Each is safe to interrupt and run again.
 //!
 //! A change goes to the log, which carries it to nodes that are away. It is then given to each node that
 //! answers, so that it holds there by the time the command ends.
 
 pub mod authority;
+mod list;
 pub mod nodes;
 pub mod operators;
 
@@ -12,14 +13,17 @@ use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
-use forewarn_admin::{Declined, Encoded, Error, Report, Request};
+use forewarn_admin::{Declined, Encoded, Error, Request};
 use forewarn_cluster::{Command, Holder, Trust};
+use forewarn_config::{Host, Roster};
 use forewarn_peers::{Authority, Operator, Roots, Validity};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, NodeId};
 use humantime_serde::re::humantime::{format_rfc3339_seconds, parse_duration};
+use serde::de::DeserializeOwned;
 
-use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
+pub use self::list::list;
+use super::{Cluster, LEADER_PATIENCE, retry};
 use crate::process::print;
 
 /// Between this machine and the leader. Certificates are ordered by their dates.
@@ -32,41 +36,18 @@ pub struct Lifetime {
     lifetime: Duration,
 }
 
+/// What the nodes in reach go by.
+struct Copies {
+    /// A node of 0.5.0 does not tell.
+    nodes: Vec<(NodeId, Trust)>,
+    /// The median of their clocks and this machine's, in Unix seconds.
+    time: u64,
+}
+
 fn parse_lifetime(text: &str) -> Result<Duration> {
     let time = parse_duration(text)?;
     ensure!(time.as_secs() > 0 && time <= parse_duration("100y")?, "it must be from 1s to 100y");
     Ok(time)
-}
-
-pub fn list(dir: &ClusterDir) -> Result<()> {
-    let mut cluster = Cluster::open(dir)?;
-    match cluster.find_leader() {
-        Ok(_) => cluster.roots.trust.merge(cluster.state()?.trust()),
-        Err(why) => print(format_args!("operators are listed as this folder knows them: {why}")),
-    }
-    let row = |holder: &str, role: &str, state: String| {
-        print(format_args!("{holder:<20} {role:<10} {state}"));
-    };
-    row("holder", "role", "certificate".into());
-    let authorities = cluster.roots.authorities();
-    for (age, anchor) in authorities.iter().rev().enumerate() {
-        let state = Validity::of(&anchor.certificate).map(expiry).unwrap_or_default();
-        row(if age == 0 { "authority" } else { "outgoing authority" }, "authority", state);
-    }
-    for host in &cluster.roster.nodes {
-        let call = cluster.call::<Report>(host, &Request::Status);
-        let state = call.and_then(|(_, call)| Ok(expiry(call.peer()?.validity)));
-        row(&format!("node {}", host.id), "node", state.unwrap_or_else(|it| it.to_string()));
-    }
-    for (holder, grant) in &cluster.roots.trust.holders {
-        let Holder::Operator(name) = holder else { continue };
-        let state = match grant.is_revoked || authorities.iter().all(|it| grant.issued < it.since) {
-            true => "revoked".into(),
-            false => expiry(Validity { issued: grant.issued, ends: grant.ends }),
-        };
-        row(name, &grant.role.map(|it| it.to_string()).unwrap_or_default(), state);
-    }
-    Ok(())
 }
 
 pub(super) fn now() -> u64 {
@@ -135,9 +116,41 @@ impl Cluster {
         Ok(())
     }
 
-    fn order_trust(&mut self, change: &Trust) -> Result<()> {
-        self.order(&Command::ChangeTrust(change.clone()))?;
-        self.learn(change)
+    /// Returns whether the log took it. If not, that has the same, or a later one.
+    fn order_trust(&mut self, change: &Trust) -> Result<bool> {
+        let is_taken = self.order(&Command::ChangeTrust(change.clone()))?;
+        self.learn(change).map(|()| is_taken)
+    }
+
+    /// From now on this command also goes to the nodes that only others' reports name.
+    fn copies(&mut self) -> Copies {
+        let mut found = self.roster.clone();
+        let survey = self.survey_all(&mut found);
+        let Roster { nodes, retired, .. } = &mut self.roster;
+        found
+            .nodes
+            .retain(|new| !retired.contains(&new.id) && nodes.iter().all(|it| it.id != new.id));
+        nodes.extend(found.nodes);
+        let clocks = survey.reports().map(|(_, it)| it.wall_ms / 1000);
+        let mut clocks = Vec::from_iter(clocks.chain([now()]));
+        clocks.sort();
+        let told = self.ask_each(survey.reports().map(|it| it.0), &Request::Trusted).into_iter();
+        let read = |Encoded(trust)| Trust::from_bytes(&trust.into()).ok();
+        let nodes = told.filter_map(|(id, it)| Some((id, read(it.ok()?)?))).collect();
+        Copies { nodes, time: clocks[(clocks.len() - 1) / 2] }
+    }
+
+    /// All at once.
+    pub(super) fn ask_each<'a, T: DeserializeOwned + Send>(
+        &self,
+        hosts: impl IntoIterator<Item = &'a Host>,
+        request: &Request,
+    ) -> Vec<(NodeId, Result<T, Error>)> {
+        thread::scope(|scope| {
+            let ask = |host: &'a Host| (host.id, scope.spawn(move || self.ask(host, request)));
+            let askers = Vec::from_iter(hosts.into_iter().map(ask)).into_iter();
+            askers.map(|(id, it)| (id, it.join().expect("asking does not panic"))).collect()
+        })
     }
 
     fn trust_request(&self) -> Request {
@@ -146,14 +159,8 @@ impl Cluster {
 
     /// Gives this folder's trust to every node at once. Returns those that have not saved it.
     fn spread_trust(&self) -> Vec<(NodeId, Error)> {
-        let request = &self.trust_request();
-        thread::scope(|scope| {
-            let tell = |host| (host, scope.spawn(move || self.ask::<()>(host, request)));
-            let tellers = Vec::from_iter(self.roster.nodes.iter().map(tell));
-            let told = tellers.into_iter().map(|(host, it)| (host.id, it.join()));
-            told.filter_map(|(id, it)| Some((id, it.expect("asking does not panic").err()?)))
-                .collect()
-        })
+        let told = self.ask_each::<()>(&self.roster.nodes, &self.trust_request());
+        told.into_iter().filter_map(|(id, it)| Some((id, it.err()?))).collect()
     }
 
     /// The same, for a change that is in the log.

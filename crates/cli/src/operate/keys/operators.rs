@@ -2,15 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use forewarn_cluster::{Grant, Holder, OperatorRole};
 use forewarn_config::OperatorFolder;
 use forewarn_peers::{Authority, Subject};
 use forewarn_types::NodeId;
 
-use super::{Lifetime, expiry, now};
+use super::{Copies, Lifetime, expiry};
 use crate::operate::{Cluster, ClusterDir};
-use crate::process::print;
+use crate::process::{print, say};
+
+/// That one `add-operator` tries.
+const DATES_MAX: usize = 32;
 
 #[derive(clap::Args)]
 pub struct AddArgs {
@@ -51,24 +54,29 @@ pub fn add(AddArgs { cluster, name, role, lifetime, out }: &AddArgs) -> Result<(
     // The certificate that is being replaced may be this folder's own, or have expired.
     cluster.act_as_authority()?;
     cluster.list_members()?;
-    cluster.follow_trust()?;
-    let issuer = cluster.issuer()?;
-    let validity = cluster.validity(&issuer, name, lifetime);
-    let subject = Subject {
-        holder: Some(name.clone()),
-        role: Some(*role),
-        member_key: None,
-        is_replica: false,
-        validity,
-    };
     // First, so that no certificate exists which the cluster does not list.
-    cluster.order_trust(&cluster.roots.trust.granting(name.clone(), subject.grant()))?;
-    issuer.issue_to(&subject)?.save_for_operator(&folder.keys())?;
+    let mut tries = 0..DATES_MAX;
+    let subject = loop {
+        ensure!(tries.next().is_some(), "other commands keep changing {name}. Run this again");
+        cluster.follow_trust()?;
+        let subject = Subject {
+            holder: Some(name.clone()),
+            role: Some(*role),
+            member_key: None,
+            is_replica: false,
+            validity: cluster.validity(&cluster.issuer()?, name, lifetime),
+        };
+        // If not, another command has taken that date, and this certificate would not end its one.
+        if cluster.order_trust(&cluster.roots.trust.granting(name.clone(), subject.grant()))? {
+            break subject;
+        }
+    };
+    cluster.issuer()?.issue_to(&subject)?.save_for_operator(&folder.keys())?;
     folder.save_roster(&cluster.roster)?;
     cluster.announce_trust();
     print(format_args!(
         "{name} has the role {role}, with a certificate that {}. Hand over {} privately",
-        expiry(validity),
+        expiry(subject.validity),
         out.display()
     ));
     Ok(())
@@ -84,13 +92,24 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
     // Followers may still name a leader that has gone.
     let state = cluster.follow_log(None)?.and_then(|_| cluster.state().ok());
     state.iter().try_for_each(|it| cluster.learn(it.trust()))?;
-    let known = cluster.roots.trust.holders.get(&holder).copied();
+    let Copies { nodes, time } = cluster.copies();
     let grant = match holder {
         Holder::Operator(_) => {
-            let known = known
-                .with_context(|| format!("no operator is named {holder}; see `forewarn keys`"))?;
-            // This folder may not have heard of the newest.
-            Grant { issued: known.issued.max(now()), ..known }
+            let logged = state.iter().map(|it| it.trust());
+            let all = nodes.iter().map(|it| &it.1).chain(logged).chain([&cluster.roots.trust]);
+            let own = all.filter(|it| it.cluster == cluster.roots.trust.cluster);
+            let known = Vec::from_iter(own.filter_map(|it| it.holders.get(&holder).copied()));
+            let added = known.iter().filter(|it| it.role.is_some()).max();
+            match added {
+                None if state.is_some() => {
+                    bail!("no operator is named {holder}; see `forewarn keys`")
+                }
+                None => say(format_args!("no node in reach knows {holder}, so check the name")),
+                Some(_) => {}
+            }
+            // Only nodes that are away may have heard of the newest.
+            let issued = known.iter().map(|it| it.issued).fold(time, u64::max);
+            Grant { issued, ..added.copied().unwrap_or_default() }
         }
         Holder::Node(id) => {
             ensure!(
@@ -104,7 +123,8 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
     };
     let change = cluster.roots.trust.granting(holder.clone(), Grant { is_revoked: true, ..grant });
     if state.is_none() {
-        cluster.learn(&change)?;
+        // The folder keeps only what is in the log.
+        cluster.roots.trust.merge(&change);
         let told = cluster.roster.nodes.len() - cluster.spread_trust().len();
         print(format_args!("no node leads, and {told} nodes have been told directly"));
     }
