@@ -157,7 +157,11 @@ fn superseded_but(stopped: &[u8]) -> Devnet {
     let (mut devnet, mut wallet) = (cluster(5, 5, &[]), Wallet::new(0));
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
     assert_paid(&devnet, &Vec::from_iter(0..10), 1);
+    // The members elect others as they are killed, and the replica that stays one must not hear the most of that.
+    devnet.end_node(9, Signal::KILL);
+    devnet.client(5).send(&Wallet::new(2).pay(PAYEE, 0));
     (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.start_node(9);
     stopped.iter().for_each(|id| devnet.end_node(*id, Signal::KILL));
     let earlier = devnet.scratch().join("earlier");
     fs::create_dir(&earlier).unwrap();
