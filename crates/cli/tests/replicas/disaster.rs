@@ -153,7 +153,7 @@ pub fn superseded() -> Devnet {
 }
 
 /// The `stopped` replicas miss that. The operator's folder from before it is in `earlier`.
-fn superseded_but(stopped: &[u8]) -> Devnet {
+pub fn superseded_but(stopped: &[u8]) -> Devnet {
     let (mut devnet, mut wallet) = (cluster(5, 5, &[]), Wallet::new(0));
     devnet.client(0).send(&wallet.pay(PAYEE, 1));
     assert_paid(&devnet, &Vec::from_iter(0..10), 1);
@@ -251,6 +251,7 @@ fn a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them()
     let mut devnet = superseded_but(&[9]);
     (5..9).for_each(|id| devnet.end_node(id, Signal::KILL));
     (0..5).chain([9]).for_each(|id| devnet.start_node(id));
+    succeeds(forewarn(["resume", "--dir"]).arg(devnet.scratch().join("earlier")));
     (0..5).chain([9]).for_each(|id| devnet.wait_until_serving(id));
     for id in 5..9 {
         let mut remove = forewarn(["remove-node", &id.to_string(), "--dir"]);
