@@ -14,4 +14,4 @@ Status: fixed
 
 **Tests.** `replicas::second_chains`, and `a_node_that_has_seen_a_later_entry_elsewhere_votes_in_no_cold_start`. The hung archive has only the tester's script.
 
-**Cost.** A forged refusal now holds up a forced start too, until its sender is shut out. A replica that no disk and no folder knows is still missed if it takes over 2 s to call.
+**Cost.** A forged refusal now holds up a forced start too, until its sender is shut out. A replica that no disk and no folder knows is still missed if it is [slow to call](L31-unknown-replica-is-slow-to-call.md).

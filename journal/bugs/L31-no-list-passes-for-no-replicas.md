@@ -7,7 +7,7 @@ Status: fixed
 
 **Fix.** A member with an unsound list borrows the others'. If none is sound, or no replica answers, a cold start waits for `forewarn resume`.
 
-**Weighed.** Waiting for *every* replica would also cover a stale one that returns with the lost members. But any of 256 could then keep a cluster down after a power cut. That case stays a known issue, unless a shared archive shows the promotion.
+**Weighed.** Waiting for *every* replica would also cover a stale one that returns with the lost members. But any of 256 could then keep a cluster down after a power cut. [A later fix](L31-one-replica-speaks-for-all.md) waits for enough of them.
 
 **Test.** `a_cold_start_needs_one_sound_list_and_one_replica_or_else_the_operators_word`.
 

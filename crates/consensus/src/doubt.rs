@@ -17,7 +17,7 @@ pub enum Doubt {
     Archive(LogId),
     /// A node of this cluster does not accept this node's keys or version, and so cannot say how far it is.
     Refused,
-    /// No replica has answered, and these may have been promoted.
+    /// These replicas have shown nothing, and may have been promoted.
     ReplicasSilent(Vec<NodeId>),
     /// No member can say which replicas there are.
     ReplicasUnknown,
@@ -45,8 +45,6 @@ impl Core {
         let (members, word) = (self.electorate(), self.campaign.word.as_ref());
         let has_word = word.is_some_and(|ids| ids.iter().all(|id| members.contains(id)));
         self.campaign.doubts.iter().filter(|_| !has_word).try_for_each(|doubt| match doubt {
-            // The list is from just before their promotion, which this log has.
-            Doubt::ReplicasSilent(ids) if ids.iter().all(|id| members.contains(id)) => Ok(()),
             Doubt::ReplicasSilent(ids) => Err(Wait::ReplicasSilent(ids.clone())),
             Doubt::ReplicasUnknown => Err(Wait::ReplicasUnknown),
             _ => Ok(()),

@@ -268,8 +268,8 @@ pub enum Wait {
     )]
     Refused(NodeId),
     #[error(
-        "none of the replicas {0:?} answers, and they may have taken these members' places. Start one, \
-         or repair the network. If none was promoted, run `forewarn resume`"
+        "none of the replicas {0:?} answers from a disk of its own, and they may have taken these \
+         members' places. Start them, or repair the network. If none was promoted, run `forewarn resume`"
     )]
     ReplicasSilent(Vec<NodeId>),
     #[error(

@@ -8,8 +8,9 @@
 //! a call for news   nothing, and then `News` as JSON
 //! ```
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -48,6 +49,9 @@ struct News {
     /// Those in its file, if that is sound.
     #[serde(default)]
     replicas: Option<Members>,
+    /// It has lost all that it knew, so its log may be a copy of the caller's.
+    #[serde(default)]
+    is_blank: bool,
 }
 
 /// What has been found since the node last had a leader. A later silence takes none of it back.
@@ -55,6 +59,8 @@ struct News {
 struct Findings {
     /// What each node that was asked has seen commit, or `None` if it turned this node away.
     answers: BTreeMap<NodeId, Option<LogId>>,
+    /// Those that would have known of a promotion that they had seen.
+    witnesses: BTreeSet<NodeId>,
     /// The other members' lists of replicas, for want of its own.
     borrowed: Option<Members>,
     /// A member has shown that a start was forced without this node.
@@ -62,24 +68,54 @@ struct Findings {
 }
 
 impl Findings {
-    fn doubts(&self, listed: Option<Members>) -> Vec<Doubt> {
+    /// The `listed` replicas may be older than the log, by which some are no longer `is_replica`.
+    fn doubts(&self, listed: Option<Members>, is_replica: impl Fn(&NodeId) -> bool) -> Vec<Doubt> {
         let each = self.answers.iter();
         let shown = each.map(|(id, it)| it.map_or(Doubt::Refused, |it| Doubt::Replica(*id, it)));
         let unheard = match listed.as_ref().or(self.borrowed.as_ref()) {
             None => Some(Doubt::ReplicasUnknown),
-            Some(it) if it.0.is_empty() || !self.answers.is_empty() => None,
-            Some(it) => Some(Doubt::ReplicasSilent(it.ids().collect())),
+            Some(it) => self.silence(it.ids().filter(is_replica).collect()),
         };
         shown.chain(unheard).collect()
+    }
+
+    /// Those that answer may have been lost with the members. But a few that are down must not stop the start, so
+    /// it waits only if the rest are most of the `replicas`, or are enough to be a cluster.
+    fn silence(&self, mut replicas: Vec<NodeId>) -> Option<Doubt> {
+        let spared = (replicas.len() / 2).min(Members::VOTERS_MIN - 1);
+        replicas.retain(|id| !self.witnesses.contains(id));
+        (replicas.len() > spared).then_some(Doubt::ReplicasSilent(replicas))
     }
 }
 
 /// From the process's start, since the new members may be starting too.
-pub(crate) fn serve(node: &Arc<Node>) {
+pub(crate) fn serve(node: &Arc<Node>) -> io::Result<()> {
     let teller = node.clone();
     node.peers.serve_for(Service::News, move |from, call| {
         call.send(&[serde_json::to_vec(&teller.news_for(from))?])
     });
+    if node.peers.is_replica() { call_members(node.clone()) } else { Ok(()) }
+}
+
+/// A replica with no source makes itself known to members whose disks are older than it is. Its search would
+/// do that too, but waits for each silent node in turn.
+fn call_members(node: Arc<Node>) -> io::Result<()> {
+    let mut calls = BTreeMap::<NodeId, JoinHandle<()>>::new();
+    let run = move || {
+        while !node.is_removed() {
+            calls.retain(|_, it| !it.is_finished());
+            let (known, replicas) = (node.peers.known(), node.listed_replicas());
+            let is_due = |id: &NodeId| !replicas.contains(*id) && !calls.contains_key(id);
+            let due = known.into_iter().filter(|id| node.tree.followed().is_none() && is_due(id));
+            for id in Vec::from_iter(due) {
+                let peers = node.peers.clone();
+                let call = move || drop(peers.call_for(Service::News, id));
+                calls.extend(thread::Builder::new().spawn(call).map(|it| (id, it)));
+            }
+            thread::sleep(LISTEN / 2);
+        }
+    };
+    thread::Builder::new().name("canvass".into()).spawn(run).map(drop)
 }
 
 /// With no leader it asks every replica. A follower asks them in turn, in case none could be reached then.
@@ -96,7 +132,9 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
         let tell_doubts = |found: &Findings| {
             let mut doubts = Vec::from_iter(node.is_rebuffed().then_some(Doubt::Refused));
             doubts.extend(archived.lock().map(Doubt::Archive));
-            doubts.extend(found.doubts(node.replica_list.saved()));
+            let members = replication.status().members;
+            let is_replica = |id: &_| !members.contains(*id) && !node.peers.is_removed(*id);
+            doubts.extend(found.doubts(node.replica_list.saved(), is_replica));
             replication.set_doubts(doubts);
         };
         for turn in (usize::from(rand::random::<u16>())..).take_while(|_| !node.is_removed()) {
@@ -191,6 +229,7 @@ impl Node {
                 && self.peers.is_removed(caller)
                 && replica.log.shape().has_listed(caller),
             replicas: self.replica_list.saved().filter(|_| !self.peers.is_replica()),
+            is_blank: remembered.index == 0 && self.site.recovery.is_emptied(),
         }
     }
 
@@ -225,6 +264,7 @@ impl Node {
                 Ok((news @ News { committed: (term, index), .. }, is_member)) => {
                     let (committed, last) = (LogId { term, index }, replication.status().last);
                     found.answers.insert(node.id, Some(committed));
+                    found.witnesses.extend((term > 0 && !news.is_blank).then_some(node.id));
                     if is_member {
                         replication.hear_of(node.id, committed);
                         found.is_superseded |= Force::came_between(last.term, term);
@@ -287,5 +327,36 @@ impl Node {
         let mut call = self.peers.call_at(Service::News, node)?;
         let news = serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?;
         Ok((news, !call.peer()?.is_replica))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The replicas for which a start waits, if its log has the members below `members`.
+    fn awaited(listed: &[NodeId], members: NodeId, witnesses: &[NodeId]) -> Vec<NodeId> {
+        let listed = Members(listed.iter().map(|id| Member::new(*id, String::new())).collect());
+        let found =
+            Findings { witnesses: witnesses.iter().copied().collect(), ..Findings::default() };
+        match &found.doubts(Some(listed), |id| *id >= members)[..] {
+            [Doubt::ReplicasSilent(ids)] => ids.clone(),
+            others => others.iter().map(|it| panic!("{it:?}")).collect(),
+        }
+    }
+
+    #[test]
+    fn a_replica_that_the_log_has_as_a_member_is_neither_awaited_nor_a_witness() {
+        assert!(awaited(&[5], 6, &[]).is_empty());
+        assert_eq!(awaited(&[5, 6], 6, &[5]), [6]);
+    }
+
+    #[test]
+    fn a_start_waits_while_most_replicas_are_silent_or_enough_for_a_cluster() {
+        assert!(awaited(&[], 5, &[]).is_empty() && awaited(&[5, 6], 5, &[5]).is_empty());
+        assert_eq!(awaited(&[5, 6, 7], 5, &[5]), [6, 7]);
+        let many = Vec::from_iter(5..25);
+        assert!(awaited(&many, 5, &many[3..]).is_empty());
+        assert_eq!(awaited(&many, 5, &many[4..]), [5, 6, 7, 8]);
     }
 }

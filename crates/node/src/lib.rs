@@ -262,7 +262,7 @@ async fn serve(
     lock: &FolderLock,
 ) -> anyhow::Result<Exit> {
     admin::start(&node)?;
-    canvass::serve(&node);
+    canvass::serve(&node)?;
     alarms::watch(node.clone())?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;

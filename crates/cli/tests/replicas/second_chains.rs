@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::disaster::{
     PAYEE, assert_no_second_chain, assert_paid, await_dismissals, start_a_second_chain, superseded,
+    superseded_but,
 };
 use crate::harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
 use crate::old_folders::OldFolder;
@@ -108,6 +109,63 @@ fn old_disks_wait_for_a_replica_that_they_never_knew() {
         devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
     });
     start_and_wait(&mut devnet, "resume --promote 5");
+}
+
+#[test]
+fn old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent() {
+    let mut devnet = cluster(5, 0, &[]);
+    undo(&mut devnet, |devnet| {
+        (5..9).for_each(|id| devnet.add_node(id));
+        devnet.add_replica(9);
+        devnet.client(9).send(&Wallet::new(0).pay(PAYEE, 1));
+        (5..9).for_each(|id| devnet.signal(id, Signal::STOP));
+    });
+    start_and_wait(&mut devnet, "resume --promote 9");
+}
+
+#[test]
+#[should_panic(expected = "known bug L31-unknown-replica")]
+fn old_disks_wait_for_an_unknown_replica_that_is_paused() {
+    let mut devnet = cluster(5, 0, &[]);
+    undo(&mut devnet, |devnet| {
+        devnet.add_replica(5);
+        devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
+        devnet.signal(5, Signal::STOP);
+    });
+    (0..5).for_each(|id| devnet.start_node(id));
+    let read = || devnet.client(0).try_call("eth_getBalance", json!([PAYEE, "pending"])).ok();
+    let balance = eventually("they start", read);
+    assert!(balance != "0x0", "known bug L31-unknown-replica: its payment is gone");
+}
+
+#[test]
+fn lost_members_wait_though_a_replica_that_was_lost_with_them_answers() {
+    let mut devnet = superseded_but(&[9]);
+    (5..9).for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.start_node(9);
+    eventually("it runs", || devnet.client(9).role());
+    start_and_wait(&mut devnet, "none of the replicas [5, 6, 7, 8] answers");
+    (5..9).for_each(|id| devnet.start_node(id));
+    run(&devnet, "resume");
+    await_dismissals(&devnet, || assert_no_second_chain(&devnet));
+}
+
+#[test]
+fn a_replica_that_has_lost_all_that_it_knew_settles_no_doubt() {
+    let mut devnet = cluster(5, 1, &[]);
+    undo(&mut devnet, |_| {});
+    devnet.end_node(5, Signal::KILL);
+    fs::remove_dir_all(devnet.node_dir(5).join("data")).unwrap();
+    fs::remove_file(devnet.node_dir(5).join("remembered")).unwrap();
+    devnet.start_node(5);
+    eventually("it runs", || devnet.client(5).role());
+    start_and_wait(&mut devnet, "none of the replicas [5] answers");
+    // It has copied their logs by then.
+    eventually("it has data", || devnet.problems().find("no-source"));
+    assert_no_second_chain(&devnet);
+    assert!(devnet.problems().contains("none of the replicas [5] answers"));
+    run(&devnet, "resume");
+    assert_paid(&devnet, &[0, 5], 0);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A start passes a replica that it does not know, and that is slow to call
+Status: fixed for a replica that runs and is in reach. Open for one that is not
+
+**Found by** the tester of L31's fix, a model. Members went back to snapshots from before a replica was added. A cold start listens for 1 s, and a forced one for 2 s.
+
+**Cause.** The replica made itself known only by its search for a source. That calls one node at a time, and waits 0.5 s for each dead machine and 2 s for each paused one. A disaster has several of those.
+
+**Fix.** A replica with no source also calls every member that it knows twice a second, each on a thread of its own, from the start of its process.
+
+**Test.** `old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent`.
+
+**Cost.** Two more handshakes a second on each member, for each replica that has no source.
+
+**No fix is possible** for such a replica that is paused, down or cut off, unless an archive knows of a later entry. No disk, folder or packet then differs from those of a cluster that never had it, and that cluster must start. `old_disks_wait_for_an_unknown_replica_that_is_paused` is expected to fail.
