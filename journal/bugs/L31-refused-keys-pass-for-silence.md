@@ -15,4 +15,4 @@ Status: fixed
 
 **Tests.** `replicas::second_chains`.
 
-**Cost.** The first flight is not authenticated. Whoever reaches the peer ports and knows the cluster's name can hold up a cold start, until a forced start. Nodes of 0.5.0 neither give nor heed that sign.
+**Cost.** The first flight is not authenticated. [Some who reach the peer ports](X-forged-refusal-holds-up-a-start.md) can hold up a cold start. Nodes of 0.5.0 neither give nor heed that sign.

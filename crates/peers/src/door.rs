@@ -128,11 +128,7 @@ impl Handshake {
             _ => {}
         }
         if let Err(error) = self.tls.process_new_packets() {
-            if self.ear.is_rebuff(
-                &error,
-                keyring.subject().validity.issued,
-                &keyring.roots().trust.cluster,
-            ) {
+            if self.ear.is_rebuff(&error, &keyring.subject(), &keyring.roots().trust.cluster) {
                 keyring.note_rebuff();
             }
             // The alert tells the other side why.

@@ -97,10 +97,13 @@ impl Identity {
         admit: impl FnOnce(&Connection) -> Result<bool, String>,
     ) -> io::Result<Connection> {
         let issued = self.keyring.subject().validity.issued;
-        let tls = introducing(&self.keyring.tls().client, issued, &self.cluster);
+        let tls = introducing(&self.keyring.tls().client, (to, issued), &self.cluster);
         let tls = rustls::ClientConnection::new(tls, node_name(to)).map_err(io::Error::other)?;
-        let mut connection =
-            Connection::open(tls.into(), connect(address)?, SILENCE_MAX).map_err(explain)?;
+        // Anybody who holds that address can send an alert before it has shown a certificate.
+        let unproven =
+            |it: io::Error| if Rebuff::of(&it).is_some() { refused(it.to_string()) } else { it };
+        let opened = Connection::open(tls.into(), connect(address)?, SILENCE_MAX);
+        let mut connection = opened.map_err(explain).map_err(unproven)?;
         self.keyring.watch(&connection)?;
         if !admit(&connection).map_err(refused)? {
             return Err(io::Error::other("too many calls with replicas are open"));
@@ -144,6 +147,8 @@ impl Identity {
                 "another genesis: node {} has {}, and node {} has {}",
                 hello.from, hello.genesis, self.id, self.genesis
             )),
+            // Members that were lost before an upgrade must still learn that the cluster has gone on.
+            Ok(hello) if hello.purpose == Purpose::Call(Service::News) => Ok(hello),
             Ok(hello) if hello.profile.versions.shared_with(versions).is_none() => {
                 if hello.profile.versions.oldest > versions.newest {
                     self.keyring.note_rebuff();

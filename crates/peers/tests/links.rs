@@ -11,8 +11,8 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_cluster::Holder;
 use forewarn_peers::{
-    Authority, Channel, Connection, Credentials, Incoming, Options, Peers, Profile, Subject,
-    Validity,
+    Authority, Channel, Connection, Credentials, Incoming, Options, Peers, Profile, Rebuff,
+    Service, Subject, Validity,
 };
 use forewarn_types::{Members, NodeId, Versions};
 use support::members;
@@ -270,6 +270,33 @@ fn nodes_link_only_while_their_versions_overlap() {
     a.peers.set_profile(from(newest));
     b.await_link(0);
     assert_eq!(b.peers.profile(0), Some(from(newest)));
+}
+
+#[test]
+fn a_node_of_any_version_gets_news() {
+    let (old, new, _) = Node::pair();
+    let later = Versions::SUPPORTED.newest + 1;
+    new.peers.set_profile(Profile { versions: Versions { oldest: later, newest: later } });
+    for service in [Service::News, Service::Copies] {
+        new.peers.serve_for(service, |_, call| call.send(&[b"news"]));
+    }
+    assert_eq!(old.peers.call_for(Service::News, 1).unwrap().receive().unwrap(), "news");
+    assert!(old.peers.call(1).is_err());
+}
+
+#[test]
+fn an_alert_from_a_listener_that_has_shown_no_certificate_is_no_rebuff() {
+    let (members, authority) = (members(2), Authority::generate().unwrap());
+    let stranger = TcpListener::bind(&members.0[1].address).unwrap();
+    let peers = Peers::start(options(0, &members, &authority)).unwrap();
+    let call = std::thread::spawn(move || {
+        peers.call_at(Service::News, &members.0[1]).map(drop).unwrap_err()
+    });
+    let mut stream = stranger.accept().unwrap().0;
+    // A fatal `certificate_revoked`.
+    stream.write_all(&[21, 3, 3, 0, 2, 2, 44]).unwrap();
+    let error = call.join().unwrap();
+    assert!(error.to_string().contains("revoked") && Rebuff::of(&error).is_none(), "{error}");
 }
 
 #[test]
