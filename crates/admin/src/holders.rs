@@ -29,8 +29,8 @@ pub struct Census {
 pub enum Stake<'a> {
     /// All that is past the members' logs, and past these ends of their archives.
     End(&'a BTreeMap<NodeId, Archived>),
-    /// All that is before the members' logs.
-    Beginning,
+    /// All that is before the members' logs, with the operator's word or not that their former folders are lost.
+    Beginning { unused_are_lost: bool },
     /// One period. The archives are left out on the operator's word that those which no node reaches are lost.
     Period(u64, Option<&'a Archives>),
     /// What the `old` node has, and the `new` one that replaces it lacks.
@@ -81,6 +81,11 @@ pub enum Objection {
          the period from it. If not, add --unused-are-lost"
     )]
     UnusedArchive(u64),
+    #[error(
+        "the nodes {0:?} have not copied a folder that upkeep.archive used to name, and it may have the \
+         blocks. `forewarn status` names it. Bring it back, or add --unused-are-lost"
+    )]
+    FormerFolder(Vec<NodeId>),
     #[error(
         "{why}. Node {old} stays until then. To do without what only that holds, run \
          `forewarn remove-node {old} --lost`"
@@ -148,7 +153,10 @@ impl Census {
         let (members, replicas) = (unnamed(self.all_members()), unnamed(self.all_replicas()));
         match stake {
             Stake::End(archived) => self.check_end(&members, &replicas, archived),
-            Stake::Beginning => self.check_history(&members, &replicas, u64::MAX),
+            Stake::Beginning { unused_are_lost } => {
+                self.check_history(&members, &replicas, u64::MAX)?;
+                if unused_are_lost { Ok(()) } else { self.check_formers([members, replicas]) }
+            }
             Stake::Period(period, archives) => {
                 self.check_history(&members, &replicas, period)?;
                 // The order itself is refused for a sound one that is in use.
@@ -162,6 +170,7 @@ impl Census {
                         && it.suspects.get(&period) != Some(&None)
                 }) {
                     true => Err(Objection::UnusedArchive(period)),
+                    false if archives.is_some() => self.check_formers([members, replicas]),
                     false => Ok(()),
                 }
             }
@@ -218,6 +227,12 @@ impl Census {
         })
     }
 
+    fn check_formers(&self, nodes: [Suspects; 2]) -> Result<(), Objection> {
+        let is_moving = |it: &Report| it.alarms.get(Code::ArchiveMoving).is_some();
+        let has_former = |id: &NodeId| self.reports.get(id).is_some_and(is_moving);
+        nodes.iter().try_for_each(|it| it.clear(has_former)).map_err(Objection::FormerFolder)
+    }
+
     fn check_heir(&self, old_id: NodeId, new: NodeId) -> Result<(), &'static str> {
         let serving = |id| self.reports.get(&id).filter(|it| it.role != Role::Recovering);
         let (old, new) = (serving(old_id), serving(new).ok_or("it has yet to serve")?);
@@ -227,6 +242,8 @@ impl Census {
             Some(old) => is_whole(old) && !is_whole(new) || gap(old) < gap(new),
             // It may have anything, and is spared only if a majority have all without it.
             None => {
+                // The alarm alone does not show what only the silent node has.
+                let is_whole = |it: &Report| is_whole(it) && gap(it) == 0;
                 let others = Vec::from_iter(new.members.ids().filter(|id| *id != old_id));
                 let holders = others.iter().filter(|id| serving(**id).is_some_and(is_whole));
                 let is_scarce = new.members.contains(old_id)

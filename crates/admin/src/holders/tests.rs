@@ -80,7 +80,7 @@ fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
         ),
         (5, Some(TRIMMED), Ok(())),
     ];
-    for stake in [Stake::Beginning, Stake::Period(3, None)] {
+    for stake in [Stake::Beginning { unused_are_lost: false }, Stake::Period(3, None)] {
         for (id, history, verdict) in cases.clone() {
             let mut reports = BTreeMap::from_iter((0..6).map(|id| (id, serving(TRIMMED))));
             reports.insert(id, Report { history, ..serving(TRIMMED) });
@@ -105,5 +105,19 @@ fn a_node_is_replaced_only_by_one_that_says_that_it_has_as_much() {
         let census =
             Census { reports: old.chain(new.map(|it| (5, it))).collect(), ..Census::default() };
         assert_eq!(census.check(Stake::Node { old: 4, new: 5 }, &[]).is_ok(), may_go);
+    }
+}
+
+#[test]
+fn a_node_that_is_restarting_is_not_replaced_while_it_may_have_what_most_others_lack() {
+    let lacking = Held { lacks_through: 900, ..TRIMMED };
+    for old in [None, Some(ending_at(10))] {
+        for (held, may_go) in [(lacking, false), (TRIMMED, true)] {
+            let report = Report { members: list(0..6), ..serving(held) };
+            let others = [0, 1, 2, 3, 5].map(|id| (id, report.clone()));
+            let reports = others.into_iter().chain(old.clone().map(|it| (4, it))).collect();
+            let census = Census { reports, ..Census::default() };
+            assert_eq!(census.check(Stake::Node { old: 4, new: 5 }, &[]).is_ok(), may_go);
+        }
     }
 }

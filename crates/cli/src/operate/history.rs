@@ -33,8 +33,8 @@ pub struct LossArgs {
     /// Do without what only these nodes hold. Every other member and replica must be running
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<NodeId>,
-    /// Your word that the archives which no node uses any more are gone, or lack the period
-    #[arg(long, requires = "period")]
+    /// Your word that the archives which no node uses any more are gone, or lack the blocks
+    #[arg(long)]
     unused_are_lost: bool,
 }
 
@@ -60,7 +60,8 @@ pub fn accept_loss(args: &LossArgs) -> Result<()> {
     let members = Vec::from_iter(cluster.follow_leader(None)?.1.members.ids());
     let (state, survey) = (cluster.state()?, cluster.survey_all(&mut cluster.roster.clone()));
     let archives = Some(state.archives()).filter(|_| !args.unused_are_lost);
-    let stake = args.period.map_or(Stake::Beginning, |it| Stake::Period(it, archives));
+    let beginning = Stake::Beginning { unused_are_lost: args.unused_are_lost };
+    let stake = args.period.map_or(beginning, |it| Stake::Period(it, archives));
     if args.period.is_none_or(|it| !state.archives().lost().contains(&it)) {
         let census = Census { members: members.clone(), ..cluster.census(&survey) };
         census.check(stake, &args.lost).context("nothing is given up")?;

@@ -62,6 +62,26 @@ fn a_period_is_not_given_up_while_an_archive_that_held_it_is_away_or_unused() {
     succeeds(&mut chain.devnet.command(&["accept-loss", "--period", "2", "--unused-are-lost"]));
 }
 
+#[test]
+fn old_blocks_are_not_given_up_while_a_former_folder_is_away() {
+    let mut chain = Chain::start(5, with_own_volume);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::TERM));
+    let [former, new] = ["own", "new"].map(|it| chain.devnet.scratch().join(it));
+    fs::rename(&former, former.with_extension("away")).and_then(|()| fs::create_dir(&new)).unwrap();
+    for id in 0..5 {
+        configure(&chain.devnet, id, |it| it.archive = vec![new.clone().into()]);
+        chain.devnet.start_node(id);
+    }
+    chain.await_refusal("accept-loss --through 999999", "add --unused-are-lost");
+    let line = ["accept-loss", "--through", "999999", "--unused-are-lost"];
+    eventually("it is accepted", || {
+        // A period must begin in the logs.
+        chain.grow(40, 32 << 10);
+        chain.devnet.command(&line).output().ok().filter(|it| it.status.success())
+    });
+}
+
 /// The new node is killed once in its slow copy, and the command must then say that it waits.
 fn keeps_the_old_node_until_the_new_has_history(mut chain: Chain) {
     let replace = ["replace-node", "4", "--host", &chain.devnet.host(5)];
