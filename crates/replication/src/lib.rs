@@ -181,9 +181,11 @@ impl Replication {
         self.driver.state.lock().mailbox.lag(head, commit)
     }
 
-    /// See [`Core::register`].
+    /// See [`Core::register`]. The links heed it by the time this returns.
     pub fn register(&self) -> Option<Register> {
-        self.driver.state.lock().core.register()
+        let mut state = self.driver.state.lock();
+        self.driver.pass_on_register(&mut state);
+        state.core.register()
     }
 
     /// Whether the disk is full, failing or hung, so that nothing more can be stored here.

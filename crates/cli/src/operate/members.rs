@@ -345,6 +345,7 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
     }
     let told = cluster.host(id).and_then(|host| Ok(cluster.ask::<()>(host, &Request::Retire)?));
     cluster.retire(id)?;
+    cluster.await_shut_out(id);
     // Not its data: after a forced start, that may have the only copy of what was given up.
     print(format_args!("node {id} is removed; stop it, and destroy its keys/"));
     match told {

@@ -1,11 +1,18 @@
 //! Keeps `operator/cluster.toml` in step with the log, which decides who is a member.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, bail};
 use forewarn_admin::{Declined, Error, Report, Request};
 use forewarn_config::{Host, Roster};
 use forewarn_types::{Members, NodeId, Register};
 
-use super::{Cluster, LEADER_PATIENCE, retry};
+use super::{Cluster, LEADER_PATIENCE, RETRY_DELAY, retry};
+use crate::process::say;
+
+/// For a node that answers to learn of a removal.
+const SHUT_OUT_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Cluster {
     pub(super) fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
@@ -29,6 +36,24 @@ impl Cluster {
         }
         roster.retire(id);
         Ok(())
+    }
+
+    /// Waits until the other nodes refuse the keys of the removed `id`, and names those that do not say so.
+    pub(super) fn await_shut_out(&self, id: NodeId) {
+        let (mut asked, deadline) = (self.roster.nodes.clone(), Instant::now() + SHUT_OUT_PATIENCE);
+        while !asked.is_empty() {
+            for (other, answer) in self.ask_each::<Register>(&asked, &Request::Register) {
+                match answer {
+                    Ok(register) if register.removed.contains(&id) => {}
+                    Ok(_) if Instant::now() < deadline => continue,
+                    _ => say(format_args!(
+                        "node {other} has not confirmed the removal, and heeds it once it catches up"
+                    )),
+                }
+                asked.retain(|it| it.id != other);
+            }
+            thread::sleep(RETRY_DELAY / 4);
+        }
     }
 
     /// That of the leader, or of a follower that hears one, and the replicas.

@@ -123,3 +123,28 @@ fn a_first_renewal_writes_both_files_that_are_to_be_copied() {
     devnet.start_node(2);
     pay_through_each(&devnet, &mut Wallet::new(0));
 }
+
+#[test]
+fn a_removal_holds_at_every_node_that_the_command_does_not_name() {
+    let mut devnet = Devnet::start(6, &[]);
+    let folder = forewarn_config::NodeFolder::new(devnet.node_dir(5));
+    let config = folder.load_config().unwrap();
+    let stolen = forewarn_peers::Peers::start(forewarn_peers::Options {
+        id: 5,
+        listen: "127.0.0.1:0".into(),
+        members: config.cluster.members,
+        credentials: forewarn_peers::Credentials::load(&folder.keys()).unwrap(),
+        genesis: config.cluster.genesis,
+    })
+    .unwrap();
+    devnet.end_node(4, Signal::TERM);
+    let output = from(&devnet.dir(), "remove-node 5 --drain 0s").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{said}");
+    let is_named = |id: u16| said.contains(&format!("node {id} has not confirmed"));
+    for id in (0..4).filter(|id| !is_named(*id)) {
+        let refusal = stolen.call(id).err().map(|it| it.to_string());
+        assert!(refusal.is_some_and(|it| it.contains("node 5 has been removed")), "node {id}");
+    }
+    assert!(is_named(4) && !(0..4).all(is_named), "{said}");
+}
