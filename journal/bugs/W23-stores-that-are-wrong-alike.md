@@ -7,14 +7,16 @@ Status: partly fixed
 
 **Fix.** Such a majority counts only once a scan has matched the node's own store with the root, since its start. Scans go on while such reads do.
 
-**Test**, seen to fail first: `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read`.
+That first fix left out nodes with `audit_share` under 1, on the ground that their root is no better than their stores. That is a reason to keep the store, and none to believe it. They now scan too. A store that differs raises `root-mismatch`, and no majority confirms it.
 
-**Cost.** If no node has sums, a restarted node gives errors for such keys until its scan ends: minutes for a large state.
+**Tests**, seen to fail first: `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read`, and the same `_with_unchecked_blocks`.
+
+**Cost.** If no node has sums, a restarted node gives errors for such keys until its scan ends: minutes for a large state. With unchecked blocks, a wrong root keeps those errors up until `clear-halt --check-root`.
 
 ## What is left
 | Case | Why |
 |---|---|
-| The stores go wrong alike between two scans, or `audit_share` is under 1 | Sums are the only record that follows each write, and these nodes have none. With unchecked blocks, the root is no better than the stores. The test, expected to fail, is `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_blocks` |
+| The stores go wrong alike between two scans, or after a halt | Sums are the only record that follows each write, and these nodes have none. After a halt the root is known to be doubtful, and refusing would end the reads that a halt must leave. No test can show the first: it takes a wrong merge in running processes |
 | A bit flips in work under way | It can flip after the last check, as the reply is written. No software can exclude that. Checksums on the tables of recent blocks would narrow it, and were not built |
 | With `audit_share` under 1, wrong blocks before the one that was found are served | That setting says to serve blocks unchecked. Going on with the audit below a halt would narrow it, and was not built |
 | The halt's file is deleted on every node | No record of it is then left anywhere |

@@ -14,7 +14,8 @@ use std::sync::mpsc::sync_channel;
 
 use forewarn_disk::Priority;
 use forewarn_state::{Confirmation, Use};
-use forewarn_types::{Key, Value};
+use forewarn_types::alarm::Alarm;
+use forewarn_types::{Key, Value, alarm};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -46,6 +47,8 @@ pub enum Scan {
     Useless,
     /// It has yet to match the state root, so no majority of bare stores confirms it.
     Awaited,
+    /// It did not match the root of this block, though either may be the wrong one. No majority confirms it.
+    Differed(u64),
     Matched,
 }
 
@@ -107,6 +110,19 @@ impl Ledger {
 
     pub fn note_scan(&self, scan: Scan) {
         *self.0.confirming.scan.lock() = scan;
+    }
+
+    /// Holds if a scan, for the sums or for a read, did not find the state that the chain has.
+    pub fn root_alarm(&self) -> Option<Alarm> {
+        let block = match self.scan() {
+            Scan::Differed(block) => block,
+            _ => self.state().root_mismatch()?,
+        };
+        Some(alarm!(
+            RootMismatch,
+            "this node's store does not match the state root of block {}",
+            block
+        ))
     }
 
     fn scan(&self) -> Scan {
@@ -279,7 +295,10 @@ impl Ledger {
     /// The poll for a value that the log cannot give. Its use keeps scans coming.
     fn last_resort(&self) -> Poll {
         self.0.confirming.is_undecided.store(true, SeqCst);
-        if self.scan() == Scan::Awaited { Poll::Sure } else { Poll::All }
+        match self.scan() {
+            Scan::Useless | Scan::Matched => Poll::All,
+            Scan::Awaited | Scan::Differed(_) => Poll::Sure,
+        }
     }
 
     fn is_from_genesis(&self, head: u64, key: Key, stored: &Value, priority: Priority) -> bool {

@@ -75,7 +75,7 @@ impl Node {
         all.extend(replica.timekeeper.alarm());
         all.extend(replica.vitals.alarm());
         all.extend(replica.ledger.state().alarm());
-        all.extend(replica.ledger.state().root_alarm());
+        all.extend(replica.ledger.root_alarm());
         all.extend(replica.ledger.index().alarms());
         all.extend(replica.archiver.alarms());
         all.extend(self.site.lack_of_history(&replica.log));

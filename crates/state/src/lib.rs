@@ -309,14 +309,9 @@ impl<B: Backing> State<B> {
         self.0.capacity.lock().alarm(Moment::now().steady_ms, state_bytes)
     }
 
-    /// Holds if the scan that built the sums did not find the state that the chain has.
-    pub fn root_alarm(&self) -> Option<Alarm> {
-        let block = self.complete_sums()?.mismatch()?;
-        Some(forewarn_types::alarm!(
-            RootMismatch,
-            "this node's store does not match the state root of block {}",
-            block
-        ))
+    /// The block whose state root was not what the scan that built the sums found.
+    pub fn root_mismatch(&self) -> Option<u64> {
+        self.complete_sums()?.mismatch()
     }
 
     pub fn usage(&self) -> Usage {

@@ -220,11 +220,10 @@ impl Auditor {
             let (courier_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
             threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
-            if share >= 1.0 {
-                ledger.note_scan(forewarn_ledger::Scan::Awaited);
-                let (ledger, stopped) = (ledger.clone(), stopped.clone());
-                threads.push(named("audit-scan").spawn(move || scanner::run(&ledger, &stopped))?);
-            }
+            ledger.note_scan(forewarn_ledger::Scan::Awaited);
+            let (own, ended) = (ledger.clone(), stopped.clone());
+            let scan = move || scanner::run(&own, share >= 1.0, &ended);
+            threads.push(named("audit-scan").spawn(scan)?);
             let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
             let answer = move || {
                 inquiries::answer(&own, &*peers, &asked, &ended, |at, key| own.testify(at, key))

@@ -1,8 +1,8 @@
 //! Scans the store against the state root once a read has met a value that the log can neither confirm nor
 //! contradict, as when it comes from a genesis that was dropped. A store that fails is copied from a peer.
 //!
-//! It runs only where every block is checked before it is applied. Elsewhere the root itself may be wrong,
-//! and every node would give up a sound store.
+//! That is only where every block is checked before it is applied. Elsewhere the root itself may be wrong,
+//! and every node would give up a sound store. So such a store is kept, with an alarm, and confirms nothing.
 
 use std::time::{Duration, Instant};
 
@@ -17,14 +17,14 @@ const THREADS: usize = 2;
 /// Wrong sums make every read of their bucket ask again. So the rest is this many times as long as the scan.
 const REST: u32 = 100;
 
-pub(super) fn run(ledger: &Ledger, stopped: &Receiver<()>) {
+pub(super) fn run(ledger: &Ledger, is_root_checked: bool, stopped: &Receiver<()>) {
     Niceness::Upkeep.set();
     let mut rest = Duration::ZERO;
     while stopped.recv_timeout(POLL + rest) == Err(RecvTimeoutError::Timeout) {
         rest = Duration::ZERO;
         if ledger.take_undecided() && !ledger.is_unsound() {
             let began = Instant::now();
-            match scan(ledger) {
+            match scan(ledger, is_root_checked) {
                 Ok(()) => rest = began.elapsed() * REST,
                 Err(error) => tracing::warn!("this node cannot scan its store: {error}"),
             }
@@ -32,19 +32,23 @@ pub(super) fn run(ledger: &Ledger, stopped: &Receiver<()>) {
     }
 }
 
-fn scan(ledger: &Ledger) -> Result<()> {
+fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
     let snapshot = ledger.store().snapshot()?;
     // First, since the block may leave the log during the scan.
-    let root = ledger.committed_block(snapshot.position().block)?.header.state_root;
+    let block = snapshot.position().block;
+    let root = ledger.committed_block(block)?.header.state_root;
     if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
         tracing::info!("a value had no second record, and a scan finds its store right");
         ledger.note_scan(Scan::Matched);
-    } else if ledger.doubted_by_audit() == 0 {
+    } else if ledger.doubted_by_audit() != 0 {
+        // A wrong block explains that, and the blocks before it must still be read.
+        ledger.note_scan(Scan::Useless);
+    } else if is_root_checked {
         tracing::error!("this node's store contradicts its state root");
         ledger.condemn_store();
     } else {
-        // The root may be the wrong one, so no scan can say more.
-        ledger.note_scan(Scan::Useless);
+        tracing::error!(block, "this node's store does not match the state root");
+        ledger.note_scan(Scan::Differed(block));
     }
     Ok(())
 }

@@ -97,23 +97,32 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
 
 #[test]
 fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read() {
-    let error = read_with_a_wrong_majority(1.0).unwrap_err();
-    assert!(error.to_string().contains("cannot read its storage"), "{error}");
+    read_with_a_wrong_majority(1.0);
 }
 
 #[test]
-#[should_panic(expected = "known bug W23")]
 fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_blocks() {
-    assert_ne!(read_with_a_wrong_majority(0.99), Ok(json!("0x3e8")), "known bug W23");
+    let chain = read_with_a_wrong_majority(0.99);
+    // The root may be the wrong one, so the store is kept.
+    chain.devnet.await_alarm(0, "root-mismatch");
+    assert_unconfirmed(&chain.devnet, 0, WRONG_ALIKE, &json!("latest"));
 }
 
-/// No node has sums.
-fn read_with_a_wrong_majority(audit_share: f64) -> Result<serde_json::Value, serde_json::Value> {
+const WRONG_ALIKE: Address = Address::repeat_byte(0x80);
+
+#[track_caller]
+fn assert_unconfirmed(devnet: &Devnet, id: u8, address: Address, block: &serde_json::Value) {
+    let answer = devnet.client(id).try_call("eth_getBalance", json!([address, block]));
+    assert!(format!("{answer:?}").contains("cannot read its storage"), "{id}: {answer:?}");
+}
+
+/// No node has sums. The read must fail.
+fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
     let mut chain = Chain::start(5, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4]);
     let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
     eventually("no node keeps the genesis state", || (0..5).all(has_none).then_some(()));
-    let (devnet, wrong) = (&mut chain.devnet, [Address::repeat_byte(0x80)]);
+    let (devnet, wrong) = (&mut chain.devnet, [WRONG_ALIKE]);
     // That saves their stores.
     succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
     for id in 0..5 {
@@ -132,5 +141,6 @@ fn read_with_a_wrong_majority(audit_share: f64) -> Result<serde_json::Value, ser
     assert_eq!(eventually("a store that matches the root serves", sound), "0x0");
     devnet.end_node(4, Signal::TERM);
     devnet.leader();
-    ask(devnet, 0, wrong[0])
+    assert_unconfirmed(devnet, 0, WRONG_ALIKE, &json!("latest"));
+    chain
 }
