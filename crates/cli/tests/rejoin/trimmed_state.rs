@@ -56,6 +56,35 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
     // That saves their stores.
     succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
     devnet.add_replica(REPLICA);
+    let restart = |devnet: &mut Devnet, id, wrong: &[Address]| {
+        devnet.rot(id, wrong);
+        let folder = NodeFolder::new(devnet.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        // No sums, and no scan repairs a store.
+        (config.witness_share, config.audit_share) = (0.0, 0.99);
+        folder.save_config(&config).unwrap();
+        devnet.start_node(id);
+        devnet.wait_until_serving(id);
+    };
+    (0..=REPLICA).for_each(|id| restart(devnet, id, &[]));
+
+    let latest = json!("latest");
+    for id in 0..=REPLICA {
+        let ask = || devnet.client(id).try_call("eth_getBalance", json!([cold(id), latest])).ok();
+        assert_eq!(eventually("its store has matched the root", ask), "0x0");
+        assert_eq!(devnet.client(id).metric("forewarn_peer_confirmations_total"), 1.0);
+    }
+    let funds = |id| devnet.client(id).balance(Wallet::new(3).address, &latest);
+    assert!(funds(REPLICA) > U256::ZERO);
+    assert_eq!(funds(REPLICA), funds(0));
+
+    // Even sound stores are not believed while they are only two.
+    let head = devnet.client(2).try_call("eth_blockNumber", json!([])).unwrap();
+    [0, 1, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    assert_unconfirmed(devnet, 2, cold(0x10), &head);
+    [0, 1, 4].into_iter().for_each(|id| devnet.start_node(id));
+    (0..=REPLICA).for_each(|id| devnet.wait_until_serving(id));
+
     for id in 0..=REPLICA {
         // The replica shares a wrong value with its source, whichever that is.
         let wrong = match id {
@@ -63,36 +92,15 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
             2 | 3 => vec![idle(id), wrong_on_two],
             _ => vec![idle(id)],
         };
-        devnet.rot(id, &wrong);
-        let folder = NodeFolder::new(devnet.node_dir(id));
-        let mut config = folder.load_config().unwrap();
-        // No sums, and no scan that would repair a store.
-        (config.witness_share, config.audit_share) = (0.0, 0.99);
-        folder.save_config(&config).unwrap();
-        devnet.start_node(id);
-        devnet.wait_until_serving(id);
+        restart(devnet, id, &wrong);
     }
-
-    let latest = json!("latest");
-    for id in 0..=REPLICA {
-        assert_eq!(devnet.client(id).balance(cold(id), &latest), U256::ZERO);
-        assert_eq!(devnet.client(id).metric("forewarn_peer_confirmations_total"), 1.0);
-    }
-    let funds = |id| devnet.client(id).balance(Wallet::new(3).address, &latest);
-    assert!(funds(REPLICA) > U256::ZERO);
-    assert_eq!(funds(REPLICA), funds(0));
-
-    let assert_fails = |devnet: &Devnet, id, address: Address, block: &serde_json::Value| {
-        let answer = devnet.client(id).try_call("eth_getBalance", json!([address, block]));
-        assert!(format!("{answer:?}").contains("cannot read its storage"), "{id}: {answer:?}");
-    };
-    (0..REPLICA).for_each(|id| assert_fails(devnet, REPLICA, idle(id), &latest));
+    (0..REPLICA).for_each(|id| assert_unconfirmed(devnet, REPLICA, idle(id), &latest));
     for _each_peer_first in 0..4 {
-        assert_fails(devnet, 2, wrong_on_two, &latest);
+        assert_unconfirmed(devnet, 2, wrong_on_two, &latest);
     }
     let head = devnet.client(2).try_call("eth_blockNumber", json!([])).unwrap();
     [0, 1, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
-    assert_fails(devnet, 2, wrong_on_two, &head);
+    assert_unconfirmed(devnet, 2, wrong_on_two, &head);
 }
 
 #[test]
