@@ -78,6 +78,8 @@ pub(crate) struct Confirming {
     is_unsound: AtomicBool,
     readers: OnceLock<Readers>,
     is_undecided: AtomicBool,
+    /// The log could not say whether the sums or the store were wrong.
+    doubts_sums: AtomicBool,
     scan: Mutex<Scan>,
 }
 
@@ -110,6 +112,10 @@ impl Ledger {
 
     pub fn note_scan(&self, scan: Scan) {
         *self.0.confirming.scan.lock() = scan;
+        if scan == Scan::Matched && self.0.confirming.doubts_sums.swap(false, SeqCst) {
+            tracing::error!("this node's sums contradict a sound store, so it makes them again");
+            self.state().remake_sums();
+        }
     }
 
     /// Holds if a scan, for the sums or for a read, did not find the state that the chain has.
@@ -245,7 +251,9 @@ impl Ledger {
                 }
                 Ok(value)
             }
-            Confirmation::Disputed(stored) => self.settle(head, key, &stored, priority, &mut peers),
+            Confirmation::Disputed(stored) => self
+                .settle(head, key, &stored, priority, &mut peers)
+                .inspect_err(|_| self.0.confirming.doubts_sums.store(true, SeqCst)),
             Confirmation::Alone(stored, lease) => {
                 let agrees = peers(&stored, Poll::Quick);
                 let view = self.at(head)?.with_priority(priority);

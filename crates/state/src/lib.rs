@@ -329,6 +329,11 @@ impl<B: Backing> State<B> {
         self.0.sums.iter().for_each(|sums| sums.read().condemn());
     }
 
+    /// Builds the sums afresh from the store, if they are complete.
+    pub fn remake_sums(&self) {
+        self.complete_sums().inspect(|sums| sums.remake());
+    }
+
     /// The buckets that this node can check witnesses of, by their bits. `None` until it can. Asking
     /// is also how a state that has outgrown them comes to get more.
     pub fn bucket_bits(&self) -> Option<u8> {

@@ -152,3 +152,31 @@ fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
     assert_unconfirmed(devnet, 0, WRONG_ALIKE, &json!("latest"));
     chain
 }
+
+#[test]
+fn wrong_sums_of_a_sound_store_are_made_again() {
+    let mut chain = Chain::start(5, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let has_none = || parts(&chain.data(1).join("genesis")).is_empty().then_some(());
+    eventually("it has dropped the genesis state", has_none);
+    chain.devnet.end_node(1, Signal::TERM);
+    // Each sum of the first chunk, and so about an eighth of all, behind a right checksum.
+    let file = chain.data(1).join("sums");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[49..][..8 << 15].iter_mut().for_each(|it| *it ^= 1);
+    let (covered, checksum) = bytes.split_last_chunk_mut().unwrap();
+    *checksum = crc32fast::hash(covered).to_le_bytes();
+    fs::write(&file, bytes).unwrap();
+    chain.devnet.start_node(1);
+    chain.devnet.wait_until_serving(1);
+    let client = chain.devnet.client(1);
+    let is_ready = || (client.metric("forewarn_witness_sums_ready") == 1.0).then_some(());
+    eventually("it has loaded them", is_ready);
+
+    let ask = |address| client.try_call("eth_getBalance", json!([address, "latest"])).ok();
+    let mut idle = (0x80..=0xff).map(Address::repeat_byte);
+    let disputed = idle.find(|it| ask(*it).is_none()).expect("the wrong sums are in use");
+    assert_eq!(eventually("it reads that key again", || ask(disputed)), "0x0");
+    eventually("it has new sums", is_ready);
+    assert!(idle.all(|it| ask(it).is_some()));
+}

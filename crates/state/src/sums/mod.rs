@@ -50,6 +50,8 @@ pub(crate) struct Sums {
     due: Option<Instant>,
     /// They were given a wrong old value, and prove nothing any more.
     condemned: AtomicBool,
+    /// They dispute a store that matches the state root.
+    is_stale: AtomicBool,
     /// See [`Self::mismatch`]. It is set before they are complete.
     mismatch: OnceLock<u64>,
     urgency: AtomicU8,
@@ -97,6 +99,7 @@ impl Sums {
             complete: AtomicBool::new(false),
             due: None,
             condemned: AtomicBool::new(false),
+            is_stale: AtomicBool::new(false),
             mismatch: OnceLock::new(),
             urgency: AtomicU8::new(Urgency::Someday as u8),
             outgrown_at: 0.into(),
@@ -153,6 +156,10 @@ impl Sums {
 
     pub fn condemn(&self) {
         self.condemned.store(true, Ordering::Release);
+    }
+
+    pub fn remake(&self) {
+        self.is_stale.store(true, Ordering::Relaxed);
     }
 
     fn is_condemned(&self) -> bool {

@@ -234,8 +234,8 @@ impl Upkeep {
             }
             let outgrown_at = sums.outgrown_at.load(Relaxed);
             let larger = bits(0, self.bytes_max, outgrown_at);
-            if larger > sums.bits {
-                return Some(larger);
+            if larger > sums.bits || sums.is_stale.load(Relaxed) {
+                return Some(larger.max(sums.bits));
             }
             self.write_changes(&sums);
             let applied = sums.applied.lock();
