@@ -4,8 +4,12 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createConnection, createServer } from "node:net";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { parseTransaction, toHex } from "viem";
+import { WebSocketServer } from "ws";
 
 import { startCluster } from "./support/cluster.mjs";
 import { example } from "./support/manual.mjs";
@@ -37,6 +41,25 @@ test("a legacy payment is not signed without its deadline or its id", LIMIT, asy
   const payment = { to: newAccount().address, value: 1n, type: "legacy" };
   await assert.rejects(signWithin(client, payment, 1000), /cannot have a deadline/);
   for (const type of ["legacy", 0, 0n, "0x0"]) assert.throws(() => withId({ ...payment, type }), /cannot have an id/);
+});
+
+test("payWithin ends with the cause if no node can take the payment", LIMIT, async () => {
+  const payment = { to: newAccount().address, value: 1n, gas: 30_000_000n };
+  await assert.rejects(payWithin(client, payment, 1000), (error) => /gas limit too high/.test(error.cause.message));
+});
+
+test("each signer of many payments keeps their ids and deadlines", LIMIT, async () => {
+  for (const library of libraries) {
+    const [{ call, sign }, to] = [library.connect(cluster.url, key), newAccount().address];
+    const payment = withId({ to, value: 1n, gas: 30_000n });
+    const late = structuredClone(payment);
+    late.accessList[0].storageKeys[0] = toHex(1, { size: 32 });
+    const signed = await sign([payment, late]);
+    assert.deepEqual(parseTransaction(signed[0]).accessList, payment.accessList);
+    const { refusals } = await sendAll(call, signed).catch((error) => error);
+    assert.deepEqual(Object.keys(refusals), ["1"]);
+    assert.equal(await balance(to), 1n);
+  }
 });
 
 test("sendAll reports each payment that it makes, before and after one that is never valid", LIMIT, async () => {
@@ -90,6 +113,30 @@ test("the listener starts at a block that is given as a number", LIMIT, async ()
   const events = listen(cluster.url.replace("http", "ws"), chain.id, "logs", filter);
   assert.equal((await events.next()).value.transactionHash, sent.transactionHash);
   await events.return();
+});
+
+test("the listener keeps no event that it has given, and few that nobody has asked for", LIMIT, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const heap = () => (runInNewContext("gc")(), process.memoryUsage().heapUsed);
+  const [count, padding] = [20_000, "0".repeat(4000)];
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", (socket) =>
+    socket.on("message", async (request) => {
+      const send = (message) => new Promise((sent) => socket.send(JSON.stringify(message), sent));
+      const { id, params } = JSON.parse(request);
+      await send({ id, result: "0x1" });
+      for (let at = (params[1].cursor?.at ?? 0) + 1; at <= count; at++)
+        await send({ method: "eth_subscription", params: { subscription: "0x1", result: { at, padding } } });
+    }),
+  );
+  await once(server, "listening");
+  context.after(() => server.close());
+  const { listen } = await example("feeds.md", "listen.mjs");
+  const before = heap();
+  for await (const { at } of listen(`ws://127.0.0.1:${server.address().port}`, chain.id, "logs", { fromBlock: 1 })) {
+    await setImmediate();
+    if (at % 5000 === 0) assert.ok(heap() - before < 20e6, `${heap() - before} bytes at event ${at}`);
+    if (at === count) break;
+  }
 });
 
 test("each program ends with an error once its key is ended", LIMIT, async () => {
