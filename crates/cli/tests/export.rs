@@ -203,3 +203,32 @@ fn a_block_is_not_joined_to_another_chains_receipts() {
         assert_eq!(fs::read_to_string(&file).unwrap(), "");
     }
 }
+
+#[test]
+fn an_export_of_large_blocks_asks_for_few_at_once_and_outlasts_a_full_share_of_memory() {
+    static OPEN: AtomicUsize = AtomicUsize::new(0);
+    static MOST: AtomicUsize = AtomicUsize::new(0);
+    let address = stand_in::serve(|request| {
+        let Some(number) =
+            request["params"][0].as_str().filter(|_| request["method"] == "eth_getBlockReceipts")
+        else {
+            return Some(json!({"result": U64::from(23)}));
+        };
+        let open = OPEN.fetch_add(1, Relaxed) + 1;
+        // The first ones are asked for before any size is known.
+        if number.parse::<U64>().unwrap() >= U64::from(8) {
+            MOST.fetch_max(open, Relaxed);
+        }
+        std::thread::sleep(Duration::from_millis(100));
+        OPEN.fetch_sub(1, Relaxed);
+        Some(match open {
+            ..=4 => json!({"result": "0".repeat(8 << 20)}),
+            _ => json!({"error": {"code": -32005, "message": "server busy"}}),
+        })
+    });
+    let mut export = forewarn(["export", "--rpc", &address, "--to", "23"]);
+    let output = export.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(output.stdout.iter().filter(|it| **it == b'\n').count(), 24);
+    assert!(MOST.load(Relaxed) <= 4, "{MOST:?}");
+}

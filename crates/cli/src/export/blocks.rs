@@ -22,6 +22,8 @@ use crate::progress::ProgressLine;
 /// As many blocks are asked for as were written in this time. So an idle chain, a small quota or huge blocks have few.
 const AHEAD: Duration = Duration::from_secs(1);
 const FETCHERS: RangeInclusive<usize> = 8..=CONNECTIONS_KEPT;
+/// Of those blocks' lines, judged by the last. It is well under a client's share of a node's memory.
+const BYTES_AHEAD: usize = 32 << 20;
 const UNAUTHORIZED: i64 = 4100;
 const ANOTHER_CHAIN: &str =
     "this is another cluster, or a forced start or a restore gave blocks up";
@@ -51,13 +53,13 @@ pub(super) fn export(args: &Args, source: Source) -> Result<()> {
     let (source, is_linked) = (Arc::new(source), args.follow || args.output.is_some());
     let (mut unasked, mut fetchers, mut times) =
         (numbers.clone(), VecDeque::new(), VecDeque::new());
-    let mut progress = ProgressLine::new();
+    let (mut progress, mut line_bytes) = (ProgressLine::new(), 1);
     for number in numbers {
         let now = *times.push_back_mut(Instant::now());
         while times.len() > *FETCHERS.end() || now - times[0] > AHEAD {
             times.pop_front();
         }
-        let wanted = times.len().max(*FETCHERS.start());
+        let wanted = times.len().max(*FETCHERS.start()).min(BYTES_AHEAD.div_ceil(line_bytes));
         for ahead in unasked.by_ref().take(wanted.saturating_sub(fetchers.len())) {
             let (source, exported) = (source.clone(), exported.clone());
             let fetcher =
@@ -79,6 +81,7 @@ pub(super) fn export(args: &Args, source: Source) -> Result<()> {
             "block {number} does not follow the last one exported: {ANOTHER_CHAIN}"
         );
         output::write(&mut out, &line).with_context(stopped)?;
+        line_bytes = line.len();
         if let Some(last) = last {
             progress.show(&format!(
                 "exporting: block {} of {}",

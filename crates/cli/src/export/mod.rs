@@ -22,6 +22,8 @@ use crate::client::{CallError, Client, Endpoint};
 use crate::process::say;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// For a node that has no room, as while this export's other calls fill it.
+const BUSY_PATIENCE: Duration = Duration::from_secs(60);
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -83,14 +85,20 @@ struct Source {
 
 impl Source {
     /// If it is patient, it asks until it is answered, or is refused for a reason that will not pass.
+    /// Otherwise it waits only for a busy node.
     fn call<T: DeserializeOwned>(&self, method: &str, params: &Value) -> Result<T> {
+        let began = Instant::now();
         loop {
             let error = match self.client.call(method, params.clone()) {
-                Err(error) if self.is_patient => error,
+                Err(error) => error,
                 result => return result,
             };
-            let code = error.downcast_ref::<CallError>().and_then(|it| it.code);
-            if !matches!(code, None | Some(-32002 | -32005 | -32603)) {
+            let asks_again = match error.downcast_ref::<CallError>().and_then(|it| it.code) {
+                Some(-32005) => self.is_patient || began.elapsed() < BUSY_PATIENCE,
+                None | Some(-32002 | -32603) => self.is_patient,
+                Some(_) => false,
+            };
+            if !asks_again {
                 return Err(error);
             }
             let mut warned = self.warned.lock();
