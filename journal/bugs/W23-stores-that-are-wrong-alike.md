@@ -11,6 +11,8 @@ That first fix left out nodes with `audit_share` under 1, on the ground that the
 
 **Tests**, seen to fail first: `a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read`, and the same `_with_unchecked_blocks`.
 
+`without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two` needed wrong stores to believe a majority, and was replaced. A model that wrote none of this found the new one as strict.
+
 **Cost.** If no node has sums, a restarted node gives errors for such keys until its scan ends: minutes for a large state. With unchecked blocks, a wrong root keeps those errors up until `clear-halt --check-root`.
 
 ## What is left
