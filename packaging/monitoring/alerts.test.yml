@@ -37,6 +37,21 @@ tests:
         eval_time: 70m
         exp_samples: []
 
+  - name: two members are down, so that a site is critical
+    interval: 15s
+    input_series:
+      - {series: 'forewarn_sites_critical{job="forewarn", instance="a"}', values: 1x40}
+      - {series: 'forewarn_members{job="forewarn", instance="a"}', values: 9x40}
+      - {series: 'forewarn_members_working{job="forewarn", instance="a"}', values: 9x20 7x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="ForewarnOneSiteFromStopping", instance="a"}', value: 1}
+
   - name: no leader
     interval: 15s
     input_series:

@@ -26,6 +26,14 @@ groups:
         annotations:
           summary: Only {{ $value }} members store the leader's entries, itself included. The cluster stops if it loses another.
 
+      # With every member working it would fire for good on two sites, of which one always holds a majority.
+      - alert: ForewarnOneSiteFromStopping
+        expr: forewarn_sites_critical > 0 and on (job, instance) forewarn_members_working < forewarn_members
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Members are down, and the cluster stops if it loses a site that `forewarn status` names.
+
       # For any alarm that refuses payments, not only the audit's halt. Operators' routes match on this name.
       - alert: ForewarnNodeHalted
         expr: forewarn_refusing_payments == 1

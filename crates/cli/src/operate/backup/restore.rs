@@ -18,7 +18,7 @@ use crate::setup::Origin;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A backup, or a shared archive: a folder, or s3://bucket/prefix
+    /// A backup, or an archive, shared or a node's own: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "DIR|URL", value_parser = location())]
     from: Location,
     /// Another backup or archive of the same cluster, with the same key, for what is damaged in the first, and for later orders. May be repeated
