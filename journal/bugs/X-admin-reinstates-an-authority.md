@@ -5,8 +5,8 @@ Status: fixed
 
 **Cause.** Only `ChangeTrust` took the authority's key, though the orders that a forced start puts back include the trust.
 
-**Fix.** `Reinstate` takes that key too. The decrees in a forced start's order still need only the role `admin`, so an admin who forges those can add an authority while it forces a start.
+**Fix.** `Reinstate` takes that key too. So does the order to force a start, if its decrees have other authorities than the node knows: an admin could forge those.
 
-**Test.** `orders_that_are_put_back_could_add_an_authority_and_so_take_its_key`.
+**Test.** `orders_that_are_put_back_could_add_an_authority_and_so_take_its_key`, `a_forced_start_that_brings_other_authorities_takes_the_key_too`.
 
-**Cost.** None.
+**Cost.** If a member missed the end of `replace-authority`, a forced start needs the authority's key.

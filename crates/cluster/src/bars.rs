@@ -1,7 +1,7 @@
 //! The rights that operators have lately taken from accounts. The allowlist is part of the chain's state, and goes
 //! back with it. So a cluster that has gone back takes them again, before it serves anybody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Address, Right, SystemCall};
@@ -22,24 +22,36 @@ pub struct Bars {
     /// The last call took rights that were owed.
     #[n(2)]
     is_repaying: bool,
+    /// Likewise for the entries up to this one.
+    #[cbor(n(3), default)]
+    pub(crate) forgotten_at: u64,
+    /// The entry of each call in `taken`.
+    #[cbor(n(4), default)]
+    entries: BTreeMap<u64, u64>,
 }
 
 impl Bars {
-    /// All that a state knows which has only its last call.
-    pub(crate) fn of_last(call: Option<&SystemCall>) -> Self {
-        let mut bars = Self { forgotten: call.map_or(0, |it| it.number - 1), ..Self::default() };
-        call.into_iter().for_each(|it| bars.note(it));
+    /// All that a state knows which has only its last call, from the entry `index`.
+    pub(crate) fn of_last(call: Option<&SystemCall>, index: u64) -> Self {
+        let forgotten = call.map_or(0, |it| it.number - 1);
+        // A forced start before version 6 takes not even that one's rights again.
+        let mut bars = Self { forgotten, forgotten_at: index, ..Self::default() };
+        call.into_iter().for_each(|it| bars.note(it, index));
         bars
     }
 
-    pub(crate) fn note(&mut self, call: &SystemCall) {
+    pub(crate) fn note(&mut self, call: &SystemCall, index: u64) {
         self.is_repaying = self.next_call().is_some();
         self.set(call, call.number);
+        self.entries.insert(call.number, index);
         while self.taken.values().filter(|it| **it != OWED).count() > BARS_MAX {
             let oldest = *self.taken.values().min().expect("there are many");
             self.taken.retain(|_, number| *number != oldest);
             self.forgotten = self.forgotten.max(oldest);
+            self.forgotten_at = self.forgotten_at.max(*self.entries.get(&oldest).unwrap_or(&index));
         }
+        let numbers = BTreeSet::from_iter(self.taken.values());
+        self.entries.retain(|number, _| numbers.contains(number));
     }
 
     /// For a call that the chain has lost.

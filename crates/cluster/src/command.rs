@@ -88,6 +88,9 @@ pub enum Command {
     /// Puts back what a forced start or a restore gave up with the entries after an archive's last.
     #[n(14)]
     Reinstate(#[n(0)] Box<Decrees>),
+    /// In place of that, if a forced start gave up no order. Nodes serve nobody until one of the two has come.
+    #[n(15)]
+    EndForcedStart,
     /// The node that orders this is about to restart. Has a number for that leave, and the members that
     /// the leader has found able to carry the cluster.
     #[n(30)]
@@ -135,7 +138,7 @@ impl Command {
             Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
                 Versions::FIRST
             }
-            Self::RevivePaths(_) => Versions::SIXTH,
+            Self::RevivePaths(_) | Self::EndForcedStart => Versions::SIXTH,
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
@@ -164,6 +167,7 @@ impl Command {
             Self::Announce(_) | Self::DisablePaths(_) | Self::NoteSweep(_) => true,
             Self::RaiseVersion(_) | Self::AcknowledgePaths(_) | Self::RevivePaths(_) => false,
             Self::SetPeriod(_) => true,
+            Self::EndForcedStart => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => true,
             Self::AddReplica(_) | Self::RemoveReplica(_) => false,
             Self::SetSite(..) | Self::PreferSite(_) => false,
@@ -188,7 +192,7 @@ impl Command {
             // Like any new cluster, it begins at its executable's newest version.
             Self::Announce(_) | Self::RaiseVersion(_) => false,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
-            Self::NoteSweep(_) | Self::RevivePaths(_) => false,
+            Self::NoteSweep(_) | Self::RevivePaths(_) | Self::EndForcedStart => false,
             Self::TakeLeave(..) | Self::EndLeave(_) => false,
             // A restored cluster has a new authority, and accepts no key of the old one.
             Self::ChangeTrust(_) | Self::AddReplica(_) | Self::RemoveReplica(_) => false,
@@ -270,6 +274,7 @@ impl fmt::Display for Command {
             Self::ChangeClient(name, terms) => write!(out, "change the client {name:.64}: {terms}"),
             Self::RemoveClient(name) => write!(out, "remove the client {name:.64}"),
             Self::Reinstate(_) => write!(out, "put back the orders after an archive's last block"),
+            Self::EndForcedStart => write!(out, "end a forced start"),
             Self::SetAccess(change) => write!(out, "set access: {change}"),
         }
     }

@@ -3,10 +3,12 @@
 //! An archive's entries may be a day behind, but its head has these at once. A forced start that goes on from
 //! its last entry puts them back, so that a key which was ended stays so.
 
-use forewarn_types::{LogId, SystemCall, tagged_wire};
+use std::collections::BTreeSet;
+
+use forewarn_types::{LogId, NodeId, SystemCall, tagged_wire};
 
 use crate::replicas::Replicas;
-use crate::{Access, Bars, DisabledPaths, Head, Revision, Sites, Trust};
+use crate::{Access, Bars, ClusterState, Command, DisabledPaths, Head, Revision, Sites, Trust};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Decrees {
@@ -38,13 +40,42 @@ pub struct Decrees {
     /// That of the chain into which they are put back.
     #[n(10)]
     pub head: Option<Head>,
+    /// The nodes that have been removed. What shuts them out is an entry of the log, which may be given up.
+    #[cbor(n(11), default)]
+    pub removed: BTreeSet<NodeId>,
 }
 
 tagged_wire!(Decrees);
 
 impl Decrees {
+    /// With the retired programs and the removed nodes of all, since those do not date them.
     pub fn latest(all: impl IntoIterator<Item = Self>) -> Option<Self> {
-        all.into_iter().max_by_key(|it| it.last)
+        all.into_iter().reduce(|one, other| {
+            let (earlier, mut later) =
+                if one.last > other.last { (other, one) } else { (one, other) };
+            later.disabled_paths.add(&earlier.disabled_paths);
+            later.removed.extend(earlier.removed);
+            later
+        })
+    }
+
+    /// The order that retires their programs, if `state` lacks any.
+    pub fn retirement(&self, state: &ClusterState) -> Option<Command> {
+        let mut all = state.disabled_paths().clone();
+        all.add(&self.disabled_paths);
+        let lacks = all.iter().len() > state.disabled_paths().iter().len();
+        lacks.then(|| Command::DisablePaths(self.disabled_paths.clone().into()))
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Whether a forced start that keeps the entries up to `kept` may give a right back to an account.
+    pub fn may_lack_bars(&self, kept: LogId) -> bool {
+        self.last > kept
+            && self.revisions.iter().any(Revision::has_lists)
+            && self.bars.as_ref().is_none_or(|it| it.forgotten_at > kept.index)
     }
 
     pub fn lost_periods(&self) -> &[u64] {

@@ -110,13 +110,13 @@ impl Rulebook {
 
     /// Whether any revision heeds the allowlist.
     pub fn has_lists(&self) -> bool {
-        self.revisions
-            .iter()
-            .any(|it| [it.rules.senders, it.rules.deployers].contains(&Allowed::Listed))
+        self.revisions.iter().any(Revision::has_lists)
     }
 
     pub(crate) fn known_bars(&self) -> Bars {
-        self.bars.clone().unwrap_or_else(|| Bars::of_last(self.system_call.as_ref()))
+        self.bars
+            .clone()
+            .unwrap_or_else(|| Bars::of_last(self.system_call.as_ref(), self.called_at))
     }
 
     pub(crate) fn keep_bars(&mut self) {
@@ -181,7 +181,7 @@ impl Rulebook {
             self.insert(head.time_ms, RuleChange::default(), head);
         }
         let call = SystemCall { number: self.calls() + 1, ..call.clone() };
-        self.bars.iter_mut().for_each(|it| it.note(&call));
+        self.bars.iter_mut().for_each(|it| it.note(&call, index));
         self.system_call = Some(call);
         self.called_at = index;
         Ok(())
@@ -211,6 +211,10 @@ impl Rulebook {
 }
 
 impl Revision {
+    pub(crate) fn has_lists(&self) -> bool {
+        [self.rules.senders, self.rules.deployers].contains(&Allowed::Listed)
+    }
+
     /// Its rules for a child of a block that has `parent`, unless those are newer. A cancellation can
     /// come just too late for a fork, and the state may by then hold what no earlier fork can read.
     fn after(&self, parent: Option<Rules>) -> Option<Rules> {

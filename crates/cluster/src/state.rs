@@ -1,6 +1,6 @@
 //! The state, and what an order does to it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use forewarn_types::{LogId, Members, NodeId, SystemCall, Version, Versions, tagged_wire};
 
@@ -51,6 +51,9 @@ pub struct ClusterState {
     rulebook: Rulebook,
     #[cbor(n(15), default)]
     sites: Sites,
+    /// From version 6 on: see [`Decrees::removed`]. With the founding of the cluster whose nodes they were.
+    #[n(16)]
+    removed: Option<(u64, BTreeSet<NodeId>)>,
 }
 
 /// The last run of `forewarn backup` that succeeded, wherever it wrote.
@@ -172,6 +175,11 @@ impl ClusterState {
         &self.replicas.list
     }
 
+    /// The nodes whose removal a forced start may have given up.
+    pub fn removed(&self) -> impl Iterator<Item = NodeId> {
+        self.removed.iter().flat_map(|it| it.1.iter().copied())
+    }
+
     pub fn sites(&self) -> &Sites {
         &self.sites
     }
@@ -222,6 +230,7 @@ impl ClusterState {
             sites,
             disabled_paths,
             archives,
+            removed,
             nodes: _,
             records: _,
             versioning: _,
@@ -245,6 +254,7 @@ impl ClusterState {
             given_up,
             time_ms,
             head,
+            removed: removed.unwrap_or_default().1,
         }
     }
 
@@ -261,6 +271,7 @@ impl ClusterState {
             given_up,
             time_ms,
             head,
+            mut removed,
         } = later;
         (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
@@ -274,6 +285,9 @@ impl ClusterState {
         }
         if self.version() >= Versions::SIXTH {
             bars.iter().for_each(|it| self.rulebook.owe(it));
+            removed.extend(self.removed());
+            removed.retain(|id| self.nodes.get(*id).is_none());
+            self.removed = (!removed.is_empty()).then_some((self.nodes.founded_at, removed));
             given_up.into_iter().for_each(|it| self.archives.give_up(it));
             if let Some((then_ms, head)) = time_ms.zip(head) {
                 self.rulebook.bring_forward(then_ms, now_ms, head);
@@ -289,6 +303,7 @@ impl ClusterState {
         self.disabled_paths.refound(nodes.founded_at);
         self.sites.refound(nodes.founded_at);
         self.archives.forget_all_but(&nodes);
+        self.removed.take_if(|it| it.0 != nodes.founded_at);
         self.nodes = nodes;
     }
 
@@ -363,6 +378,7 @@ impl ClusterState {
             Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
             Command::Reinstate(later) => next.reinstate((**later).clone(), stamp.at_ms),
+            Command::EndForcedStart => {}
             Command::SetAccess(change) => next.access.change(change)?,
         }
         Ok(next)

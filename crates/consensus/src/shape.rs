@@ -111,7 +111,7 @@ impl LogShape {
     }
 
     /// The ids that this cluster has given to a node or has barred, some more than once.
-    pub(crate) fn used_ids(&self) -> impl Iterator<Item = NodeId> {
+    pub fn used_ids(&self) -> impl Iterator<Item = NodeId> {
         let named = self.rosters().iter().flat_map(|(_, members)| members.ids());
         named.chain(self.barred().map(|(_, id)| id))
     }

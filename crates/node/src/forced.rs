@@ -196,6 +196,7 @@ impl Node {
         if *self.damaged.borrow() {
             return Err(Declined::ForNow("it is restarting".into()));
         }
+        self.owed.expect_start();
         let (archived, replica) = (LogId { term, index }, self.replica.get());
         let may_lack = index > 0 && replica.is_none_or(|it| !it.log.shape().covers(archived));
         // A start sees for itself whether its archives will do.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_admin::{Declined, Encoded, Request};
 use forewarn_block::Block;
-use forewarn_cluster::{Command, Holder, OperatorRole, Orderer};
+use forewarn_cluster::{Command, Decrees, Holder, OperatorRole, Orderer, Trust};
 use forewarn_peers::Subject;
 use forewarn_rpc::Backend;
 use forewarn_types::Moment;
@@ -33,7 +33,7 @@ pub(crate) fn orderer(operator: &Subject) -> Orderer {
 
 /// The least role for a request. `None` if it takes the authority's key: whoever could add an authority
 /// could outlast being revoked.
-fn role_for(request: &Request) -> Option<OperatorRole> {
+fn role_for(request: &Request, trusted: &Trust) -> Option<OperatorRole> {
     use Request::{Backup, BackupNotes, ClusterState, Head, LastForced, Order, Register, Status};
     Some(match request {
         Status | Register | Head | ClusterState | LastForced | Request::Rules => OperatorRole::Read,
@@ -45,14 +45,25 @@ fn role_for(request: &Request) -> Option<OperatorRole> {
             Ok(Command::Reinstate(_)) => return None,
             _ => OperatorRole::Admin,
         },
+        Request::Force { decrees: Some(Encoded(it)), .. } if changes_authorities(it, trusted) => {
+            return None;
+        }
         _ => OperatorRole::Admin,
     })
+}
+
+/// Nothing shows that the decrees of a forced start are from an archive, and not of the operator's own making.
+fn changes_authorities(decrees: &[u8], trusted: &Trust) -> bool {
+    let mut next = trusted.clone();
+    Decrees::from_bytes(&decrees.to_vec().into()).iter().for_each(|it| next.merge(it.trust()));
+    (next.epoch, &next.authorities) != (trusted.epoch, &trusted.authorities)
 }
 
 impl Node {
     /// Logs the request, whether or not it is allowed.
     pub(crate) fn authorize(&self, who: &Subject, request: &Request) -> Result<(), Declined> {
-        let (operator, needed) = (orderer(who).to_string(), role_for(request));
+        let needed = role_for(request, &self.peers.keyring().roots().trust);
+        let operator = orderer(who).to_string();
         let refusal = match needed {
             _ if let Some(how) = self.expiry(who, request) => {
                 Some(format!("the certificate of {operator} has expired{how}"))
@@ -109,5 +120,18 @@ impl Looks {
 fn orders_that_are_put_back_could_add_an_authority_and_so_take_its_key() {
     let decrees = forewarn_cluster::ClusterState::default().decrees(Default::default());
     let order = Command::Reinstate(decrees.into()).to_bytes();
-    assert_eq!(role_for(&Request::Order(Encoded(order.into()))), None);
+    assert_eq!(role_for(&Request::Order(Encoded(order.into())), &Trust::default()), None);
+}
+
+#[test]
+fn a_forced_start_that_brings_other_authorities_takes_the_key_too() {
+    let old = Trust { cluster: "bank".into(), ..Trust::default() };
+    let new = old.anchoring(vec![forewarn_cluster::Anchor { certificate: vec![7], since: 0 }]);
+    let (mut state, command) =
+        (forewarn_cluster::ClusterState::default(), Command::ChangeTrust(new.clone()));
+    state.apply(1, &forewarn_cluster::Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
+    let (members, lost, running, promoted, archived) = Default::default();
+    let decrees = Some(Encoded(state.decrees(Default::default()).to_bytes().into()));
+    let force = Request::Force { members, lost, running, promoted, archived, decrees };
+    assert_eq!([&old, &new].map(|it| role_for(&force, it)), [None, Some(OperatorRole::Admin)]);
 }

@@ -30,7 +30,7 @@ type Wish = Box<dyn FnMut(&ClusterState) -> Option<Command> + Send>;
 pub(crate) struct Orders {
     pub ledger: Ledger,
     log: LogReader,
-    replication: Replication,
+    pub replication: Replication,
     peers: Peers,
     /// One order at a time, so that each is tried on the state that it will meet.
     turn: Mutex<()>,
@@ -75,20 +75,21 @@ impl Orders {
     }
 
     /// On the leader. Returns whether the encoded `command` changed anything, once it is applied here.
-    pub fn take(&self, by: Orderer, command: &Bytes) -> Result<bool, Declined> {
-        if command.len() > Command::BYTES_MAX {
-            return Err(Declined::ForGood(format!(
-                "a command is over {} bytes",
-                Command::BYTES_MAX
-            )));
-        }
+    pub fn take(&self, by: Orderer, encoded: &Bytes) -> Result<bool, Declined> {
         let unknown = |_| Declined::ForGood("the leader's version lacks that command".into());
-        let mut command = Command::from_bytes(command).map_err(unknown)?;
+        let mut command = Command::from_bytes(encoded).map_err(unknown)?;
         if let (Orderer::Node(_), Command::Reinstate(noted)) = (&by, &command) {
             // It has them from the operator who forced the start. No order may have come since.
             let is_due = |state: &ClusterState| crate::owed::is_given_up(noted, state, &self.log);
             self.give_for_operator(|state| is_due(state).then(|| command.clone()));
             return Ok(false);
+        }
+        // The orders that are put back may take more, since they are many in one.
+        if encoded.len() > Command::BYTES_MAX {
+            return Err(Declined::ForGood(format!(
+                "a command is over {} bytes",
+                Command::BYTES_MAX
+            )));
         }
         let (_turn, term) = self.take_turn()?;
         if let Command::TakeLeave(_, able) = &mut command {

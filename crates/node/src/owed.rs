@@ -8,31 +8,45 @@
 //! command has ended. From that start on it serves no client until the leader has ordered them. It sends them to
 //! a leader that lacks them. A note that cannot be read holds its node back just as long.
 //!
-//! The rights that they took from accounts must be taken again, in blocks. Clients wait for that too.
+//! A node that missed the start has no note. So from version 6 on, every forced start ends with an order, and all
+//! nodes wait for that.
+//!
+//! The rights that they took from accounts must be taken again, in blocks. Clients wait for that too, and for the
+//! programs that nodes had retired. The leader also shuts removed nodes out again.
 
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
-use forewarn_cluster::{Bars, ClusterState, Command, Decrees};
+use forewarn_cluster::{ClusterState, Command, Decrees};
 use forewarn_config::{NodeFolder, read_sealed, replace_file};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
-use forewarn_types::{LogId, tagged};
+use forewarn_replication::{Force, Replication, Role};
+use forewarn_types::{LogId, Versions, tagged};
 use parking_lot::Mutex;
 
 use crate::orders::Orders;
 use crate::replica::Replica;
 
 const MAGIC: &[u8; 8] = b"FWOWED\0\x01";
+/// For so long after an order to force a start, any forced start is that order's.
+const ORDER_LASTS: Duration = Duration::from_millis(Force::LAPSE_MS);
+/// A leader that had no such order waits this long for the other members' notes. They send them ten times a second.
+const NOTES_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Owed {
     file: PathBuf,
     noted: Mutex<Option<Note>>,
     /// Spares each request the lock.
     is_noted: AtomicBool,
+    /// The last forced start is known to have ended. It spares each request a look at the log.
+    has_ended: AtomicBool,
+    /// When this node was last told to force a start.
+    told_at: Mutex<Option<Instant>>,
     /// Some rights that are owed are in no block yet.
     is_repaying: AtomicBool,
     /// The last such call that was seen in a block, so that the store is not asked again.
@@ -56,14 +70,31 @@ impl Owed {
             Some(Note::Unread)
         });
         let (is_noted, is_repaying) = (noted.is_some().into(), false.into());
-        Arc::new(Self { file, noted: noted.into(), is_noted, is_repaying, repaid: 0.into() })
+        let (has_ended, told_at, repaid) = Default::default();
+        Arc::new(Self {
+            file,
+            noted: noted.into(),
+            is_noted,
+            has_ended,
+            told_at,
+            is_repaying,
+            repaid,
+        })
+    }
+
+    /// With each order to force a start, once its decrees are noted.
+    pub fn expect_start(&self) {
+        *self.told_at.lock() = Some(Instant::now());
     }
 
     pub fn note(&self, decrees: Decrees) {
         let mut noted = self.noted.lock();
-        if matches!(&*noted, Some(Note::Sound(it)) if it.last >= decrees.last) {
-            return;
-        }
+        let old = match &*noted {
+            Some(Note::Sound(it)) => Some(&**it),
+            _ => None,
+        };
+        let both = [decrees].into_iter().chain(old.cloned());
+        let Some(decrees) = Decrees::latest(both).filter(|it| Some(it) != old) else { return };
         // A full disk must not stop the start, and any one node's note is enough.
         if let Err(error) = replace_file(&self.file, &tagged::seal(MAGIC, &decrees)) {
             tracing::warn!(%error, "cannot keep the archives' orders for the next start");
@@ -72,10 +103,26 @@ impl Owed {
         self.is_noted.store(true, SeqCst);
     }
 
-    pub fn is_due(&self, Replica { ledger, log, .. }: &Replica) -> bool {
+    pub fn is_due(&self, Replica { ledger, log, caught_up, .. }: &Replica) -> bool {
+        self.waits(caught_up.load(SeqCst), || ledger.cluster(), log)
+    }
+
+    fn waits(
+        &self,
+        is_current: bool,
+        state: impl Fn() -> Arc<ClusterState>,
+        log: &LogReader,
+    ) -> bool {
+        if !self.has_ended.load(SeqCst) {
+            let state = state();
+            if is_unended(&state, log) || self.may_owe(&state) {
+                return true;
+            }
+            self.has_ended.store(is_current, SeqCst);
+        }
         let waits = |note: &Note| {
-            let state = ledger.cluster();
-            note.is_due(&state, log) || state.rulebook().bars().is_some_and(may_owe)
+            let state = state();
+            note.is_due(&state, log) || note.retirement(&state).is_some() || self.may_owe(&state)
         };
         // In this order, since the note goes only once the other flag stands in for it.
         self.is_noted.load(SeqCst) && self.noted.lock().as_ref().is_some_and(waits)
@@ -84,8 +131,18 @@ impl Owed {
 
     pub fn follow(self: &Arc<Self>, orders: &Arc<Orders>, log: LogReader) {
         let (own, leader) = (self.clone(), orders.clone());
+        let mut leads_since = None;
         self.check_bars(&orders.ledger);
         orders.pursue(move |state| {
+            let leads = leader.replication.status().role == Role::Leader;
+            let is_unended = is_unended(state, &log);
+            if is_unended {
+                own.has_ended.store(false, SeqCst);
+            }
+            leads_since = (leads && is_unended).then(|| leads_since.unwrap_or_else(Instant::now));
+            if leads {
+                shut_out(state, &leader.replication);
+            }
             let head = leader.ledger.head_rules();
             if own.check_bars(&leader.ledger) {
                 leader.give_for_operator(|state| {
@@ -94,7 +151,9 @@ impl Owed {
             }
             let mut noted = own.noted.lock();
             let is_over = |note: &mut Note| match &*note {
-                Note::Sound(it) => it.last <= last_decree(state, &log),
+                Note::Sound(it) => {
+                    it.last <= last_decree(state, &log) && it.retirement(state).is_none()
+                }
                 Note::Unread => {
                     leader.led_term() == Some(log.shape().last().term) && !note.is_due(state, &log)
                 }
@@ -104,31 +163,51 @@ impl Owed {
                 // One that stays is dropped again at the next start.
                 let _ = fs::remove_file(&own.file);
             }
-            match noted.as_ref().filter(|it| it.is_due(state, &log))? {
-                Note::Sound(due) => Some(Command::Reinstate(due.clone())),
-                Note::Unread => None,
+            if let Some(note) = noted.as_ref() {
+                match (note, note.is_due(state, &log)) {
+                    (Note::Sound(due), true) => return Some(Command::Reinstate(due.clone())),
+                    (Note::Unread, true) => return None,
+                    _ if let Some(order) = note.retirement(state) => return Some(order),
+                    _ => {}
+                }
             }
+            drop(noted);
+            let was_told = own.told_at.lock().is_some_and(|it| it.elapsed() < ORDER_LASTS);
+            if leads_since.is_some_and(|it| was_told || it.elapsed() > NOTES_PATIENCE) {
+                let ending =
+                    |state: &_| self::is_unended(state, &log).then_some(Command::EndForcedStart);
+                leader.give_for_operator(ending);
+            }
+            None
         });
+    }
+
+    /// Whether any right is not known to have been taken again.
+    fn may_owe(&self, state: &ClusterState) -> bool {
+        let is_repaid = self.repaid.load(SeqCst) == state.rulebook().calls();
+        state
+            .rulebook()
+            .bars()
+            .is_some_and(|it| it.next_call().is_some() || it.is_repaying() && !is_repaid)
     }
 
     fn check_bars(&self, ledger: &Ledger) -> bool {
         let state = ledger.cluster();
-        let (rulebook, calls) = (state.rulebook(), state.rulebook().calls());
-        let is_in_a_block = || {
-            self.repaid.load(SeqCst) == calls
-                || matches!(ledger.pending_system_call(), Ok(None)) && {
-                    self.repaid.store(calls, SeqCst);
-                    true
-                }
-        };
-        let is_repaying = (rulebook.bars())
-            .is_some_and(|it| it.next_call().is_some() || it.is_repaying() && !is_in_a_block());
+        if self.may_owe(&state) && matches!(ledger.pending_system_call(), Ok(None)) {
+            self.repaid.store(state.rulebook().calls(), SeqCst);
+        }
+        let is_repaying = self.may_owe(&state);
         self.is_repaying.store(is_repaying, SeqCst);
         is_repaying
     }
 }
 
 impl Note {
+    fn retirement(&self, state: &ClusterState) -> Option<Command> {
+        let Self::Sound(decrees) = self else { return None };
+        decrees.retirement(state)
+    }
+
     fn is_due(&self, state: &ClusterState, log: &LogReader) -> bool {
         match self {
             Self::Sound(decrees) => is_given_up(decrees, state, log),
@@ -137,8 +216,25 @@ impl Note {
     }
 }
 
-fn may_owe(bars: &Bars) -> bool {
-    bars.is_repaying() || bars.next_call().is_some()
+/// Whether the log has a forced start that no order has followed.
+fn is_unended(state: &ClusterState, log: &LogReader) -> bool {
+    let shape = log.shape();
+    let known = shape.id_at(state.last_decree()).max(shape.founding());
+    state.version() >= Versions::SIXTH && shape.last_forced() > Some(known)
+}
+
+/// On the leader: removes one more of the nodes whose removal was given up.
+fn shut_out(state: &ClusterState, replication: &Replication) {
+    let Some(register) = state.removed().next().and_then(|_| replication.register()) else {
+        return;
+    };
+    let is_in_use = |id| register.members.contains(id) || state.replicas().contains(id);
+    let is_back = |id: &_| !register.removed.contains(id) && !is_in_use(*id);
+    if let Some(id) = state.removed().find(is_back)
+        && replication.remove_member(id).is_ok()
+    {
+        tracing::info!(id, "a node that was removed before the forced start is removed again");
+    }
 }
 
 pub(crate) fn is_given_up(decrees: &Decrees, state: &ClusterState, log: &LogReader) -> bool {
@@ -149,6 +245,8 @@ pub(crate) fn is_given_up(decrees: &Decrees, state: &ClusterState, log: &LogRead
 pub(crate) fn decrees(state: &ClusterState, ledger: &Ledger, log: &LogReader) -> Decrees {
     let mut decrees = state.decrees(last_decree(state, log));
     decrees.time_ms = Some(ledger.head_rules().time_ms);
+    let shape = log.shape();
+    decrees.removed.extend(shape.used_ids().filter(|id| !shape.voters().contains(*id)));
     decrees
 }
 

@@ -12,9 +12,9 @@ use forewarn_admin::{Archived, Declined, Encoded, Error, Report, Request};
 use forewarn_cluster::Decrees;
 use forewarn_config::{Host, Roster};
 use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
-use forewarn_types::NodeId;
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
+use forewarn_types::{LogId, NodeId};
 
 use super::keys::Lifetime;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, promotion, retry};
@@ -47,6 +47,9 @@ pub struct Args {
     /// four members must result
     #[arg(long, value_name = "IDS", value_delimiter = ',', group = "force")]
     promote: Vec<NodeId>,
+    /// Accept that accounts get back rights which `disallow` took after the last block that is kept
+    #[arg(long, requires = "force")]
+    lose_later_orders: bool,
     #[command(flatten)]
     lifetime: Lifetime,
 }
@@ -172,7 +175,24 @@ impl<'a> Resumption<'a> {
             }
         }
         let verdict = census.check(Stake::End(&self.ends), &self.args.lost);
-        Ok(verdict.map_err(|it| Declined::ForNow(it.to_string()))?)
+        verdict.map_err(|it| Declined::ForNow(it.to_string()))?;
+        Ok(self.check_bars(census)?)
+    }
+
+    fn check_bars(&self, census: &Census) -> Result<(), Declined> {
+        let logs = census.voters().into_iter().filter_map(|id| census.reports[&id].last_entry);
+        let Archived { term, index, .. } = self.furthest();
+        let ends = logs.map(|it| LogId { term: it.term, index: it.index });
+        let kept = ends.fold(LogId { term, index }, LogId::max);
+        match self.decrees.as_ref().is_some_and(|it| it.may_lack_bars(kept)) {
+            true if !self.args.lose_later_orders => Err(Declined::ForGood(
+                "the allowlist was changed after the last block that is left, and `disallow` orders among those \
+                 changes may not all be given again. Bring back a member that has them, or else add \
+                 --lose-later-orders, and give them again before clients come"
+                    .into(),
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the leader, or gives the word or the order once more.

@@ -2,6 +2,7 @@
 //! other test has. Everything here panics on failure, and every process ends with its [`Devnet`].
 #![allow(dead_code, reason = "each test executable uses a part")]
 
+pub mod admin;
 mod pauses;
 mod ports;
 mod process;

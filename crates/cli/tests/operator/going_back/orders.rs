@@ -3,19 +3,13 @@
 use alloy_primitives::hex;
 use forewarn_admin::{Encoded, Request};
 use forewarn_cluster::ClusterState;
-use forewarn_config::{Host, OperatorFolder};
-use forewarn_peers::{Operator, Roots};
 use forewarn_types::wire::Wire;
 
 use super::*;
 
 fn state(devnet: &Devnet) -> ClusterState {
-    let folder = OperatorFolder::new(devnet.dir());
-    let operator = Operator::load(&folder.keys(), &Roots::load(&folder.keys()).unwrap()).unwrap();
-    let hosts = folder.load_roster().unwrap().nodes;
-    let ask =
-        |it: &Host| forewarn_admin::ask(&operator, it.id, &it.admin, &Request::ClusterState).ok();
-    let (Encoded(state), _) = eventually("the leader answers", || hosts.iter().find_map(ask));
+    let ask = |id| harness::admin::ask(devnet, id, &Request::ClusterState);
+    let Encoded(state) = eventually("the leader answers", || NODES.into_iter().find_map(ask));
     ClusterState::from_bytes(&state.into()).unwrap()
 }
 
