@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** The decrees list every id that the log has removed. From version 6 the state takes that list, and the leader bars each id again, unless a member or a replica has it. So a removed node is refused just as it was before.
 
-**Test.** `a_replica_that_was_removed_after_the_last_archived_block_gets_no_copy`. It expected the words of the first fix, and was replaced.
+**Test.** `a_replica_that_was_removed_after_the_last_archived_block_gets_no_copy`. It expected the words of the first fix, and was replaced. Another model checked that change.
 
 **Cost.** One entry of the log for each such node. Until then, about 0.1 s after the start, members that never learnt of the removal still do not know.

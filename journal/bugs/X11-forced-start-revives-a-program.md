@@ -5,5 +5,5 @@
 - **Fix:** The latest decrees have the programs of all heads. A node keeps its note, and its clients waiting, until the state has them.
 - **Rejected:** To let a retirement date the decrees. A node that reported one just after a forced start would then have dropped every note.
 - **Test:** `programs_that_nodes_retired_after_the_last_decree_are_retired_again`.
-- **Replaced test:** The expected failure asserted that rejected way.
+- **Replaced test:** The expected failure asserted that rejected way. Another model checked the change.
 - **Cost:** None.

@@ -1,6 +1,8 @@
 //! What a forced start puts back.
 
-use forewarn_cluster::{ClusterState, Command, Head, Order, Orderer};
+use forewarn_cluster::{
+    ClusterState, Command, Decrees, DisabledPaths, Head, Order, Orderer, Reason,
+};
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Address, Allowed, Fork, LogId, Right, Rules, SystemCall, Versions};
 
@@ -22,46 +24,66 @@ fn call(state: &mut ClusterState, call: SystemCall) {
     order(state, Orderer::Operator, Command::CallSystem(call, Head { time_ms: 0, rules }));
 }
 
-/// Of so many accounts that were barred in entries which are given up, how many are barred again.
-fn barred_again(count: u16) -> usize {
-    let mut state = ClusterState::default();
-    order(&mut state, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
-    let mut later = state.clone();
+/// So many accounts are barred, and the entries that barred all but the `kept` are given up. How many are barred
+/// again, unless the start is refused.
+fn barred_again(kept: usize, count: u16) -> Option<usize> {
+    let mut later = ClusterState::default();
+    order(&mut later, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+    let mut state = later.clone();
     let all =
         Vec::from_iter((0..count).map(|it| Raw(Address::left_padding_from(&it.to_be_bytes()))));
-    for accounts in all.chunks(SystemCall::ACCOUNTS_MAX).map(Vec::from) {
+    for (nth, accounts) in (1..).zip(all.chunks(SystemCall::ACCOUNTS_MAX).map(Vec::from)) {
         call(&mut later, SystemCall { accounts, revoked: Right::Send as u8, ..Default::default() });
+        if nth * SystemCall::ACCOUNTS_MAX == kept {
+            state = later.clone();
+        }
     }
-    order(
-        &mut state,
-        Orderer::Operator,
-        Command::Reinstate(later.decrees(LogId::default()).into()),
-    );
+    let last = |state: &ClusterState| LogId { term: 1, index: state.last_decree() };
+    let decrees = later.decrees(last(&later));
+    if decrees.may_lack_bars(last(&state)) {
+        return None;
+    }
+    order(&mut state, Orderer::Operator, Command::Reinstate(decrees.into()));
     let mut barred = 0;
     while let Some(next) = state.rulebook().bars().and_then(|it| it.next_call()) {
         barred += next.accounts.len();
         call(&mut state, next);
     }
-    barred
+    Some(barred)
 }
 
 #[test]
 fn later_bars_are_given_again() {
-    assert_eq!([0, 1, 251, 4096].map(barred_again), [0, 1, 251, 4096]);
+    assert_eq!([0, 1, 251, 4096].map(|it| barred_again(0, it)), [0, 1, 251, 4096].map(Some));
 }
 
 #[test]
-#[should_panic(expected = "known bug X11-forced-start-forgets-many-bars")]
-fn later_bars_are_given_again_however_many() {
-    assert_eq!(barred_again(5000), 5000, "known bug X11-forced-start-forgets-many-bars");
+fn a_start_is_refused_just_if_it_cannot_give_all_later_bars_again() {
+    assert_eq!([0, 750, 1000].map(|it| barred_again(it, 5000)), [None, None, Some(4000)]);
 }
 
 #[test]
-#[should_panic(expected = "known bug X11-forced-start-revives-a-program")]
-fn a_nodes_retirement_of_programs_dates_the_decrees() {
+fn before_version_6_a_start_that_gives_up_any_bar_is_refused() {
     let mut state = ClusterState::default();
-    order(&mut state, Orderer::Node(0), Command::DisablePaths(Default::default()));
-    assert!(state.last_decree() > 0, "known bug X11-forced-start-revives-a-program");
+    let accounts = vec![Raw(Address::ZERO)];
+    call(&mut state, SystemCall { accounts, revoked: Right::Send as u8, ..Default::default() });
+    let decrees = state.decrees(LogId { term: 1, index: 9 });
+    assert_eq!([0, 1].map(|index| decrees.may_lack_bars(LogId { term: 1, index })), [true, false]);
+}
+
+#[test]
+fn programs_that_nodes_retired_after_the_last_decree_are_retired_again() {
+    let (mut state, mut later) = Default::default();
+    let reason = Reason { why: "wrong".into(), is_acknowledged: false };
+    let paths = DisabledPaths::new([([7; 40], reason)], 0, Default::default());
+    order(&mut later, Orderer::Node(0), Command::DisablePaths(paths.into()));
+    let [old, new] = [&state, &later].map(|it: &ClusterState| it.decrees(LogId::default()));
+    for heads in [[old.clone(), new.clone()], [new.clone(), old]] {
+        assert!(Decrees::latest(heads).unwrap().retirement(&state).is_some());
+    }
+    let retirement = new.retirement(&state).unwrap();
+    order(&mut state, Orderer::Node(1), retirement);
+    assert!(state.disabled_paths().contains(&[7; 40]) && new.retirement(&state).is_none());
 }
 
 #[test]

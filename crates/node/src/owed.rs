@@ -256,39 +256,44 @@ fn last_decree(state: &ClusterState, log: &LogReader) -> LogId {
 
 #[cfg(test)]
 mod tests {
+    use forewarn_cluster::{Order, Orderer};
     use forewarn_disk::Disk;
     use forewarn_log::Log;
     use forewarn_types::{Entry, Member, Members, Payload};
 
     use super::*;
 
-    /// Whether a node that starts with that file holds its clients back, just after a forced start.
-    fn waits(file: Option<&[u8]>) -> bool {
+    /// Whether a node that starts with that file holds its clients back, after a forced start at entry 3.
+    fn waits(file: Option<&[u8]>, state: &ClusterState) -> bool {
         let dir = tempfile::tempdir().unwrap();
         file.iter().for_each(|it| fs::write(dir.path().join("owed-orders"), it).unwrap());
         let path = dir.path().join("log");
         Log::create(&path, &Members(vec![Member::new(0, "h:1".into())])).unwrap();
         let (mut writer, log) = Log::open(&path, Disk::cached().unwrap()).unwrap();
-        for (index, term) in [(2, 1), (3, 3 << 24)] {
+        for (index, term) in [(2, 1), (3, 3 << 24), (4, 3 << 24)] {
             writer.set_term(term).unwrap();
             writer.append(&[Entry { id: LogId { term, index }, payload: Payload::NoOp }]).unwrap();
         }
-        let note = Owed::load(&NodeFolder::new(dir.path())).noted.lock().clone();
-        note.is_some_and(|it| it.is_due(&ClusterState::default(), &log))
+        Owed::load(&NodeFolder::new(dir.path())).waits(true, || state.clone().into(), &log)
     }
 
     #[test]
     fn a_damaged_note_holds_clients_back_as_a_sound_one_does() {
-        let decrees = ClusterState::default().decrees(LogId { term: 1, index: 9 });
-        let mut file = tagged::seal(MAGIC, &decrees);
-        assert!(waits(Some(&file)));
+        let state = ClusterState::default();
+        let mut file = tagged::seal(MAGIC, &state.decrees(LogId { term: 1, index: 9 }));
+        assert!(waits(Some(&file), &state));
         file[10] ^= 1;
-        assert!(waits(Some(&file)));
+        assert!(waits(Some(&file), &state));
     }
 
     #[test]
-    #[should_panic(expected = "known bug X11-node-without-a-note")]
     fn a_node_that_missed_the_forced_start_holds_clients_back_too() {
-        assert!(waits(None), "known bug X11-node-without-a-note");
+        let mut state = ClusterState::default();
+        let mut waits_after = |index, command| {
+            state.apply(index, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
+            waits(None, &state)
+        };
+        assert!(waits_after(2, Command::RaiseVersion(Versions::SIXTH)));
+        assert!(!waits_after(4, Command::EndForcedStart));
     }
 }

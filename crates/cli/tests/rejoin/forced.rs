@@ -1,5 +1,8 @@
 //! Cold and forced starts in which only an archive has some of the chain, or the only state.
 
+use forewarn_admin::Request;
+use forewarn_types::Register;
+
 use super::bases::{Chain, with_two_archives};
 use super::own_volumes::with_own_volume;
 use super::*;
@@ -248,7 +251,6 @@ fn members_that_were_all_put_back_wait_for_an_archive_that_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "known bug X-removed-replica")]
 fn a_replica_that_was_removed_after_the_last_archived_block_gets_no_copy() {
     let (mut chain, [one, other, emptied, lost @ ..], _) =
         left_behind_after(with_two_archives, |chain| {
@@ -264,17 +266,20 @@ fn a_replica_that_was_removed_after_the_last_archived_block_gets_no_copy() {
     fs::remove_dir_all(chain.data(emptied)).unwrap();
     [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
     chain.force(lost, &[]);
+    for id in [one, other, emptied] {
+        let register = || harness::admin::ask::<Register>(&chain.devnet, id, &Request::Register);
+        eventually("it knows of the removal", || register().filter(|it| it.removed.contains(&5)));
+    }
     fs::rename(chain.devnet.scratch().join("kept"), chain.devnet.node_dir(5)).unwrap();
     let log = |id| chain.devnet.node_dir(id).join("node.log");
     let (own, members) = (log(5), [one, other, emptied].map(log));
     fs::remove_dir_all(chain.data(5)).and_then(|()| fs::remove_file(&own)).unwrap();
     chain.devnet.start_node(5);
     eventually("it is refused", || {
-        assert!(
-            !fs::read_to_string(&own).unwrap().contains("copying donor="),
-            "known bug X-removed-replica: it gets a copy"
-        );
-        members.iter().find_map(|it| fs::read_to_string(it).unwrap().find("replaced or revoked"))
+        assert!(!fs::read_to_string(&own).unwrap().contains("copying donor="), "it gets a copy");
+        members
+            .iter()
+            .find_map(|it| fs::read_to_string(it).unwrap().find("node 5 has been removed"))
     });
 }
 
@@ -318,4 +323,22 @@ fn a_forced_start_keeps_the_orders_that_came_after_the_last_archived_block() {
     chain.goes_on(lost);
     assert!(run(&chain, &["clients"]).contains("later"));
     assert_eq!(run(&chain, &["orders"]).matches("put back").count(), 1);
+}
+
+#[test]
+fn a_forced_start_that_would_lift_bars_needs_the_operators_word() {
+    let (mut chain, [one, other, emptied, lost @ ..], _) =
+        left_behind_after(with_two_archives, |chain| {
+            let file = chain.devnet.scratch().join("barred");
+            fs::write(&file, String::from_iter((1..=5000).map(|it| format!("0x{it:040x}\n"))))
+                .unwrap();
+            succeeds(&mut chain.devnet.command(&["set-rules", "--deployers", "listed"]));
+            succeeds(chain.devnet.command(&["disallow", "deploy"]).arg("--file").arg(file));
+        });
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    [one, other, emptied].into_iter().for_each(|id| chain.devnet.start_node(id));
+    eventually("it is refused", || {
+        harness::fails(&mut chain.resume(lost)).find("--lose-later-orders")
+    });
+    chain.force(lost, &["--lose-later-orders"]);
 }
