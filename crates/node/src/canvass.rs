@@ -10,18 +10,20 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use forewarn_admin::Declined;
-use forewarn_peers::{Rebuff, Service};
+use forewarn_peers::{Channel, Connection, Rebuff, Service};
 use forewarn_replication::{Doubt, Force};
 use forewarn_types::{LogId, Member, Members, Moment, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::replica::Replica;
 use crate::replica_list::union;
 
 /// A cold start waits at most this long for the first answers.
@@ -61,18 +63,30 @@ struct Findings {
     answers: BTreeMap<NodeId, Option<LogId>>,
     /// Those that would have known of a promotion that they had seen.
     witnesses: BTreeSet<NodeId>,
-    /// The other members' lists of replicas, for want of its own.
-    borrowed: Option<Members>,
+    /// Each other member's list of replicas, if that is sound. This node's may be lost, or old.
+    lists: BTreeMap<NodeId, Option<Members>>,
     /// A member has shown that a start was forced without this node.
     is_superseded: bool,
 }
 
+impl News {
+    fn receive(call: &mut Connection) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?)
+    }
+}
+
 impl Findings {
+    /// With this node's `own` list. `None` if none is sound.
+    fn listed(&self, own: Option<Members>) -> Option<Members> {
+        let all = own.into_iter().chain(self.lists.values().flatten().cloned());
+        all.reduce(|all, it| union([all, it]))
+    }
+
     /// The `listed` replicas may be older than the log, by which some are no longer `is_replica`.
     fn doubts(&self, listed: Option<Members>, is_replica: impl Fn(&NodeId) -> bool) -> Vec<Doubt> {
         let each = self.answers.iter();
         let shown = each.map(|(id, it)| it.map_or(Doubt::Refused, |it| Doubt::Replica(*id, it)));
-        let unheard = match listed.as_ref().or(self.borrowed.as_ref()) {
+        let unheard = match listed {
             None => Some(Doubt::ReplicasUnknown),
             Some(it) => self.silence(it.ids().filter(is_replica).collect()),
         };
@@ -122,19 +136,32 @@ fn call_members(node: Arc<Node>) -> io::Result<()> {
 pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
     let archived = read_archives(node.clone())?;
     let run = move || {
-        let replication = &node.replica.wait().replication;
+        let Replica { replication, log, caught_up, .. } = &**node.replica.wait();
         let has_run = replication.status().last.term > 0;
         let listens_until = Instant::now() + if has_run { LISTEN } else { Duration::ZERO };
         let (own, mut had_leader, mut found) = (node.peers.id(), false, Findings::default());
-        let known = |found: &Findings| {
-            union([node.known_replicas()].into_iter().chain(found.borrowed.clone()))
+        replication.set_doubts(vec![Doubt::ReplicasUnknown]);
+        let first_list = node.first_list();
+        let is_current = || caught_up.load(Relaxed) && node.replica_list.saved().is_some();
+        let listed = |found: &Findings| match is_current() {
+            true => node.replica_list.saved(),
+            false => found.listed(first_list.clone()),
+        };
+        let known =
+            |found: &Findings| union([node.known_replicas()].into_iter().chain(listed(found)));
+        let unasked = |found: &Findings| {
+            let mut members = replication.status().members.0;
+            members.retain(|it| it.id != own && !found.lists.contains_key(&it.id) && !is_current());
+            members
         };
         let tell_doubts = |found: &Findings| {
             let mut doubts = Vec::from_iter(node.is_rebuffed().then_some(Doubt::Refused));
             doubts.extend(archived.lock().map(Doubt::Archive));
-            let members = replication.status().members;
-            let is_replica = |id: &_| !members.contains(*id) && !node.peers.is_removed(*id);
-            doubts.extend(found.doubts(node.replica_list.saved(), is_replica));
+            let shape = log.shape();
+            let is_barred =
+                |id| shape.bars.iter().any(|it| it.1 == id && it.0 > shape.founding().index);
+            let listed = listed(found).filter(|_| unasked(found).is_empty());
+            doubts.extend(found.doubts(listed, |id| !shape.has_listed(*id) && !is_barred(*id)));
             replication.set_doubts(doubts);
         };
         for turn in (usize::from(rand::random::<u16>())..).take_while(|_| !node.is_removed()) {
@@ -143,9 +170,6 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
                 None if !had_leader => {
                     tell_doubts(&found);
                     node.canvass(&replicas.0, &mut found);
-                    if node.replica_list.saved().is_none() && found.borrowed.is_none() {
-                        found.borrowed = node.borrow_list();
-                    }
                 }
                 Some(leader) if leader != own && !replicas.0.is_empty() => {
                     node.canvass(&replicas.0[turn % replicas.0.len()..][..1], &mut found)
@@ -160,6 +184,9 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
             let next = Instant::now() + PERIOD;
             while Instant::now() < next && known(&found) == replicas {
                 let has_heard_all = archived.lock().is_some() && Instant::now() >= listens_until;
+                if !had_leader {
+                    node.borrow_lists(unasked(&found), &mut found);
+                }
                 tell_doubts(&found);
                 if has_heard_all {
                     replication.end_canvass();
@@ -217,8 +244,10 @@ impl Node {
 
     fn news_for(&self, caller: NodeId) -> News {
         let remembered = self.remembered.past.remembered;
+        let replicas = self.replica_list.saved().filter(|_| !self.peers.is_replica());
         let Some(replica) = self.replica.get() else {
-            return News { committed: (remembered.term, remembered.index), ..News::default() };
+            let committed = (remembered.term, remembered.index);
+            return News { committed, replicas, ..News::default() };
         };
         let LogId { term, index } = replica.replication.last_committed().max(remembered);
         News {
@@ -228,7 +257,7 @@ impl Node {
             has_removed: self.serving().is_some()
                 && self.peers.is_removed(caller)
                 && replica.log.shape().has_listed(caller),
-            replicas: self.replica_list.saved().filter(|_| !self.peers.is_replica()),
+            replicas,
             is_blank: remembered.index == 0 && self.site.recovery.is_emptied(),
         }
     }
@@ -292,12 +321,14 @@ impl Node {
         heard
     }
 
-    /// The other members' lists, once all have answered, if any is sound.
-    fn borrow_list(&self) -> Option<Members> {
-        let members = self.peers.members();
-        let answers = self.ask_each(&members.0).into_iter().map(|it| it.1.ok());
-        let answers: Vec<_> = answers.collect::<Option<_>>()?;
-        answers.into_iter().filter_map(|it| it.0.replicas).reduce(|all, it| union([all, it]))
+    /// A cold start needs a link with each of the `members` anyway, so no other is waited for.
+    fn borrow_lists(&self, mut members: Vec<Member>, found: &mut Findings) {
+        members.retain(|it| self.peers.is_connected(it.id, Channel::Control));
+        let ask = |it: &Member| {
+            let mut call = self.peers.call_for(Service::News, it.id).ok()?;
+            Some((it.id, News::receive(&mut call).ok()?.replicas))
+        };
+        found.lists.extend(members.iter().filter_map(ask));
     }
 
     /// At once, since any may be silent.
@@ -325,8 +356,7 @@ impl Node {
     /// With whether it has shown a member's certificate.
     fn ask(&self, node: &Member) -> io::Result<(News, bool)> {
         let mut call = self.peers.call_at(Service::News, node)?;
-        let news = serde_json::from_slice(&call.receive_within(NEWS_BYTES_MAX)?)?;
-        Ok((news, !call.peer()?.is_replica))
+        Ok((News::receive(&mut call)?, !call.peer()?.is_replica))
     }
 }
 

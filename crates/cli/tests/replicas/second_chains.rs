@@ -169,6 +169,36 @@ fn a_replica_that_has_lost_all_that_it_knew_settles_no_doubt() {
 }
 
 #[test]
+fn members_that_have_lost_their_lists_still_wait_for_silent_replicas() {
+    // Whichever would lead has no list, so the second case needs their data.
+    for (ids, files) in [(0..4, &["replicas"][..]), (0..5, &["replicas", "remembered"])] {
+        let mut devnet = cluster(5, 1, &[]);
+        let has_list = |id| devnet.node_dir(id).join("replicas").exists();
+        eventually("all list it", || (0..5).all(has_list).then_some(()));
+        devnet.end_node(4, Signal::KILL);
+        devnet.client(0).send(&Wallet::new(0).pay(PAYEE, 1));
+        (0..4).chain([5]).for_each(|id| devnet.end_node(id, Signal::KILL));
+        for id in ids {
+            files.iter().for_each(|it| fs::remove_file(devnet.node_dir(id).join(it)).unwrap());
+        }
+        start_and_wait(&mut devnet, "none of the replicas [5] answers");
+        run(&devnet, "resume");
+        assert_paid(&devnet, &[0, 4], 1);
+    }
+}
+
+#[test]
+fn a_member_that_missed_a_replicas_removal_holds_up_no_cold_start() {
+    let mut devnet = cluster(5, 1, &[]);
+    eventually("it lists it", || devnet.node_dir(4).join("replicas").exists().then_some(()));
+    devnet.end_node(4, Signal::KILL);
+    run(&devnet, "remove-node 5");
+    (0..4).chain([5]).for_each(|id| devnet.end_node(id, Signal::KILL));
+    (0..5).for_each(|id| devnet.start_node(id));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+}
+
+#[test]
 fn a_word_that_names_a_promoted_member_does_not_start_old_disks() {
     let mut devnet = cluster(5, 1, &[]);
     eventually("all list it", || {
