@@ -10,4 +10,4 @@ and its cursor moved before the client had anything. Each had a patch of its own
 | Hold | Each second, until the reply has [its fate](acknowledged-replies.md) | Ends the filter after 5 s of silence |
 | Settle | Says whether it arrived, or nothing if it cannot tell | Moves the place back if not |
 
-Nothing is locked during the search, so a node that dies before it takes anything costs the filter nothing. Every order may be given twice, so it is simply repeated until it is answered, which also bridges the keeper's restart.
+Nothing is locked during the search, so a node that dies before it takes anything costs the filter nothing. Every order may be given twice, so it is simply repeated until it is answered, by [whichever member keeps the filter by then](shared-filters.md).

@@ -1,11 +1,13 @@
 # W19: viem skips the rest of a large block when its filter is lost
-Status: open
+Status: fixed for a node that fails. Open where the filter itself ends
 
 **Found by** the leads tester. One block had 30,000 events, which take two polls. The filter's node was killed between them. viem reported one error, and never heard 6,687 events.
 
 **Cause.** viem's `watchEvent` makes a lost filter again from the block after its last log. It also drops any reply of over 10 MiB, so such a block must be split.
 
-No fix was built. Each of these was reasoned, from viem's source.
+**Fix.** The filter is no longer lost with its node, since [the members share it](../shared-filters.md). The tester's script exits 0.
+
+**What is left** needs the filter to end between two polls of one block, as when most members crash at once. Each of these remedies was reasoned, from viem's source.
 
 | Fix | Why not |
 |---|---|

@@ -1,17 +1,16 @@
 # W25: ethers' listeners fell silent when their filters' node was removed
-Status: fixed for a running node. Open for one that dies
+Status: fixed
 
 **Found by** the clients tester of 0.5.0, and [left as too much work](P-filters-of-a-removed-node.md). ethers ignores `filter not found`, and polls on.
 
 **Cause.** A cursor lived only on the node that its id names, and nobody heeds a removed node.
 
-**Fix.** While `remove-node` drains it, the node sends its cursors to a member that has just agreed to take them. It freezes each between polls, sends it once, and keeps it only on a refusal. So no two nodes move one cursor, and a lost message only ends filters.
-The lasting map that was feared is not needed. An heir announces whose filters it has four times a second, and is asked when the first keeper has none. Its own restart or removal passes them on like its own.
-A node of 0.5.0 declines to inherit, and answers `filter not found` for a filter that has moved.
+**The first fix** had a draining node send its cursors to an *heir*. It did nothing for a node that dies, and had [two gaps](W25-inherited-filters-are-not-found.md). It is deleted.
 
-**Tests.** `filters_give_each_change_once_while_their_node_and_others_are_removed`, on real nodes, fails without the fix. `a_filter_passes_from_heir_to_heir` was written after it.
+**Fix.** [The members share each filter](../shared-filters.md), so it outlasts any minority.
 
-**Cost.** An heir's announcements, and a scan of each node's filters four times a second.
+**Tests.** `a_filter_outlasts_the_death_of_its_node` was an expected failure. It is now in `rpc/tests/api/holders.rs`, with the other cases. `filters_give_each_change_once_though_a_minority_with_their_node_is_killed` runs real nodes, and fails on the earlier program.
 
-**What is left.** A node that is killed, or is down when it is removed, takes its cursors with it. Expected to fail: `a_filter_outlasts_the_death_of_its_node`.
-A copy on one other node would be stale whenever that node had been out of reach, and would then repeat events. So each poll with changes would need a majority's note before its reply, and another after it. That was not tried.
+**Cost.** Each poll asks every member once, or three times if it has changes. Each member holds every filter.
+
+**What is left.** A filter that a replica made lives only there. All filters end when most members crash at once.

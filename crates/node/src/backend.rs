@@ -102,6 +102,10 @@ impl Backend for Node {
         }
     }
 
+    fn cluster_version(&self) -> u32 {
+        Node::cluster_version(self)
+    }
+
     fn time_ms(&self) -> Option<u64> {
         match self.tree.uplink.get() {
             Some(uplink) => uplink.time_ms(),

@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::leader_head::LeaderHead;
 use crate::limits::WORK_TIMEOUT;
 use crate::methods::handover::Arbiter;
-use crate::methods::heirs::Heirs;
+use crate::methods::holders::Holders;
 use crate::methods::{Claims, Feeds, Filters, Marks, SubmitMetrics, Unapplied};
 use crate::pool::{Pool, Pools};
 use crate::read_queue::ReadQueue;
@@ -37,7 +37,7 @@ pub(crate) struct Api {
     pub relay: Relay,
     pub filters: Filters,
     pub arbiter: Arbiter,
-    pub heirs: Heirs,
+    pub holders: Holders,
     pub feeds: Feeds,
     pub submit_metrics: SubmitMetrics,
     pub budget: Budget,
@@ -71,7 +71,7 @@ impl Api {
             relay: Relay::start(backend.clone(), api.clone()),
             filters,
             arbiter: Arbiter::default(),
-            heirs: Heirs::default(),
+            holders: Holders::default(),
             feeds,
             submit_metrics: SubmitMetrics::new(),
             leader_head: LeaderHead::start(backend.clone()),

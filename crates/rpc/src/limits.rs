@@ -55,6 +55,8 @@ pub(crate) const FILTER_TERMS_MAX: usize = 1_000;
 /// [`WATCH_TERMS`] of its terms, which bounds their memory to some tens of megabytes.
 pub(crate) const WATCHES_MAX: usize = 16_384;
 pub(crate) const WATCH_TERMS: usize = 32;
+/// Copies of other nodes' filters that a node keeps for one client, and for all. They count as filters do.
+pub(crate) const COPIES_MAX: [usize; 2] = [4 * WATCHES_MAX, 6 * WATCHES_MAX];
 /// How long a filter that nobody polls is kept.
 pub(crate) const FILTER_LIFETIME: Duration = Duration::from_secs(300);
 /// viem drops a reply of over 10 MiB, and polls again with no error. So a poll fills its request's results

@@ -1,6 +1,6 @@
 //! Passes a call to another node's API, over the peer links, and brings back its answer.
 //!
-//! A filter's cursor lives on the node that made it, and the status page shows every node, yet a client
+//! A filter's cursor is moved by one node at a time, and the status page shows every node, yet a client
 //! behind a load balancer cannot choose whom it asks.
 //!
 //! ```text
@@ -34,6 +34,8 @@ const ERROR: u8 = 2;
 const NOTICE: u8 = 3;
 /// Calls in flight to other nodes, and again from them.
 pub(crate) const CALLS_MAX: usize = 4_096;
+/// Further calls in flight, to the holders of filters. Calls in turn wait for these.
+pub(crate) const HOLDER_CALLS_MAX: usize = CALLS_MAX / 4;
 /// Calls in turn to one node, so that four dead nodes leave the others some of half the places.
 const TURNS_MAX: usize = CALLS_MAX / 10;
 /// How long a call waits before it is repeated, if it was sent and if it could not be.
@@ -146,7 +148,7 @@ impl Relay {
         // Random, so that an answer meant for this node's previous life matches nothing.
         let (number, (answer, answered)) = (rand::random(), oneshot::channel());
         let mut waiting = self.waiting.lock();
-        if waiting.len() >= CALLS_MAX {
+        if waiting.len() >= CALLS_MAX + HOLDER_CALLS_MAX {
             return Err(busy());
         }
         waiting.insert(number, answer);

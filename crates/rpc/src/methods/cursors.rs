@@ -1,35 +1,29 @@
-//! The filters that this node keeps: what each follows, and how far it has been delivered.
+//! A filter's cursor: what it follows, and how far it has been delivered.
 //!
 //! The node that is polled does the search, and gives [`Order`]s to the node that keeps the cursor.
 //! It takes the changes before it writes them to its client, and then says whether they arrived. No other
 //! poll runs between the two. If it falls silent nobody knows, so the filter ends. Any order may be
 //! given twice.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::{Arc, Weak};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_eips::BlockNumHash;
 use alloy_primitives::U128;
 use forewarn_types::NodeId;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::args::Filter;
 use crate::attempt::Attempt;
-use crate::clients::{Client, ClientId};
-use crate::error::{Error, Result};
-use crate::limits::{FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
+use crate::clients::ClientId;
+use crate::error::Error;
 
 /// How long a poll that has taken changes may be silent.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// How many of a balancer's tries that took changes a filter remembers, and how many of its second tries.
 const ATTEMPTS_KEPT: usize = 16;
-/// About how many small filters go to [an heir](super::heirs) at once.
-const FROZEN_MAX: usize = 64;
 
 /// What a filter follows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,7 +37,7 @@ pub(super) enum Topic {
 }
 
 impl Topic {
-    fn terms(&self) -> usize {
+    pub fn terms(&self) -> usize {
         if let Self::Logs(filter) = self { filter.terms() } else { 0 }
     }
 
@@ -55,7 +49,7 @@ impl Topic {
 }
 
 /// Where a filter goes on. One block may have more changes than a client takes in one reply.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Place {
     pub block: u64,
     /// Its changes that come before this place.
@@ -114,41 +108,24 @@ pub(super) enum Outcome {
     Overtaken,
 }
 
-pub(crate) struct Filters {
-    /// `None` once they have been handed to the node's next run.
-    kept: Mutex<Option<HashMap<U128, Kept>>>,
-    /// Shared with the subscriptions.
-    room: Arc<Semaphore>,
-    /// Each client's half of that, while it uses any.
-    shares: Mutex<HashMap<ClientId, Weak<Semaphore>>>,
-}
-
-pub(super) type Cursors = Vec<(U128, Cursor)>;
-pub(super) type WatchRoom = [OwnedSemaphorePermit; 2];
-
 /// A filter's id, and the client that gives it. Only its owner finds a filter.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Handle(pub U128, pub ClientId);
 
-struct Kept {
-    cursor: Cursor,
-    polled: Instant,
-    /// When the poll that has changes on their way last said so.
-    heard: Instant,
-    /// It is from the last run, and [another](super::handover) may have moved it since.
-    is_doubted: bool,
-    /// It is on its way to [an heir](super::heirs).
-    is_frozen: bool,
-    _room: WatchRoom,
-}
-
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cursor {
     #[serde(default)]
-    owner: ClientId,
-    topic: Topic,
+    pub owner: ClientId,
+    pub topic: Topic,
+    #[serde(flatten)]
+    pub progress: Progress,
+}
+
+/// The part of a cursor that orders change.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Progress {
     /// The first change that no poll has taken.
-    next: Place,
+    pub next: Place,
     /// That of the node which last moved it. `next` means nothing in a history without this block.
     head: BlockNumHash,
     /// The last poll that took changes.
@@ -167,14 +144,13 @@ pub(super) struct Cursor {
     forgotten_takers: Forgotten,
     #[serde(default)]
     forgotten_seconds: Forgotten,
+    /// The ticket of the last poll that was given up. Its `Take` may still be on its way.
+    #[serde(default)]
+    abandoned: Option<u64>,
 }
 
 pub(super) fn not_found() -> Error {
     Error::failed("filter not found")
-}
-
-pub(super) fn frozen() -> Error {
-    Error::unavailable("the filter is passing to another node; poll again")
 }
 
 /// The node that made a filter.
@@ -182,192 +158,54 @@ pub(super) fn first_keeper(id: U128) -> NodeId {
     id.wrapping_to()
 }
 
-impl Filters {
-    pub fn new() -> Self {
-        let kept = Mutex::new(Some(HashMap::new()));
-        Self { kept, room: Arc::new(Semaphore::new(2 * WATCHES_MAX)), shares: Mutex::default() }
-    }
-
-    /// Room for one more filter or subscription: on this node, and in its client's half of that.
-    pub(super) fn reserve(&self, client: ClientId, terms: usize) -> Result<WatchRoom> {
-        let take = |room: &Arc<Semaphore>| {
-            room.clone().try_acquire_many_owned((1 + terms / WATCH_TERMS) as u32).map_err(|_| {
-                Error::limit(format_args!(
-                    "too many filters and subscriptions: limit {WATCHES_MAX}"
-                ))
-            })
-        };
-        let mut shares = self.shares.lock();
-        let share = shares.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Semaphore::new(WATCHES_MAX));
-            shares.retain(|_, it| it.strong_count() > 0);
-            shares.insert(client, Arc::downgrade(&share));
-            share
-        });
-        Ok([take(&share)?, take(&self.room)?])
-    }
-
-    fn kept(&self) -> Result<MappedMutexGuard<'_, HashMap<U128, Kept>>> {
-        MutexGuard::try_map(self.kept.lock(), Option::as_mut)
-            .map_err(|_| Error::unavailable("the node is stopping; try another"))
-    }
-
-    pub(super) fn install(
-        &self,
-        client: &Client,
-        id: U128,
-        topic: Topic,
-        head: BlockNumHash,
-    ) -> Result<()> {
+impl Cursor {
+    pub fn new(owner: ClientId, topic: Topic, head: BlockNumHash) -> Self {
         let next = topic.start().unwrap_or(Place::after(head.number));
-        let (last, is_unsettled, is_polled, takers, seconds) = Default::default();
-        let (forgotten_takers, forgotten_seconds) = Default::default();
-        self.keep(
-            id,
-            Cursor {
-                owner: client.id,
-                topic,
-                next,
-                head,
-                last,
-                is_unsettled,
-                is_polled,
-                takers,
-                seconds,
-                forgotten_takers,
-                forgotten_seconds,
-            },
-            false,
-        )
+        Self { owner, topic, progress: Progress { next, head, ..Progress::default() } }
     }
 
-    fn keep(&self, id: U128, cursor: Cursor, is_doubted: bool) -> Result<()> {
-        let (_room, now) = (self.reserve(cursor.owner, cursor.topic.terms())?, Instant::now());
-        self.kept()?.insert(
-            id,
-            Kept { cursor, polled: now, heard: now, is_doubted, is_frozen: false, _room },
-        );
-        Ok(())
-    }
-
-    /// Forgets the filters that nobody polls. Never returns.
-    pub async fn expire(&self) {
-        loop {
-            sleep(FILTER_LIFETIME / 10).await;
-            if let Ok(mut kept) = self.kept() {
-                kept.retain(|_, kept| kept.polled.elapsed() < FILTER_LIFETIME);
-            }
-        }
-    }
-
-    pub fn keep_only(&self, is_client: impl Fn(ClientId) -> bool) {
-        if let Ok(mut kept) = self.kept() {
-            kept.retain(|_, kept| is_client(kept.cursor.owner));
-        }
-    }
-
-    pub(super) fn obey(&self, Handle(id, client): Handle, order: Order) -> Result<Outcome> {
-        let mut all = self.kept()?;
-        let kept = all.get_mut(&id).filter(|kept| kept.cursor.owner == client);
-        let outcome = match kept.ok_or_else(not_found)? {
-            Kept { is_frozen: true, .. } => return Err(frozen()),
-            kept => kept.obey(order),
-        };
-        if outcome.is_none() || matches!(order, Order::Remove) {
-            all.remove(&id);
-        }
-        outcome.ok_or_else(not_found)
-    }
-
-    pub(super) fn hand_over(&self) -> Cursors {
-        let all = self.kept.lock().take().into_iter().flatten();
-        all.filter(|(_, kept)| !kept.is_doubted && !kept.is_frozen)
-            .map(|(id, kept)| (id, kept.cursor))
-            .collect()
-    }
-
-    /// If they `are_doubted`, their polls wait for [`Self::confirm`]. Those that find no room end.
-    pub(super) fn take_over(&self, cursors: Cursors, are_doubted: bool) {
-        cursors.into_iter().for_each(|(id, cursor)| _ = self.keep(id, cursor, are_doubted));
-    }
-
-    pub(super) fn first_keepers(&self) -> BTreeSet<NodeId> {
-        let mut keepers = BTreeSet::new();
-        keepers.extend(self.kept.lock().iter().flatten().map(|(&id, _)| first_keeper(id)));
-        keepers
-    }
-
-    /// Stops some filters that are between polls, until [`Self::thaw`]. Gives their ids and their [`Cursors`].
-    pub(super) fn freeze_some(&self) -> Option<(Vec<U128>, Box<RawValue>)> {
-        let (mut all, mut cursors, mut weight) = (self.kept().ok()?, Vec::new(), 0);
-        for (&id, kept) in
-            all.iter_mut().filter(|(_, it)| !it.is_doubted && !it.cursor.is_unsettled)
-        {
-            kept.is_frozen = true;
-            weight += 1 + kept.cursor.topic.terms() / WATCH_TERMS;
-            cursors.push((id, &kept.cursor));
-            if weight >= FROZEN_MAX {
-                break;
-            }
-        }
-        let json = to_raw_value(&cursors).expect("cursors are plain data");
-        (weight > 0).then(|| (cursors.iter().map(|it| it.0).collect(), json))
-    }
-
-    pub(super) fn thaw(&self, ids: &[U128], are_kept: bool) {
-        let Ok(mut all) = self.kept() else { return };
-        for id in ids {
-            match all.get_mut(id) {
-                Some(kept) if are_kept => kept.is_frozen = false,
-                _ => drop(all.remove(id)),
-            }
-        }
-    }
-
-    pub(super) fn confirm(&self, are_sound: bool) {
-        if let Ok(mut all) = self.kept() {
-            all.retain(|_, kept| !std::mem::take(&mut kept.is_doubted) || are_sound);
-        }
-    }
-}
-
-impl Kept {
-    /// `None` if changes may have been lost, which ends the filter.
-    fn obey(&mut self, order: Order) -> Option<Outcome> {
-        let (cursor, now) = (&mut self.cursor, Instant::now());
+    /// `None` if changes may have been lost, which ends the filter. The poll that has changes on their way
+    /// last said so when it was `heard`. A cursor that `is_doubted` does not move.
+    pub fn obey(&mut self, order: Order, heard: &mut Instant, is_doubted: bool) -> Option<Outcome> {
+        let (progress, now) = (&mut self.progress, Instant::now());
         match order {
             Order::Look(attempt) | Order::LookAtAll(attempt) => {
                 let is_poll = matches!(order, Order::Look(_));
-                self.polled = now;
-                cursor.is_polled |= is_poll;
-                cursor.replace_first_try(attempt)?;
-                if cursor.is_unsettled && now - self.heard > SILENCE_MAX {
+                progress.is_polled |= is_poll;
+                progress.replace_first_try(attempt)?;
+                if progress.is_unsettled && now - *heard > SILENCE_MAX {
                     return None;
                 }
-                let is_free = !cursor.is_unsettled && !self.is_doubted;
-                let next = (is_free && (is_poll || cursor.is_unread())).then_some(cursor.next);
+                let is_free = !progress.is_unsettled && !is_doubted;
+                let is_unread = !progress.is_polled && self.topic.start() == Some(progress.next);
+                let next = (is_free && (is_poll || is_unread)).then_some(progress.next);
                 return Some(Outcome::Found {
-                    topic: cursor.topic.clone(),
+                    topic: self.topic.clone(),
                     next,
-                    head: cursor.head,
+                    head: progress.head,
                 });
             }
-            Order::Pass { from, next, head } if !self.is_doubted && cursor.is_free_at(from) => {
-                (cursor.next, cursor.head) = (next, head);
+            Order::Pass { from, next, head } if !is_doubted && progress.is_free_at(from) => {
+                (progress.next, progress.head) = (next, head);
             }
-            Order::Take { poll, .. } | Order::Hold(poll) if cursor.last == Some(poll) => {
-                self.heard = now;
+            Order::Take { poll, .. } | Order::Hold(poll) if progress.last == Some(poll) => {
+                *heard = now;
             }
-            Order::Take { poll, next, head } if !self.is_doubted && cursor.may_take(poll) => {
-                (cursor.next, cursor.head) = (next, head);
-                (cursor.last, cursor.is_unsettled) = (Some(poll), true);
-                remember(poll.attempt, &mut cursor.takers, &mut cursor.forgotten_takers);
-                self.heard = now;
+            Order::Take { poll, next, head } if !is_doubted && progress.may_take(poll) => {
+                (progress.next, progress.head) = (next, head);
+                (progress.last, progress.is_unsettled) = (Some(poll), true);
+                remember(poll.attempt, &mut progress.takers, &mut progress.forgotten_takers);
+                *heard = now;
             }
-            Order::Settle { poll, is_sent } if cursor.last == Some(poll) => match is_sent {
-                true => cursor.is_unsettled = false,
-                false => cursor.give_back(poll),
-            },
+            Order::Settle { poll, is_sent: true } if progress.last == Some(poll) => {
+                progress.is_unsettled = false;
+            }
+            Order::Settle { poll, is_sent: false } => {
+                progress.abandoned = Some(poll.ticket);
+                if progress.last == Some(poll) {
+                    progress.give_back(poll);
+                }
+            }
             Order::Remove => {}
             _ => return Some(Outcome::Overtaken),
         }
@@ -375,18 +213,22 @@ impl Kept {
     }
 }
 
-impl Cursor {
-    fn is_unread(&self) -> bool {
-        !self.is_polled && self.topic.start() == Some(self.next)
+impl Order {
+    /// Whether it comes from a client's call, and so keeps the filter alive.
+    pub fn is_look(self) -> bool {
+        matches!(self, Self::Look(_) | Self::LookAtAll(_))
     }
+}
 
+impl Progress {
     fn is_free_at(&self, from: Place) -> bool {
         !self.is_unsettled && self.next == from
     }
 
     /// A try may come after a later one, from a node that was frozen. Nobody reads its reply.
-    fn may_take(&self, Poll { from, attempt, .. }: Poll) -> bool {
+    fn may_take(&self, Poll { ticket, from, attempt }: Poll) -> bool {
         self.is_free_at(from)
+            && self.abandoned != Some(ticket)
             && match try_of(&self.seconds, attempt) {
                 Some(second) => second == attempt,
                 None => !self.forgotten_seconds.may_have(attempt),
@@ -424,7 +266,7 @@ impl Cursor {
 }
 
 /// The latest time of the tries that a list has dropped. One that had no time counts as 0.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Forgotten(Option<u64>);
 
 impl Forgotten {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use super::cursors::WatchRoom;
+use super::copies::WatchRoom;
 use super::matcher::{Lead, Matcher, WHOLE_BLOCK};
 use super::seams::Join;
 use crate::Backend;

@@ -1,9 +1,8 @@
 //! Polled filters that work through any node.
 //!
-//! A filter is a cursor into the chain, kept on the node that made it, which its id names. The node
-//! that is polled searches its own chain, so the answer is as current as any of its others, and only
-//! the cursor passes between the two. If the keeper is gone and has no [heir](super::heirs), the answer is
-//! "filter not found", at which clients make a new one.
+//! A filter is a cursor into the chain. The node that is polled searches its own chain, so the answer is as
+//! current as any of its others, and only the cursor passes between it and the filter's [keeper](super::keeper).
+//! That is the node which made it, and which its id names, or another member while that one is away.
 //!
 //! A filter with a `fromBlock` starts there. viem only polls, and web3.py and web3j first ask for all its
 //! logs. So if that call is the first to read the filter, polls go on from its answer.
@@ -22,9 +21,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cursors::{
-    Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, first_keeper, frozen, not_found,
+    Cursor, Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, first_keeper, not_found,
 };
 use super::logs::{self, Portion};
+use super::{holders, keeper};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
 use crate::clients::Client;
@@ -41,6 +41,8 @@ use crate::room::Room;
 pub(super) const ORDER: &str = "forewarn_orderFilter";
 /// For how long an order is repeated to a keeper that does not answer. It outlasts a restart.
 const KEEPER_WAIT: Duration = Duration::from_secs(5);
+/// For how long, before another member is asked in its place.
+const SILENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a poll waits for another of the same filter.
 const TURN_WAIT: Duration = Duration::from_secs(3);
 const TURN_PAUSE: Duration = Duration::from_millis(10);
@@ -90,7 +92,13 @@ pub(super) async fn new_transactions(request: &Request<'_>, params: &Params<'_>)
 
 async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
     let (id, head) = (new_id(request.api.id), request.identify(request.current().await?).await?);
-    request.api.filters.install(request.client, id, topic, head).map(|()| Json::of(id))
+    request.api.filters.install(id, Cursor::new(request.client.id, topic, head))?;
+    let api = request.api;
+    // A replica has its filters alone.
+    if holders::are_shared(api) && api.backend.members().contains(&api.id) {
+        keeper::spread(api, Handle(id, request.client.id)).await;
+    }
+    Ok(Json::of(id))
 }
 
 /// Has the filter's keeper carry out a call's first order.
@@ -104,52 +112,68 @@ async fn give(api: &Api, id: Handle, order: Order) -> Result<Outcome> {
 }
 
 async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> Result<Outcome> {
-    let first = if id.0.bit(127) { first_keeper(id.0) } else { api.id };
-    let (mut keeper, mut asked) = (first, Vec::new());
-    loop {
-        match send_to(api, keeper, id, order, waiter).await {
-            Err(error) if error == not_found() => {
-                asked.push(keeper);
-                keeper = api.heirs.next(first, &asked).ok_or(error)?;
-            }
-            // Its keeper waits only so long for the heir.
-            Err(error) if error == frozen() => sleep(TURN_PAUSE).await,
-            outcome => return outcome,
+    if !id.0.bit(127) {
+        return Err(not_found());
+    }
+    let (first, began) = (first_keeper(id.0), Instant::now());
+    let has_answered = |node, within| api.relay.has_answered(node, within);
+    let mut tried = Vec::new();
+    while holders::are_shared(api) {
+        if began.elapsed() > KEEPER_WAIT {
+            return Err(keeper::unanswered());
         }
+        let mut keepers = holders::keepers(api, id.0).into_iter();
+        let Some(keeper) = keepers.find(|it| !tried.contains(it) && !api.holders.is_silent(*it))
+        else {
+            tried.clear();
+            sleep(SILENCE_WAIT / 4).await;
+            continue;
+        };
+        match send_to(api, keeper, (id, order, true), waiter, SILENCE_WAIT).await? {
+            Some(Err(error)) if error.is_limit() => tried.push(keeper),
+            // The first keeper may have it alone.
+            Some(Err(error)) if error == not_found() && keeper != first => break,
+            Some(outcome) => return outcome,
+            None if has_answered(keeper, SILENCE_WAIT) => {}
+            None => api.holders.note_silence(keeper),
+        }
+    }
+    if first != api.id && !api.backend.has_peer(first) {
+        return Err(not_found());
+    }
+    match send_to(api, first, (id, order, false), waiter, KEEPER_WAIT).await? {
+        Some(outcome) => outcome,
+        None if has_answered(first, KEEPER_WAIT / 2) => {
+            Err(Error::limit("server busy: messages to the filter's node were lost; poll again"))
+        }
+        // Its only node cannot be reached, so its client must make another.
+        None => Err(not_found()),
     }
 }
 
+/// The keeper's answer, if it gives one in time. It `may_seek` the filter on other members.
 async fn send_to(
     api: &Api,
     keeper: NodeId,
-    id: Handle,
-    order: Order,
+    params @ (id, order, may_seek): (Handle, Order, bool),
     waiter: Option<&Client>,
-) -> Result<Outcome> {
+    wait: Duration,
+) -> Result<Option<Result<Outcome>>> {
     if keeper == api.id {
-        return api.filters.obey(id, order);
-    }
-    if !api.backend.has_peer(keeper) {
-        return Err(not_found());
+        return Ok(Some(keeper::obey(api, id, order, may_seek).await));
     }
     match waiter {
         _ if api.backend.members().contains(&api.id) => {}
         Some(client) => api.relay.postage.await_turn(client).await?,
         None => _ = api.relay.postage.charge(),
     }
-    match api.relay.insist_in_turn(keeper, ORDER, (id, order), KEEPER_WAIT).await {
-        Some(answer) => serde_json::from_slice(&answer?.0).map_err(Error::internal),
-        None if api.relay.has_answered(keeper, KEEPER_WAIT / 2) => {
-            Err(Error::limit("server busy: messages to the filter's node were lost; poll again"))
-        }
-        // Its node cannot be reached, so its client must make another.
-        None => Err(not_found()),
-    }
+    let answer = api.relay.insist_in_turn(keeper, ORDER, params, wait).await;
+    Ok(answer.map(|answer| serde_json::from_slice(&answer?.0).map_err(Error::internal)))
 }
 
-pub(super) fn obey(request: &Request, params: &Params) -> Result<Json> {
+pub(super) async fn obey(api: &Api, params: &Params<'_>) -> Result<Json> {
     let (Plain(id), Plain(order)) = (params.required(0)?, params.required(1)?);
-    request.api.filters.obey(id, order).map(Json::of)
+    keeper::obey(api, id, order, params.optional(2)?.unwrap_or(false)).await.map(Json::of)
 }
 
 pub(super) async fn uninstall(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::cursors::{Cursors, Filters};
+use super::copies::{Filters, Saved};
 use crate::api::Api;
 use crate::args::Plain;
 use crate::error::{Error, Result};
@@ -38,7 +38,8 @@ const ANSWERS_MAX: usize = 64;
 struct Left {
     handover: Handover,
     left_ms: u64,
-    cursors: Cursors,
+    #[serde(flatten)]
+    filters: Saved,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,17 +51,17 @@ pub(crate) struct Handover {
 
 /// Gives up all filters, so that no cursor moves after it has been written down.
 pub(crate) fn leave(api: &Api) -> Option<Vec<u8>> {
-    let cursors = Some(api.filters.hand_over()).filter(|cursors| !cursors.is_empty())?;
+    let filters = api.filters.hand_over()?;
     let arbiters = api.backend.members().into_iter().filter(|it| *it != api.id).collect();
     let handover = Handover { id: rand::random(), arbiters };
-    serde_json::to_vec(&Left { handover, left_ms: Moment::now().wall_ms, cursors }).ok()
+    serde_json::to_vec(&Left { handover, left_ms: Moment::now().wall_ms, filters }).ok()
 }
 
 /// Returns what to [`confirm`]. What is old or cannot be read is dropped, and those filters are not found.
 pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<Handover> {
-    let Left { handover, left_ms, cursors } = serde_json::from_slice(left).ok()?;
+    let Left { handover, left_ms, filters: saved } = serde_json::from_slice(left).ok()?;
     let age = Duration::from_millis(Moment::now().wall_ms.checked_sub(left_ms)?);
-    (age < AGE_MAX).then(|| filters.take_over(cursors, true)).map(|()| handover)
+    (age < AGE_MAX).then(|| filters.take_over(saved)).map(|()| handover)
 }
 
 /// Frees the filters that were taken if no other run has had them, and otherwise ends them.

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod claims;
+mod copies;
 mod cursors;
 mod execute;
 mod fate;
@@ -10,7 +11,8 @@ mod fees;
 mod fill;
 mod filters;
 pub(crate) mod handover;
-pub(crate) mod heirs;
+pub(crate) mod holders;
+mod keeper;
 mod logs;
 mod marks;
 mod matcher;
@@ -31,7 +33,7 @@ use alloy_primitives::{Bytes, keccak256};
 pub(crate) use self::claims::Claims;
 #[cfg(feature = "fuzzing")]
 pub use self::claims::live_claims;
-pub(crate) use self::cursors::Filters;
+pub(crate) use self::copies::Filters;
 pub(crate) use self::feed::{Feeds, Notice};
 pub(crate) use self::fill::not_filled;
 pub(crate) use self::marks::Marks;
@@ -69,11 +71,11 @@ pub(crate) async fn dispatch(
             params.at_most(0)?;
             Ok(Json::of_quantity(request.ledger()?.spec().chain_id))
         }
-        filters::ORDER => filters::obey(request, params),
+        filters::ORDER => Box::pin(filters::obey(request.api, params)).await,
         claims::NOTE => claims::note(request.api, params),
         handover::ARBITRATE => Box::pin(handover::arbitrate(request, params)).await,
-        heirs::INHERIT => heirs::inherit(request.api, params),
-        heirs::NOTE => heirs::note(request.api, params),
+        keeper::ASK => keeper::answer(request.api, params),
+        holders::GREET => Ok(holders::greet(request.api)),
         usage::NOTE => usage::note(request.api, params),
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,

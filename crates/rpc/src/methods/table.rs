@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use alloy_primitives::map::HashMap;
 use forewarn_cluster::ClientRole::{self, Monitor, Pay, Read};
 
-use super::{claims, filters, handover, heirs};
+use super::{claims, filters, handover, holders, keeper};
 use crate::clients::usage;
 
 pub(crate) struct Method {
@@ -106,8 +106,8 @@ pub(crate) static METHODS: &[Method] = &[
     method(filters::ORDER, &[], Class::Peer),
     method(claims::NOTE, &[], Class::Peer),
     method(handover::ARBITRATE, &[], Class::Peer),
-    method(heirs::INHERIT, &[], Class::Peer),
-    method(heirs::NOTE, &[], Class::Peer),
+    method(keeper::ASK, &[], Class::Peer),
+    method(holders::GREET, &[], Class::Peer),
     method(usage::NOTE, &[], Class::Peer),
 ];
 

@@ -44,7 +44,7 @@ use self::strangers::Strangers;
 use crate::api::Api;
 use crate::clients::{pace, usage};
 use crate::limits::{DRAIN_TIMEOUT, HELD_FOR_LARGE_READS_MAX};
-use crate::methods::{Filters, handover, heirs};
+use crate::methods::{Filters, handover, holders};
 use crate::pool::Background;
 use crate::seat::Seat;
 use crate::{Backend, Limits};
@@ -126,13 +126,13 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let share = Share::claim(limits.connections_max);
-    let (filters, own) = (Filters::new(), backend.clone());
+    let (filters, own) = (Filters::new(backend.status().id), backend.clone());
     let left = timeout(HANDOVER_WAIT, spawn_blocking(move || own.take_filters())).await;
     let taken = left.ok().and_then(|left| handover::take(&filters, &left.ok()??));
     let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
     let _confirming =
         taken.map(|it| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), it))));
-    let _heirs = AbortOnDropHandle::new(tokio::spawn(heirs::run(api.clone())));
+    let _holders = AbortOnDropHandle::new(tokio::spawn(holders::run(api.clone())));
     let is_open = tokio::select! {
         () = &mut shutdown => false,
         () = opening => true,

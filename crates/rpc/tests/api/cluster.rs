@@ -1,6 +1,6 @@
 //! Nodes that share a chain, whose lag, leader and verdicts the test decides.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,10 +69,12 @@ pub struct Script {
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     pub removed: Vec<NodeId>,
-    /// They are about to be removed.
-    pub leaving: Vec<NodeId>,
-    /// Messages that have carried filters to an heir.
-    pub bequests: usize,
+    /// Filters are shared from version 6.
+    pub version: u32,
+    /// Nothing passes between these and the others, unknown to both.
+    pub cut_off: Vec<NodeId>,
+    /// The share of messages that are lost, and again that of those which come late.
+    pub loss: f64,
     /// What this node sends to others is lost on the way, unknown to it.
     pub muted: Option<NodeId>,
     /// So many messages between nodes meet a full queue, and so does any over this size.
@@ -80,6 +82,8 @@ pub struct Script {
     pub message_bytes_max: Option<usize>,
     /// Those that have been delivered.
     pub messages: usize,
+    /// The nodes that have been offered a copy of a filter.
+    pub spread_to: HashSet<NodeId>,
     pub lag: u64,
     /// The newest block that any node has answered from.
     pub answered: u64,
@@ -232,7 +236,7 @@ impl Backend for Member {
             alarm: alarms.text(|_| true),
             alarms,
             is_unlinked: script.unlinked,
-            is_being_removed: script.leaving.contains(&self.id),
+            cluster_version: script.version,
             is_behind: script.behind,
             ..Status::default()
         }
@@ -295,7 +299,14 @@ impl Backend for Member {
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         let mut script = self.shared.script.lock();
-        if script.muted == Some(self.id) {
+        let is_cut = script.cut_off.contains(&self.id) != script.cut_off.contains(&to);
+        if script.muted == Some(self.id) || is_cut || rand::random_bool(script.loss) {
+            return true;
+        }
+        if rand::random_bool(script.loss) {
+            let late = Self { id: self.id, shared: self.shared.clone() };
+            let delay = sleep(Duration::from_millis(rand::random_range(0..1500)));
+            tokio::spawn(delay.map(move |()| late.send_to_peer(to, message)));
             return true;
         }
         let is_full = script.refused_messages > 0
@@ -303,7 +314,8 @@ impl Backend for Member {
         let linked = !script.partitioned && !is_full;
         script.refused_messages = script.refused_messages.saturating_sub(1);
         script.messages += usize::from(linked);
-        script.bequests += usize::from(String::from_utf8_lossy(&message).contains("\"owner\""));
+        let is_spread = String::from_utf8_lossy(&message).contains("Spread");
+        script.spread_to.extend(Some(to).filter(|_| is_spread && linked));
         drop(script);
         let handler = self.shared.handlers.get(usize::from(to)).filter(|_| linked);
         handler.and_then(|it| it.read().as_ref().map(|it| it(self.id, message))).is_some()

@@ -16,6 +16,7 @@ mod filters;
 mod freshness;
 mod halts;
 mod handovers;
+mod holders;
 mod http;
 mod listeners;
 mod logs;

@@ -1,0 +1,167 @@
+//! Keeps a copy of each filter on each member that runs, however seldom the filter is polled.
+//!
+//! Members that have filters greet each other, and so learn who has restarted, joined or gone. The first of a
+//! filter's [`keepers`] that still has its copy then [spreads](super::keeper::spread) it again.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::U128;
+use forewarn_types::{NodeId, Versions};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::copies::Holder;
+use super::cursors::first_keeper;
+use super::keeper;
+use crate::api::Api;
+use crate::json::Json;
+use crate::relay::HOLDER_CALLS_MAX;
+
+/// Only a node may call it.
+pub(super) const GREET: &str = "forewarn_greetHolder";
+const PERIOD: Duration = Duration::from_millis(250);
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+/// For so long a node counts as live after its last answer, or as silent after a missing one.
+const MEMORY: Duration = Duration::from_secs(3);
+/// How often all filters are looked over while no member changes, and those that could not be spread are tried again.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
+const RETRY_PERIOD: Duration = Duration::from_secs(30);
+const SPREADS_MAX: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Greeting {
+    run: u32,
+    is_serving: bool,
+}
+
+/// The members that are live.
+type View = BTreeMap<NodeId, Greeting>;
+
+pub(crate) struct Holders {
+    greeted: Mutex<HashMap<NodeId, (Greeting, Instant)>>,
+    silent: Mutex<HashMap<NodeId, Instant>>,
+    /// Questions in flight.
+    pub asking: Semaphore,
+}
+
+impl Default for Holders {
+    fn default() -> Self {
+        let (greeted, silent) = Default::default();
+        Self { greeted, silent, asking: Semaphore::new(HOLDER_CALLS_MAX) }
+    }
+}
+
+impl Holders {
+    pub(super) fn is_live(&self, node: NodeId) -> bool {
+        self.greeting(node).is_some()
+    }
+
+    fn greeting(&self, node: NodeId) -> Option<Greeting> {
+        self.greeted.lock().get(&node).filter(|it| it.1.elapsed() < MEMORY).map(|it| it.0)
+    }
+
+    /// Whether it is not worth waiting for.
+    pub(super) fn is_silent(&self, node: NodeId) -> bool {
+        self.silent.lock().get(&node).is_some_and(|at| at.elapsed() < MEMORY)
+    }
+
+    pub(super) fn note_silence(&self, node: NodeId) {
+        self.silent.lock().insert(node, Instant::now());
+    }
+}
+
+/// Whether the cluster shares filters. A node of an earlier version would hold no copy.
+pub(super) fn are_shared(api: &Api) -> bool {
+    api.backend.cluster_version() >= Versions::SIXTH
+}
+
+/// The nodes that may keep a filter, in the order in which every node asks them.
+pub(super) fn keepers(api: &Api, id: U128) -> Vec<NodeId> {
+    let (mut all, first) = (api.backend.members(), first_keeper(id));
+    if !all.contains(&first) && (first == api.id || api.backend.has_peer(first)) {
+        all.push(first);
+    }
+    all.sort_unstable_by_key(|&node| rank(id, node));
+    all
+}
+
+/// After the first keeper, each filter has its own order.
+fn rank(id: U128, node: NodeId) -> (bool, u64) {
+    let random = (id >> NodeId::BITS).wrapping_to::<u64>();
+    (node != first_keeper(id), random.wrapping_mul(2 * u64::from(node) + 1))
+}
+
+fn own_greeting(api: &Api) -> Greeting {
+    Greeting { run: api.filters.run, is_serving: api.backend.ledger().is_some() }
+}
+
+pub(super) fn greet(api: &Api) -> Json {
+    Json::of(own_greeting(api))
+}
+
+/// Never returns.
+pub(crate) async fn run(api: Arc<Api>) {
+    let members = || {
+        let members = Some(api.backend.members()).filter(|all| all.contains(&api.id));
+        members.filter(|_| are_shared(&api) && !api.filters.is_empty()).unwrap_or_default()
+    };
+    let greet = async |node: NodeId| {
+        let answer = api.relay.call(node, GREET, [(); 0], ANSWER_WAIT).await;
+        match answer.and_then(|it| serde_json::from_slice(&it.ok()?.0).ok()) {
+            Some(greeting) => {
+                api.holders.greeted.lock().insert(node, (greeting, Instant::now()));
+                api.holders.silent.lock().remove(&node);
+            }
+            None => api.holders.note_silence(node),
+        }
+    };
+    let greeting = async {
+        loop {
+            join_all(members().into_iter().filter(|&it| it != api.id).map(greet)).await;
+            sleep(PERIOD).await;
+        }
+    };
+    tokio::join!(greeting, keep_spread(&api, members));
+}
+
+async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
+    let view = || {
+        let (members, own) = (members(), own_greeting(api));
+        let greeting = |node| if node == api.id { Some(own) } else { api.holders.greeting(node) };
+        let view = View::from_iter(members.iter().filter_map(|&it| Some((it, greeting(it)?))));
+        (own.is_serving && 2 * view.len() > members.len()).then_some(view)
+    };
+    let (mut last, mut looked, mut retried) = (View::new(), Instant::now(), Instant::now());
+    let mut failed = HashSet::new();
+    loop {
+        sleep(PERIOD).await;
+        let Some(now) = view().filter(|it| *it != last || looked.elapsed() > LOOK_PERIOD) else {
+            continue;
+        };
+        if now != last || retried.elapsed() > RETRY_PERIOD {
+            (failed, retried) = (HashSet::new(), Instant::now());
+        }
+        let due =
+            |id, holders: &[Holder]| is_due(api.id, id, holders, &now) && !failed.contains(&id);
+        let due = stream::iter(api.filters.with_holders(due));
+        let spreads = due.map(async |id| (id.0, keeper::spread(api, id).await));
+        let outcomes: Vec<_> = spreads.buffer_unordered(SPREADS_MAX).collect().await;
+        failed.extend(outcomes.into_iter().filter(|it| !it.1).map(|it| it.0));
+        (last, looked) = (now, Instant::now());
+    }
+}
+
+/// Whether the `holders` are not the live members, and it is for this `node` to mend that.
+fn is_due(node: NodeId, id: U128, holders: &[Holder], view: &View) -> bool {
+    let sound =
+        holders.iter().filter(|it| view.get(&it.node).is_some_and(|live| live.run == it.run));
+    let is_whole = holders.len() == view.len() && sound.clone().count() == view.len();
+    let able = sound.map(|it| it.node).filter(|it| view[it].is_serving);
+    !is_whole && able.min_by_key(|&it| rank(id, it)).is_none_or(|it| it == node)
+}

@@ -1,0 +1,176 @@
+//! Filters that outlast their node, since the members share them.
+
+use std::time::Duration;
+
+use forewarn_ledger::testing::Wallet;
+use forewarn_rpc::Limits;
+use forewarn_types::{NodeId, Versions};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::balancer::balanced;
+use crate::cluster::{Cluster, assert_error, call, eventually};
+use crate::logs::values;
+use crate::polls::{CHANGES, poll};
+
+/// A cluster, and a filter that node `maker` has made.
+async fn start(nodes: usize, maker: usize) -> (Cluster, Value) {
+    let cluster = Cluster::start(nodes).await;
+    cluster.script().version = Versions::SIXTH;
+    let id = json!([cluster.nodes[maker].ask("eth_newFilter", json!([{}])).await]);
+    (cluster, id)
+}
+
+/// It starts again with nothing.
+async fn crash(cluster: &mut Cluster, node: NodeId) {
+    cluster.nodes[usize::from(node)].stop().await.unwrap().unwrap();
+    cluster.script().left_filters = None;
+    cluster.script().spread_to.clear();
+    cluster.nodes[usize::from(node)] = cluster.run(node, Limits::default(), async {}).await;
+}
+
+/// Waits until the `nodes` have been offered copies, and for those to count.
+async fn await_spread(cluster: &Cluster, nodes: &[NodeId]) {
+    eventually(async || nodes.iter().any(|it| cluster.script().spread_to.contains(it))).await;
+    // The tests have one thread, and the rest waits for nothing but it.
+    for _ in 0..1000 {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// ethers takes no notice of `filter not found`.
+#[tokio::test]
+async fn a_filter_outlasts_the_death_of_its_node() {
+    let ((mut cluster, id), mut wallet) = (start(3, 0).await, Wallet::new(0));
+    cluster.commit([wallet.register(0, 1)]);
+    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+    crash(&mut cluster, 0).await;
+    for node in [1, 0, 2] {
+        cluster.commit([wallet.register(0, 2)]);
+        assert_eq!(values(&poll(&cluster.nodes[node], &id).await.unwrap()), [2]);
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_nobody_polls_outlasts_a_crash_of_every_node_in_turn() {
+    let (mut cluster, id) = start(3, 0).await;
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    for node in 0..3 {
+        crash(&mut cluster, node).await;
+        await_spread(&cluster, &[node]).await;
+    }
+    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+}
+
+#[tokio::test]
+async fn a_filter_outlasts_the_removal_of_most_of_its_holders_while_they_are_down() {
+    let ((mut cluster, id), mut wallet) = (start(5, 4).await, Wallet::new(0));
+    for gone in [4, 3, 2] {
+        cluster.nodes[usize::from(gone)].stop().await.unwrap().unwrap();
+        cluster.script().removed.push(gone);
+        cluster.script().spread_to.clear();
+        await_spread(&cluster, &[0, 1]).await;
+        cluster.commit([wallet.register(0, 1)]);
+        assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+    }
+    // One that has just started finds it at once.
+    cluster.nodes[1].stop().await.unwrap().unwrap();
+    cluster.nodes[1] = cluster.run(1, Limits::default(), async {}).await;
+    assert_eq!(poll(&cluster.nodes[1], &id).await, Ok(json!([])));
+}
+
+#[tokio::test]
+async fn a_keeper_that_is_cut_off_gives_nothing_and_repeats_nothing_on_its_return() {
+    let ((cluster, id), mut wallet) = (start(3, 2).await, Wallet::new(0));
+    assert_eq!(poll(&cluster.nodes[2], &id).await, Ok(json!([])));
+    cluster.script().cut_off = vec![2];
+    cluster.commit([wallet.register(0, 1)]);
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+    assert_error(&cluster.nodes[2].error(CHANGES, id.clone()).await, -32005, "poll again");
+    cluster.script().cut_off.clear();
+    cluster.commit([wallet.register(0, 2)]);
+    assert_eq!(values(&poll(&cluster.nodes[2], &id).await.unwrap()), [2]);
+}
+
+#[tokio::test]
+async fn a_copy_that_a_crash_has_emptied_gives_no_old_one_a_majority() {
+    let (mut cluster, id) = start(3, 0).await;
+    cluster.script().cut_off = vec![2];
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [1]);
+    cluster.script().cut_off = vec![0];
+    crash(&mut cluster, 1).await;
+    assert_error(&cluster.nodes[2].error(CHANGES, id.clone()).await, -32005, "poll again");
+    crash(&mut cluster, 0).await;
+    cluster.script().cut_off.clear();
+    assert_error(&poll(&cluster.nodes[2], &id).await.unwrap_err(), -32000, "filter not found");
+}
+
+#[tokio::test]
+async fn a_second_try_gets_the_changes_of_a_first_that_a_dead_keeper_gave() {
+    let (mut cluster, id) = start(3, 0).await;
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    let body = call(1, CHANGES, id.clone());
+    assert_eq!(values(&balanced(&cluster.nodes[0], "a", "first", &body).await.1["result"]), [1]);
+    crash(&mut cluster, 0).await;
+    assert_eq!(values(&balanced(&cluster.nodes[1], "a", "again", &body).await.1["result"]), [1]);
+}
+
+#[tokio::test]
+async fn a_filter_that_is_uninstalled_or_was_never_made_is_not_found_at_any_node() {
+    let (cluster, id) = start(3, 0).await;
+    assert_eq!(cluster.nodes[1].ask("eth_uninstallFilter", id.clone()).await, true);
+    cluster.script().cut_off = vec![2];
+    for (node, id) in [(0, &id), (1, &id), (0, &json!([format!("0x8{:031x}", 1)]))] {
+        assert_error(&poll(&cluster.nodes[node], id).await.unwrap_err(), -32000, "not found");
+    }
+}
+
+#[tokio::test]
+async fn a_filter_is_shared_once_an_upgrade_is_finalized_and_no_sooner() {
+    let mut cluster = Cluster::start(3).await;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(cluster.script().messages, 0);
+    cluster.script().version = Versions::SIXTH;
+    await_spread(&cluster, &[1, 2]).await;
+    crash(&mut cluster, 0).await;
+    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+}
+
+/// A filter may end here, since a poll's last word can be lost. It must not skip or repeat.
+#[tokio::test]
+async fn filters_give_each_change_once_while_messages_are_lost_or_late_and_keepers_change() {
+    let (cluster, mut wallet) = (start(5, 0).await.0, Wallet::new(0));
+    let make = async |it: usize| cluster.nodes[it % 5].ask("eth_newFilter", json!([{}])).await;
+    let ids = join_all((0..30).map(make)).await;
+    let follow = async |id: Value| {
+        let mut heard = Vec::new();
+        while heard.len() < 40 {
+            let node = &cluster.nodes[rand::random_range(0..5)];
+            match node.try_ask(CHANGES, json!([id])).await {
+                Ok(logs) => heard.extend(values(&logs)),
+                Err(error) if error["code"] == -32005 => {}
+                Err(_) => return false,
+            }
+            assert!(heard.iter().copied().eq(0..heard.len() as u64), "{heard:?}");
+            sleep(Duration::from_millis(20)).await;
+        }
+        true
+    };
+    let trouble = async {
+        cluster.script().loss = 0.03;
+        for value in 0..40 {
+            if value % 5 == 0 {
+                cluster.script().cut_off = vec![(value / 5 % 5) as NodeId];
+            }
+            cluster.commit([wallet.register(0, value)]);
+            sleep(Duration::from_millis(300)).await;
+        }
+        cluster.script().loss = 0.0;
+        cluster.script().cut_off.clear();
+    };
+    let (whole, ()) = tokio::join!(join_all(ids.into_iter().map(follow)), trouble);
+    assert!(whole.contains(&true));
+}
