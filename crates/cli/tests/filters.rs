@@ -93,12 +93,32 @@ fn filters_give_each_change_once_while_their_node_and_others_are_removed() {
         removal.join().unwrap();
         pay_and_poll(&nodes);
     }
-    // The heir keeps them through a restart, and the others learn again where they are.
+    // A node finds them as soon as it serves.
     for id in 0..5 {
         nodes.end_node(id, Signal::TERM);
         nodes.start_node(id);
         nodes.wait_until_serving(id);
-        eventually("it finds the heir", || poll(&nodes, id, &ids[0]).ok());
+        assert_eq!(poll(&nodes, id, &ids[0]), Ok(json!([])));
     }
     pay_and_poll(&nodes);
+}
+
+#[test]
+fn filters_give_each_change_once_though_a_minority_with_their_node_is_killed() {
+    let (mut nodes, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    let make = |_| json!([nodes.client(4).call("eth_newPendingTransactionFilter", json!([]))]);
+    let ids = Vec::from_iter((0..30).map(make));
+    let mut pay = |nodes: &Devnet| {
+        let receipt = nodes.client(0).send_unrefused(&wallet.pay(Address::repeat_byte(0x77), 1));
+        Ok(json!([receipt["transactionHash"]]))
+    };
+    let changes = pay(&nodes);
+    for id in &ids {
+        assert_eq!(poll(&nodes, 0, id), changes);
+    }
+    let changes = pay(&nodes);
+    [3, 4].into_iter().for_each(|id| nodes.end_node(id, Signal::KILL));
+    for (node, id) in (0..3).cycle().zip(&ids) {
+        assert_eq!(poll(&nodes, node, id), changes);
+    }
 }

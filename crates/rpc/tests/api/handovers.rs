@@ -7,7 +7,7 @@ use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, assert_error, eventually};
+use crate::cluster::{Cluster, assert_error};
 use crate::logs::values;
 use crate::polls::{CHANGES, poll};
 
@@ -104,33 +104,4 @@ async fn a_filter_outlasts_the_removal_of_half_its_arbiters_and_ends_at_once_aft
             expected
         );
     }
-}
-
-#[tokio::test]
-async fn a_filter_passes_from_heir_to_heir() {
-    let (cluster, mut wallet) = (Cluster::start(3).await, Wallet::new(0));
-    let id = json!([cluster.nodes[2].ask("eth_newFilter", json!([{}])).await]);
-    // Only one member would take it each time.
-    for (value, leaving) in [(1, vec![2, 0]), (2, vec![1])] {
-        let before = cluster.script().bequests;
-        cluster.script().leaving.clone_from(&leaving);
-        eventually(async || cluster.script().bequests > before).await;
-        cluster.script().removed.push(leaving[0]);
-        cluster.commit([wallet.register(0, value)]);
-        assert_eq!(values(&poll(&cluster.nodes[0], &id).await.unwrap()), [value]);
-    }
-}
-
-/// ethers takes no notice of `filter not found`.
-#[tokio::test]
-#[should_panic(expected = "known bug filter-of-a-dead-node-ends")]
-async fn a_filter_outlasts_the_death_of_its_node() {
-    let mut cluster = Cluster::start(3).await;
-    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
-    stop_keeper(&mut cluster).await;
-    cluster.script().left_filters = None;
-    cluster.nodes[0] = cluster.run(0, Limits::default(), async {}).await;
-    let is_lost =
-        poll(&cluster.nodes[1], &id).await.is_err_and(|it| it["message"] == "filter not found");
-    assert!(!is_lost, "known bug filter-of-a-dead-node-ends");
 }
