@@ -16,18 +16,16 @@ fn a_change_of_quota_orders_no_roles() {
 }
 
 #[test]
-#[should_panic(expected = "known bug X12")]
 fn a_websocket_ends_when_its_origin_is_removed() {
     let (devnet, old) = (Devnet::start(5, &[]), "https://old.example");
     run(&devnet, &format!("set-access --origins {old},https://new.example"));
     let mut page = eventually("the page connects", || Page::open(&devnet, old).ok());
     assert!(page.is_served("eth_chainId", json!([])));
+    let mut other = Page::open(&devnet, "https://new.example").unwrap();
     run(&devnet, "set-access --origins https://new.example");
     eventually("the node refuses that origin", || {
         Page::open(&devnet, old).err().filter(|status| status.contains("403"))
     });
-    assert!(
-        !page.is_served("eth_chainId", json!([])),
-        "known bug X12: only the handshake checks the origin"
-    );
+    assert!(!page.is_served("eth_chainId", json!([])), "only the handshake checks the origin");
+    assert!(other.is_served("eth_chainId", json!([])));
 }

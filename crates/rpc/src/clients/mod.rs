@@ -19,6 +19,7 @@ use ipnet::IpNet;
 use parking_lot::RwLock;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::client::{Client, ClientId};
 pub(crate) use self::quota::{Kind, Verdict};
@@ -43,6 +44,8 @@ pub(crate) struct Roll {
     /// On an open cluster.
     pub anonymous: Option<Arc<Client>>,
     origins: Vec<String>,
+    /// Cancelled once a later roll may refuse an origin that this one allows.
+    origins_end: CancellationToken,
     balancers: Vec<IpNet>,
 }
 
@@ -77,9 +80,26 @@ impl Api {
             let removed = roll.by_key.values().filter(|it| !ids.contains(&it.id));
             removed.for_each(|it| crate::prometheus::forget_client(&it.name));
             self.filters.keep_only(|owner| ids.contains(&owner));
+            if next.origins_end != roll.origins_end {
+                roll.origins_end.cancel();
+            }
             *roll = Roll { source: Some(state), ..next }.into();
         }
         (roll.clone(), true)
+    }
+
+    /// Returns once pages of that origin may no longer call. For no origin, never.
+    pub async fn until_refused(&self, origin: Option<&str>) {
+        let Some(origin) = origin else { return std::future::pending().await };
+        loop {
+            let (roll, _) = self.roll();
+            if !roll.allows_any_origin() && !roll.lists_origin(origin) {
+                return;
+            }
+            let ends = roll.origins_end.child_token();
+            drop(roll);
+            ends.cancelled().await;
+        }
     }
 
     /// Never returns.
@@ -108,11 +128,17 @@ impl Roll {
         };
         let anonymous =
             || earlier.and_then(|it| it.anonymous.clone()).unwrap_or_else(|| unlimited(budget));
+        let has_origins =
+            |it: &&Self| it.origins == access.origins && it.anonymous.is_none() == access.is_closed;
         Self {
             source: None,
             by_key: access.clients.iter().map(client).collect(),
             anonymous: (!access.is_closed).then(anonymous),
             origins: access.origins.clone(),
+            origins_end: earlier
+                .filter(has_origins)
+                .map(|it| it.origins_end.clone())
+                .unwrap_or_default(),
             balancers: access.balancers.iter().filter_map(|it| it.parse().ok()).collect(),
         }
     }

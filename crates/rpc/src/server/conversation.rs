@@ -38,7 +38,8 @@ enum Ending {
     Last,
     /// The client has sent nothing more, so a plain close loses no reply.
     Quiet,
-    Upgrade(Arc<Client>),
+    /// With the origin of the page that has asked for it.
+    Upgrade(Arc<Client>, Option<String>),
 }
 
 impl Server {
@@ -91,8 +92,14 @@ impl Server {
         match ending {
             Ending::Quiet if !is_over => {}
             Ending::Last | Ending::Quiet => _ = Box::pin(close(&mut input, &mut outbox)).await,
-            Ending::Upgrade(client) => {
-                Box::pin(self.websocket(&client, &mut input, &mut outbox, seat)).await
+            Ending::Upgrade(client, origin) => {
+                Box::pin(self.websocket(
+                    (&client, origin.as_deref()),
+                    &mut input,
+                    &mut outbox,
+                    seat,
+                ))
+                .await
             }
         }
         outbox.settle().await;
@@ -129,7 +136,7 @@ impl Server {
             let body = self.body(&head, budget, input, turns, seat).await?;
             last_client = client.or(last_client);
             let budget = last_client.as_ref().map(|it| &it.budget);
-            let Head { target, manner, .. } = head;
+            let Head { target, manner, sender, .. } = head;
             match (target, pass, body) {
                 (_, Err(refusal), _) => {
                     turns.push_ready(refusal.read_by(readers), Some(manner), budget)
@@ -154,7 +161,7 @@ impl Server {
                         .with("upgrade", "websocket")
                         .with("sec-websocket-accept", &derive_accept_key(key.as_bytes()));
                     turns.push_ready(accepted, None, budget);
-                    return Ok(Ending::Upgrade(pass.client));
+                    return Ok(Ending::Upgrade(pass.client, sender.origin));
                 }
                 (target, Ok(pass), Ok((body, hold))) => {
                     let is_call = matches!(target, Target::Post { .. });

@@ -84,9 +84,9 @@ impl Server {
         from: Option<IpAddr>,
     ) -> (Result<Pass, Box<Response>>, Readers) {
         let (roll, is_current) = self.api.roll();
-        let readers = match head.sender.origin.take() {
+        let readers = match &head.sender.origin {
             _ if roll.allows_any_origin() => Readers::Any,
-            Some(origin) if roll.lists_origin(&origin) => Readers::Only(origin),
+            Some(origin) if roll.lists_origin(origin) => Readers::Only(origin.clone()),
             Some(_) if !head.target.is_health() => {
                 let cause =
                     "pages of that origin may not call; see `forewarn set-access --origins`";

@@ -45,29 +45,40 @@ const PROBE_PERIOD: Duration = Duration::from_millis(25);
 /// The closing frame's code and reason, or else why none can be sent.
 type Ending = io::Result<(CloseCode, String)>;
 
+/// A client, and the origin of its page.
+type Caller<'a> = (&'a Arc<Client>, Option<&'a str>);
+
 impl Server {
     pub(super) async fn websocket(
         &self,
-        client: &Arc<Client>,
+        caller: Caller<'_>,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
     ) {
         tokio::select! {
-            () = self.serve_socket(client, input, outbox, seat) => {}
-            () = client.ended().then(|()| sleep(REMOVAL_GRACE)) => {}
+            () = self.serve_socket(caller, input, outbox, seat) => {}
+            () = self.until_ended(caller).then(|()| sleep(REMOVAL_GRACE)) => {}
+        }
+    }
+
+    async fn until_ended(&self, (client, origin): Caller<'_>) {
+        tokio::select! {
+            biased;
+            () = client.ended() => {}
+            () = self.api.until_refused(origin) => {}
         }
     }
 
     async fn serve_socket(
         &self,
-        client: &Arc<Client>,
+        caller: Caller<'_>,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
     ) {
         let mut withheld = Vec::new();
-        let ending = self.exchange(client, input, outbox, seat, &mut withheld).await;
+        let ending = self.exchange(caller, input, outbox, seat, &mut withheld).await;
         if !withheld.is_empty() {
             let is_open = probe(outbox).await;
             // A client that has left the network refuses nothing either, so its filter must end.
@@ -101,12 +112,13 @@ impl Server {
     /// `withheld` gets the replies with a poll's changes whose client has closed its side, and may have gone.
     async fn exchange(
         &self,
-        client: &Arc<Client>,
+        caller: Caller<'_>,
         input: &mut Input<'_>,
         outbox: &mut Outbox<'_>,
         seat: &Seat,
         withheld: &mut Vec<Reply>,
     ) -> Ending {
+        let (client, _) = caller;
         let mut incoming =
             pin!(unfold(Reader::new(input, &self.api, &client.budget, seat), |mut reader| async {
                 Some((reader.next().await, reader))
@@ -119,7 +131,7 @@ impl Server {
         let closing = self.api.closing.child_token();
         let (mut closing, mut ending) = (pin!(closing.cancelled()), None::<Ending>);
         let mut evicted = pin!(self.progress.eviction().cancelled_owned());
-        let mut removed = pin!(client.ended());
+        let mut removed = pin!(self.until_ended(caller));
         // The requests that came before the ending. The socket is read for as long as they last.
         let (mut awaited, mut has_read_all) = (0, false);
         let mut pinged = 0;
