@@ -121,6 +121,9 @@ fn main() {
         command,
         Command::Init(_) | Command::Restore(_) | Command::Replay { .. } | Command::Verify(_)
     );
+    // A script would pay again, and a supervisor would take a clean stop for a crash.
+    let may_lose_output =
+        matches!(command, Command::Pay(_) | Command::Devnet(_) | Command::Node(_));
     let result = match command {
         Command::Devnet(args) => devnet::run(&args),
         Command::Pay(args) => pay::run(&args),
@@ -164,6 +167,13 @@ fn main() {
         Command::Verify(args) => check::command(&args, false),
     };
     let result = if is_offline { result.map_err(threads::name_shortage) } else { result };
+    let result = result.and_then(|()| match process::check_output() {
+        Err(error) if may_lose_output => {
+            say(format_args!("warning: {error}"));
+            Ok(())
+        }
+        checked => checked,
+    });
     if let Err(error) = &result {
         say(format_args!("error: {error:#}"));
     }

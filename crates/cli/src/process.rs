@@ -2,15 +2,17 @@
 
 use std::ffi::OsStr;
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -48,9 +50,29 @@ pub fn say(message: impl Display) {
     let _ = Stderr.write_all(format!("{message}\n").as_bytes());
 }
 
-/// Prints a command's result, on standard output.
+static OUTPUT_FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// Prints a command's result, on standard output. If that fails the command goes on, and see [`check_output`].
 pub fn print(result: impl Display) {
-    let _ = writeln!(io::stdout(), "{result}");
+    match writeln!(io::stdout(), "{result}") {
+        // Its reader, such as `head`, wants no more.
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => _ = OUTPUT_FAILURE.set(error),
+        _ => {}
+    }
+}
+
+/// Prints a result of which there is no other copy. If that goes to a file, it is then durable.
+pub fn print_only_copy(result: impl Display) -> io::Result<()> {
+    // Unbuffered, so that no later flush can bring out what was reported as lost.
+    let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    output.write_all(format!("{result}\n").as_bytes())?;
+    if output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
+}
+
+/// Fails if anything that was printed is lost.
+pub fn check_output() -> Result<()> {
+    let Some(error) = OUTPUT_FAILURE.get() else { return Ok(()) };
+    bail!("the command was carried out, but its output could not be written: {error}")
 }
 
 /// SIGINT and SIGTERM, which no longer end the process once this exists.

@@ -176,7 +176,10 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         members.ids().map(|id| folder.node(id).dir().into()).chain([folder.keys()]).collect()
     };
     if let Some(part) = parts(&cluster).iter().rfind(|part| part.exists()) {
-        bail!("{} exists already; choose another --dir, or remove it", part.display());
+        bail!(
+            "{} exists already, and may hold the only copy of a cluster's keys or data; choose another --dir",
+            part.display()
+        );
     }
 
     let scratch = Scratch::new(lock.dir.join(".creating"))?;
@@ -195,7 +198,16 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
             let commands = sites.commands(&members)?;
             let fresh = scratch.0.join("genesis");
             let (genesis, imported) = match &args.genesis_from {
-                Some(dir) => find_genesis(dir)?,
+                Some(dir) => {
+                    let (genesis, state) = find_genesis(dir)?;
+                    ensure!(
+                        !Checkpoint::read(&state)?.is_hollow,
+                        "{} has dropped the genesis state with its old blocks. Name a node that still has it, \
+                         or import it again with --genesis and --state",
+                        dir.display()
+                    );
+                    (genesis, state)
+                }
                 None => {
                     ensure!(plan.for_testing || args.genesis.is_some(), PUBLIC_KEYS);
                     (import(args, &fresh, signals)?, fresh)

@@ -135,3 +135,15 @@ fn a_chain_reopens_although_its_genesis_file_would_now_be_refused() {
         succeeds(devnet.command(&CREATE).arg("--genesis").arg(&genesis));
     }
 }
+
+#[test]
+fn no_chain_starts_from_a_genesis_state_that_was_dropped() {
+    let (old, new) = (Devnet::unstarted(), Devnet::unstarted());
+    succeeds(&mut old.command(&CREATE));
+    forewarn_store::Checkpoint::hollow(&old.node_dir(0).join("data/genesis")).unwrap();
+    let mut create = new.command(&CREATE);
+    create.args(["--witness-share", "0", "--genesis-from"]);
+    let error = fails(create.arg(old.node_dir(0)));
+    assert!(error.contains("has dropped the genesis state"), "{error}");
+    succeeds(new.command(&CREATE).arg("--genesis-from").arg(old.node_dir(1)));
+}

@@ -28,6 +28,9 @@ pub struct Bars {
     /// The entry of each call in `taken`.
     #[cbor(n(4), default)]
     entries: BTreeMap<u64, u64>,
+    /// Every account that can have been given the right to send, while that is known and they are few.
+    #[n(5)]
+    senders: Option<BTreeSet<Raw<Address>>>,
 }
 
 impl Bars {
@@ -35,7 +38,8 @@ impl Bars {
     pub(crate) fn of_last(call: Option<&SystemCall>, index: u64) -> Self {
         let forgotten = call.map_or(0, |it| it.number - 1);
         // A forced start before version 6 takes not even that one's rights again.
-        let mut bars = Self { forgotten, forgotten_at: index, ..Self::default() };
+        let senders = call.is_none().then(BTreeSet::new);
+        let mut bars = Self { forgotten, forgotten_at: index, senders, ..Self::default() };
         call.into_iter().for_each(|it| bars.note(it, index));
         bars
     }
@@ -44,6 +48,7 @@ impl Bars {
         self.is_repaying = self.next_call().is_some();
         self.set(call, call.number);
         self.entries.insert(call.number, index);
+        self.note_senders(call);
         while self.taken.values().filter(|it| **it != OWED).count() > BARS_MAX {
             let oldest = *self.taken.values().min().expect("there are many");
             self.taken.retain(|_, number| *number != oldest);
@@ -52,6 +57,25 @@ impl Bars {
         }
         let numbers = BTreeSet::from_iter(self.taken.values());
         self.entries.retain(|number, _| numbers.contains(number));
+    }
+
+    fn note_senders(&mut self, call: &SystemCall) {
+        let Some(senders) = &mut self.senders else { return };
+        let has = |bits: u8, right: Right| bits & right as u8 != 0;
+        if has(call.revoked, Right::Send) {
+            senders.retain(|it| !call.accounts.contains(it));
+        } else if has(call.granted, Right::Send) {
+            senders.extend(&call.accounts);
+        }
+        // An enroller lists others with no order.
+        if has(call.granted, Right::Enrol) || senders.len() > SystemCall::ACCOUNTS_MAX {
+            self.senders = None;
+        }
+    }
+
+    /// Whether the calls are known to have left nobody with the right to send.
+    pub fn has_no_sender(&self) -> bool {
+        self.senders.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
     /// For a call that the chain has lost.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_admin::Declined;
 use forewarn_audit::Auditor;
-use forewarn_cluster::Command;
+use forewarn_cluster::{Bars, Command};
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::drive::Arrival;
 use forewarn_replication::{Replication, Role};
@@ -25,9 +25,7 @@ pub(crate) fn prepare(ledger: &Ledger, command: &mut Command) -> Result<(), Decl
     let head = match command {
         Command::CallSystem(_, head) => check_applied(ledger).map(|()| head)?,
         Command::ChangeRules(change, _, head) => {
-            if change.senders == Some(Allowed::Listed)
-                && account(ledger, ALLOWLIST_ADDRESS)?.code_hash == Account::default().code_hash
-            {
+            if change.senders == Some(Allowed::Listed) && lists_no_sender(ledger)? {
                 let why = "nobody could send. Run `forewarn allow send ADDRESS` first";
                 return Err(Declined::ForGood(why.into()));
             }
@@ -40,6 +38,13 @@ pub(crate) fn prepare(ledger: &Ledger, command: &mut Command) -> Result<(), Decl
     // The operator's command may have been held up since it looked.
     *head = ledger.head_rules();
     Ok(())
+}
+
+fn lists_no_sender(ledger: &Ledger) -> Result<bool, Declined> {
+    // A genesis may have listed some.
+    let is_empty = ledger.head_rules().rules.senders != Allowed::Listed
+        && ledger.cluster().rulebook().bars().is_some_and(Bars::has_no_sender);
+    Ok(is_empty || account(ledger, ALLOWLIST_ADDRESS)?.code_hash == Account::default().code_hash)
 }
 
 /// Answers [`Request::CodeHashes`](forewarn_admin::Request::CodeHashes).

@@ -8,14 +8,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::hex;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::Role;
 use forewarn_cluster::{Access, AccessChange, ClientRole, Command, KeyHash, Terms};
 use ipnet::IpNet;
 use serde_json::json;
 
 use super::{Cluster, ClusterDir, RETRY_DELAY};
-use crate::process::{print, say};
+use crate::process::{print, print_only_copy, say};
 
 /// For the nodes that are serving to apply an order that has committed.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
@@ -87,8 +87,13 @@ pub fn add(args: &TermsArgs) -> Result<()> {
         say("the cluster is open, so a request needs no key until `forewarn set-access --closed`");
     }
     say(format_args!("added the client {name} ({terms}). Its key cannot be shown again:"));
-    print(key);
-    Ok(())
+    let Err(error) = print_only_copy(key) else { return Ok(()) };
+    let lost = format!("cannot write the key: {error}");
+    let removed = cluster.order(&Command::RemoveClient(name.clone()));
+    removed.with_context(|| {
+        format!("{lost}. Run `forewarn remove-client {name}`, and add it again")
+    })?;
+    bail!("{lost}. So the client {name} is removed again")
 }
 
 pub fn change(args: &TermsArgs) -> Result<()> {
