@@ -2,7 +2,9 @@
 // cluster of its own, whose nodes it kills.
 
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { connect as dial, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -41,6 +43,34 @@ function assertReceipted(receipts, signed) {
     signed.map((raw) => [keccak256(raw), "0x1"]),
   );
 }
+
+test("it follows a node's name to a new address", async (t) => {
+  const node = new URL(cluster.nodes[0].rpc);
+  let host = 1;
+  const dns = createSocket("udp4").on("message", (query, asker) => {
+    const end = query.indexOf(0, 12) + 5;
+    const record = query[end - 3] === 1 ? [0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 1, 0, 4, 127, 0, 0, host] : [];
+    const head = [query[0], query[1], 0x81, 0x80, 0, 1, 0, record.length && 1, 0, 0, 0, 0];
+    dns.send(Buffer.from([...head, ...query.subarray(12, end), ...record]), asker.port, asker.address);
+  });
+  await once(dns.bind(0, "127.0.0.1"), "listening");
+  const forward = (client) => {
+    const own = dial(node.port, node.hostname);
+    for (const side of [client, own]) side.on("error", () => {}).unref();
+    client.pipe(own).pipe(client);
+  };
+  const moved = createServer(forward);
+  await once(moved.listen(node.port, "127.0.0.77"), "listening");
+  t.after(() => [dns, moved].forEach((server) => server.close()));
+
+  const named = { id: 0, rpc: `http://localhost:${node.port}` };
+  const balancer = await cluster.balance([named], undefined, `127.0.0.1:${dns.address().port}`);
+  let hasMoved = false;
+  moved.once("connection", () => (hasMoved = true));
+  host = 77;
+  await until("the new address", async () => hasMoved);
+  await until("an answer from there", () => rpc(balancer, "eth_blockNumber").catch(() => null));
+});
 
 test("a subscription works through it", async () => {
   const socket = new WebSocket(url.replace("http", "ws"));

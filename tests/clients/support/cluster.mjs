@@ -29,8 +29,8 @@ export async function startCluster(name, flags) {
   // The last of the devnet's hundred ports, which five nodes leave free.
   let port = Math.min(...nodes.map((node) => new URL(node.rpc).port)) + 100;
   const balancers = new Map();
-  /** Starts a HAProxy in front of `chosen`, and gives its URL. `wait` replaces its time for a reply. */
-  async function balance(chosen, wait) {
+  /** Starts a HAProxy in front of `chosen`, and gives its URL. `wait` replaces its time for a reply, and `dns` its name servers. */
+  async function balance(chosen, wait, dns) {
     const [address, file] = [`127.0.0.1:${--port}`, join(dir, `haproxy-${port}.cfg`)];
     const servers = chosen.map((node) => `    server node${node.id} ${new URL(node.rpc).host}\n`);
     const own = readFileSync(new URL("../../../packaging/haproxy.cfg", import.meta.url), "utf8")
@@ -39,6 +39,7 @@ export async function startCluster(name, flags) {
       // More would need a higher limit on open files than a test can count on.
       .replace(/maxconn \d+/g, "maxconn 400")
       .replace(/(?<=timeout server ).*/, (shipped) => wait ?? shipped)
+      .replace("parse-resolv-conf", (shipped) => (dns ? `nameserver own ${dns}` : shipped))
       .replace(/( *server node.*\n)+/g, servers.join(""));
     writeFileSync(file, own);
     balancers.set(`http://${address}`, start("haproxy", ["-db", "-f", file]));

@@ -1,0 +1,13 @@
+# H30: the shipped balancer lost nodes whose addresses changed
+Status: fixed
+
+**Found by** the tester of outside systems. After one rollout of pods, HAProxy answered 503 in front of a healthy cluster.
+
+**Cause.** With no `resolvers`, HAProxy looks a name up only when it starts.
+
+**Fix.** The file has `resolvers`, and starts even if a name is missing. It keeps the last addresses while DNS does not answer.
+
+**Test.** "it follows a node's name to a new address", in `tests/clients/haproxy.test.mjs`, which failed with the old file.
+
+**Cost.** HAProxy's own resolver reads neither `/etc/hosts` nor search domains. So a name must be whole, and in DNS, or its node is dropped 30 s after the start.
+A longer time would only have put that off to a worse moment. Addresses work as before.
