@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// Of one session's calls, the latest. It may have as many open.
+/// Of one session's calls, the latest. Only those whose answers were on their way are asked for.
 const CALLS_MAX: usize = 1 << 16;
 /// The latest, whether or not they have ended. Twice as many as a node may have at once.
 const SESSIONS_MAX: usize = 32;

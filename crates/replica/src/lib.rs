@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forewarn_rpc::Backend;
 use forewarn_types::NodeId;
-pub use message::Message;
+pub use message::{Message, Outcome, Payment};
 pub use post::Post;
 pub use source::Source;
 pub use uplink::{Applied, Uplink};

@@ -63,6 +63,7 @@ pub struct Heartbeat {
     pub latest_time_ms: u64,
     #[n(7)]
     pub audit: Vec<tagged::Raw<Bytes>>,
+    /// A replica that has this block is not late. A source that fails its own clients names one that none has.
     #[n(8)]
     pub head: u64,
 }
@@ -119,6 +120,14 @@ pub struct Mail {
 }
 
 tagged_wire!(Message, Mail);
+
+impl Outcome {
+    /// Counts it too.
+    pub(crate) fn overloaded() -> Self {
+        metrics::counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
+        Self::Refused(Refusal::Overloaded)
+    }
+}
 
 impl Mail {
     pub(crate) fn bytes(&self) -> usize {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use forewarn_peers::{Connection, Socket};
 use forewarn_types::wire::Wire;
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
 
 use crate::Message;
 
@@ -15,6 +16,8 @@ pub(crate) const OUTBOX_BYTES_MAX: usize = 8 << 20;
 pub(crate) struct Outbox {
     state: Mutex<State>,
     wake: Condvar,
+    /// When it has been emptied, or closed.
+    pub freed: Notify,
 }
 
 #[derive(Default)]
@@ -40,6 +43,10 @@ impl Outbox {
         true
     }
 
+    pub fn bytes(&self) -> usize {
+        self.state.lock().frame.len()
+    }
+
     pub fn nudge(&self) {
         self.state.lock().is_due = true;
         self.wake.notify_one();
@@ -50,7 +57,10 @@ impl Outbox {
         let mut state = self.state.lock();
         self.wake.wait_while_until(&mut state, |it| !it.is_due && !it.is_closed, until);
         state.is_due = false;
-        (!state.is_closed).then(|| std::mem::take(&mut state.frame))
+        let frame = (!state.is_closed).then(|| std::mem::take(&mut state.frame));
+        drop(state);
+        self.freed.notify_waiters();
+        frame
     }
 
     /// `call` then ends with the session.
@@ -67,6 +77,7 @@ impl Outbox {
         state.is_closed = true;
         state.sockets.drain(..).for_each(|it| it.close());
         self.wake.notify_one();
+        self.freed.notify_waiters();
     }
 
     pub fn is_closed(&self) -> bool {

@@ -26,6 +26,7 @@ mod bloom;
 mod budget;
 mod clients;
 mod error;
+mod fitness;
 mod json;
 mod leader_head;
 mod limits;
@@ -48,6 +49,7 @@ mod shape;
 #[cfg(feature = "fuzzing")]
 pub use args::fuzzing::read_queries;
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
+pub use fitness::Lateness;
 pub use forewarn_pipeline::{Answer, Arrival, Batch, SubmitError};
 pub use limits::Limits;
 #[cfg(feature = "fuzzing")]

@@ -7,14 +7,13 @@ mod commands;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod page;
-mod replicas;
 mod room;
 
 use std::fs;
 use std::process::Command;
 
 use alloy_primitives::Address;
-use harness::{Devnet, Signal, Wallet, eventually, fails, forewarn, succeeds};
+use harness::{Devnet, Wallet, eventually, fails, forewarn, succeeds};
 use serde_json::{Value, json};
 
 /// The folder that has the authority's key.

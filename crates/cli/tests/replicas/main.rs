@@ -9,6 +9,7 @@ mod operations;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
 mod second_chains;
+mod sources;
 mod tree;
 
 use std::time::{Duration, Instant};

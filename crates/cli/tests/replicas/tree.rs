@@ -33,7 +33,7 @@ fn a_replica_that_no_follower_has_room_for_pays_and_reads_through_another() {
 }
 
 /// With the keys of replica `id`, which must be stopped.
-fn mock(devnet: &Devnet, id: u8) -> Peers {
+pub fn mock(devnet: &Devnet, id: u8) -> Peers {
     let folder = NodeFolder::new(devnet.node_dir(id));
     let (config, credentials) = (folder.load_config().unwrap(), Credentials::load(&folder.keys()));
     Peers::start(Options {
@@ -47,7 +47,7 @@ fn mock(devnet: &Devnet, id: u8) -> Peers {
 }
 
 /// The calls down and up, from the start of the log.
-fn join(replica: &Peers, source: u8) -> Option<[Connection; 2]> {
+pub fn join(replica: &Peers, source: u8) -> Option<[Connection; 2]> {
     let join = [Message::Join(7, 1).to_bytes()];
     let mut down = replica.call_for(Service::Downlink, source.into()).ok()?;
     down.send(&join).ok()?;

@@ -2,6 +2,7 @@
 //!
 //! Entries are not queued, but read when the last have been written. So a slow replica costs no memory.
 
+mod fitness;
 mod head;
 mod requests;
 
@@ -16,17 +17,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forewarn_peers::{Connection, Peers, Service};
 use forewarn_replication::Replication;
-use forewarn_rpc::{Role, Status};
-use forewarn_types::alarm::Code;
+use forewarn_rpc::{Lateness, Role, Status};
 use forewarn_types::tagged::Raw;
 use forewarn_types::wire::Wire;
 use forewarn_types::{LogId, NodeId};
 use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use self::head::Head;
-use self::requests::Requests;
+use self::requests::{CALL_BYTES_MAX, Requests};
 use crate::message::{Heartbeat, Message, out_of_place};
 use crate::outbox::Outbox;
 use crate::post::Hop;
@@ -37,8 +38,6 @@ const FED_BY_MEMBER_MAX: usize = 4;
 const FED_BY_REPLICA_MAX: usize = 8;
 /// Of entries in one message. Answers wait behind them.
 const ENTRIES_BYTES_MAX: usize = 512 << 10;
-/// A node that is further behind would fail its own health check.
-const LAG_BLOCKS_MAX: u64 = 250;
 /// For a commit of which the replica's last source has heard first.
 const COMMIT_PATIENCE: Duration = Duration::from_millis(100);
 /// A replica that has been asked to leave has this long to get its calls' answers.
@@ -51,6 +50,9 @@ pub struct Source {
     runtime: Handle,
     head: Head,
     fed_max: usize,
+    is_late: AtomicBool,
+    /// For all replicas' undecided calls.
+    room: Arc<Semaphore>,
     sessions: Mutex<BTreeMap<NodeId, Arc<Session>>>,
 }
 
@@ -79,9 +81,12 @@ impl Source {
             post,
             runtime,
             fed_max,
+            is_late: false.into(),
+            room: Semaphore::new(CALL_BYTES_MAX).into(),
             sessions: Mutex::default(),
         });
         source.change_sessions(|_| ());
+        source.runtime.spawn(source.clone().watch_lateness());
         let (writer, reader) = (source.clone(), source.clone());
         peers.serve_for(Service::Downlink, move |id, call| writer.serve_downlink(id, call));
         peers.serve_for(Service::Uplink, move |id, call| reader.serve_uplink(id, call));
@@ -101,6 +106,15 @@ impl Source {
             .inspect(|it| _ = it.outbox.push(&Message::Audit(message)));
     }
 
+    async fn watch_lateness(self: Arc<Self>) {
+        let mut lateness = Lateness::default();
+        loop {
+            tokio::time::sleep(Lateness::LOOK_PERIOD).await;
+            let is_late = lateness.look(&self.host.status(), tokio::time::Instant::now());
+            self.is_late.store(is_late, Relaxed);
+        }
+    }
+
     fn serve_downlink(&self, replica: NodeId, call: &mut Connection) -> io::Result<()> {
         let Message::Join(number, index) = Message::receive_first(call)? else {
             return Err(out_of_place());
@@ -109,7 +123,7 @@ impl Source {
         let session =
             Arc::new(Session { replica, number, began: Instant::now(), outbox, has_uplink });
         if let Err(why) = self.admit(&session, call) {
-            return call.send(&[Message::Declined(why.into()).to_bytes()]);
+            return call.send(&[Message::Declined(why).to_bytes()]);
         }
         let outcome = self.feed(&session, call, index);
         session.outbox.close();
@@ -131,15 +145,17 @@ impl Source {
         outcome
     }
 
-    fn admit(&self, session: &Arc<Session>, call: &Connection) -> Result<(), &'static str> {
+    fn admit(&self, session: &Arc<Session>, call: &Connection) -> Result<(), String> {
         let (id, state) =
             (session.replica, self.host.ledger().ok_or("it is recovering")?.cluster());
         if state.replicas().get(id).is_none_or(|it| it.key != call.peer_key()) {
             return Err(
-                "the cluster does not list this replica: run `forewarn add-node --replica`",
+                "the cluster does not list this replica: run `forewarn add-node --replica`".into(),
             );
         }
-        self.check_fit_for(id, &self.host.status())?;
+        let status = self.host.status();
+        self.check_may_feed(id, &status)?;
+        self.problem(&status).map_or(Ok(()), Err)?;
         self.change_sessions(|all| {
             all.remove(&id).inspect(|earlier| earlier.outbox.close());
             // Those that have been asked to leave may still be here.
@@ -151,18 +167,15 @@ impl Source {
         Ok(())
     }
 
-    /// Lower ids come first, since they have fewer other nodes to follow.
-    fn check_fit_for(&self, replica: NodeId, status: &Status) -> Result<(), &'static str> {
-        // A halt is no reason to leave, and must be heard of.
-        let mut faults = status.alarms.iter().filter(|it| it.code != Code::Halted);
+    fn problem(&self, status: &Status) -> Option<String> {
+        fitness::problem(status, self.is_late.load(Relaxed))
+    }
+
+    /// By its place in the tree. Lower ids come first, since they have fewer other nodes to follow.
+    fn check_may_feed(&self, replica: NodeId, status: &Status) -> Result<(), &'static str> {
         Err(match status {
             Status { role: Role::Leader, .. } => "it leads",
-            Status { role: Role::Recovering, .. } => "it is recovering",
             Status { role: Role::Replica, id, .. } if *id >= replica => "it is a later replica",
-            Status { leader: None, .. } | Status { is_unlinked: true, .. } => "it hears no leader",
-            Status { is_restarting: true, .. } => "it is about to restart",
-            _ if status.is_starved || status.lag > LAG_BLOCKS_MAX => "it is slow",
-            _ if faults.any(|it| it.code.effect().refuses_payments()) => "it takes no payments",
             _ if self.sessions.lock().range(..replica).count() >= self.fed_max => {
                 "it feeds enough replicas"
             }
@@ -219,13 +232,14 @@ impl Source {
 
     fn heartbeat(&self, session: &Session, commit: u64) -> Heartbeat {
         let (host, status) = (&self.host, self.host.status());
+        let is_well = self.problem(&status).is_none();
         Heartbeat {
             sent_us: session.began.elapsed().as_micros() as u64,
-            is_fit: self.check_fit_for(session.replica, &status).is_ok(),
+            is_fit: is_well && self.check_may_feed(session.replica, &status).is_ok(),
             term: status.term,
             leader: status.leader.filter(|_| !status.is_unlinked),
             commit,
-            head: status.head,
+            head: if is_well { status.head + status.lag } else { u64::MAX },
             time_ms: host.time_ms(),
             latest_time_ms: host.latest_time_ms(),
             audit: host.audit_briefing().into_iter().map(Raw).collect(),

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use forewarn_peers::Connection;
 use forewarn_rpc::{Arrival, Batch, MAIL_PER_SECOND_MAX, SubmitError};
-use forewarn_types::Refusal;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
@@ -17,8 +16,12 @@ use crate::message::{Message, Outcome, Payment, out_of_place};
 use crate::outbox::OUTBOX_BYTES_MAX;
 use crate::post::Hop;
 
-/// Undecided calls of one replica. The gateway bounds their bytes, as it does its own clients'.
-const CALLS_MAX: usize = 1 << 16;
+/// Of all replicas' undecided calls. It is more than a gateway holds, so that the gateway decides who gives way.
+/// It binds only at a replica whose own source takes nothing.
+pub(super) const CALL_BYTES_MAX: usize = 128 << 20;
+const CALL_OVERHEAD_BYTES: usize = 256;
+/// Each call must leave room for so many of its size.
+const SPARE_FACTOR: usize = 256;
 /// Each may cost this node a read.
 const INQUIRIES_PER_SECOND_MAX: usize = 10_000;
 
@@ -108,10 +111,13 @@ impl<'a> Requests<'a> {
         let mut calls = self.calls.lock();
         if calls.open.contains_key(&call) {
             return Err(out_of_place());
-        } else if calls.open.len() >= CALLS_MAX {
-            tell(Outcome::Refused(Refusal::Overloaded));
-            return Ok(());
         }
+        let (room, bytes) = (&self.source.room, raw.len() + CALL_OVERHEAD_BYTES);
+        let place = room.clone().try_acquire_many_owned(bytes as u32).ok();
+        let Some(place) = place.filter(|_| room.available_permits() >= SPARE_FACTOR * bytes) else {
+            tell(Outcome::overloaded());
+            return Ok(());
+        };
         let timeout = Duration::from_millis(timeout_ms.into());
         let answer = host.submit(raw, batch.map(|id| calls.join_batch(id)), arrival, timeout);
         let chosen = self.chosen.clone();
@@ -131,6 +137,7 @@ impl<'a> Requests<'a> {
             };
             // First, since the replica may then give the batch's number to another.
             all.lock().end(call);
+            drop(place);
             tell(outcome);
         });
         calls.open.insert(call, (task.abort_handle(), batch));

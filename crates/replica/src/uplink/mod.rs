@@ -45,6 +45,8 @@ const TIME_LIFE: Duration = Duration::from_secs(2);
 /// As long as a member may be late in applying a block, and pass its health check.
 const LATENESS_MAX: Duration = Duration::from_secs(2);
 
+const UNANSWERED: &str = "none has answered";
+
 pub struct Uplink {
     host: Arc<dyn Host>,
     peers: Peers,
@@ -93,6 +95,11 @@ impl Uplink {
         self.session().map(|it| it.source)
     }
 
+    /// False soon after its source falls silent, though the session lasts longer.
+    pub fn hears_source(&self) -> bool {
+        self.session().is_some_and(|it| it.takes_calls())
+    }
+
     /// A block number that covers everything receipted anywhere before this call. It waits for as long as
     /// there is no source, or no leader.
     pub fn leader_head(&self) -> impl Future<Output = Option<u64>> + use<> {
@@ -114,7 +121,7 @@ impl Uplink {
             .map(|(age, time_ms)| time_ms + age.as_millis() as u64)
     }
 
-    /// Whether it lacks what its source had long ago, for all that it can tell. A heartbeat that was held up is no news.
+    /// Whether it lacks what a sound source knew of long ago, for all that it can tell. A heartbeat that was held up is no news.
     pub fn is_late(&self) -> bool {
         let own = self.ledger.head_number();
         !self.heads.lock().iter().any(|(at, head)| *head <= own && at.elapsed() <= LATENESS_MAX)
@@ -167,12 +174,13 @@ impl Uplink {
         let mut look_near_at = search_at;
         loop {
             earlier.retain(|it| !it.end_if_idle());
+            for silent in earlier.iter().filter(|it| !it.takes_calls()) {
+                silent.is_forsaken.send_if_modified(|it| !std::mem::replace(it, true));
+            }
             let session = self.session();
             if session.is_none() {
                 self.replication.hear_source(0, None, 0);
-                self.trouble
-                    .lock()
-                    .get_or_insert_with(|| (Instant::now(), "none has answered".into()));
+                self.trouble.lock().get_or_insert_with(|| (Instant::now(), UNANSWERED.into()));
             }
             let (now, must_move) =
                 (Instant::now(), session.as_ref().is_none_or(|it| it.is_to_be_left()));
@@ -226,7 +234,11 @@ impl Uplink {
             thread::sleep(PAUSE);
         }
         reasons.truncate(3);
-        self.trouble.lock().iter_mut().for_each(|(_, why)| *why = reasons.join("; "));
+        if let Some((_, why)) = &mut *self.trouble.lock()
+            && std::mem::replace(why, reasons.join("; ")) == UNANSWERED
+        {
+            tracing::warn!("no node to follow: {why}");
+        }
         false
     }
 
@@ -288,7 +300,8 @@ impl Uplink {
                 self.ask_head();
             }
             Message::Mail(mail) if is_current() => self.post.receive(Hop::Source, mail),
-            Message::Heartbeat(_) | Message::Mail(_) => {}
+            Message::Heartbeat(heartbeat) => session.hear(heartbeat),
+            Message::Mail(_) => {}
             Message::Audit(message) => self.host.hear_source(session.source, &message),
             Message::Paid(call, outcome) => session.answer(call, outcome),
             Message::Head(question, number, commit) => {

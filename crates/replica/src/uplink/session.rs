@@ -8,15 +8,20 @@ use std::time::{Duration, Instant};
 use forewarn_peers::Connection;
 use forewarn_types::NodeId;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
+use crate::credits::CallId;
 use crate::message::{Heartbeat, Message, Outcome, Payment};
-use crate::outbox::Outbox;
+use crate::outbox::{OUTBOX_BYTES_MAX, Outbox};
 
 /// A source that is silent, or has no leader, is given this long. It outlasts an election, which a crowd of
 /// handshakes would only slow.
 const PATIENCE: Duration = Duration::from_millis(600);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+/// Of the outbox, payments leave this much to other messages, and those of a batch as much again to single ones.
+const RESERVE_BYTES: usize = 1 << 20;
+/// Each must also leave room for so many of its size.
+const SPARE_FACTOR: usize = 16;
 
 pub(super) struct Session {
     pub source: NodeId,
@@ -24,6 +29,8 @@ pub(super) struct Session {
     pub outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
     heard: Mutex<Heard>,
+    /// Another has taken its place, and its source is silent.
+    pub is_forsaken: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -41,14 +48,25 @@ struct Heard {
     last: Option<Heartbeat>,
 }
 
+/// A call's source and name, and its outcome unless the session has ended first.
+pub(super) type Reply = (NodeId, CallId, Option<Outcome>);
+
 /// Cancels its call, unless that has been answered.
-struct Ticket<'a>(&'a Session, u64);
+struct Ticket(Arc<Session>, u64);
 
 impl Session {
     pub fn new(source: NodeId, number: u64) -> Self {
         let now = Instant::now();
         let heard = Heard { origin: now, at: now, fit_at: now, last: None }.into();
-        Self { source, number, outbox: Arc::default(), calls: Mutex::default(), heard }
+        let (outbox, calls, is_forsaken) = Default::default();
+        Self { source, number, outbox, calls, heard, is_forsaken }
+    }
+
+    #[cfg(test)]
+    pub fn heard_for_ever(source: NodeId) -> Self {
+        let session = Self::new(source, source.into());
+        session.heard.lock().at += Duration::from_secs(86_400);
+        session
     }
 
     pub fn write(&self, mut call: Connection) -> io::Result<()> {
@@ -99,19 +117,22 @@ impl Session {
             || heard.last.as_ref().is_some_and(|it| !it.is_fit && it.leader.is_some())
     }
 
-    /// Sends the payment that `number` makes of its call's number. `None` if it has not left, and never will.
-    /// The answer is that number if the session ends first.
-    pub fn call(
-        &self,
-        number: impl FnOnce(u64) -> Payment,
-    ) -> Option<impl Future<Output = Result<Outcome, u64>>> {
+    /// Sends the payment under its own number. `None` if it has not left.
+    pub fn call(self: &Arc<Self>, payment: Payment) -> Option<impl Future<Output = Reply> + use<>> {
         let ((sender, answer), mut calls) = (oneshot::channel(), self.calls.lock());
-        let call = calls.made;
-        self.outbox.push(&Message::Pay(number(call))).then(|| {
+        let reserve = RESERVE_BYTES * (1 + usize::from(payment.batch.is_some()));
+        // One that is too large for any outbox has been refused already.
+        let spare = (SPARE_FACTOR * payment.raw.len()).min(OUTBOX_BYTES_MAX / 2);
+        let (call, has_room) =
+            (calls.made, self.outbox.bytes() + spare + reserve <= OUTBOX_BYTES_MAX);
+        (has_room && self.outbox.push(&Message::Pay(Payment { call, ..payment }))).then(|| {
             calls.made += 1;
             calls.open.insert(call, sender);
-            let ticket = Ticket(self, call);
-            async move { (answer.await.map_err(|_| call), ticket).0 }
+            let ticket = Ticket(self.clone(), call);
+            async move {
+                let Ticket(session, _) = &ticket;
+                (session.source, (session.number, call), answer.await.ok())
+            }
         })
     }
 
@@ -135,9 +156,9 @@ impl Session {
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Ticket {
     fn drop(&mut self) {
-        let Self(session, call) = *self;
+        let Self(ref session, call) = *self;
         if session.calls.lock().open.remove(&call).is_some()
             && !session.outbox.push(&Message::Cancel(call))
         {

@@ -1,7 +1,5 @@
 //! Whether a load balancer should send its clients to this node.
 
-use std::collections::VecDeque;
-use std::iter::from_fn;
 use std::mem::take;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,10 +12,9 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::Server;
-use crate::limits::{APPLY_DELAY_MAX, FEED_SILENCE_MAX, HEALTHY_LAG_MAX};
-use crate::{Role, Status};
+use crate::limits::FEED_SILENCE_MAX;
+use crate::{Lateness, Role, Status};
 
-const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// Outlasts an election, in which no node is healthy. A balancer drains a node at the first word.
 const DRAIN_DELAY: Duration = Duration::from_secs(1);
 
@@ -39,25 +36,10 @@ impl Progress {
 impl Server {
     /// Why a load balancer should send its clients elsewhere.
     pub(super) fn problem(&self, status: &Status) -> Option<String> {
-        Some(match status {
-            _ if let Some(alarm) = status.alarms.text(Effect::refuses_payments) => {
-                format!("alarm: {alarm}")
-            }
-            _ if self.stopping.load(Relaxed) => "stopping".into(),
-            Status { is_restarting: true, .. } => "about to restart".into(),
-            Status { is_being_removed: true, .. } => "about to be removed".into(),
-            Status { role: Role::Recovering, is_away: false, .. } => "recovering".into(),
-            Status { leader: None, .. } => "no leader is known".into(),
-            Status { is_unlinked: true, .. } => "no link to the leader".into(),
-            Status { lag, .. } if *lag > HEALTHY_LAG_MAX => format!("{lag} blocks behind"),
-            _ if status.is_behind || self.progress.is_late.load(Relaxed) => {
-                "it applies blocks late, or not at all".into()
-            }
-            Status { is_starved: true, .. } => "too slow: this machine lacks CPU time".into(),
-            Status { is_copying_history: true, .. } => "copying history".into(),
-            Status { is_away: true, .. } => "recovering".into(),
-            _ => return None,
-        })
+        match self.stopping.load(Relaxed) && !status.refuses_payments() {
+            true => Some("stopping".into()),
+            false => status.problem(self.progress.is_late.load(Relaxed)),
+        }
     }
 
     /// The same for reads of blocks that the node has, which need no leader.
@@ -86,26 +68,15 @@ impl Server {
         }
     }
 
-    /// Never returns. On a quiet chain a node can be minutes behind and lack few blocks. And a
-    /// balancer may leave a WebSocket on a node that it has taken out.
+    /// Never returns. A balancer may leave a WebSocket on a node that it has taken out.
     pub(super) async fn watch_progress(&self) {
-        let (mut head, mut served) = (0, Instant::now());
-        // About the block that was known to be committed at each look, since nothing was last lacking.
-        let mut known = VecDeque::new();
+        let (mut head, mut served, mut lateness) = (0, Instant::now(), Lateness::default());
         loop {
-            sleep(LOOK_PERIOD).await;
+            sleep(Lateness::LOOK_PERIOD).await;
             let (status, now) = (self.api.backend.status(), Instant::now());
             self.api.unapplied.forget_through(status.head);
             let has_moved = std::mem::replace(&mut head, status.head) != status.head;
-            match status.lag {
-                0 => known.clear(),
-                lag => known.push_back((now, head + lag)),
-            }
-            let due = from_fn(|| known.pop_front_if(|(at, _)| now - *at >= APPLY_DELAY_MAX)).last();
-            // Looks are not evenly spaced, so one may find nothing newly due.
-            if due.is_some() || known.is_empty() {
-                self.progress.is_late.store(due.is_some_and(|(_, block)| head < block), Relaxed);
-            }
+            self.progress.is_late.store(lateness.look(&status, now), Relaxed);
             let (is_well, mut unwell) =
                 (self.problem(&status).is_none(), self.progress.unwell.lock());
             *unwell = (!is_well).then(|| unwell.unwrap_or(now));

@@ -1,0 +1,110 @@
+//! A replica serves its clients as a member would, whatever becomes of its source, or it fails `/health`.
+
+use std::process::Stdio;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, thread};
+
+use forewarn_replica::{Message, Outcome, Payment};
+use forewarn_types::wire::{Reader, Wire};
+
+use crate::harness::Signal;
+use crate::tree::{join, mock};
+use crate::*;
+
+/// A drain outlasts its command. With every member in one, a replica has no other choice.
+fn drain_every_member(devnet: &Devnet) {
+    for id in 0..5 {
+        let mut remove = devnet.command(&["remove-node", &id.to_string(), "--drain", "10m"]);
+        let mut remove = remove.stdout(Stdio::null()).spawn().unwrap();
+        let problem = || devnet.client(id).health_problem();
+        eventually("the member drains", || {
+            problem().filter(|it| it.contains("about to be removed"))
+        });
+        remove.kill().and_then(|()| remove.wait()).unwrap();
+    }
+}
+
+#[test]
+fn a_member_that_is_being_removed_is_no_source() {
+    let mut devnet = cluster(5, 1, &[]);
+    devnet.end_node(5, Signal::TERM);
+    drain_every_member(&devnet);
+    let log = devnet.node_dir(5).join("node.log");
+    fs::write(&log, "").unwrap();
+    devnet.start_node(5);
+    let is_declined = eventually("a member takes the replica, or declines", || {
+        let log = fs::read_to_string(&log).unwrap();
+        let is_declined = log.contains("about to be removed");
+        (is_declined || log.contains("following the log")).then_some(is_declined)
+    });
+    assert!(is_declined, "a member that drains calls itself fit");
+}
+
+#[test]
+fn a_replica_that_has_only_an_unfit_source_fails_its_health_check_too() {
+    let devnet = cluster(5, 1, &[]);
+    drain_every_member(&devnet);
+    eventually("it fails", || devnet.client(5).health_problem());
+}
+
+#[test]
+fn the_removal_of_its_source_fails_none_of_a_replicas_payments() {
+    let devnet = cluster(5, 1, &[]);
+    let removal = format!("remove-node {}", source_of(&devnet, 5));
+    run_while_paying(&devnet, &mut Wallet::new(0), 5, &removal);
+}
+
+#[test]
+fn a_replica_that_was_down_while_every_node_left_follows_their_successors() {
+    let mut devnet = cluster(4, 1, &[]);
+    devnet.end_node(4, Signal::TERM);
+    for (old, new) in (0..4).zip(5..) {
+        devnet.add_node(new);
+        run(&devnet, &format!("remove-node {old} --drain 0s"));
+        devnet.end_node(old, Signal::KILL);
+    }
+    devnet.start_node(4);
+    devnet.wait_until_serving(4);
+    devnet.client(4).send(&Wallet::new(0).pay(Address::ZERO, 1));
+}
+
+#[test]
+fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
+    const WAITING: u64 = 66_000;
+    let mut devnet = cluster(4, 1, &[]);
+    devnet.end_node(4, Signal::KILL);
+    let (replica, mut bank) = (mock(&devnet, 4), Wallet::new(0));
+    let [mut down, mut up] = eventually("it is taken", || join(&replica, devnet.follower()));
+    // The first is lost on its way, so the second waits.
+    let [_, early] = [1, 2].map(|value| bank.pay(Address::ZERO, value));
+    let single = Wallet::new(1).pay(Address::ZERO, 1);
+    let pay = |call| {
+        let raw = if call < WAITING { early.clone() } else { single.clone() };
+        let payment =
+            Payment { call, raw, batch: None, earliest_us: i64::MAX >> 16, timeout_ms: 60_000 };
+        Message::Pay(payment).to_bytes()
+    };
+    let is_done = AtomicBool::new(false);
+    let outcome = thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut frames = Vec::from_iter((0..=WAITING).map(pay)).into_iter();
+            while !is_done.load(Relaxed)
+                && up.send(&Vec::from_iter(frames.by_ref().take(1_000))).is_ok()
+            {
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        let outcome = std::iter::from_fn(|| down.receive().ok()).find_map(|frame| {
+            let mut reader = Reader::new(&frame);
+            let mut messages = std::iter::from_fn(|| reader.read().ok());
+            messages.find_map(|it| match it {
+                Message::Paid(WAITING, outcome) => Some(outcome),
+                _ => None,
+            })
+        });
+        is_done.store(true, Relaxed);
+        outcome
+    });
+    assert!(matches!(outcome, Some(Outcome::First(_) | Outcome::Repeat(_))), "{outcome:?}");
+}
