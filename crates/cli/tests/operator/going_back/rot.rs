@@ -4,6 +4,10 @@ use std::process::Stdio;
 
 use super::*;
 
+fn gauge(old: &Old, name: &str) -> f64 {
+    old.devnet.client(0).metric(&format!("forewarn_archive_{name}"))
+}
+
 #[test]
 fn a_damaged_backup_fails_each_run_and_still_follows_the_chain() {
     let mut old = Old::start();
@@ -13,7 +17,13 @@ fn a_damaged_backup_fails_each_run_and_still_follows_the_chain() {
     let (place, before) = (old.back_up(), block_of(old.receipts.last().unwrap()));
     old.grow_until("forewarn_archive_checkpoint_block", before);
     run(&old.devnet, &format!("drop-write-sets --through {}", block_of(&old.receipts[20])));
-    old.grow_until("forewarn_archive_thinned_periods", 2);
+    // An archive that lags keeps an old checkpoint, and so drops no write sets.
+    while gauge(&old, r#"thinned_periods{archive="1"}"#) < 2.0 {
+        assert!(old.receipts.len() < 3000, "the checkpoints never pass");
+        old.fill(2);
+        let ready = gauge(&old, "ready_periods");
+        eventually("it keeps up", || (gauge(&old, "safe_periods") >= ready).then_some(()));
+    }
     old.back_up();
     let rotten = object(&place, 0, "blocks");
     flip(&rotten, |length| length / 2);
