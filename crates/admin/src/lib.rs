@@ -117,6 +117,9 @@ pub enum Request {
     Backup,
     /// Answered by an [`Oldest`]. Declined for good if the node has, or reaches, the first blocks.
     Oldest,
+    /// Has the node look for every period in its own volume, once for each such random number. Answered by how many
+    /// it has yet to see, or by `None` if no volume holds its history. Declined while one is missing.
+    SeeVolume(u64),
     /// Answered by [`BackupNotes`].
     BackupNotes,
     /// To the leader: an encoded command of `forewarn-cluster`. Answered, once it has committed, by

@@ -75,11 +75,6 @@ pub enum Error {
     NotKept(u64),
     #[error("{0} has just been written, and the storage does not show it")]
     NotShown(String),
-    #[error(
-        "{0} and its other copy are damaged. They may be of a history that was given up, so no checkpoint is \
-         deleted there. Put them back, or delete both"
-    )]
-    LostHead(String),
     #[error("no archive that this node reaches holds {0}")]
     NotHeld(String),
     #[error("this node's log does not give the seal that the cluster recorded for period {0}")]

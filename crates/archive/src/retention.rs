@@ -56,6 +56,8 @@ pub struct View<'a> {
     /// How many of the first periods it has frozen, and the cluster has checked.
     pub ready_periods: u64,
     pub checked_block: u64,
+    /// Its log has only the blocks after this one.
+    pub base_block: u64,
     /// How much longer than other jobs a checkpoint may take.
     pub checkpoint_ms: u64,
     pub leader: Option<NodeId>,
@@ -164,6 +166,14 @@ impl Retention {
         for (period, _) in outcome.iter().flat_map(|it| &it.periods) {
             self.doubt(call.archive, *period);
         }
+    }
+
+    /// Begins a round of the roll, unless one has begun for that `token`. Returns how many periods it has yet to
+    /// see, or what is wrong. `None` if the place is out of reach.
+    pub fn see(&mut self, place: usize, token: u64, view: &View) -> Result<Option<u64>, String> {
+        let place = &mut self.places[place];
+        let Some(held) = place.holding(view) else { return Ok(None) };
+        place.roll.see(held, token).map(Some)
     }
 
     /// The oldest period that was absent from a place, until all have been found there since.
@@ -300,7 +310,17 @@ impl Retention {
                     .is_some_and(|it| it.1 + turns * self.patience(lane, view) < view.now_ms)
             });
             let behind = view.ready_periods.saturating_sub(holding.periods());
-            if is_stuck || (behind > BEHIND_MAX && holding.counts(nodes)) {
+            let archived = view.state.archives().iter().map(|it| it.1.last_block()).max();
+            // Another archive may then have the only copy of those.
+            let given_up = holding.beginning.unwrap_or_default().after.block;
+            if holding.last_block().max(given_up) < view.base_block.min(archived.unwrap_or(0)) {
+                all.push(alarm!(
+                    ArchiveBehind,
+                    "archive {} is being filled, and lacks {} periods",
+                    number,
+                    behind
+                ));
+            } else if is_stuck || (behind > BEHIND_MAX && holding.counts(nodes)) {
                 all.push(alarm!(
                     ArchiveBehind,
                     "archive {} is slow or stuck, and lacks {} periods",

@@ -1,6 +1,7 @@
 //! Nodes that have dropped old history, and still answer for it.
 
 mod harness;
+mod old_history;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -12,6 +12,7 @@
 //! settled           the newest blocks that the node knows of, and since when
 //! archive-mount     the archive's folder, once that has been seen to be a mount point
 //! archive-folders   the node's own archive, and any former one that it still needs
+//! archive-places    the same for shared archives
 //! data-mount        empty; data/ has been a mount point. So too log-mount, store-mount and genesis-mount
 //! data/unpacked     with which keys the data last started; see `packing.rs`
 //! data/             everything else; empty it and the node fetches it again from its peers
@@ -55,6 +56,10 @@ impl NodeFolder {
 
     pub fn remembered_file(&self) -> PathBuf {
         self.0.join("remembered")
+    }
+
+    pub fn archive_places_file(&self) -> PathBuf {
+        self.0.join("archive-places")
     }
 
     pub fn archive_folders_file(&self) -> PathBuf {

@@ -122,6 +122,7 @@ impl Node {
                 spare(replica()?, self.config.id, *id, Absence::Restart).map(Value::from)
             }
             Request::Backup => replica().map(|_| Value::Null),
+            Request::SeeVolume(token) => replica()?.archiver.see_volume(*token).map(|it| json!(it)),
             Request::Oldest => replica()?.archiver.oldest().map(|it| json!(it)),
             Request::Resume { members } => {
                 crate::forced::vouch(&replica()?.replication, members).map(Value::from)

@@ -4,7 +4,7 @@
 //! node goes round the periods by itself, newest first. Every call also has both ends, where losses begin: a place is
 //! emptied in the order of its names, and a snapshot or a copy lacks the newest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use forewarn_cluster::archives::{ArchiveId, CheckpointId, Holding};
 
@@ -13,6 +13,8 @@ use crate::{Absent, Result, RollCall};
 
 /// Of the round, in each call.
 const SHARE: u64 = 32;
+/// Commands that may wait for a round at once.
+const TOKENS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Roll {
@@ -28,6 +30,12 @@ pub(super) struct Roll {
     /// A repair can outrun whatever is deleting. So it also hurries until then.
     wary_until_ms: u64,
     suspects: Vec<u64>,
+    /// Those of the commands for which a round was begun.
+    tokens: VecDeque<u64>,
+    /// One of them waits.
+    is_awaited: bool,
+    /// The call under way began before that, and counts for nothing.
+    is_stale: bool,
     /// The oldest period that was absent, and an object of it, until nothing is owed.
     pub lack: Option<(u64, String)>,
     pub absent_checkpoint: Option<CheckpointId>,
@@ -36,6 +44,28 @@ pub(super) struct Roll {
 }
 
 impl Roll {
+    /// See [`Retention::see`](super::Retention::see).
+    pub fn see(
+        &mut self,
+        (archive, holding): (ArchiveId, &Holding),
+        token: u64,
+    ) -> Result<u64, String> {
+        let count = holding.periods() - holding.first_period();
+        if self.archive != Some(archive) {
+            return Ok(count);
+        } else if !self.tokens.contains(&token) {
+            self.tokens.push_front(token);
+            self.tokens.truncate(TOKENS_MAX);
+            (self.owed, self.is_awaited, self.is_stale) = (count, true, true);
+        }
+        let failure = self.failure.as_ref().filter(|it| it.1 > 2);
+        match (holding.suspects.keys().next(), failure) {
+            (Some(period), _) => Err(format!("its volume is in doubt from period {period}")),
+            (_, Some((why, _))) => Err(why.clone()),
+            _ => Ok(self.owed),
+        }
+    }
+
     pub fn next(
         &mut self,
         (archive, holding): (ArchiveId, &Holding),
@@ -52,10 +82,16 @@ impl Roll {
             (self.owed, self.wary_until_ms) = (count, now_ms + timing.patience);
         }
         let is_hurried = self.owed > 0 || now_ms < self.wary_until_ms;
-        let wait_ms = if is_hurried { timing.retry } else { timing.look };
+        self.is_awaited &= self.owed > 0;
+        let wait_ms = match is_hurried {
+            true if self.is_awaited && self.failure.is_none() && self.lack.is_none() => 0,
+            true => timing.retry,
+            false => timing.look,
+        };
         if count == 0 || self.called_ms.is_some_and(|it| now_ms < it + wait_ms) {
             return None;
         }
+        self.is_stale = false;
         let cursor = self.cursor.clamp(held.start, held.end);
         let round = (held.start..cursor).rev().chain((cursor..held.end).rev());
         let share = Vec::from_iter(round.take(SHARE as usize));
@@ -82,7 +118,7 @@ impl Roll {
         };
         (self.cursor, self.periods) = (call.cursor, call.held.end);
         self.absent_checkpoint = absent.checkpoint;
-        self.owed = self.owed.saturating_sub(SHARE);
+        self.owed = self.owed.saturating_sub(if self.is_stale { 0 } else { SHARE });
         if let Some(oldest) = absent.periods.first() {
             self.lack = self.lack.take().into_iter().chain([oldest.clone()]).min();
             self.owed = call.held.end - call.held.start;

@@ -279,11 +279,14 @@ impl World {
 
     fn view<'a>(&self, state: &'a ClusterState) -> View<'a> {
         let Self { ready_periods, leader, now_ms, .. } = *self;
+        let dropped = self.nodes.iter().map(|it| it.log.first_period).min().unwrap_or(0);
+        let dropped = &self.truth[..self.truth.len().min(dropped as usize)];
         let checked_block = self.head().saturating_sub(self.unchecked);
         View {
             state,
             ready_periods,
             checked_block,
+            base_block: dropped.last().map_or(0, |it| it.0.last_block),
             checkpoint_ms: 0,
             leader,
             now_ms,
@@ -361,6 +364,12 @@ impl World {
         {
             machine.called(place, &call, call.run(state.archives(), archive), self.now_ms);
         }
+    }
+
+    pub fn see(&mut self, at: usize, token: u64) -> Result<Option<u64>, String> {
+        let state = self.nodes[at].state.clone();
+        let view = self.view(&state);
+        self.nodes[at].machine.see(0, token, &view)
     }
 
     /// As with real sizes, where it takes months.

@@ -307,6 +307,12 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
             report.members.0.len() > fewest,
             "a cluster needs at least {fewest} nodes; add one first"
         );
+        if !is_lost {
+            let others = Vec::from_iter(
+                report.members.ids().filter(|it| *it != id && !report.unheard.contains(it)),
+            );
+            cluster.see_a_volume_without(id, &others)?;
+        }
     } else if !cluster.roster.retired.contains(&id) {
         cluster.host(id)?;
     }

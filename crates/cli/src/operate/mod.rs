@@ -19,6 +19,7 @@ pub mod rules;
 pub mod sites;
 pub mod status;
 pub mod system_calls;
+mod volumes;
 
 use std::path::PathBuf;
 use std::thread;

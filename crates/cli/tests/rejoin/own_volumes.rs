@@ -195,3 +195,25 @@ fn one_bucket_is_no_volume_and_a_node_says_why_it_cannot_trim() {
     chain.devnet.start_node(id);
     eventually("it says so", || chain.devnet.problems().find("upkeep.archive_is_durable"));
 }
+
+#[test]
+fn a_node_is_not_removed_while_only_its_volume_has_an_object() {
+    let mut cluster = archive::start();
+    let before = archive::objects(&archive::archive(&cluster, 4));
+    let lost = before
+        .keys()
+        .find(|it| it.parent().unwrap().ends_with("001") && it.extension().unwrap() == "blocks");
+    let lost = lost.unwrap().strip_prefix(archive::archive(&cluster, 4)).unwrap();
+    cluster.devnet.end_node(4, Signal::TERM);
+    let copies = [0, 1, 2, 3].map(|id| archive::archive(&cluster, id).join(lost));
+    copies.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let remove = |it: &Cluster| it.devnet.command(&["remove-node", "4"]);
+    let refusal = harness::fails(&mut remove(&cluster));
+    assert!(refusal.contains("remove-node 4 --lost"), "{refusal}");
+
+    cluster.devnet.start_node(4);
+    eventually("it is removed", || {
+        remove(&cluster).output().unwrap().status.success().then_some(())
+    });
+    assert!(copies.iter().any(|it| it.exists()));
+}

@@ -1,14 +1,15 @@
-//! The volumes that `upkeep.archive` used to name. They are only read, and only until the node has their
-//! history elsewhere.
+//! The volumes and shared archives that `upkeep.archive` used to name. They are only read, and only until the node
+//! has seen their history elsewhere.
 //!
-//! The operator deletes an old folder once there is no alarm. So a volume is noted before it is first used, and
-//! the alarm is up before the node serves.
+//! The operator deletes an old one once there is no alarm. So each is noted before it is first used, and the alarm
+//! is up before the node serves.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use forewarn_cluster::archives::Archives;
+use forewarn_config::Location;
 use forewarn_disk::Disk;
 use forewarn_log::LogReader;
 use forewarn_rejoin::{PathList, Volume, linked_folder};
@@ -27,7 +28,56 @@ pub struct Formers {
     noted: Mutex<BTreeSet<PathBuf>>,
     /// Each folder that an earlier release's links lead to, and where the last of them begins.
     linked: BTreeMap<PathBuf, Position>,
+    shared: Shared,
     pub reached: Mutex<Vec<Reached>>,
+}
+
+/// Shared archives have a note of their own, since 0.5.0 would take each line of the other for a former volume.
+struct Shared {
+    file: PathBuf,
+    present: BTreeSet<String>,
+    noted: Mutex<BTreeSet<String>>,
+}
+
+/// Alarms must not wait for the disk, so writers take turns by this lock.
+static WRITING: Mutex<()> = Mutex::new(());
+
+fn edit<T: Clone + PartialEq>(
+    noted: &Mutex<T>,
+    change: impl FnOnce(&mut T),
+    write: impl FnOnce(&T) -> io::Result<()>,
+) -> io::Result<()> {
+    let _turn = WRITING.lock();
+    let mut wanted = noted.lock().clone();
+    change(&mut wanted);
+    if wanted != *noted.lock() {
+        write(&wanted)?;
+        *noted.lock() = wanted;
+    }
+    Ok(())
+}
+
+impl Shared {
+    fn of(node: &Node) -> Self {
+        let file = node.folder.archive_places_file();
+        let text = fs::read(&file).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::error!("cannot read {}: {error}", file.display());
+            }
+            Vec::new()
+        });
+        let noted = BTreeSet::from_iter(String::from_utf8_lossy(&text).lines().map(String::from));
+        let present =
+            node.config.upkeep.shared_archives().iter().map(Location::to_string).collect();
+        Self { file, present, noted: noted.into() }
+    }
+
+    fn edit(&self, disk: &Disk, change: impl FnOnce(&mut BTreeSet<String>)) -> io::Result<()> {
+        edit(&self.noted, change, |all| {
+            let text = String::from_iter(all.iter().map(|it| format!("{it}\n")));
+            disk.replace(&self.file, text.as_bytes())
+        })
+    }
 }
 
 impl Formers {
@@ -38,11 +88,29 @@ impl Formers {
         let links =
             log.starts().into_iter().filter_map(|it| Some((linked_folder(log, it.index + 1)?, it)));
         let (disk, linked) = (node.disk.clone(), links.collect());
-        Self { disk, present, note, noted: noted.into(), linked, reached: Mutex::default() }
+        let (shared, reached) = (Shared::of(node), Mutex::default());
+        Self { disk, present, note, noted: noted.into(), linked, shared, reached }
     }
 
-    pub fn folders(&self) -> Vec<PathBuf> {
-        self.noted.lock().iter().filter(|it| !self.is_present(it)).cloned().collect()
+    pub fn volumes(&self) -> Vec<Location> {
+        self.noted
+            .lock()
+            .iter()
+            .filter(|it| !self.is_present(it))
+            .map(|it| it.clone().into())
+            .collect()
+    }
+
+    pub fn all(&self) -> Vec<Location> {
+        let (volumes, Shared { present, noted, .. }) = (self.volumes(), &self.shared);
+        volumes
+            .into_iter()
+            .chain(noted.lock().difference(present).flat_map(|it| Location::parse(it)))
+            .collect()
+    }
+
+    pub fn note_shared(&self, place: &Location) -> io::Result<()> {
+        self.shared.edit(&self.disk, |noted| _ = noted.insert(place.to_string()))
     }
 
     pub fn note_present(&self) -> io::Result<()> {
@@ -50,7 +118,8 @@ impl Formers {
     }
 
     pub fn forget(&self) -> io::Result<()> {
-        self.edit(|noted| noted.retain(|it| self.present.iter().any(|own| own.dir == *it)))
+        self.edit(|noted| noted.retain(|it| self.present.iter().any(|own| own.dir == *it)))?;
+        self.shared.edit(&self.disk, |noted| noted.retain(|it| self.shared.present.contains(it)))
     }
 
     /// The last block that any of those in reach holds, or 0.
@@ -61,11 +130,15 @@ impl Formers {
 
     pub fn alarm(&self, base: Position) -> Option<Alarm> {
         let linked = self.linked.iter().filter(|it| *it.1 >= base && !self.is_present(it.0));
-        let old = BTreeSet::from_iter(linked.map(|it| it.0.clone()).chain(self.folders()));
-        let old =
-            old.iter().map(|it| it.display().to_string()).reduce(|all, it| all + " and " + &it)?;
-        let alarm = alarm!(ArchiveMoving, "a folder that upkeep.archive no longer names is needed");
-        Some(alarm.because(format!("some history is still to be copied from {old}, so keep it")))
+        let old = linked.map(|it| it.0.clone().into()).chain(self.all());
+        let old = BTreeSet::from_iter(old.map(|it| it.to_string()));
+        let old = old.into_iter().reduce(|all, it| all + " and " + &it)?;
+        let alarm = alarm!(ArchiveMoving, "a place that upkeep.archive no longer names is needed");
+        Some(
+            alarm.because(format!(
+                "some history may still have to be copied from {old}, so keep it"
+            )),
+        )
     }
 
     fn is_present(&self, dir: &PathBuf) -> bool {
@@ -73,15 +146,6 @@ impl Formers {
     }
 
     fn edit(&self, change: impl FnOnce(&mut BTreeSet<PathBuf>)) -> io::Result<()> {
-        // Alarms must not wait for the disk, so writers take turns by another lock.
-        static WRITING: Mutex<()> = Mutex::new(());
-        let _turn = WRITING.lock();
-        let mut wanted = self.noted.lock().clone();
-        change(&mut wanted);
-        if wanted != *self.noted.lock() {
-            self.note.write(&self.disk, &wanted)?;
-            *self.noted.lock() = wanted;
-        }
-        Ok(())
+        edit(&self.noted, change, |it| self.note.write(&self.disk, it))
     }
 }

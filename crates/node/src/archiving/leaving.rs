@@ -1,4 +1,4 @@
-//! Lets go of a node's former volumes, and of the segments that 0.4.0 left in its present one, once its
+//! Lets go of a node's former archives, and of the segments that 0.4.0 left in its volume, once its
 //! history is safe without them.
 
 use std::cell::RefCell;
@@ -12,26 +12,32 @@ use std::time::Duration;
 use forewarn_archive::{Archive, Visit};
 use forewarn_cluster::ClusterState;
 use forewarn_cluster::archives::{ArchiveId, Job, Task};
+use forewarn_config::Location;
 use forewarn_recovery::holds;
 use forewarn_rejoin::{Archived, Pace};
 use forewarn_types::Position;
+use forewarn_types::alarm::{Alarm, Code};
 
 use super::{Archiver, Place, Reached, Volume};
 
 const RETRY: Duration = Duration::from_secs(2);
 
 pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
-    let folders = archiver.formers.folders().into_iter();
-    let mut places = BTreeMap::from_iter(folders.map(|it| (it.clone(), Place::new(it.into()))));
+    let all = archiver.formers.all().into_iter();
+    let mut places = Vec::from_iter(all.map(|it| (it.clone(), Place::new(it))));
     if !places.is_empty() {
-        archiver.repeat(move |own| own.find_formers(&mut places))?;
+        let mut wants_shared = false;
+        archiver.repeat(move |own| {
+            wants_shared = wants_shared || own.lacks_something();
+            own.find_formers(&mut places, wants_shared)
+        })?;
         let mut periods_read = BTreeMap::new();
         archiver.repeat(move |own| own.leave_formers(&mut periods_read))?;
     }
     let Some(volume) = archiver.volume.clone() else { return Ok(()) };
     let (mut done, mut files) = (Position::default(), None);
     archiver.repeat(move |own| {
-        if let Some(base) = own.safe_base(&own.own.ledger.cluster()).filter(|it| *it != done) {
+        if let Some(base) = own.safe_base(&own.own.ledger.cluster(), 0).filter(|it| *it != done) {
             match own.remove_segments(&volume, (done, base), &mut files) {
                 Ok(true) => return done = base,
                 Ok(false) => {}
@@ -45,23 +51,41 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
 }
 
 impl Archiver {
-    fn find_formers(&self, places: &mut BTreeMap<PathBuf, Place>) {
-        let (state, needed) = (self.own.ledger.cluster(), self.formers.folders());
-        places.retain(|folder, _| needed.contains(folder));
+    /// Until then a shared archive that was left is not touched. It may have been left because it hangs.
+    fn lacks_something(&self) -> bool {
+        let (state, base) = (self.own.ledger.cluster(), self.own.log.base());
+        let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
+        let is_a_fault =
+            |it: &Alarm| matches!(it.code(), Code::ArchiveDamaged | Code::ArchiveFailing);
+        !holds(base, own.map(|it| it.1.last_block()).max().unwrap_or(0))
+            || self.alarms.lock().iter().any(is_a_fault)
+    }
+
+    fn find_formers(&self, places: &mut Vec<(Location, Place)>, wants_shared: bool) {
+        let (state, needed, volumes) =
+            (self.own.ledger.cluster(), self.formers.all(), self.formers.volumes());
+        places.retain(|it| needed.contains(&it.0));
         let find = |objects| Archive::find(objects, &self.cluster, state.archives());
-        let found = places.values_mut().flat_map(|it| it.reach(self.key_file.as_deref(), find));
-        *self.formers.reached.lock() = found.collect();
+        let wanted = places.iter_mut().filter(|it| wants_shared || volumes.contains(&it.0));
+        let found =
+            Vec::from_iter(wanted.flat_map(|it| it.1.reach(self.key_file.as_deref(), find)));
+        *self.formers.reached.lock() = found;
+        if wants_shared && needed.iter().any(|it| matches!(it, Location::Bucket { .. })) {
+            std::thread::sleep(RETRY);
+        }
     }
 
     /// An archive that was copied by hand has the old one's id, and perhaps not all its objects. Any may have lost
-    /// some since it was filled. So each is read through first, and repaired.
+    /// some since it was filled. So one is read through first, and repaired. It can then repair the others.
     fn leave_formers(&self, periods_read: &mut BTreeMap<ArchiveId, u64>) {
         let state = self.own.ledger.cluster();
-        let base = self.safe_base(&state).filter(|_| !self.formers.folders().is_empty());
+        let given_up = state.archives().beginning().unwrap_or_default().after.block;
+        let base = self.safe_base(&state, given_up).filter(|_| !self.formers.all().is_empty());
         let Some(base) = base else { return };
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
-        for (&archive, holding) in own.filter(|it| it.1.counts(state.nodes())) {
+        let mut own = own.filter(|it| it.1.counts(state.nodes()));
+        if let Some((&archive, holding)) = own.find(|it| holds(base, it.1.last_block())) {
             let read = periods_read.entry(archive).or_default();
             for period in holding.first_period().max(*read)..holding.periods() {
                 let job = Job { archive, task: Task::Repair, period, step: 0 };
@@ -110,8 +134,8 @@ impl Archiver {
         Ok(true)
     }
 
-    /// The log's base, if all before it is safe in the archives that the node's places have now.
-    fn safe_base(&self, state: &ClusterState) -> Option<Position> {
+    /// The log's base, if all between block `given_up` and it is safe in the archives that the node's places have now.
+    fn safe_base(&self, state: &ClusterState, given_up: u64) -> Option<Position> {
         let logged = state.archives().reach_of(self.id);
         let is_logged = |it: &Reached| logged.contains_key(&it.for_jobs.id());
         let is_current = self.has_caught_up.load(Relaxed)
@@ -119,6 +143,6 @@ impl Archiver {
         let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), 0);
         let safe =
             self.upkeep.keeping().map_or(self.annex.last_block(state.archives()), |_| cover.safe);
-        Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe))
+        Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe.max(given_up)))
     }
 }

@@ -25,6 +25,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use annex::Annex;
+use forewarn_admin::Declined;
 use forewarn_archive::{Archive, Error, History, Retention, Saved, Timing, View, Visit};
 use forewarn_audit::Auditor;
 use forewarn_cluster::archives::{Cover, Job, Keeping, LANES, Task};
@@ -224,6 +225,7 @@ impl Archiver {
             state,
             ready_periods: self.ready_periods.load(Relaxed),
             checked_block: self.auditor.checked().unwrap_or(0),
+            base_block: self.own.log.base().block,
             checkpoint_ms: ms_to_copy(&self.upkeep, self.own.ledger.store().entry_bytes()),
             leader: *self.leader.lock(),
             now_ms,
@@ -293,9 +295,23 @@ impl Archiver {
             self.formers.note_present()?;
             Archive::reach_as_heir(objects, &self.cluster, state.archives(), Raw(rand::random()))
         });
+        // A replica never learns when it could do without one. A full disk is no reason not to archive.
+        if found.is_ok() && self.volume.is_none() && state.nodes().get(self.id).is_some() {
+            let _ = self.formers.note_shared(&self.upkeep.archive[number]);
+        }
         self.reached.lock()[number] = found.as_ref().ok().cloned();
         let found = found.map(|it| it.for_jobs.id());
         self.machine.lock().looked(number, found, Moment::now().steady_ms);
+    }
+
+    /// See [`forewarn_admin::Request::SeeVolume`].
+    pub fn see_volume(&self, token: u64) -> Result<Option<u64>, Declined> {
+        let state = self.own.ledger.cluster();
+        let own = state.archives().volume_of(self.id).filter(|_| self.volume.is_some());
+        if own.is_none_or(|it| !forewarn_recovery::holds(self.own.log.base(), it.last_block())) {
+            return Ok(None);
+        }
+        self.ask(&state, |machine, view| machine.see(0, token, view)).map_err(Declined::ForNow)
     }
 
     fn call_roll(&self, place: usize) {

@@ -77,7 +77,7 @@ impl Pins {
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
         (self.tried, self.due) =
             (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });
-        if matches!(pinned, Ok(()) | Err(forewarn_archive::Error::LostHead(_))) {
+        if pinned.is_ok() {
             archiver.pinned.lock()[place] = ordered;
         }
         archiver.machine.lock().pinned(place, pinned);

@@ -105,3 +105,27 @@ fn blocks_are_dropped_only_if_they_are_seen_in_enough_archives() {
     stores[0].shelf().mishap = Some(Box::new(|_, _, _| Some(Mishap::Refused)));
     assert_eq!(look(&archives, 1..=9), (false, vec![]));
 }
+
+#[test]
+fn a_volume_that_a_command_asks_about_passes_only_once_it_has_every_object_again() {
+    let (mut world, stores) = World::with_volumes(1, 4, Chain::new(PERIODS, BLOCKS, 10));
+    world.stop_scrub();
+    world.run_until(|it| {
+        (0..4).all(|node| it.has(node, PERIODS - 1) && it.see(node, 0) == Ok(Some(0)))
+    });
+    for (token, period) in [(1, 41), (2, 7), (3, 80)] {
+        world.run_for(2 * TIMING.patience);
+        let lost = world.truth[period as usize].1.keys().find(|it| it.ends_with(".index")).unwrap();
+        stores[0].shelf().objects.remove(lost);
+        world.run_until(|it| it.see(0, token) == Ok(Some(0)));
+        assert!(world.has(0, period));
+    }
+}
+
+#[test]
+fn a_new_archive_has_an_alarm_until_it_has_all_that_the_nodes_have_dropped() {
+    let (mut world, stores) = filled(2, PERIODS);
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+    stores[0].shelf().objects.clear();
+    is_mended_under_an_alarm(&mut world, 0);
+}
