@@ -438,7 +438,13 @@ fn lose(cluster: &Cluster, archive: &Path) {
 
 /// Returns the last block that is lost.
 fn give_up(cluster: &Cluster) -> u64 {
-    let accept = |through: &str| cluster.devnet.command(&["accept-loss", "--through", through]);
+    give_up_with(cluster, &[])
+}
+
+fn give_up_with(cluster: &Cluster, flags: &[&str]) -> u64 {
+    let accept = |through: &str| {
+        cluster.devnet.command(&[&["accept-loss", "--through", through], flags].concat())
+    };
     let last = eventually("it says what would go", || {
         let refusal = fails(&mut accept("0"));
         println!("{refusal}");
@@ -550,7 +556,9 @@ fn with_no_archive_the_loss_of_every_nodes_old_blocks_can_be_accepted() {
     cluster.devnet.open(&[]);
     eventually("it is missed", || cluster.devnet.problems().find("lacks blocks up to"));
     cluster.pay(10);
-    give_up(&cluster);
+    let refusal = fails(&mut cluster.devnet.command(&["accept-loss", "--through", "999999"]));
+    assert!(refusal.contains("--unused-are-lost"), "{refusal}");
+    give_up_with(&cluster, &["--unused-are-lost"]);
     cluster.await_calm();
     let lost = cluster.ask_afresh();
     cluster.fill(20);
