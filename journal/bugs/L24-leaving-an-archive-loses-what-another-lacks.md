@@ -25,3 +25,5 @@ Status: fixed
 **Tests.** Both in `crates/cli/tests/old_history/`, `a_new_archive_has_an_alarm_until_…`, and `a_node_is_not_removed_while_only_its_volume_has_an_object`. Each fails on the earlier program.
 
 **Cost.** Each member reads one whole archive after any is left: months for a year at full load, at the default rate, and a bucket may charge for it. A removal waits a quarter of an hour at that size. `accept-loss --through` needs `--unused-are-lost` while a former archive is out of reach. Unsetting `upkeep.archive` now copies history back into the log.
+
+Another model checked the test of a cluster with no archive, which now needs that flag.
