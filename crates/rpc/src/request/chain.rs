@@ -9,7 +9,7 @@ use alloy_primitives::{Address, B256};
 use forewarn_block::Receipt;
 use forewarn_ledger::Ledger;
 use forewarn_types::Key;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Request;
 use crate::budget::Pinned;
@@ -336,9 +336,17 @@ impl Request<'_> {
         what: impl Display,
     ) -> Result<Option<T>> {
         let searched = self.ledger()?.head_number();
-        match search(None).await? {
-            None if self.has_more_than(searched, what).await? => search(Some(searched)).await,
-            found => Ok(found),
+        match search(None).await {
+            Ok(None) if self.has_more_than(searched, what).await? => search(Some(searched)).await,
+            // Some of history cannot be searched, but it may be in a block that was about to be applied.
+            Err(error)
+                if Instant::now() < self.deadline
+                    && self.head().await.is_ok()
+                    && self.ledger()?.head_number() > searched =>
+            {
+                search(Some(searched)).await.ok().flatten().map(Some).ok_or(error)
+            }
+            found => found,
         }
     }
 }

@@ -109,6 +109,10 @@ impl Cluster {
         &self.shared.ledgers[0]
     }
 
+    pub fn ledger_of(&self, node: usize) -> &Ledger {
+        &self.shared.ledgers[node]
+    }
+
     pub async fn start(nodes: usize) -> Self {
         Self::with(nodes, Limits { latest_wait: PATIENT, ..Limits::default() }).await
     }

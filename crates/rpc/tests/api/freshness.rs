@@ -45,6 +45,39 @@ async fn a_lagging_node_catches_up_before_it_answers() {
 }
 
 #[tokio::test]
+async fn a_node_that_cannot_search_history_still_waits_for_the_block_of_its_own_receipt() {
+    let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
+    let node = &cluster.nodes[1];
+    cluster.ledger_of(1).index().close();
+    for method in ["eth_getTransactionReceipt", "eth_getTransactionByHash", "eth_getBlockByHash"] {
+        cluster.hold(1, true);
+        let block = cluster.commit([wallet.register(1, 1)]);
+        cluster.script().answered = block.number();
+        let params = match method {
+            "eth_getBlockByHash" => json!([block.hash, false]),
+            _ => json!([block.transactions[0].hash]),
+        };
+        let release = async {
+            sleep(Duration::from_millis(50)).await;
+            cluster.hold(1, false);
+        };
+        let (answer, ()) = tokio::join!(node.ask(method, params.clone()), release);
+        assert_eq!(answer, cluster.nodes[0].ask(method, params).await);
+    }
+    // What the new block lacks is still unknown.
+    cluster.hold(1, true);
+    cluster.script().answered = cluster.commit([wallet.register(1, 1)]).number();
+    let release = async {
+        sleep(Duration::from_millis(50)).await;
+        cluster.hold(1, false);
+    };
+    tokio::join!(
+        node.error("eth_getTransactionReceipt", json!([alloy_primitives::B256::ZERO])),
+        release
+    );
+}
+
+#[tokio::test]
 async fn a_node_that_never_asks_the_leader_still_reads_its_own_receipts() {
     let cluster =
         Cluster::with(2, Limits { latest_wait: Duration::ZERO, ..Limits::default() }).await;
