@@ -1,10 +1,15 @@
-# H31: after `accept-loss --period`, an emptied node finds no old hash
-Status: open, with no test
+# H31: after `accept-loss --period`, an emptied node found no old hash
 
-**Found by** the tester of reads, as a lead. I reproduced it once.
+Status: fixed
 
-**How it showed.** Period 5 lost its index, and the loss was accepted. An emptied node then did not give a receipt of a sound, earlier period by its hash within a minute, and had no `indexing-failing`.
+**Found by** the tester of reads, as a lead. An emptied node refused 260 of 429 known receipts, nearly all of sound periods, and failed `/health`.
 
-**Cause,** by reading. A node makes each summary of hashes from all its periods' pieces (`input_of` in `index/src/upkeep/summarise.rs`). One lost piece fails the whole summary, until the span has passed it.
+**Cause.** A node makes each summary of hashes from all its periods' pieces. One lost piece failed the whole summary until the span had passed it, and those blocks counted as being indexed meanwhile.
 
-**To try.** End summaries of hashes at lost periods. Unknown hashes must stay errors.
+**Fix.** Summaries of hashes end at a lost period whose hashes the node has never had. That period is asked once a minute, and is merged like any other if its piece is sound or has been put back. It does not count as being indexed. Unknown hashes stay errors while the span has it. A lost seal no longer keeps a node from finding where its span begins.
+
+**Rejected.** One summary with a mark for the lost period. After going back, 0.5.0 would take it for complete, and say `null`.
+
+**Test.** `a_new_node_finds_every_hash_but_those_of_lost_periods` in `crates/index/src/tests/archived.rs`.
+
+**Cost.** A look-up reads one more summary for each such period in the span.

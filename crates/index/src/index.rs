@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forewarn_disk::{Fault, Priority};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -85,6 +85,8 @@ pub struct Shared {
     view: RwLock<Arc<View>>,
     pub(crate) pieces: Mutex<Pieces>,
     pub(crate) timeless: Mutex<Timeless>,
+    /// When each period that is lost for good was last asked for its hashes.
+    pub(crate) holes_tried: Mutex<BTreeMap<u64, Instant>>,
     pub(crate) head: Mutex<Head>,
     /// Held while a buffer is written. Taken before `head`.
     flushing: Mutex<()>,
@@ -127,6 +129,7 @@ impl Index {
             view: RwLock::new(view.into()),
             pieces: Mutex::default(),
             timeless: Mutex::default(),
+            holes_tried: Mutex::default(),
             head: Mutex::new(Head { edge, active, after: edge, log_bytes: 0 }),
             flushing: Mutex::default(),
             spare: Mutex::default(),
@@ -151,6 +154,11 @@ impl Index {
 
     pub(crate) fn beginning(&self) -> forewarn_cluster::archives::Beginning {
         self.archive.get().map(|it| it.beginning()).unwrap_or_default()
+    }
+
+    /// See [`Archive::lost`].
+    pub(crate) fn lost_for_good(&self) -> Vec<u64> {
+        self.archive.get().map(|it| it.lost()).unwrap_or_default()
     }
 
     /// Whether it lacks blocks that a log with this `base` cannot give, and so freezes no more periods.

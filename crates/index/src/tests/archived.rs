@@ -371,3 +371,29 @@ fn a_step_from_the_newest_block_needs_no_archive() {
     assert!(*step.start() <= model.base + 1 && *step.end() == model.head());
     assert_eq!(index.reach(all, Order::Ascending), 1..=step.start() - 1);
 }
+
+#[test]
+fn a_new_node_finds_every_hash_but_those_of_lost_periods() {
+    let (model, _, shelf) = grown(13, 150);
+    let (lost, sound) = ([104, 111, 112], shelf.pieces.lock().clone());
+    // The loss of 120 left its piece whole.
+    *shelf.lost.lock() = [&lost[..], &[120]].concat();
+    lost.iter().for_each(|it| shelf.pieces.lock()[*it as usize].1.truncate(4096));
+    let settle = |node: &mut Node| assert!((0..=lost.len()).any(|_| node.settle(&model).is_ok()));
+    let mut node = shelf.open(Memory::new(1), &model);
+    for _ in 0..2 {
+        settle(&mut node);
+        assert_eq!((node.index.lacking(), node.unknown_hashes_refused()), (0, 200));
+        let paid = model.blocks[sound[101].0 as usize..].iter().filter(|it| !it.tags.is_empty());
+        for Posted { edge, tags, .. } in paid {
+            let period = shelf.period_of(edge.block).unwrap();
+            let expected = (!lost.contains(&period)).then_some(Some(edge.block));
+            assert_eq!(node.block_with(tags[0]).ok(), expected);
+        }
+        node = shelf.open(node.memory, &model);
+    }
+    *shelf.pieces.lock() = sound;
+    node.settle(&model).unwrap();
+    assert_eq!((node.unknown_hashes_refused(), node.refusals(&model, 300)), (0, 0));
+    assert!(node.index.view().summaries[0].len() <= 3);
+}

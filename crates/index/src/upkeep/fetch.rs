@@ -164,8 +164,14 @@ impl Index {
     /// be long enough. But it starts no later than period `floor`.
     fn find_span_before(&self, floor: u64) -> Result<()> {
         let view = self.view();
-        let end_ms =
-            |period| self.any_piece(&view, period, Background).map(|it| it.header.last_time_ms);
+        let lost = self.lost_for_good();
+        // A lost period ended no later than the next.
+        let end_ms = |mut period| loop {
+            match self.any_piece(&view, period, Background) {
+                Err(_) if lost.contains(&period) && period + 1 < view.periods => period += 1,
+                piece => break piece.map(|it| it.header.last_time_ms),
+            }
+        };
         let mut unsure = 0..floor;
         if floor > 0 {
             let span_ms = u64::try_from(self.options.hash_span.as_millis()).unwrap_or(u64::MAX);

@@ -66,7 +66,12 @@ impl Index {
     pub fn lacking(&self) -> u64 {
         let view = self.view();
         let is_lacking = |(_, stretch): &(_, _)| match stretch {
-            Stretch::Archived(periods) => !view.is_before_span(periods),
+            Stretch::Archived(periods) if view.is_before_span(periods) => false,
+            // No wait brings those that are lost for good.
+            Stretch::Archived(periods) => {
+                let (lost, first) = (self.lost_for_good(), view.hashes_from().unwrap_or(0));
+                (periods.start.max(first)..periods.end).any(|it| lost.binary_search(&it).is_err())
+            }
             _ => matches!(stretch, Stretch::Gap),
         };
         let gaps = view.stretches(Family::Hashes).into_iter().filter(is_lacking);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use forewarn_disk::Priority;
 
@@ -10,6 +11,7 @@ use crate::cover::{Family, next_hashes};
 use crate::merge::{Input, Merge};
 use crate::pieces::foreign;
 use crate::table::{Role, Table};
+use crate::view::View;
 use crate::{Error, Index, Result};
 
 /// While a long gap is filled, periods come in a rush. The newest hashes then wait until they are this
@@ -18,6 +20,9 @@ const RUSH_SHARE: u64 = 2;
 
 /// A summary of hashes is written again without those before the span, once they are this share of all.
 const STALE_SHARE: u64 = 8;
+
+/// A lost period's piece may be sound, or be put back. So it is asked for its hashes this often.
+const HOLE_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -62,10 +67,10 @@ impl Index {
                         && stale.is_some_and(|stale| stale * STALE_SHARE <= view.periods - first)
                 })
             };
-            let mut wanted = family.cover(first, view.periods);
-            if family == Family::Hashes {
-                wanted = next_hashes(&wanted, &Vec::from_iter(held.iter().map(periods)));
-            }
+            let wanted = match family {
+                Family::Hashes => self.hashes_wanted(&view, first, held.iter().map(periods)),
+                Family::Tags => family.cover(first, view.periods),
+            };
             let is_ready = |it: &Range<u64>| {
                 let pieces = self.pieces.lock();
                 pieces.lost.range(it.clone()).all(|&lost| view.summary(family, lost).is_some())
@@ -76,6 +81,29 @@ impl Index {
         }
         jobs.sort_by_key(|job| job.periods.end - job.periods.start);
         jobs
+    }
+
+    /// A *hole* is a period that is lost for good, and whose hashes the node has never had. Summaries end there,
+    /// so an unknown hash stays an error. A hole that turns out to have its hashes is merged like any other.
+    fn hashes_wanted(
+        &self,
+        view: &View,
+        mut first: u64,
+        held: impl Iterator<Item = Range<u64>>,
+    ) -> Vec<Range<u64>> {
+        let (mut holes, mut wanted) = (self.lost_for_good(), Vec::new());
+        let span = first.max(self.beginning().period)..view.floor.0;
+        holes.retain(|it| span.contains(it) && view.summary(Family::Hashes, *it).is_none());
+        let mut tried = self.holes_tried.lock();
+        tried.retain(|_, at| at.elapsed() < HOLE_INTERVAL);
+        wanted.extend(holes.iter().find(|it| !tried.contains_key(it)).map(|&it| it..it + 1));
+        for hole in holes {
+            wanted.extend(Some(first..hole).filter(|it| !it.is_empty()));
+            first = hole + 1;
+        }
+        let held = Vec::from_iter(held);
+        wanted.extend(next_hashes(&Family::Hashes.cover(first, view.periods), &held));
+        wanted
     }
 
     pub(super) fn drop_old_summaries(&self) {
@@ -110,6 +138,11 @@ impl Index {
                     return if is_damaged { self.repair(family, table) } else { Ok(()) };
                 }
                 Some(table) => (table.clone(), Input::summary_from(self, table.clone(), period)?),
+                None if family == Family::Hashes && self.lost_for_good().contains(&period) => {
+                    let note =
+                        |_: &Error| _ = self.holes_tried.lock().insert(period, Instant::now());
+                    self.input_of(period, family).inspect_err(note)?
+                }
                 None => self.persist(|| self.input_of(period, family))?,
             };
             match (merge.push(input), previous.replace(table.clone())) {
