@@ -1,5 +1,5 @@
 # X10: anybody could fill a node's connections
-Status: fixed for callers with no key. Open for a client with one
+Status: fixed
 
 **Found by** reading: it was a known issue of 0.5.0. Idle connections last 11 minutes. Each could also hold 14 KiB of an unfinished head, or 224 MiB in all.
 
@@ -13,5 +13,16 @@ The shipped balancer gives one address half of its connections.
 
 **Cost.** A few locks for each connection. One address gets 8,192 connections to the shipped balancer.
 
-**What is left.** A client with a key can still take every connection, and their input buffers, as can anybody on an open cluster, or two addresses at the balancer. A balancer's connection carries many clients, so the node would have to end the idle connections of whoever has most. That was not tried.
-Expected to fail: `one_client_leaves_another_a_connection`.
+## A client with a key
+
+It could still take every connection, as could anybody on an open cluster, or two addresses at the balancer. So could a stranger that asked for its connection to be closed, and then lingered: it had left the list of strangers.
+
+**Fix.** A connection is charged to the first client that uses it, and a WebSocket to its own. On an open cluster it is its address's until it shows a key.
+The last 1,024 go only to a holder that has under an eighth of what is free. The balancer keeps its last 1,024 for addresses with 16 or fewer. A stranger stays one until it has closed.
+Ending the largest holder's connections was rejected by reasoning: a newcomer has no name until it speaks, so anybody could then end an honest client's subscriptions.
+
+**Tests**, seen to fail first: `one_client_leaves_another_a_connection`, `on_an_open_cluster_one_address_leaves_another_a_connection` and `a_stranger_that_lingers_after_its_last_reply_still_gives_way`.
+
+**Cost.** One client gets 15,360 connections, not 16,384. One more lock for each connection.
+
+**Limit.** About fifty addresses can still fill an open cluster's node, and 66 the balancer. Nothing tells them from as many honest callers.

@@ -19,6 +19,7 @@ use super::flight::Share;
 use super::http::{Broken, Head, Manner, OVERRUN_MAX, Target, in_time};
 use super::intake::{Intake, too_large};
 use super::outbox::Outbox;
+use super::places::{Holder, Place};
 use super::response::Response;
 use super::socket::{Input, Output, Wire};
 use super::strangers::Stranger;
@@ -48,6 +49,7 @@ impl Server {
         mut stream: TcpStream,
         came: std::time::Instant,
         stranger: Stranger,
+        place: Place,
         seat: &Seat,
     ) {
         // Fails only on a connection that is already dead, which the first read will report.
@@ -63,20 +65,23 @@ impl Server {
         if has_waited {
             input.arrivals.backdate(came);
         }
-        self.talk(input, &mut output, Some(stranger), seat).await;
+        self.talk(input, &mut output, Some(stranger), place, seat).await;
     }
 
     pub(super) async fn talk(
         &self,
         mut input: Input<'_>,
         output: &mut dyn Wire,
-        stranger: Option<Stranger>,
+        mut stranger: Option<Stranger>,
+        mut place: Place,
         seat: &Seat,
     ) {
         let mut outbox = Outbox::new(Output::new(output, &input));
         let mut turns = Turns::new(self, &mut outbox);
-        let ending =
-            self.requests(&mut input, &mut turns, stranger, seat).await.unwrap_or_else(|broken| {
+        let ending = self
+            .requests(&mut input, &mut turns, &mut stranger, &mut place, seat)
+            .await
+            .unwrap_or_else(|broken| {
                 if let Broken::Refused(status, error) = broken {
                     turns.push_ready(
                         Response::refusal(status, error).read_by(self.readers_of_all()),
@@ -109,7 +114,8 @@ impl Server {
         &'a self,
         input: &mut Input<'_>,
         turns: &mut Turns<'a, '_>,
-        mut stranger: Option<Stranger>,
+        stranger: &mut Option<Stranger>,
+        place: &mut Place,
         seat: &'a Seat,
     ) -> Result<Ending, Broken> {
         // A token of its own, because polling a token takes its lock.
@@ -130,6 +136,17 @@ impl Server {
             let client =
                 pass.as_ref().ok().filter(|_| !head.target.is_public()).map(|it| it.client.clone());
             let budget = client.as_ref().map(|it| &it.budget);
+            // A balancer's connection carries many clients, until it is one's WebSocket.
+            if let Some(client) = &client
+                && (stranger.is_some() || matches!(head.target, Target::WebSocket(_)))
+                && self.api.roll().0.anonymous.as_ref().is_none_or(|it| it.id != client.id)
+                && !place.charge(Holder::Client(client.name.clone()))
+            {
+                return Err(Broken::Refused(
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    crowded(place.places.most),
+                ));
+            }
             if budget.is_some() && stranger.take().is_some_and(|it| !it.admit()) {
                 return Err(Broken::Gone);
             }
@@ -253,8 +270,7 @@ impl Server {
         let mut input = Input::new(&mut input, self);
         // Clients discard a reply that comes before their request.
         if let Ok(Ok(())) = timeout(LINGER, input.more()).await {
-            let error = Error::limit(format_args!("too many connections: limit {limit}"));
-            let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, error);
+            let refusal = Response::refusal(StatusCode::SERVICE_UNAVAILABLE, crowded(limit));
             let mut outbox = Outbox::new(Output::new(&mut output, &input));
             refusal
                 .read_by(self.readers_of_all())
@@ -263,6 +279,10 @@ impl Server {
             let _ = close(&mut input, &mut outbox).await;
         }
     }
+}
+
+fn crowded(limit: usize) -> Error {
+    Error::limit(format_args!("too many connections: limit {limit}"))
 }
 
 /// Reads on for a while, since closing with input unread would reset the connection and lose the

@@ -70,7 +70,9 @@ impl Fuzzed {
         let connection = Box::pin(async move {
             let (mut pieces, mut output) = (Pieces(&bytes, piece), Cursor::new(Vec::new()));
             let input = Input::new(&mut pieces, &server);
-            server.talk(input, &mut output, None, &own_seat).await;
+            server
+                .talk(input, &mut output, None, super::Places::new(usize::MAX).blank(), &own_seat)
+                .await;
             let _ = done.send(output.into_inner());
         });
         seat.run(connection, self.0.bulk.handle().clone()).await;

@@ -14,6 +14,7 @@ mod health;
 mod http;
 mod intake;
 mod outbox;
+mod places;
 mod response;
 mod routes;
 mod socket;
@@ -29,7 +30,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use metrics::gauge;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -40,6 +41,7 @@ use self::arrival::{Arrivals, Vigil};
 use self::clocks::Clocks;
 use self::files::Share;
 use self::health::Progress;
+use self::places::{Holder, Place, Places};
 use self::strangers::Strangers;
 use crate::api::Api;
 use crate::clients::{pace, usage};
@@ -94,8 +96,15 @@ impl Server {
         self.api.roll().0.anonymous.is_none() && self.strangers.dismiss_one(spared)
     }
 
-    /// A free place for a connection, or else a stranger's.
-    async fn place(&self, slots: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+    /// On an open cluster no connection gives way, so each is its address's from the start.
+    fn place(&self, places: &Places, stream: &TcpStream) -> Option<Place> {
+        let (mut place, is_open) = (places.blank(), self.api.roll().0.anonymous.is_some());
+        let from = is_open.then(|| stream.peer_addr().ok()).flatten();
+        from.is_none_or(|it| place.charge(Holder::at(it.ip()))).then_some(place)
+    }
+
+    /// A free slot for a connection, or else a stranger's.
+    async fn slot(&self, slots: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
         let free = slots.clone().try_acquire_owned().ok();
         if free.is_some() || !self.dismiss_a_stranger(0) {
             return free;
@@ -156,6 +165,7 @@ async fn serve_clients(
     let server = Server::start(api)?;
     rustix::net::listen(&listener, BACKLOG)?;
     let slots = Arc::new(Semaphore::new(share.connections));
+    let places = Places::new(share.connections);
     let refusals = Arc::new(Semaphore::new(share.refusals));
     let open = gauge!("forewarn_rpc_connections");
     let accept = async {
@@ -170,7 +180,9 @@ async fn serve_clients(
                 }
             };
             let own = server.clone();
-            if let Some(slot) = server.place(&slots).await {
+            if let Some(slot) = server.slot(&slots).await
+                && let Some(place) = server.place(&places, &stream)
+            {
                 let (stranger, dismissed) = server.strangers.add();
                 let (seat, open) = (Seat::default(), open.clone());
                 let own_seat = seat.clone();
@@ -178,7 +190,7 @@ async fn serve_clients(
                     open.increment(1);
                     tokio::select! {
                         Ok(()) = dismissed => {}
-                        () = own.converse(stream, came, stranger, &own_seat) => {}
+                        () = own.converse(stream, came, stranger, place, &own_seat) => {}
                     }
                     open.decrement(1);
                     drop(slot);

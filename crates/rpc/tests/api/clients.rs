@@ -488,7 +488,6 @@ async fn connections_that_have_shown_no_key_give_way_to_one_that_has() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug one-client-takes-every-connection")]
 async fn one_client_leaves_another_a_connection() {
     let cluster = closed_with_eight_connections().await;
     let [greedy, bank] = ["greedy", "bank"].map(|it| add(&cluster, it, &[Pay], [0, 0]));
@@ -497,7 +496,33 @@ async fn one_client_leaves_another_a_connection() {
         held.push(connect_async(format!("ws://{}/{greedy}", node.address)).await);
     }
     let reply = reply(post(node, &bank, &chain_id())).await.to_string();
-    assert!(!reply.contains("too many connections"), "known bug one-client-takes-every-connection");
+    assert!(!reply.contains("too many connections"), "{reply}");
+}
+
+#[tokio::test]
+async fn on_an_open_cluster_one_address_leaves_another_a_connection() {
+    let cluster = Cluster::with(1, Limits { connections_max: 8, ..Limits::default() }).await;
+    let (node, mut held) = (&cluster.nodes[0], Vec::new());
+    for _ in 0..8 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.9:0".parse().unwrap()).unwrap();
+        held.push(socket.connect(node.address).await.unwrap());
+    }
+    assert_eq!(reply(post(node, "", &chain_id())).await["result"], "0x539");
+}
+
+#[tokio::test]
+async fn a_stranger_that_lingers_after_its_last_reply_still_gives_way() {
+    let cluster = closed_with_eight_connections().await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let mut held = Vec::new();
+    for _ in 0..8 {
+        let stream =
+            sent(node, b"GET /health HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n").await;
+        stream.peek(&mut [0]).await.unwrap();
+        held.push(stream);
+    }
+    assert_eq!(reply(post(node, &key, &chain_id())).await["result"], "0x539");
 }
 
 #[tokio::test]
