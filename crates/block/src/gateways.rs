@@ -1,5 +1,5 @@
 //! Whose copy of each transaction a block holds, and who is to check it. A gateway's run is named by
-//! a random number.
+//! a random number. A replica's call has a name of its own, and so counts as a run.
 //!
 //! ```text
 //! varint      how many runs
@@ -23,8 +23,9 @@ pub(crate) struct Parties {
 
 pub(crate) fn encode(gateways: &[u64], shares: &Shares) -> Vec<u8> {
     let (mut runs, mut places) = (Vec::new(), Vec::with_capacity(gateways.len()));
+    let mut known = foldhash::HashMap::default();
     for named in gateways.iter().zip(&shares.checkers) {
-        let place = runs.iter().position(|run| *run == named).unwrap_or(runs.len());
+        let place = *known.entry(named).or_insert(runs.len());
         runs.extend((place == runs.len()).then_some(named));
         put_varint(&mut places, place as u64);
     }

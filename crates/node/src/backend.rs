@@ -33,6 +33,44 @@ impl Node {
             .filter(|replica| replica.auditor.is_informed() && !replica.auditor.is_damaged())
             .filter(|it| !it.holds_doubtful_blocks() && !self.owed.is_due(it))
     }
+
+    /// A client's call, or a replica's with its tag.
+    pub(crate) fn take_call(
+        &self,
+        (raw, tag): (Bytes, Option<u64>),
+        batch: Option<Batch>,
+        arrival: Arrival,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Answer> {
+        match self.serving().filter(|_| !self.alarms.refuse_payments()) {
+            _ if SystemCall::has_signed(&raw) => {
+                ready(Err(SubmitError::Refused(SystemCall::refusal()))).boxed()
+            }
+            // No queue would take it, and its client would be told to retry.
+            Some(Replica { ledger, .. })
+                if raw.len() > TRANSACTION_BYTES_MAX
+                    && let Err(refusal) =
+                        Transaction::decode_submitted(raw.clone(), ledger.spec().chain_id) =>
+            {
+                ready(Err(SubmitError::Refused(refusal))).boxed()
+            }
+            Some(replica) if let Some(uplink) = self.tree.uplink.get() => {
+                tree::submit((uplink, replica), (raw, tag), batch, arrival, timeout).boxed()
+            }
+            Some(replica) => {
+                let (vitals, arrived) = (replica.vitals.clone(), Instant::now());
+                let tally = move |answer: &Answer| {
+                    answer
+                        .iter()
+                        .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
+                };
+                let answer =
+                    replica.router.gateway().submit_tagged((raw, tag), batch, arrival, timeout);
+                answer.inspect(tally).boxed()
+            }
+            None => ready(Err(SubmitError::Unavailable)).boxed(),
+        }
+    }
 }
 
 impl Backend for Node {
@@ -126,33 +164,7 @@ impl Backend for Node {
         arrival: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
-        match self.serving().filter(|_| !self.alarms.refuse_payments()) {
-            _ if SystemCall::has_signed(&raw) => {
-                ready(Err(SubmitError::Refused(SystemCall::refusal()))).boxed()
-            }
-            // No queue would take it, and its client would be told to retry.
-            Some(Replica { ledger, .. })
-                if raw.len() > TRANSACTION_BYTES_MAX
-                    && let Err(refusal) =
-                        Transaction::decode_submitted(raw.clone(), ledger.spec().chain_id) =>
-            {
-                ready(Err(SubmitError::Refused(refusal))).boxed()
-            }
-            Some(replica) if let Some(uplink) = self.tree.uplink.get() => {
-                tree::submit((uplink, replica), raw, batch, arrival, timeout).boxed()
-            }
-            Some(replica) => {
-                let (vitals, arrived) = (replica.vitals.clone(), Instant::now());
-                let tally = move |answer: &Answer| {
-                    answer
-                        .iter()
-                        .for_each(|(block, _)| vitals.call_answered(block.number(), arrived));
-                };
-                let answer = replica.router.gateway().submit(raw, batch, arrival, timeout);
-                answer.inspect(tally).boxed()
-            }
-            None => ready(Err(SubmitError::Unavailable)).boxed(),
-        }
+        self.take_call((raw, None), batch, arrival, timeout)
     }
 
     fn answered(&self) -> u64 {

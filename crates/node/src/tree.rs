@@ -8,7 +8,8 @@ use bytes::Bytes;
 use forewarn_peers::Peers;
 use forewarn_replica::{Host, Post, Source, Uplink};
 use forewarn_rpc::{Answer, Arrival, Batch, SubmitError};
-use forewarn_types::NodeId;
+use forewarn_types::{NodeId, Versions};
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
 use crate::Node;
@@ -51,26 +52,55 @@ impl Tree {
 }
 
 /// A replica's answer comes from its own ledger, so the client's next read here shows the payment.
+///
+/// A call with a `tag` is another replica's. This one's own get theirs here.
 pub(crate) fn submit(
-    (uplink, Replica { router, .. }): (&Arc<Uplink>, &Replica),
-    raw: Bytes,
+    (uplink, Replica { router, ledger, .. }): (&Arc<Uplink>, &Replica),
+    (raw, tag): (Bytes, Option<u64>),
     batch: Option<Batch>,
     arrival: Arrival,
     timeout: Duration,
 ) -> impl Future<Output = Answer> + use<> {
     let (uplink, router, at) = (uplink.clone(), router.clone(), Instant::now());
+    let is_own = tag.is_none() && ledger.cluster().version() >= Versions::SIXTH;
+    let (own_tag, for_release) = (is_own.then(rand::random), uplink.clone());
+    let tag = tag.or(own_tag);
     let answer = async move {
-        let (through, is_first) = uplink.submit(&raw, batch, arrival, at + timeout).await?;
+        let (through, is_first) = uplink.submit((&raw, tag), batch, arrival, at + timeout).await?;
         let applied = (through, is_first == Some(true));
-        match router.gateway().applied_elsewhere(raw, applied, (arrival, at)).await {
+        match router.gateway().applied_elsewhere((raw, tag), applied, (arrival, at)).await {
             Some(Err(SubmitError::Duplicate)) if is_first.is_none() => Err(SubmitError::Undated),
             answer => answer.ok_or(SubmitError::Unknown)?,
         }
     };
-    async move { tokio::time::timeout(timeout, answer).await.unwrap_or(Err(SubmitError::Unknown)) }
+    async move {
+        let answer =
+            tokio::time::timeout(timeout, answer).await.unwrap_or(Err(SubmitError::Unknown));
+        if let (Some(tag), Err(SubmitError::Unknown)) = (own_tag, &answer) {
+            for_release.release(tag);
+        }
+        answer
+    }
 }
 
 impl Host for Node {
+    fn submit_tagged(
+        &self,
+        call: (Bytes, Option<u64>),
+        batch: Option<Batch>,
+        arrival: Arrival,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Answer> {
+        self.take_call(call, batch, arrival, timeout)
+    }
+
+    fn release(&self, tag: u64) {
+        match self.tree.uplink.get() {
+            Some(uplink) => uplink.release(tag),
+            None => self.replica.wait().router.gateway().release(tag),
+        }
+    }
+
     fn settled(&self, at: Instant) -> u64 {
         self.replica.wait().router.gateway().settled(at)
     }

@@ -25,6 +25,8 @@ pub const HINT_WITNESS_BYTES_MAX: usize = 3 << 19;
 pub const ITEMS_MAX: usize = 4096;
 /// A follower's allowance is in keys, and this much of a precompile's price counts as one.
 pub const GAS_PER_KEY: u32 = 500;
+/// Beside a forward's kind of hinting: a tag follows.
+const TAGGED: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Round {
@@ -47,6 +49,8 @@ pub struct Forward {
     /// Makes the signature cheaper to check.
     pub proof: Option<Proof>,
     pub hinting: Hinting,
+    /// That of [a replica's call](crate::gateway::tags). There are none before cluster version 6.
+    pub tag: Option<u64>,
     pub raw: Bytes,
 }
 
@@ -277,20 +281,26 @@ impl Wire for Forward {
         out.extend_from_slice(&self.function.0.to_le_bytes());
         out.push(self.proof.is_some().into());
         self.proof.iter().for_each(|proof| out.extend_from_slice(&proof.0));
-        out.push(self.hinting as u8);
+        out.push(self.hinting as u8 | self.tag.map_or(0, |_| TAGGED));
+        self.tag.iter().for_each(|tag| out.extend_from_slice(&tag.to_le_bytes()));
         put_sparse(out, &self.raw);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (ticket, sender, nonce) = (reader.varint()?, reader.array()?.into(), reader.varint()?);
+        let function = Function(u64::from_le_bytes(reader.array()?));
+        let proof = if reader.flag()? { Some(Proof(reader.array()?)) } else { None };
+        let kind = reader.byte()?;
         Ok(Self {
-            ticket: reader.varint()?,
-            sender: reader.array()?.into(),
-            nonce: reader.varint()?,
-            function: Function(u64::from_le_bytes(reader.array()?)),
-            proof: if reader.flag()? { Some(Proof(reader.array()?)) } else { None },
+            ticket,
+            sender,
+            nonce,
+            function,
+            proof,
             hinting: *[Hinting::No, Hinting::Begun, Hinting::IfAdmitted]
-                .get(usize::from(reader.byte()?))
+                .get(usize::from(kind & !TAGGED))
                 .ok_or(DecodeError("unknown kind of hinting"))?,
+            tag: if kind & TAGGED == 0 { None } else { Some(u64::from_le_bytes(reader.array()?)) },
             raw: briefly(|| read_sparse(reader))?.into(),
         })
     }

@@ -27,8 +27,9 @@ mod uplink;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use forewarn_rpc::Backend;
+use forewarn_rpc::{Answer, Arrival, Backend, Batch};
 use forewarn_types::NodeId;
+use futures::future::BoxFuture;
 pub use message::{Message, Outcome, Payment};
 pub use post::Post;
 pub use source::Source;
@@ -38,6 +39,18 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The node. No method may block.
 pub trait Host: Backend {
+    /// [`Backend::submit`], for a replica's call and its tag.
+    fn submit_tagged(
+        &self,
+        call: (Bytes, Option<u64>),
+        batch: Option<Batch>,
+        arrival: Arrival,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Answer>;
+
+    /// Passes on that the call with this tag has ended with no outcome.
+    fn release(&self, tag: u64);
+
     /// The newest block for which a repeated call that came `at` that time gets the original answer.
     fn settled(&self, at: Instant) -> u64;
 

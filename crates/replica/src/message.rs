@@ -39,6 +39,9 @@ pub enum Message {
     Mail(#[n(0)] Mail),
     #[n(10)]
     Audit(#[cbor(n(0), with = "tagged::bytes")] Bytes),
+    /// The call with this [`Payment::tag`] has ended with no outcome, so an equal one may succeed in its place.
+    #[n(11)]
+    Release(#[n(0)] u64),
 }
 
 /// What a member knows from its links, and a replica cannot read in the log.
@@ -84,6 +87,9 @@ pub struct Payment {
     pub earliest_us: i64,
     #[n(4)]
     pub timeout_ms: u32,
+    /// By which a block names its copy. From cluster version 6.
+    #[n(5)]
+    pub tag: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -116,7 +116,6 @@ fn a_payment_that_was_sent_once_succeeds_however_late_its_replica_hears_of_it() 
 }
 
 #[test]
-#[should_panic(expected = "known bug W24")]
 fn a_payment_that_was_sent_once_succeeds_though_its_source_dies() {
     let (mut devnet, mut wallet) = (cluster(5, 1, &[]), Wallet::new(0));
     let (source, call) = eventually("it is applied while the replica is paused", || {
@@ -138,9 +137,8 @@ fn a_payment_that_was_sent_once_succeeds_though_its_source_dies() {
     });
     devnet.end_node(source, Signal::KILL);
     devnet.signal(5, Signal::CONT);
-    let error = read_answer(call)["error"].take();
-    assert!(!error.to_string().contains("duplicate"), "{error}");
-    assert_ne!(error["code"], 4, "known bug W24: the credit died with the source");
+    let answer = read_answer(call);
+    assert!(answer.get("result").is_some(), "{answer}");
 }
 
 #[test]

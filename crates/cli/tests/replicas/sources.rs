@@ -81,8 +81,14 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
     let single = Wallet::new(1).pay(Address::ZERO, 1);
     let pay = |call| {
         let raw = if call < WAITING { early.clone() } else { single.clone() };
-        let payment =
-            Payment { call, raw, batch: None, earliest_us: i64::MAX >> 16, timeout_ms: 60_000 };
+        let payment = Payment {
+            call,
+            raw,
+            batch: None,
+            earliest_us: i64::MAX >> 16,
+            timeout_ms: 60_000,
+            tag: None,
+        };
         Message::Pay(payment).to_bytes()
     };
     let is_done = AtomicBool::new(false);

@@ -72,7 +72,16 @@ impl Gateway {
         let (sender, nonce, function, raw) =
             (*sender, call.nonce(), Function::of(call), call.raw.clone());
         let (proof, hinting) = (None, Hinting::Begun);
-        self.forwards.push(Forward { ticket, sender, nonce, function, proof, hinting, raw });
+        self.forwards.push(Forward {
+            ticket,
+            sender,
+            nonce,
+            function,
+            proof,
+            hinting,
+            tag: None,
+            raw,
+        });
         self.hints.push((ticket, hint));
     }
 

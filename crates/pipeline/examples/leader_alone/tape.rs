@@ -143,6 +143,7 @@ fn hint(
             function: Function::of(&transaction),
             proof: Some(proof),
             hinting: Hinting::Begun,
+            tag: None,
             raw: transaction.raw.clone(),
         });
         warmer.start(Order {

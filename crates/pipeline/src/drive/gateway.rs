@@ -30,7 +30,7 @@ use super::understudy::Understudy;
 use super::waiting::{Standing, Waiting};
 use crate::cost::{Function, Tier};
 use crate::gateway::{
-    Answer, Batch, Call, Effects, Gateway, Recalled, Search, SubmitError, Verdict,
+    Answer, Batch, Call, Committed, Effects, Gateway, Recalled, Search, SubmitError, Verdict, tags,
 };
 use crate::protocol::{Cue, Downward, Hint, Message};
 use crate::room::has_room;
@@ -331,8 +331,20 @@ impl GatewayDriver {
         arrival: Arrival,
         timeout: Duration,
     ) -> impl Future<Output = Answer> + use<> {
+        self.submit_tagged((raw, None), batch, arrival, timeout)
+    }
+
+    /// The same, with the [tag](tags) of a replica's call.
+    pub fn submit_tagged(
+        &self,
+        (raw, tag): (Bytes, Option<u64>),
+        batch: Option<Batch>,
+        arrival: Arrival,
+        timeout: Duration,
+    ) -> impl Future<Output = Answer> + use<> {
         let standing = Standing::new();
-        let (client, verdict) = standing.wait();
+        let (mut client, verdict) = standing.wait();
+        client.tag = tag;
         let (shared, at) = (&self.shared, self.shared.now());
         let bytes = raw.len() + OVERHEAD_BYTES;
         if self.is_behind() {
@@ -364,11 +376,17 @@ impl GatewayDriver {
         }
     }
 
+    /// See [`Gateway::release`].
+    pub fn release(&self, tag: u64) {
+        self.shared.gateway.lock().release(tag);
+    }
+
     /// For a call that came `at` that time, and went to another node's gateway, by whose word its transaction is
-    /// in a block up to `through`. Unless it `is_first`, it is a repeat, and this node dates it.
+    /// in a block up to `through`. Unless it `is_first`, or the block names its tag, it is a repeat, and this node
+    /// dates it.
     pub async fn applied_elsewhere(
         &self,
-        raw: Bytes,
+        (raw, tag): (Bytes, Option<u64>),
         (through, is_first): (u64, bool),
         (arrival, at): (Arrival, Instant),
     ) -> Option<Answer> {
@@ -384,7 +402,8 @@ impl GatewayDriver {
         let search =
             shared.gateway.lock().repeat((hash, slot), through, (shared.earliest(arrival, at), at));
         let (search, found) = self.searches.find(ledger, search).await?;
-        found.map(|found| if is_first { Ok(found) } else { search.answer(Some(found)) })
+        let is_named = |(block, index): &Committed| tags::is_tagged((block, *index), tag);
+        found.map(|it| if is_first || is_named(&it) { Ok(it) } else { search.answer(Some(it)) })
     }
 
     /// Answers the calls whose transactions are in the next committed block, of whose commit this

@@ -15,6 +15,7 @@ use crate::gateway::{Answer, Client, SubmitError, Verdict};
 pub(super) struct Waiting {
     sender: oneshot::Sender<(Verdict, Instant)>,
     standing: Standing,
+    pub tag: Option<u64>,
 }
 
 /// What a call is told if its time ends now. Whichever comes first takes it: that end, or a success.
@@ -28,7 +29,7 @@ impl Standing {
 
     pub fn wait(&self) -> (Waiting, oneshot::Receiver<(Verdict, Instant)>) {
         let (sender, verdict) = oneshot::channel();
-        (Waiting { sender, standing: self.clone() }, verdict)
+        (Waiting { sender, standing: self.clone(), tag: None }, verdict)
     }
 
     /// `answer`, unless the deadline comes before the call is chosen. Its `None` proves nothing.
@@ -67,6 +68,10 @@ impl Client for Waiting {
 
     fn choose(&self) -> bool {
         !self.has_gone() && self.standing.take().is_some()
+    }
+
+    fn tag(&self) -> Option<u64> {
+        self.tag
     }
 
     fn note_error(&self, error: &SubmitError) {

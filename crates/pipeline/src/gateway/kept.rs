@@ -38,7 +38,7 @@ pub(super) struct Kept<C> {
     pub is_outdone: bool,
 }
 
-impl<C> Kept<C> {
+impl<C: super::Client> Kept<C> {
     pub fn begin_hint(&mut self, ticket: u64, out: &mut Effects<C>) {
         if matches!(self.hint, HintState::Unbegun) {
             self.hint = HintState::Begun;
@@ -71,8 +71,17 @@ impl<C> Kept<C> {
         };
         let Checked { ref transaction, sender, proof } = self.checked;
         let (nonce, function) = (transaction.nonce(), Function::of(transaction));
-        let raw = transaction.raw.clone();
-        outbox.forwards.push_back(Forward { ticket, sender, nonce, function, proof, hinting, raw });
+        let (tag, raw) = (self.call.client.tag(), transaction.raw.clone());
+        outbox.forwards.push_back(Forward {
+            ticket,
+            sender,
+            nonce,
+            function,
+            proof,
+            hinting,
+            tag,
+            raw,
+        });
         outbox.stranded.extend(self.stranded(ticket));
         self.copies = self.copies.saturating_add(1);
     }

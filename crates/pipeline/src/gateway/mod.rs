@@ -21,6 +21,7 @@ mod kept;
 mod lateness;
 mod outbox;
 mod recall;
+pub mod tags;
 
 use std::collections::hash_map::Entry;
 use std::mem::take;
@@ -43,6 +44,7 @@ use self::kept::{HintState, Kept, size};
 pub use self::lateness::LATE_MAX;
 use self::lateness::Lateness;
 use self::outbox::Outbox;
+use self::tags::Released;
 use crate::planted::{self, Bug};
 use crate::protocol::{Downward, Hint, Reply, Round, Upward, Wishes};
 use crate::room::Room;
@@ -67,6 +69,11 @@ pub trait Client {
 
     /// What it should be told if its time ends before its verdict comes.
     fn note_error(&self, _error: &SubmitError) {}
+
+    /// That of [a replica's call](tags).
+    fn tag(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// One send call.
@@ -114,6 +121,7 @@ pub struct Gateway<C> {
     /// Tickets, each with its refusal and the block that it rests on.
     outdone: Vec<(u64, Refusal, u64)>,
     credits: Credits<C>,
+    released: Released,
     next_ticket: u64,
     bytes: usize,
     /// Of the values that are kept for checks.
@@ -153,6 +161,7 @@ impl<C: Client> Gateway<C> {
             tickets: HashMap::default(),
             outdone: Vec::new(),
             credits: Credits::default(),
+            released: Released::default(),
             next_ticket: 0,
             bytes: 0,
             read_bytes: 0,
@@ -379,10 +388,19 @@ impl<C: Client> Gateway<C> {
         self.learnt.push(block.number(), now);
         self.learnt_at = now;
         for (index, included) in block.transactions.iter().enumerate() {
-            let mut has_credit = block.gateways.get(index) == Some(&self.round.boot);
-            if let Some(tickets) = self.tickets.get(&included.hash).cloned() {
+            let boot = self.round.boot;
+            let is_ours =
+                |&name| name == boot || tags::is_of(name, boot) && self.released.has(name);
+            let mut has_credit = block.gateways.get(index).is_some_and(is_ours);
+            if let Some(mut tickets) = self.tickets.get(&included.hash).cloned() {
                 block.sound_transaction(index);
                 self.answered = block.number();
+                let is_named =
+                    |it: &u64| tags::is_tagged((block, index), self.kept[it].call.client.tag());
+                if let Some(named) = tickets.iter().position(is_named) {
+                    let call = self.forget_committed(tickets.remove(named));
+                    credit::answer([call], (block, index), true, out);
+                }
                 if has_credit || planted::has(Bug::CreditAnyCopy) {
                     let calls = tickets.into_iter().map(|it| self.forget_committed(it));
                     has_credit = credit::answer(calls, (block, index), true, out);
@@ -399,6 +417,11 @@ impl<C: Client> Gateway<C> {
         }
         self.answer_early_claims(out);
         self.release_outdone(out);
+    }
+
+    /// Reports that the call with this [tag](tags) has ended at its replica, with no outcome.
+    pub fn release(&mut self, tag: u64) {
+        self.released.add(tag);
     }
 
     /// Whether a letter about a credit waits in the outbox.

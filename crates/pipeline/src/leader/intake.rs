@@ -145,7 +145,8 @@ impl Leader {
             }) {
                 self.turn_away(source, Cause::Memory);
             } else {
-                self.take_forward(source, message.round.boot, forward, bytes, host);
+                let name = crate::gateway::tags::name(message.round.boot, forward.tag);
+                self.take_forward(source, name, forward, bytes, host);
             }
         }
         prefetch(&message.hints[..]);

@@ -13,6 +13,7 @@ use metrics::{Counter, counter};
 
 use super::Tries;
 use super::windows::Source;
+use crate::gateway::tags;
 use crate::protocol::{Downward, Hint, ITEMS_MAX, Letter, Reply, Round, Wishes, Word};
 use crate::warm::Tally;
 
@@ -252,7 +253,12 @@ impl Origins {
     /// Passes a letter on. A question that cannot be delivered is denied. But while the term `is_new`, its
     /// receiver may have yet to write, and the question will come again.
     pub fn relay(&mut self, letter: Letter, is_new: bool) {
-        let is_receiver = |it: &&mut Origin| it.round.boot == letter.to && it.epoch.is_some();
+        // Only a first question can be for a tagged copy.
+        let is_tagged =
+            |boot| letter.word == Word::Ask && letter.hops == 0 && tags::is_of(letter.to, boot);
+        let is_receiver = |it: &&mut Origin| {
+            (it.round.boot == letter.to || is_tagged(it.round.boot)) && it.epoch.is_some()
+        };
         match self.by_node.values_mut().find(is_receiver) {
             Some(origin) if !origin.is_cut_off && origin.letters.len() < ITEMS_MAX => {
                 origin.letters.push(letter);

@@ -26,7 +26,7 @@ pub fn forward(ticket: u64, checked: &Checked) -> Forward {
     let Checked { ref transaction, sender, proof } = *checked;
     let (nonce, function, raw) =
         (transaction.nonce(), Function::of(transaction), transaction.raw.clone());
-    Forward { ticket, sender, nonce, function, proof, hinting: Hinting::No, raw }
+    Forward { ticket, sender, nonce, function, proof, hinting: Hinting::No, tag: None, raw }
 }
 
 /// Follower 0 names 1,000 new keys for each transaction. The others name the right one.

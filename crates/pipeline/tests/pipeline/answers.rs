@@ -151,6 +151,25 @@ fn a_repeat_succeeds_if_an_equal_call_ended_while_its_copy_ran() {
     }
 }
 
+/// Its replica reads in the block that it succeeds, even if its source has given it up.
+#[test]
+fn the_credit_of_a_replicas_call_goes_to_no_other_until_the_replica_releases_it() {
+    for (has_gone, is_released) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(&[0], 1);
+        let payment = pay(&mut cluster.wallets[0]);
+        cluster.submit_tagged((None, Some(77)), 0, payment.clone());
+        cluster.tick();
+        [0, 1, 2].into_iter().for_each(|node| _ = cluster.submit(node, payment.clone()));
+        cluster.fates[0].has_gone.set(has_gone);
+        if is_released {
+            cluster.gateways[0].release(77);
+        }
+        cluster.settle();
+        let others = cluster.fates[1..].iter().filter(|it| it.receipt().is_some()).count();
+        assert_eq!((cluster.fates[0].receipt().is_some(), others), (!has_gone, is_released.into()));
+    }
+}
+
 #[test]
 fn of_repeats_after_a_commit_that_nobody_was_told_of_one_succeeds() {
     for nodes in [[0, 0, 1], [1, 2, 0], [1, 1, 2]] {

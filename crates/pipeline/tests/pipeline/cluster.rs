@@ -49,11 +49,15 @@ pub const fn ms(count: u64) -> Duration {
 pub type Id = usize;
 
 #[derive(Default)]
-pub struct Caller(Id, Rc<Cell<bool>>);
+pub struct Caller(Id, Rc<Cell<bool>>, Option<u64>);
 
 impl Client for Caller {
     fn has_gone(&self) -> bool {
         self.1.get()
+    }
+
+    fn tag(&self) -> Option<u64> {
+        self.2
     }
 }
 
@@ -226,7 +230,7 @@ impl Cluster {
         let mut cluster = Self {
             rig,
             gateways: std::array::from_fn(|node| {
-                Gateway::new(node as NodeId, node as u64 + 1, 0, ms(0))
+                Gateway::new(node as NodeId, (node as u64 + 1) << 48, 0, ms(0))
             }),
             wallets,
             fates: Vec::new(),
@@ -287,9 +291,18 @@ impl Cluster {
     }
 
     pub fn submit_in(&mut self, batch: Option<Batch>, node: usize, checked: Checked) -> Id {
+        self.submit_tagged((batch, None), node, checked)
+    }
+
+    pub fn submit_tagged(
+        &mut self,
+        (batch, tag): (Option<Batch>, Option<u64>),
+        node: usize,
+        checked: Checked,
+    ) -> Id {
         let (id, now) = (self.fates.len(), self.now());
         let has_gone = Rc::<Cell<bool>>::default();
-        let client = Caller(id, has_gone.clone());
+        let client = Caller(id, has_gone.clone(), tag);
         self.fates.push(Fate { sent_at: now, hinted_at: None, has_gone, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
         let call = Call { client, at: now, earliest: Some(now), batch };

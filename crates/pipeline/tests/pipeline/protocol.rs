@@ -41,7 +41,8 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 6] 
     };
     let hinting = [Hinting::No, Hinting::Begun, Hinting::IfAdmitted][number as usize % 3];
     let (ticket, nonce, function, raw) = (!number, number, Function(number / 7), raw.into());
-    let forwards = vec![Forward { ticket, sender, nonce, function, proof, hinting, raw }];
+    let tag = flag(6).then_some(number);
+    let forwards = vec![Forward { ticket, sender, nonce, function, proof, hinting, tag, raw }];
     let stranded = vec![Stranded { ticket, sender, nonce, missing: number / 2 }];
     let recalls = vec![Recall { ticket, sender, nonce }];
     let word = [Word::Ask, Word::Give, Word::Deny][number as usize % 3];

@@ -76,6 +76,7 @@ impl<'a> Requests<'a> {
                     Message::Cancel(call) => {
                         _ = self.calls.lock().end(call).inspect(AbortHandle::abort)
                     }
+                    Message::Release(tag) => host.release(tag),
                     Message::AskHead(question) => self.ask_head(question),
                     Message::Mail(mail) if mailed.takes(mail.bytes(), MAIL_PER_SECOND_MAX) => {
                         post.receive(Hop::Replica(replica), mail)
@@ -92,7 +93,7 @@ impl<'a> Requests<'a> {
     }
 
     fn pay(&self, payment: Payment) -> io::Result<()> {
-        let Payment { call, raw, batch, earliest_us, timeout_ms } = payment;
+        let Payment { call, raw, batch, earliest_us, timeout_ms, tag } = payment;
         let (host, outbox, all) =
             (self.source.host.clone(), self.session.outbox.clone(), self.calls.clone());
         // A replica that missed an answer would wait in vain, and can ask another source.
@@ -119,7 +120,8 @@ impl<'a> Requests<'a> {
             return Ok(());
         };
         let timeout = Duration::from_millis(timeout_ms.into());
-        let answer = host.submit(raw, batch.map(|id| calls.join_batch(id)), arrival, timeout);
+        let answer =
+            host.submit_tagged((raw, tag), batch.map(|id| calls.join_batch(id)), arrival, timeout);
         let chosen = self.chosen.clone();
         let task = tokio::spawn(async move {
             let outcome = match answer.await {

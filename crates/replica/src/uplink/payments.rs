@@ -1,9 +1,9 @@
 //! A client's payment, through whichever node is the source.
 //!
 //! A call that its session's end leaves unanswered goes to the next source, with its first date. The first
-//! copy may still be applied, so only a final refusal is then passed on. If it was, the call still succeeds,
-//! as long as the first source [remembers](crate::credits) choosing it. A call to a source that has only fallen
-//! silent goes to the next too, and both answers are awaited.
+//! copy may still be applied, so only a final refusal is then passed on. If it was, the call still succeeds:
+//! the block names its tag, or the first source [remembers](crate::credits) choosing it. A call to a source that has
+//! only fallen silent goes to the next too, and both answers are awaited.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ use tokio::time::{timeout, timeout_at};
 use super::Uplink;
 use super::session::{Reply, Session};
 use crate::credits::{CallId, Credit};
-use crate::message::{Outcome, Payment};
+use crate::message::{Message, Outcome, Payment};
 
 /// As long as a member's calls wait for a leader.
 const SOURCE_WAIT: Duration = Duration::from_millis(1_500);
@@ -36,7 +36,7 @@ impl Uplink {
     /// The caller gives up at the `deadline`.
     pub async fn submit(
         &self,
-        raw: &Bytes,
+        (raw, tag): (&Bytes, Option<u64>),
         batch: Option<Batch>,
         arrival: Arrival,
         deadline: Instant,
@@ -47,6 +47,7 @@ impl Uplink {
             batch: batch.as_ref().map(Batch::id),
             earliest_us: session.time_us(arrival.earliest),
             timeout_ms: (deadline - Instant::now()).as_millis() as u32,
+            tag,
         };
         let (outcome, copies) = deliver(self.current.subscribe(), &payment).await;
         let has_copy = !copies.is_empty();
@@ -57,6 +58,11 @@ impl Uplink {
             return Ok((block, Some(true)));
         }
         judge(outcome, has_copy)
+    }
+
+    /// See [`Message::Release`].
+    pub fn release(&self, tag: u64) {
+        self.current.borrow().iter().for_each(|it| _ = it.outbox.push(&Message::Release(tag)));
     }
 
     /// The block, if one of those sources chose its copy.
@@ -199,6 +205,7 @@ mod tests {
             batch,
             earliest_us: 0,
             timeout_ms: 0,
+            tag: None,
         }
     }
 
