@@ -53,6 +53,17 @@ pub struct Terms {
     pub reads_per_second: Option<NonZeroU32>,
 }
 
+/// What is `None` stays as it is. A quota of 0 is unlimited.
+#[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct TermsChange {
+    #[n(0)]
+    pub roles: Option<BTreeSet<ClientRole>>,
+    #[n(1)]
+    pub payments_per_second: Option<u32>,
+    #[n(2)]
+    pub reads_per_second: Option<u32>,
+}
+
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode,
 )]
@@ -112,9 +123,9 @@ impl Access {
         Ok(())
     }
 
-    pub(crate) fn set_terms(&mut self, name: &str, terms: &Terms) -> Outcome {
+    pub(crate) fn set_terms(&mut self, name: &str, next: impl FnOnce(&Terms) -> Terms) -> Outcome {
         let client = self.clients.get_mut(name).ok_or("there is no such client")?;
-        client.1 = terms.clone();
+        client.1 = next(&client.1);
         Ok(())
     }
 
@@ -127,6 +138,18 @@ impl Access {
         origins.into_iter().for_each(|list| self.origins = list);
         balancers.into_iter().for_each(|list| self.balancers = list);
         Ok(())
+    }
+}
+
+impl TermsChange {
+    pub fn applied_to(&self, old: &Terms) -> Terms {
+        Terms {
+            roles: self.roles.as_ref().unwrap_or(&old.roles).clone(),
+            payments_per_second: self
+                .payments_per_second
+                .map_or(old.payments_per_second, NonZeroU32::new),
+            reads_per_second: self.reads_per_second.map_or(old.reads_per_second, NonZeroU32::new),
+        }
     }
 }
 
@@ -164,6 +187,22 @@ impl fmt::Display for Terms {
             quota.map_or(Ok(()), |quota| write!(out, ", {quota} {what} a second"))?;
         }
         Ok(())
+    }
+}
+
+impl fmt::Display for TermsChange {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let quota = |quota: Option<u32>, what| match quota? {
+            0 => Some(format!("unlimited {what}")),
+            quota => Some(format!("{quota} {what} a second")),
+        };
+        let roles = self.roles.as_ref().map(|it| ClientRole::join(it, ","));
+        let parts = [
+            roles,
+            quota(self.payments_per_second, "payments"),
+            quota(self.reads_per_second, "reads"),
+        ];
+        out.write_str(&Vec::from_iter(parts.into_iter().flatten()).join(", "))
     }
 }
 

@@ -7,7 +7,8 @@ use forewarn_types::{Fork, Member, NodeId, SystemCall, Version, Versions, tagged
 
 use crate::archives::{Finding, Inheritance, Job, Reach};
 use crate::{
-    AccessChange, Decrees, DisabledPaths, Head, KeyHash, PathId, Progress, RuleChange, Terms, Trust,
+    AccessChange, Decrees, DisabledPaths, Head, KeyHash, PathId, Progress, RuleChange, Terms,
+    TermsChange, Trust,
 };
 
 /// The contents of a [`Payload::Command`](forewarn_types::Payload::Command).
@@ -81,6 +82,9 @@ pub enum Command {
     AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
     #[n(11)]
     ChangeClient(#[n(0)] String, #[n(1)] Terms),
+    /// Takes the place of that, so that two at once lose neither's change.
+    #[n(16)]
+    AmendClient(#[n(0)] String, #[n(1)] TermsChange),
     #[n(12)]
     RemoveClient(#[n(0)] String),
     #[n(13)]
@@ -138,7 +142,7 @@ impl Command {
             Self::DisablePaths(_) | Self::NoteSweep(_) | Self::AcknowledgePaths(_) => {
                 Versions::FIRST
             }
-            Self::RevivePaths(_) | Self::EndForcedStart => Versions::SIXTH,
+            Self::RevivePaths(_) | Self::EndForcedStart | Self::AmendClient(..) => Versions::SIXTH,
             Self::TakeLeave(..) | Self::EndLeave(_) => Versions::FIRST,
             Self::AddReplica(_) | Self::RemoveReplica(_) => Versions::FIRST,
             Self::SetSite(..) | Self::PreferSite(_) => Versions::FIRST,
@@ -180,6 +184,7 @@ impl Command {
             Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => false,
             Self::AddClient(..)
             | Self::ChangeClient(..)
+            | Self::AmendClient(..)
             | Self::RemoveClient(_)
             | Self::Reinstate(_)
             | Self::SetAccess(_) => false,
@@ -208,6 +213,7 @@ impl Command {
             // A key that has been ended stays so, and those in use go on working.
             Self::AddClient(..)
             | Self::ChangeClient(..)
+            | Self::AmendClient(..)
             | Self::RemoveClient(_)
             | Self::Reinstate(_)
             | Self::SetAccess(_) => true,
@@ -272,6 +278,9 @@ impl fmt::Display for Command {
             Self::NoteBackup(block, _) => write!(out, "note a backup up to block {block}"),
             Self::AddClient(name, _, terms) => write!(out, "add the client {name:.64}: {terms}"),
             Self::ChangeClient(name, terms) => write!(out, "change the client {name:.64}: {terms}"),
+            Self::AmendClient(name, change) => {
+                write!(out, "change the client {name:.64}: {change}")
+            }
             Self::RemoveClient(name) => write!(out, "remove the client {name:.64}"),
             Self::Reinstate(_) => write!(out, "put back the orders after an archive's last block"),
             Self::EndForcedStart => write!(out, "end a forced start"),

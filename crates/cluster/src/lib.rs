@@ -37,7 +37,7 @@ mod sweep;
 mod trust;
 mod versions;
 
-pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms};
+pub use access::{Access, AccessChange, ClientRole, KeyHash, Terms, TermsChange};
 pub use bars::Bars;
 pub use command::{Command, Order, Orderer};
 pub use decrees::Decrees;

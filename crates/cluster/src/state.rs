@@ -375,7 +375,10 @@ impl ClusterState {
                 next.rulebook.order_call(call, *head, stamp.index)?
             }
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
-            Command::ChangeClient(name, terms) => next.access.set_terms(name, terms)?,
+            Command::ChangeClient(name, terms) => next.access.set_terms(name, |_| terms.clone())?,
+            Command::AmendClient(name, change) => {
+                next.access.set_terms(name, |old| change.applied_to(old))?
+            }
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
             Command::Reinstate(later) => next.reinstate((**later).clone(), stamp.at_ms),
             Command::EndForcedStart => {}

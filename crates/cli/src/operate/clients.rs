@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::hex;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_admin::Role;
-use forewarn_cluster::{Access, AccessChange, ClientRole, Command, KeyHash, Terms};
+use forewarn_cluster::{Access, AccessChange, ClientRole, Command, KeyHash, Terms, TermsChange};
 use ipnet::IpNet;
 use serde_json::json;
 
@@ -75,7 +75,7 @@ pub struct AccessArgs {
 
 pub fn add(args: &TermsArgs) -> Result<()> {
     ensure!(!args.role.is_empty(), "give --role, with one or more of pay, read and monitor");
-    let (name, terms) = (&args.client.name, args.laid_over(&Terms::default()));
+    let (name, terms) = (&args.client.name, args.change().applied_to(&Terms::default()));
     let (cluster, access) = args.client.open()?;
     let key = format!("{}{}", KeyHash::KEY_PREFIX, hex::encode(rand::random::<[u8; 24]>()));
     cluster.spread(&Command::AddClient(
@@ -98,10 +98,13 @@ pub fn add(args: &TermsArgs) -> Result<()> {
 
 pub fn change(args: &TermsArgs) -> Result<()> {
     let (cluster, access) = args.client.open()?;
-    let (name, terms) = (&args.client.name, args.laid_over(args.client.terms(&access)?));
-    cluster.spread(&Command::ChangeClient(name.clone(), terms.clone()))?;
+    let (name, change) = (&args.client.name, args.change());
+    let whole = Command::ChangeClient(name.clone(), change.applied_to(args.client.terms(&access)?));
+    let part = Command::AmendClient(name.clone(), change);
+    cluster.spread(if part.since() <= cluster.state()?.version() { &part } else { &whole })?;
     cluster.await_archives()?;
-    print(format_args!("the client {name} has: {terms}"));
+    let state = cluster.state()?;
+    print(format_args!("the client {name} has: {}", args.client.terms(state.access())?));
     Ok(())
 }
 
@@ -186,15 +189,12 @@ impl Named {
 }
 
 impl TermsArgs {
-    fn laid_over(&self, old: &Terms) -> Terms {
-        Terms {
-            roles: if self.role.is_empty() {
-                old.roles.clone()
-            } else {
-                self.role.iter().copied().collect()
-            },
-            payments_per_second: self.payments_per_second.unwrap_or(old.payments_per_second),
-            reads_per_second: self.reads_per_second.unwrap_or(old.reads_per_second),
+    fn change(&self) -> TermsChange {
+        let number = |quota: Quota| quota.map_or(0, NonZeroU32::get);
+        TermsChange {
+            roles: (!self.role.is_empty()).then(|| self.role.iter().copied().collect()),
+            payments_per_second: self.payments_per_second.map(number),
+            reads_per_second: self.reads_per_second.map(number),
         }
     }
 }
