@@ -7,4 +7,3 @@ Each has an expected-to-fail test in `crates/cli/tests/known_bugs/`.
 | Case | Found by | Cause | Test |
 |---|---|---|---|
 | After a refusal for the fee cap or the size, a batch's later nonces wait 5 s and get error 6. The manual promises error 5 | The stress tester | Those refusals come before the gateway, and do not tell the `Batch` | `a_payment_does_not_wait_for_an_oversized_one_in_its_batch`, for the size only |
-| A node without sums holds the deleted genesis state open until it restarts | The state tester | One cold read opens `Doubt::genesis`, which is never closed | `a_node_closes_the_genesis_state_that_it_drops` |

@@ -69,6 +69,11 @@ impl Ledger {
         self.0.doubt.audited.store(number, SeqCst);
     }
 
+    /// After the genesis state has been dropped. Its files keep their room while they are open.
+    pub fn close_genesis(&self) {
+        self.0.doubt.genesis.lock().take();
+    }
+
     /// See [`Self::doubt_through`].
     pub fn doubted_by_audit(&self) -> u64 {
         self.0.doubt.audited.load(SeqCst)

@@ -102,6 +102,7 @@ impl Site {
                 // unless one had a wrong old value.
                 if after.block > 0 && ledger.store().tie().is_some_and(|it| it.corrected == 0) {
                     Checkpoint::hollow(&site.folders.genesis)?;
+                    ledger.close_genesis();
                 }
                 trimmed = floor;
             }
