@@ -230,7 +230,14 @@ impl Cluster {
             return Ok(None);
         }
         let head = self.ask_leader("asking for the newest block", &Request::Head);
-        if args.incomplete { Ok(head.ok()) } else { head.map(Some).context(OR_INCOMPLETE) }
+        match head {
+            head if args.incomplete => Ok(head.ok()),
+            // That flag needs a node that answers.
+            Err(error) if self.survey().reports().next().is_some() => {
+                Err(error.context(OR_INCOMPLETE))
+            }
+            head => head.map(Some),
+        }
     }
 
     /// A node that has applied block `head`. With none, the one whose log is the newest.
@@ -302,14 +309,21 @@ impl Cluster {
 
     /// Locks a folder, and finds any earlier release's backup in it. Every migration comes after this.
     fn claim_folder(&self, to: &Location) -> Result<Option<(FolderLock, Option<Outdated>)>> {
-        self.version()?;
+        let version = self.version()?;
         let Location::Folder(dir) = to else { return Ok(None) };
         self.check_volume(dir).with_context(|| format!("{to} holds no backup"))?;
         make_folder(dir).with_context(|| format!("cannot make {to}"))?;
         let lock = FolderLock::take(dir)?;
         NodeFolder::new(dir).clear_scratch();
         forewarn_audit::clear_scratch(dir);
-        let earlier = Outdated::find(dir, self.roots.cluster())?;
+        let mut earlier = Outdated::find(dir, self.roots.cluster())?;
+        if let Some(it) = earlier.as_mut().filter(|_| version == Versions::FIRST) {
+            it.stays = true;
+            say(format_args!(
+                "{to} keeps an earlier release's backup too, as the way back, until `forewarn finalize-upgrade`"
+            ));
+            return Ok(Some((lock, earlier)));
+        }
         Ok(Some((lock.shut_out_old_releases(dir)?, earlier)))
     }
 }

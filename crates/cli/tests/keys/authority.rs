@@ -8,6 +8,8 @@ fn assert_old_key_is_refused(devnet: &Devnet) {
     shell(devnet, "cp $CLUSTER/operator/trust old/operator/");
     let said = fails(&mut from(&beside(devnet, "old"), "orders"));
     assert!(said.contains("one that has been replaced"), "{said}");
+    let said = fails(&mut from(&beside(devnet, "old"), "backup --to refused"));
+    assert!(said.contains("been replaced") && !said.contains("--incomplete"), "{said}");
 }
 
 #[test]

@@ -141,8 +141,9 @@ impl Backup<'_> {
         let end = saved.end().block;
         self.id = Some(saved.archive().id());
         let is_sound = is_checked && findings.damage.is_none() && findings.spoilt.is_none();
-        let is_replaced =
-            |it: &mut super::earlier::Outdated| is_sound && it.tips.iter().all(|it| it.0 <= end);
+        let is_replaced = |it: &mut super::earlier::Outdated| {
+            is_sound && !it.stays && it.tips.iter().all(|it| it.0 <= end)
+        };
         self.earlier.take_if(is_replaced).map_or(Ok(()), |it| it.delete())?;
         Ok(Kept { end, gaps_through, findings })
     }

@@ -1,5 +1,6 @@
 //! The backups of 0.4.0 and earlier. They are only read, until a run of `backup` has put all their blocks
-//! in today's form beside them, and has checked that. `verify` passes none that `restore` would refuse.
+//! in today's form beside them, and has checked that, and the upgrade is finalized.
+//! `verify` passes none that `restore` would refuse.
 //!
 //! ```text
 //! BACKUP/data/                as in a node's folder
@@ -33,6 +34,8 @@ pub struct Outdated {
     dir: PathBuf,
     /// The last blocks that it holds or has held, which the cluster must have too.
     pub tips: Vec<(u64, B256)>,
+    /// The upgrade is not finalized, and this is the only way back.
+    pub stays: bool,
 }
 
 impl Outdated {
@@ -68,7 +71,7 @@ impl Outdated {
             }
             last => tips.extend(last),
         }
-        Ok(Some(Self { dir: dir.into(), tips }))
+        Ok(Some(Self { dir: dir.into(), tips, stays: false }))
     }
 
     /// Returns the earlier of that halt and any that it has.
