@@ -12,6 +12,7 @@ fn start(cluster: &mut Devnet) {
     relocate(cluster);
     MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
     MEMBERS.into_iter().for_each(|id| cluster.wait_until_serving(id));
+    succeeds(&mut cluster.command(&["finalize-upgrade"]));
 }
 
 fn restore(backup: &Path, flags: &[&str]) -> Result<u64, String> {
