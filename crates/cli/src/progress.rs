@@ -31,7 +31,8 @@ impl ProgressLine {
     pub fn during<T>(describe: impl Fn() -> String + Send, work: impl FnOnce() -> T) -> T {
         let (working, ended) = mpsc::channel::<()>();
         thread::scope(|scope| {
-            scope.spawn(move || {
+            // The work matters more than the line.
+            let _ = thread::Builder::new().spawn_scoped(scope, move || {
                 let mut line = Self::new();
                 while ended.recv_timeout(REDRAW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     line.show(&describe());

@@ -7,6 +7,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -131,16 +133,20 @@ impl ClusterLock {
         fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
         Ok(Self { dir: dir.into(), made_dir, held: FolderLock::take(dir)? })
     }
-}
 
-impl Drop for ClusterLock {
-    fn drop(&mut self) {
+    fn tidy(&self) {
         if !OperatorFolder::new(&self.dir).exists() {
             let _ = fs::remove_file(self.dir.join("lock"));
             if self.made_dir {
                 let _ = fs::remove_dir(&self.dir);
             }
         }
+    }
+}
+
+impl Drop for ClusterLock {
+    fn drop(&mut self) {
+        self.tidy();
     }
 }
 
@@ -154,10 +160,8 @@ impl Scratch {
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         Ok(Self(dir))
     }
-}
 
-impl Drop for Scratch {
-    fn drop(&mut self) {
+    fn remove(&self) {
         // An interrupted import's threads are still running, and may add a file under our hands.
         for _ in 0..3 {
             if fs::remove_dir_all(&self.0).is_ok() {
@@ -165,6 +169,36 @@ impl Drop for Scratch {
             }
         }
     }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        self.remove();
+    }
+}
+
+/// For `work` that may take hours, and cannot be called off. A signal removes what it has made, and ends the process.
+fn unless_stopped<T>(
+    lock: &ClusterLock,
+    scratch: &Scratch,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let (signals, (working, ended)) = (StopSignals::catch()?, mpsc::channel::<()>());
+    let watch = move || {
+        while ended.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout) {
+            if signals.arrives_within(Duration::ZERO) {
+                scratch.remove();
+                lock.tidy();
+                say(format_args!("error: {INTERRUPTED}"));
+                crate::process::exit(1);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        let _working = working;
+        thread::Builder::new().spawn_scoped(scope, watch)?;
+        work()
+    })
 }
 
 pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> Result<Roster> {
@@ -192,7 +226,7 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let genesis = match plan.origin {
         Origin::Backup(backup) => {
             inherited.clone_from(&backup.settings);
-            backup.fill(&nodes, &members)?
+            unless_stopped(lock, &scratch, || backup.fill(&nodes, &members))?
         }
         Origin::Genesis { args, is_closed, sites } => {
             let commands = sites.commands(&members)?;

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::panic;
 use std::process::Command;
+use std::thread::{self, ScopedJoinHandle};
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
@@ -54,4 +55,20 @@ pub fn retry_after_panic(retry: Command) {
         }
         otherwise(panic);
     }));
+}
+
+/// Does the `work` for all at once. What gets no thread is done on this one.
+pub fn each_at_once<T: Copy + Send, U: Send>(
+    all: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> U + Sync,
+) -> Vec<U> {
+    let work = &work;
+    thread::scope(|scope| {
+        let start =
+            |it| thread::Builder::new().spawn_scoped(scope, move || work(it)).map_err(|_| it);
+        let started = Vec::from_iter(all.into_iter().map(start));
+        let join =
+            |it: ScopedJoinHandle<U>| it.join().unwrap_or_else(|it| panic::resume_unwind(it));
+        started.into_iter().map(|it| it.map_or_else(work, join)).collect()
+    })
 }

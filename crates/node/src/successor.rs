@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_config::{Listen, NodeConfig, NodeFolder};
+use forewarn_config::{Listen, Location, NodeConfig, NodeFolder, Upkeep};
 use forewarn_peers::{Credentials, bind, listen_addresses};
 use forewarn_types::{NodeId, Version, Versions};
 use serde::{Deserialize, Serialize};
@@ -151,6 +151,7 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
         }
     }
     folder.check_packing()?;
+    check_archives(&folder, &config.upkeep).context("cannot use upkeep.archive")?;
     if let Ok(genesis) = forewarn_ledger::read_genesis(&folder.data()) {
         ensure!(genesis.identity() == config.cluster.genesis, "cluster.genesis is not the data's");
     }
@@ -169,6 +170,15 @@ pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
         taken.extend(wanted);
     }
     Ok(())
+}
+
+/// What only the operator can mend. An archive that is away does not keep a node from serving.
+fn check_archives(folder: &NodeFolder, upkeep: &Upkeep) -> Result<()> {
+    if let Some(file) = upkeep.archive_key_file.as_ref().filter(|_| !upkeep.archive.is_empty()) {
+        forewarn_archive::SecretKey::read(&folder.dir().join(file))?;
+    }
+    let mut buckets = upkeep.archive.iter().filter(|it| matches!(it, Location::Bucket { .. }));
+    Ok(buckets.try_for_each(|it| crate::open_place(it, None, PATIENCE).map(drop))?)
 }
 
 /// A node tells its peers to dial its own address in `cluster.members`.

@@ -5,11 +5,10 @@
 //! commits resume the nodes scan their state, and a root that a majority contradicts is corrected.
 //! A member that holds another state would serve it, and as leader spread it, so none is passed over.
 
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_admin::{Declined, Encoded, Request, Scan};
+use forewarn_admin::{Declined, Encoded, Error, Request, Scan};
 use forewarn_cluster::Command;
 use forewarn_config::Host;
 use forewarn_types::alarm::Code;
@@ -18,8 +17,9 @@ use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId};
 
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
-use crate::process::print;
+use crate::process::{print, say};
 use crate::progress::ProgressLine;
+use crate::threads::each_at_once;
 
 /// For a member that lags to apply the last blocks before the halt.
 const HEAD_PATIENCE: Duration = Duration::from_secs(5);
@@ -150,18 +150,10 @@ impl Cluster {
     /// running node may hold another.
     fn agreed_scan(&self, majority: usize, expected: &[NodeId]) -> Result<(Scan, Vec<&Host>)> {
         let scan_all = || {
-            thread::scope(|scope| {
-                let ask =
-                    |host| (host, scope.spawn(move || self.ask::<Scan>(host, &Request::Scan)));
-                let askers: Vec<_> =
-                    self.roster.nodes.iter().filter(|it| !it.is_replica).map(ask).collect();
-                let join = |(host, asker): (_, thread::ScopedJoinHandle<_>)| {
-                    (host, asker.join().expect("asking does not panic"))
-                };
-                askers.into_iter().map(join).collect::<Vec<_>>()
-            })
+            each_at_once(&self.roster.nodes, |host| (host, self.ask::<Scan>(host, &Request::Scan)))
         };
         let scans = ProgressLine::during(|| "scanning every node's state".into(), scan_all);
+        let (replicas, scans): (Vec<_>, Vec<_>) = scans.into_iter().partition(|it| it.0.is_replica);
         let holders = |scan: &Scan| -> Vec<&Host> {
             let same = scans.iter().filter(|(_, other)| other.as_ref().is_ok_and(|it| it == scan));
             same.map(|(host, _)| *host).collect()
@@ -187,6 +179,9 @@ impl Cluster {
                  once `forewarn status` shows them at one head, or else restore a backup"
             )
         })?;
+        for (Host { id, .. }, scan) in &replicas {
+            check_replica(*id, scan, agreed)?;
+        }
         Ok((agreed.clone(), holders(agreed)))
     }
 
@@ -205,4 +200,19 @@ impl Cluster {
             Err(Declined::ForNow("its block has not committed yet".into()).into())
         })
     }
+}
+
+/// No commit waits for a replica. But one that is known to hold another state must not serve it again.
+fn check_replica(id: NodeId, scan: &Result<Scan, Error>, agreed: &Scan) -> Result<()> {
+    let why = match scan {
+        Ok(scan) if scan == agreed => return Ok(()),
+        Ok(scan) if scan.block == agreed.block => bail!(
+            "the replica {id} holds another state than the members, so commits stay halted. Stop it, move its \
+             data aside, and run this again"
+        ),
+        Ok(scan) => format!("it is at block {}", scan.block),
+        Err(error) => error.to_string(),
+    };
+    say(format_args!("the state of the replica {id} was not compared ({why}): run `verify` on it"));
+    Ok(())
 }

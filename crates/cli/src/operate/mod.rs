@@ -34,6 +34,7 @@ use serde::de::DeserializeOwned;
 
 use crate::process::say;
 use crate::progress::ProgressLine;
+use crate::threads::each_at_once;
 
 /// Many elections long.
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
@@ -109,17 +110,7 @@ impl Cluster {
 
     /// Asks all at once, so that silent nodes cost one timeout between them.
     fn survey_of(&self, hosts: &[Host]) -> Survey {
-        thread::scope(|scope| {
-            let ask =
-                |host| scope.spawn(move || (Host::clone(host), self.ask(host, &Request::Status)));
-            let askers: Vec<_> = hosts.iter().map(ask).collect();
-            Survey(
-                askers
-                    .into_iter()
-                    .map(|asker| asker.join().expect("asking does not panic"))
-                    .collect(),
-            )
-        })
+        Survey(each_at_once(hosts, |host| (host.clone(), self.ask(host, &Request::Status))))
     }
 
     fn find_leader(&self) -> Result<(Host, Report), Error> {

@@ -1,8 +1,6 @@
 //! The replicas' part in a forced start: they can take the places of the lost members.
 //! No step needs a leader, or anything of a lost node's.
 
-use std::thread;
-
 use anyhow::{Result, ensure};
 use forewarn_admin::{Declined, Report};
 use forewarn_config::{Host, Roster};
@@ -11,6 +9,7 @@ use forewarn_types::{Members, NodeId};
 use super::keys::Lifetime;
 use super::{Cluster, LEADER_PATIENCE, retry};
 use crate::process::print;
+use crate::threads::each_at_once;
 
 /// The hosts of `ids`.
 pub(super) fn choose(found: &Roster, ids: &[NodeId], lost: &[NodeId]) -> Result<Vec<Host>> {
@@ -35,11 +34,7 @@ pub(super) fn check_size(size: usize) -> Result<()> {
 impl Cluster {
     /// All at once, since the cluster is down meanwhile.
     pub(super) fn restart_as_newcomers(&self, hosts: &[Host], lifetime: &Lifetime) -> Result<()> {
-        thread::scope(|scope| {
-            let restart = |host| scope.spawn(move || self.restart_as_newcomer(host, lifetime));
-            let restarts = Vec::from_iter(hosts.iter().map(restart));
-            restarts.into_iter().try_for_each(|it| it.join().expect("a restart does not panic"))
-        })
+        each_at_once(hosts, |host| self.restart_as_newcomer(host, lifetime)).into_iter().collect()
     }
 
     /// Until the log has dismissed the `lost`, after which no start waits for them.

@@ -80,8 +80,12 @@ pub fn run(args: &Args) -> Result<()> {
     // The leader goes last, so that leadership moves once.
     hosts.sort_by_key(|host| host.id == leader.id);
     for host in hosts {
-        cluster.restart(host, executable, args)?;
-        print(format_args!("node {} is serving again", host.id));
+        print(match cluster.restart(host, executable, args)? {
+            None => format!("node {} is serving again", host.id),
+            Some(alarm) => {
+                format!("node {} has restarted, and still refuses payments: {alarm}", host.id)
+            }
+        });
     }
     cluster.survey().reminders().for_each(print);
     Ok(())
@@ -112,7 +116,13 @@ impl Cluster {
         });
     }
 
-    fn restart(&self, host: &Host, executable: Option<[u8; 32]>, args: &Args) -> Result<()> {
+    /// Returns an alarm that the node had before, and still has.
+    fn restart(
+        &self,
+        host: &Host,
+        executable: Option<[u8; 32]>,
+        args: &Args,
+    ) -> Result<Option<String>> {
         if !host.is_replica && !args.ignore_sites {
             self.check_sites(host.id, Absence::Restart)?;
         }
@@ -122,13 +132,39 @@ impl Cluster {
         let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
         // Its leave may meet an election.
         retry(&failed, LEADER_PATIENCE, || self.ask::<()>(host, &request))?;
-        self.wait_for(host, args.timeout.saturating_add(args.drain.time), |report| match report {
-            _ if report.started_ms == before.started_ms => Err("it is stopping".into()),
-            Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
-            Report { lag, alarm: None, .. } if *lag > LAG_BLOCKS_MAX => {
-                Err(format!("it is {lag} blocks behind"))
-            }
-            _ => Ok(()),
-        })
+        let alarm = Cell::new(None);
+        self.wait_for(host, args.timeout.saturating_add(args.drain.time), |report| {
+            alarm.set(report.alarm.clone());
+            check_back(&before, report)
+        })?;
+        Ok(alarm.take())
     }
+}
+
+/// A restart cures few alarms, so one from before it is not waited for. A new one may meet the next node too.
+fn check_back(before: &Report, now: &Report) -> Result<(), String> {
+    match now {
+        _ if now.started_ms == before.started_ms => Err("it is stopping".into()),
+        Report { role: Role::Recovering, .. } => Err("it is recovering".into()),
+        Report { alarm: Some(alarm), .. } if before.alarm.is_none() => Err(alarm.clone()),
+        Report { lag, alarm: None, .. } if *lag > LAG_BLOCKS_MAX => {
+            Err(format!("it is {lag} blocks behind"))
+        }
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn a_node_that_comes_back_with_an_alarm_is_not_serving_again() {
+    let report = |started_ms, has_alarm: bool| Report {
+        started_ms,
+        role: Role::Follower,
+        alarm: has_alarm.then(|| "the disk is full".into()),
+        ..Report::default()
+    };
+    let is_back = |(had, has)| check_back(&report(1, had), &report(2, has)).is_ok();
+    assert_eq!(
+        [(false, false), (true, false), (true, true), (false, true)].map(is_back),
+        [true, true, true, false]
+    );
 }

@@ -1,19 +1,16 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail at that assertion
 //! alone. With the fix, drop its `should_panic`, and move it beside the tests of its subject.
 
-mod access;
 mod batches;
 mod commands;
 #[path = "../harness/mod.rs"]
 mod harness;
-mod page;
-mod room;
+mod limits;
 
-use std::fs;
 use std::process::Command;
 
 use alloy_primitives::Address;
-use harness::{Devnet, Wallet, eventually, fails, forewarn, succeeds};
+use harness::{Devnet, Wallet, eventually, forewarn, succeeds};
 use serde_json::{Value, json};
 
 /// The folder that has the authority's key.

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod backups;
+mod commands;
 mod deployments;
 mod durable;
 mod going_back;
@@ -14,6 +15,7 @@ mod logs;
 mod read_faults;
 mod restarts;
 mod restores;
+mod shortfalls;
 mod strength;
 
 use std::fs;

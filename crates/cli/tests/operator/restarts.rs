@@ -61,6 +61,11 @@ fn settings_that_would_take_a_node_out_are_refused() {
     is_refused(&|it| it.listen.admin = on_all(&it.listen.peers), "another of the node's listeners");
     is_refused(&|it| it.listen.peers = stranger.host(0), "peers dial this node at");
     is_refused(&|it| it.listen.peers = it.listen.peers.replace(".1:", ".2:"), "peers dial");
+    let lose_key = |it: &mut NodeConfig| {
+        it.upkeep.archive = vec![kept.clone().into()];
+        it.upkeep.archive_key_file = Some(kept.join("mistyped"));
+    };
+    is_refused(&lose_key, "cannot use upkeep.archive");
     is_refused(&|it| it.cache = "1PB".parse().unwrap(), "more than this machine's memory");
     let nearly_all = forewarn_config::ByteSize(forewarn_node::machine_memory() - (1 << 20));
     is_refused(&|it| it.cache = nearly_all, "more than this machine's memory");

@@ -9,7 +9,6 @@ pub mod nodes;
 pub mod operators;
 
 use std::io::ErrorKind;
-use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
@@ -25,6 +24,7 @@ use serde::de::DeserializeOwned;
 pub use self::list::list;
 use super::{Cluster, LEADER_PATIENCE, retry};
 use crate::process::print;
+use crate::threads::each_at_once;
 
 /// Between this machine and the leader. Certificates are ordered by their dates.
 const SKEW_MS_MAX: u64 = 5 * 60_000;
@@ -146,11 +146,7 @@ impl Cluster {
         hosts: impl IntoIterator<Item = &'a Host>,
         request: &Request,
     ) -> Vec<(NodeId, Result<T, Error>)> {
-        thread::scope(|scope| {
-            let ask = |host: &'a Host| (host.id, scope.spawn(move || self.ask(host, request)));
-            let askers = Vec::from_iter(hosts.into_iter().map(ask)).into_iter();
-            askers.map(|(id, it)| (id, it.join().expect("asking does not panic"))).collect()
-        })
+        each_at_once(hosts, |host| (host.id, self.ask(host, request)))
     }
 
     fn trust_request(&self) -> Request {

@@ -3,8 +3,8 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
+use super::*;
 use crate::harness::{PATIENCE, socket};
-use crate::*;
 
 const TEXT: u8 = 0x81;
 const MASKED: u8 = 0x80;

@@ -1,18 +1,21 @@
-//! Orders about clients that succeed, and do not hold.
+//! Orders about clients hold as they were given.
 
-use crate::page::Page;
-use crate::*;
+use super::page::Page;
+use super::*;
 
 /// An order that repeats the roles which its command read undoes any change to them since.
 #[test]
-#[should_panic(expected = "known bug X12")]
 fn a_change_of_quota_orders_no_roles() {
     let devnet = Devnet::start(5, &[]);
     run(&devnet, "add-client bank --role monitor");
     run(&devnet, "change-client bank --reads-per-second 54321");
     let orders = run(&devnet, "orders");
     let change = orders.lines().find(|it| it.contains("54321")).expect(&orders);
-    assert!(!change.contains("monitor"), "known bug X12: {change}");
+    assert!(!change.contains("monitor"), "{change}");
+    assert!(run(&devnet, "change-client bank --role pay").contains("has: pay, 54321 reads"));
+    assert!(
+        run(&devnet, "change-client bank --reads-per-second unlimited").ends_with("has: pay\n")
+    );
 }
 
 #[test]

@@ -1,17 +1,16 @@
-//! Room on disk that a node takes beyond what the manual says.
+//! A node takes no more room on disk than the manual says.
 
 use alloy_primitives::{B256, U256, keccak256};
 use forewarn_config::{ByteSize, NodeFolder};
 
+use super::*;
 use crate::harness::objects;
-use crate::*;
 
 #[test]
-#[should_panic(expected = "known bug P16")]
 fn a_node_closes_the_genesis_state_that_it_drops() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &["--witness-share", "0"]), Wallet::new(0));
     devnet.stop();
-    shell(&devnet, "mkdir one other");
+    ["one", "other"].into_iter().for_each(|it| fs::create_dir(devnet.scratch().join(it)).unwrap());
     for id in 0..5 {
         let folder = NodeFolder::new(devnet.node_dir(id));
         let mut config = folder.load_config().unwrap();
@@ -44,5 +43,5 @@ fn a_node_closes_the_genesis_state_that_it_drops() {
         objects(&genesis, "entries").is_empty().then_some(())
     });
     pay(&[]);
-    assert!(!is_open(), "known bug P16: the deleted files keep their room");
+    assert!(!is_open(), "the deleted files keep their room");
 }
