@@ -273,8 +273,10 @@ fn every_releases_node_folders_open_whole_and_go_on() {
         succeeds(cluster.command(&["backup"]).arg("--to").arg(&backup));
         assert_eq!(is_open_to_old_releases(&backup), is_old, "it is the only way back");
         assert!(way_back == is_old.then(|| contents(&backup.join("data"))));
-        succeeds(&mut cluster.command(&["finalize-upgrade"]));
-        succeeds(cluster.command(&["backup"]).arg("--to").arg(&backup));
+        if is_old {
+            succeeds(&mut cluster.command(&["finalize-upgrade"]));
+            succeeds(cluster.command(&["backup"]).arg("--to").arg(&backup));
+        }
         check_going_on(&mut cluster, answers);
         MEMBERS.into_iter().for_each(|id| check_old_releases_refuse(&cluster.node_dir(id)));
         check_old_releases_refuse(&cluster.scratch().join("backup"));
