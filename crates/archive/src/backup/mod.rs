@@ -67,6 +67,8 @@ pub struct Update<'a> {
     saved: Saved,
     has_genesis: bool,
     cluster_has_gaps: bool,
+    /// The cluster has its last block, and has given up the entries after that.
+    ends_astray: bool,
     /// It has held no block until now.
     is_new: bool,
     /// How much of the time since the last scrub this one has failed to make up for.
@@ -104,8 +106,16 @@ impl<'a> Run<'a> {
         }
         let mut head =
             old.unwrap_or(Head { cluster: self.cluster.into(), id: self.fresh, ..Head::default() });
+        let (description, ends_astray) = match (self.describe(&head), &head.marks[..]) {
+            (Err(gone @ Error::GoneBack(_)), &[block, last]) if !self.is_leaderless => {
+                let short = self.describe(&Head { marks: vec![block], ..head.clone() })?;
+                // Otherwise the donor may only be behind.
+                (Some(short).filter(|it| it.last_index >= last.at.index).ok_or(gone)?, true)
+            }
+            (described, _) => (described?, false),
+        };
         let Description { ancestors, has_genesis, has_gaps: cluster_has_gaps, beginning, .. } =
-            self.describe(&head)?;
+            description;
         (head.ancestors, head.beginning, head.writer) = (ancestors, beginning, Some(self.fresh));
         head.notes.wrong_block = wrong_block.into_iter().chain(head.notes.wrong_block).min();
         let (is_new, findings) = (head.marks.is_empty(), Findings::default());
@@ -116,6 +126,7 @@ impl<'a> Run<'a> {
             saved,
             has_genesis,
             cluster_has_gaps,
+            ends_astray,
             is_new,
             owed_ms: 0,
             findings,
@@ -166,6 +177,9 @@ impl Update<'_> {
     pub fn copy(&mut self) -> Result<()> {
         self.find_gaps()?;
         let old = self.saved.head.clone();
+        if self.ends_astray {
+            self.leave_out_the_end();
+        }
         if self.run.doubts {
             self.leave_out_the_unchecked();
         }
@@ -203,6 +217,17 @@ impl Update<'_> {
         }
         self.read_what_replaces(&old.tail)?;
         self.saved.mark_end()
+    }
+
+    /// All that may have an entry after the last block. The pieces are fetched again, and a checkpoint is replaced.
+    fn leave_out_the_end(&mut self) {
+        let Saved { archive, head, .. } = &mut self.saved;
+        head.marks.truncate(1);
+        let end = head.end();
+        head.tail.retain(|it| it.last_index <= end.index);
+        let is_before =
+            |id| Checkpoint::open(archive, id).is_ok_and(|it| it.stored.position <= end);
+        head.checkpoints.retain(|it| it.block < end.block || is_before(*it));
     }
 
     /// But not the oldest, if no node can give it again, unless it is seen to be wrong.

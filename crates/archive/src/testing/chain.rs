@@ -83,6 +83,16 @@ impl Chain {
         Position { index: entry.map_or(0, |it| it.id.index), block }
     }
 
+    /// Its log ends with that entry.
+    pub fn with_another_entry_after(&self, block: u64) -> Self {
+        let (mut rival, last) = (self.clone(), self.position(block).index);
+        rival.entries.truncate(last as usize);
+        rival
+            .entries
+            .push(Entry { id: LogId { term: 99, index: last + 1 }, payload: Payload::NoOp });
+        rival
+    }
+
     fn push(&mut self, payload: Payload) -> u64 {
         let index = self.entries.len() as u64 + 1;
         self.entries.push(Entry { id: LogId { term: 1 + index / 100, index }, payload });

@@ -336,3 +336,39 @@ fn every_run_reports_damage_until_the_object_is_back() {
     let new = Place::new();
     assert!((0..2).all(|_| timed(&new, &donor, [1000, 1000]).spoilt.is_none()));
 }
+
+#[test]
+fn a_backup_goes_on_if_the_cluster_has_given_up_only_entries_after_its_last_block() {
+    let (chain, place) = (chain(), Place::new());
+    let (donor, last) =
+        (Ahead(at(&chain.with_another_entry_after(30), 30)), chain.position(30).index);
+    assert_eq!(place.run(&donor).unwrap().end().index, last + 1);
+    assert!(place.run(&at(&chain, 30)).is_err(), "that donor may only be behind");
+    place.run(&at(&chain, 35)).unwrap();
+    assert_eq!(place.end(&chain).unwrap(), Some(35));
+}
+
+/// A donor with one entry after its last block.
+struct Ahead(Log);
+
+impl Donor for Ahead {
+    fn source(&self) -> &dyn Source {
+        &self.0
+    }
+
+    fn archives(&self) -> Vec<Saved> {
+        Vec::new()
+    }
+
+    fn describe(&self, _: bool) -> io::Result<Description> {
+        self.0.describe(false).map(|it| Description { last_index: it.last_index + 1, ..it })
+    }
+
+    fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>> {
+        self.0.hash(block)
+    }
+
+    fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
+        self.0.scan_genesis(take)
+    }
+}
