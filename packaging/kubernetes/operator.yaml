@@ -29,6 +29,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: run, mountPath: /run/forewarn }
+            # `verify` and `replay` of a bucket make a copy of the state there.
+            - { name: tmp, mountPath: /tmp }
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: run
           emptyDir: { medium: Memory, sizeLimit: 64Mi }

@@ -1,14 +1,19 @@
 //! Objects in S3-compatible storage.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    Certificate, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 
 use super::replies::{Checking, Refusal};
 use super::{Backend, Storage};
@@ -20,6 +25,9 @@ const CHUNK_BYTES: usize = 256 << 10;
 #[derive(Clone)]
 struct Bucket {
     store: AmazonS3,
+    /// The same with a checksum on each put. A bucket with Object Lock needs that, and some servers refuse it.
+    summing: AmazonS3,
+    needs_sums: Arc<AtomicBool>,
     prefix: Path,
 }
 
@@ -34,15 +42,18 @@ pub fn bucket(
     // The library would not repeat a put whose connection was reset.
     let once = RetryConfig { max_retries: 0, ..Default::default() };
     let builder = settings(variables)?.with_bucket_name(name).with_retry(once);
-    let store = builder.with_http_connector(Checking).build()?;
+    let builder = builder.with_http_connector(Checking);
+    let summing = builder.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
+    let (store, needs_sums) = (builder.build()?, Arc::default());
     let prefix = Path::parse(prefix).map_err(io::Error::other)?;
     let place = format!("s3://{name}/{prefix}").trim_end_matches('/').into();
-    Storage::start(place, Bucket { store, prefix }, deadline)
+    Storage::start(place, Bucket { store, summing, needs_sums, prefix }, deadline)
 }
 
 fn settings(variables: impl IntoIterator<Item = (String, String)>) -> io::Result<AmazonS3Builder> {
     // Plain HTTP is used only for an endpoint that is written with it. `Storage` keeps the deadline.
-    let options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
+    let variables = BTreeMap::from_iter(variables);
+    let options = trust(&variables)?.with_timeout_disabled().with_allow_http(true);
     let mut builder = AmazonS3Builder::new().with_client_options(options);
     for (name, value) in variables {
         if let (true, Ok(key)) = (name.starts_with("AWS_"), name.to_lowercase().parse())
@@ -75,6 +86,22 @@ fn settings(variables: impl IntoIterator<Item = (String, String)>) -> io::Result
         return Err(invalid("AWS_ENDPOINT_URL must be a URL such as https://s3.example.com:9000"));
     }
     Ok(builder)
+}
+
+/// The system's certificates, of which there may be none, are loaded only if they are needed.
+fn trust(variables: &BTreeMap<String, String>) -> io::Result<ClientOptions> {
+    let value = |name: &str| variables.get(name).map(|it| it.trim()).filter(|it| !it.is_empty());
+    let Some(path) = value("AWS_CA_BUNDLE") else {
+        let endpoint = value("AWS_ENDPOINT_URL_S3").or(value("AWS_ENDPOINT_URL"));
+        let is_plain = endpoint.is_some_and(|it| it.starts_with("http://"));
+        return Ok(ClientOptions::new().with_no_system_certificates(is_plain));
+    };
+    let pem = std::fs::read(path)
+        .map_err(|it| invalid(&format!("AWS_CA_BUNDLE cannot be read: {it}")))?;
+    let all = Certificate::from_pem_bundle(&pem).ok().filter(|it| !it.is_empty());
+    let all = all.ok_or_else(|| invalid("AWS_CA_BUNDLE must name a file of PEM certificates"))?;
+    let options = ClientOptions::new().with_no_system_certificates(true);
+    Ok(all.into_iter().fold(options, ClientOptions::with_root_certificate))
 }
 
 fn invalid(why: &str) -> io::Error {
@@ -119,10 +146,19 @@ impl Backend for Bucket {
 
     async fn put(self, name: String, bytes: Bytes, replaces: bool) -> io::Result<bool> {
         let mode = if replaces { PutMode::Overwrite } else { PutMode::Create };
-        let chunks = bytes.chunks(CHUNK_BYTES).map(|it| bytes.slice_ref(it)).collect();
-        match self.store.put_opts(&self.path(&name), chunks, mode.into()).await {
-            Err(Error::AlreadyExists { .. }) if !replaces => Ok(false),
-            put => put.map(|_| true).map_err(failure),
+        loop {
+            let chunks = bytes.chunks(CHUNK_BYTES).map(|it| bytes.slice_ref(it)).collect();
+            let is_summed = self.needs_sums.load(Relaxed);
+            let store = if is_summed { &self.summing } else { &self.store };
+            let error = match store.put_opts(&self.path(&name), chunks, mode.clone().into()).await {
+                Err(Error::AlreadyExists { .. }) if !replaces => return Ok(false),
+                Err(error) => failure(error),
+                Ok(_) => return Ok(true),
+            };
+            if is_summed || !error.to_string().contains("Content-MD5") {
+                return Err(error);
+            }
+            self.needs_sums.store(true, Relaxed);
         }
     }
 
@@ -164,6 +200,8 @@ fn variables_that_are_missing_or_mistyped_are_refused_by_name() {
         ("AWS_SECRET_ACCESS_KEY", " "),
         ("AWS_SESSION_TOKEN", "two\nlines"),
         ("AWS_REGION", "\"eu west\""),
+        ("AWS_CA_BUNDLE", "/nowhere.pem"),
+        ("AWS_CA_BUNDLE", "/dev/null"),
         ("AWS_ENDPOINT_URL", "127.0.0.1:9000"),
         ("AWS_ENDPOINT_URL", "localhost:9000"),
         ("AWS_ENDPOINT_URL", "http://127.0.0.1:90000"),
@@ -171,6 +209,12 @@ fn variables_that_are_missing_or_mistyped_are_refused_by_name() {
     ] {
         assert!(with(name, value).unwrap_err().contains(name), "{name}={value}");
     }
+    let key = AmazonS3ConfigKey::Client(object_store::ClientConfigKey::NoSystemCertificates);
+    let does_without = |url| with("AWS_ENDPOINT_URL", url).unwrap().get_config_value(&key).unwrap();
+    assert_eq!(
+        ["http://127.0.0.1:9000", "https://127.0.0.1:9000"].map(does_without),
+        ["true", "false"]
+    );
     let saved_on_windows = with("AWS_ACCESS_KEY_ID", "test-key\r").unwrap();
     let key = saved_on_windows.get_config_value(&AmazonS3ConfigKey::AccessKeyId);
     assert_eq!(key.as_deref(), Some("test-key"));

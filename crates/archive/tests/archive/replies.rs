@@ -14,6 +14,9 @@ use crate::objects::DEADLINE;
 
 const TOKEN: &str = "test-token";
 const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+/// It is the reply only to a request that has none.
+const NEEDS_A_SUM: &str = "<Error><Code>InvalidRequest</Code><Message>Content-MD5 OR x-amz-checksum- HTTP header \
+    is required for Put Object requests with Object Lock parameters</Message></Error>";
 /// In place of a status: the connection is closed with the request unread.
 const RESET: u16 = 0;
 
@@ -38,7 +41,9 @@ fn replying(replies: &[(u16, &str)], deadline: Duration) -> Arc<dyn Objects> {
             };
             if status != RESET {
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-                lines.take_while(|it| !it.is_empty()).for_each(drop);
+                let lines = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let has_sum = lines.iter().any(|it| it.starts_with("x-amz-checksum-"));
+                let status = if has_sum && body == NEEDS_A_SUM { 200 } else { status };
                 let head =
                     format!("etag: 1\r\nconnection: close\r\ncontent-length: {}", body.len());
                 let _ = write!(stream, "HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
@@ -56,6 +61,11 @@ fn a_put_outlasts_resets_and_a_busy_server() {
     let objects = replying(&replies, DEADLINE);
     assert_eq!(objects.get("a", 0..1).unwrap(), None);
     assert!(objects.put_if_absent("a", "x".into()).unwrap());
+}
+
+#[test]
+fn a_bucket_with_object_lock_gets_checksums() {
+    assert!(replying(&[(400, NEEDS_A_SUM)], DEADLINE).put_if_absent("a", "x".into()).unwrap());
 }
 
 #[test]
