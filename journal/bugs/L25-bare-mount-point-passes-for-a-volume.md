@@ -11,3 +11,5 @@ Status: fixed
 0.5.0 noted plain folders that were only bound to themselves, and those must go on working. So such a folder passes if it holds a node's files. At first any file would do, and the tester of fixes got past with one named `NOT_MOUNTED`. One that 0.5.0 has already filled cannot be told from a plain one.
 
 **Test.** Both in `crates/cli/tests/mounts.rs`. They make the bind mount by hand, and run no systemd.
+
+**Parents.** At first only the archive's own folder was checked, so one of that name beneath an absent volume was filled. Its parents are now noted too. They count only while the folder holds no archive, since a machine's mounts may change. `an_archive_is_not_begun_in_a_folder_beneath_its_bare_mount_point` shows it.

@@ -66,3 +66,22 @@ fn a_folder_that_is_bound_to_itself_is_no_volume() {
     fs::create_dir(point.join("node-0")).unwrap();
     eventually("it is used", || point.join("node-0").read_dir().unwrap().next().map(drop));
 }
+
+#[test]
+fn an_archive_is_not_begun_in_a_folder_beneath_its_bare_mount_point() {
+    let (mut devnet, volume) = (Devnet::start(5, &[]), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (point, folder) = (devnet.scratch().join("volume"), NodeFolder::new(devnet.node_dir(0)));
+    let archive = point.join("archive");
+    symlink(volume.path(), &point).and_then(|()| fs::create_dir(&archive)).unwrap();
+    devnet.end_node(0, Signal::TERM);
+    let mut config = folder.load_config().unwrap();
+    config.upkeep.archive = vec![archive.clone().into()];
+    fs::write(folder.config_file(), config.to_string()).unwrap();
+    devnet.start_node(0);
+    eventually("it uses the volume", || archive.read_dir().unwrap().next().map(drop));
+    devnet.end_node(0, Signal::KILL);
+    fs::remove_file(&point).and_then(|()| fs::create_dir_all(&archive)).unwrap();
+    fs::write(archive.join("NOT_MOUNTED"), "").unwrap();
+    devnet.start_node(0);
+    await_refusal(&devnet, &archive);
+}

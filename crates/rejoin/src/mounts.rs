@@ -36,4 +36,22 @@ impl Mounts {
         }
         Ok(())
     }
+
+    /// The same for each folder on the way to `dir`.
+    pub fn check_path(&self, disk: &Disk, dir: &Path) -> io::Result<()> {
+        dir.ancestors().filter(|it| it.parent().is_some()).try_for_each(|it| self.check(disk, it))
+    }
+
+    /// The same for an archive's folder. One that is in use may have been moved off a parent's volume.
+    pub fn check_archive(&self, disk: &Disk, dir: &Path) -> io::Result<()> {
+        self.check(disk, dir)?;
+        let above = |it: &Path| it.parent().map_or(Ok(()), |it| self.check_path(disk, it));
+        above(dir).and_then(|()| above(&dir.canonicalize()?)).or_else(|why| {
+            let is_used = |it: std::fs::DirEntry| {
+                it.file_name().to_string_lossy().starts_with("node-")
+                    || it.path().join("archive").is_file()
+            };
+            if dir.read_dir()?.flatten().any(is_used) { Ok(()) } else { Err(why) }
+        })
+    }
 }

@@ -2,15 +2,30 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use forewarn_disk::Disk;
 use forewarn_log::Far;
-use forewarn_types::NodeId;
+use forewarn_types::{Members, NodeId};
 use metrics::gauge;
+use parking_lot::Mutex;
 
 use crate::Mounts;
+
+/// What `statfs` calls NFS, SMB in its three forms, Ceph, Lustre, GPFS, GFS2 and OCFS2.
+const NETWORKED: [u32; 9] = [
+    0x6969,
+    0x517b,
+    0xfe53_4d42,
+    0xff53_4d42,
+    0x00c3_6400,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x0116_1970,
+    0x7461_636f,
+];
 
 #[derive(Clone)]
 pub struct Volume {
@@ -18,6 +33,8 @@ pub struct Volume {
     pub dir: PathBuf,
     /// The same with no symbolic link, once it has been seen.
     pub real_dir: Arc<OnceLock<PathBuf>>,
+    /// The nodes whose folders are on it, if several machines may mount it.
+    sharers: Arc<Mutex<Vec<NodeId>>>,
     mounts: Mounts,
     disk: Disk,
     far: Arc<Far>,
@@ -31,6 +48,7 @@ impl Volume {
             root: root.into(),
             dir,
             real_dir: Arc::default(),
+            sharers: Arc::default(),
             mounts: Mounts::of_archives(&data.with_file_name("")),
             disk: disk.clone(),
             far: far.clone(),
@@ -48,6 +66,12 @@ impl Volume {
         Some(folder_of(&self.root, id)).filter(|it| !is_absent(it))
     }
 
+    /// Whether its loss would take most members' copies of history. Nodes that share a local disk share their
+    /// machine too. It does no I/O.
+    pub fn is_shared_by_most(&self, voters: &Members) -> bool {
+        self.sharers.lock().iter().filter(|it| voters.contains(**it)).count() >= voters.majority()
+    }
+
     /// Makes the node's folder, once the volume has shown within a deadline that it is there.
     pub fn prepare(&self) -> io::Result<()> {
         let own = self.clone();
@@ -59,7 +83,7 @@ impl Volume {
 
     fn ensure_mounted(&self) -> io::Result<()> {
         // It must be there, mounted or not.
-        self.root.metadata().and_then(|_| self.mounts.check(&self.disk, &self.root))
+        self.root.metadata().and_then(|_| self.mounts.check_archive(&self.disk, &self.root))
     }
 
     fn enter(&self) -> io::Result<()> {
@@ -82,11 +106,43 @@ impl Volume {
         if fs::read_dir(&self.dir)?.next().is_none() {
             self.disk.sync_dir(&self.root)?;
         }
+        let is_networked = NETWORKED.contains(&(rustix::fs::statfs(&self.dir)?.f_type as u32));
+        let sharers = if is_networked { self.nodes_on_it()? } else { Vec::new() };
+        *self.sharers.lock() = sharers;
         let _ = self.real_dir.set(self.dir.canonicalize()?);
         Ok(())
+    }
+
+    fn nodes_on_it(&self) -> io::Result<Vec<NodeId>> {
+        let device = self.dir.metadata()?.dev();
+        let owner = |entry: fs::DirEntry| {
+            let id = entry.file_name().to_str()?.strip_prefix("node-")?.parse().ok()?;
+            (entry.path().metadata().ok()?.dev() == device).then_some(id)
+        };
+        Ok(fs::read_dir(&self.root)?.flatten().filter_map(owner).collect())
     }
 }
 
 fn folder_of(root: &Path, id: NodeId) -> PathBuf {
     root.join(format!("node-{id}"))
+}
+
+#[test]
+fn only_folders_on_the_volume_itself_count_as_sharing_it() {
+    let [root, other] = [tempfile::tempdir(), tempfile::tempdir_in("/dev/shm")].map(Result::unwrap);
+    let volume =
+        Volume::new(root.path(), 0, &root.path().join("data"), &Disk::plain(), &Arc::default());
+    let voters = Members((0..5).map(|id| forewarn_types::Member::new(id, "".into())).collect());
+    [1, 7].iter().for_each(|it| fs::create_dir(folder_of(root.path(), *it)).unwrap());
+    volume.enter().unwrap();
+    let is_shared_if_networked = || {
+        *volume.sharers.lock() = volume.nodes_on_it().unwrap();
+        volume.is_shared_by_most(&voters)
+    };
+    std::os::unix::fs::symlink(other.path(), folder_of(root.path(), 2)).unwrap();
+    assert!(!is_shared_if_networked());
+    fs::create_dir(folder_of(root.path(), 3)).unwrap();
+    assert!(is_shared_if_networked());
+    volume.enter().unwrap();
+    assert!(!volume.is_shared_by_most(&voters), "this disk is local");
 }

@@ -287,9 +287,9 @@ impl Archiver {
             match (&self.volume, &self.upkeep.archive[number]) {
                 (Some(volume), _) => volume.prepare()?,
                 // The listing has a deadline, in case the volume hangs.
-                (None, Location::Folder(dir)) => {
-                    objects.folders("").and_then(|_| self.mounts.check(&self.own.disk, dir))?
-                }
+                (None, Location::Folder(dir)) => objects
+                    .folders("")
+                    .and_then(|_| self.mounts.check_archive(&self.own.disk, dir))?,
                 (None, Location::Bucket { .. }) => {}
             }
             self.formers.note_present()?;
