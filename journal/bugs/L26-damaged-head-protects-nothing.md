@@ -12,4 +12,4 @@ The first fix kept the head, with an alarm until an operator deleted it. A storm
 
 **Test.** `all_that_a_damaged_head_may_have_named_stays_until_an_operator_says_otherwise` in `crates/archive/tests/archive/deletions.rs`. It replaces the first fix's test, and another helper checked that.
 
-**Cost.** About three checkpoints of each history stay until an operator deletes their marks. Only the node's log says so.
+**Cost.** About three checkpoints of each history stay until an operator deletes their marks. `archive-damaged` says so for a while, and the node's log does.

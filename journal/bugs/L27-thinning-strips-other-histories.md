@@ -6,9 +6,9 @@ Status: fixed
 
 **Cause.** Thinning deleted full objects without asking the other heads in the place.
 
-**Fix.** It keeps a period's full objects while a backup or a restored cluster there names it, or a history that was given up needs it for a restore. The node's log names the head.
+**Fix.** It keeps a period's full objects while a backup or a restored cluster there names it, or a history that was given up needs it for a restore. The alarm `archive-behind` names the head. At first only a node's log did, though the archive grew.
 
-Stopping the thinning was rejected: a drill that somebody forgot would raise an alarm for good. Refusing the place would not help backups that are there already.
+Refusing the place would not help backups that are there already.
 
 **Test.** Both `thinning_spares_…` in `crates/archive/tests/archive/deletions.rs`.
 

@@ -202,7 +202,13 @@ pub(crate) fn delete(archive: &Archive, number: u64) -> Result<()> {
 /// Makes an archive's head say what the cluster's log does. Any node may, at any time. It deletes only heads
 /// that lie on this node's chain and reach no further, so one of a history that was given up stays.
 /// One that is damaged may have been such a one, so every checkpoint that it may have named is spared for good.
-pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Notes) -> Result<()> {
+/// True if there was such a one.
+pub fn pin(
+    archive: &Archive,
+    holding: &Holding,
+    source: &dyn Source,
+    notes: Notes,
+) -> Result<bool> {
     // First, so that a head which is written meanwhile is not taken for an older one.
     let found = list(&*archive.objects, &archive.home)?;
     let mut saved = Saved::periods_of(archive, holding);
@@ -229,7 +235,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
     let current = found.iter().rfind(|it| is_current(it.1) && has_both(it.0));
     let (number, own) = match current.and_then(|(number, it)| Some((*number, it.head.clone()?))) {
         Some(current) => current,
-        None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(()),
+        None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(false),
         None => {
             let number = found.keys().next_back().map_or(1, |last| last + 1);
             saved.mark_end()?;
@@ -239,7 +245,7 @@ pub fn pin(archive: &Archive, holding: &Holding, source: &dyn Source, notes: Not
         }
     };
     let newest = |it: &Head| it.checkpoints.last().map(|it| it.block);
-    let mut outcome = Ok(());
+    let mut outcome = Ok(found.values().any(|it| it.head.is_none()));
     for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
         // Two nodes must not each delete the other's, so equals are ranked by number.
         let is_behind = |it: &Head| {

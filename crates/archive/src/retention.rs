@@ -83,6 +83,8 @@ struct Place {
     unreachable: Option<String>,
     /// Why its head could not be written, and how many times running.
     unpinned: Option<(String, u32)>,
+    /// Whether a damaged head has just been given up, and until when that has an alarm.
+    lost_head: (bool, u64),
     /// Periods in which a read or a roll call of this node has met damage. It looks at each before it tells the log.
     doubts: BTreeSet<u64>,
     lanes: [Watch; LANES],
@@ -197,7 +199,8 @@ impl Retention {
     }
 
     /// Takes the outcome of [`pin`](crate::pin).
-    pub fn pinned(&mut self, place: usize, outcome: Result<()>) {
+    pub fn pinned(&mut self, place: usize, outcome: Result<bool>) {
+        self.places[place].lost_head.0 |= matches!(outcome, Ok(true));
         let unpinned = &mut self.places[place].unpinned;
         let times = unpinned.take().map_or(0, |it| it.1).saturating_add(1);
         *unpinned = outcome.err().map(|why| (why.to_string(), times));
@@ -302,6 +305,16 @@ impl Retention {
             let unpinned = place.unpinned.as_ref().filter(|it| it.1 > 2);
             let stale = alarm!(ArchiveFailing, "archive {}'s head cannot be written", number);
             all.extend(unpinned.map(|(why, _)| stale.because(why)));
+            let headless = alarm!(ArchiveDamaged, "archive {} had a damaged head", number);
+            all.extend((view.now_ms < place.lost_head.1).then(|| {
+                headless.because("the checkpoints that it may have named stay until their `-spared` files are deleted")
+            }));
+            let unthinned =
+                alarm!(ArchiveBehind, "archive {} keeps write sets that were dropped", number);
+            all.extend(place.roll.spared.as_ref().map(|(_, head)| {
+                unthinned
+                    .because(format!("another history there needs them. Move or delete {head}"))
+            }));
             // Every node that may be down has had its turn.
             let turns = nodes.voters.majority() as u64;
             let is_stuck = place.lanes.iter().enumerate().any(|(lane, watch)| {
@@ -339,6 +352,9 @@ impl Retention {
     /// Dates what has come due, and forgets what the log has passed.
     fn observe(&mut self, view: &View) {
         for place in &mut self.places {
+            if std::mem::take(&mut place.lost_head.0) {
+                place.lost_head.1 = view.now_ms + self.timing.patience;
+            }
             let Some((archive, holding)) = place.holding(view) else { continue };
             for (lane, watch) in place.lanes.iter_mut().enumerate() {
                 let step = holding.lanes[lane].step;

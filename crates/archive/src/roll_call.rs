@@ -19,12 +19,16 @@ pub struct RollCall {
     /// Where the round stands after it.
     pub(crate) cursor: u64,
     pub(crate) held: Range<u64>,
+    /// A period that thinning had to spare at the last call.
+    pub(crate) spared: Option<u64>,
 }
 
 pub struct Absent {
     /// Ascending, each with what is missing.
     pub(crate) periods: Vec<(u64, String)>,
     pub(crate) checkpoint: Option<CheckpointId>,
+    /// A period that thinning has had to spare, and for which head.
+    pub(crate) spared: Option<(u64, String)>,
 }
 
 impl RollCall {
@@ -42,8 +46,12 @@ impl RollCall {
                 Err(error) => return Err(error),
             }
         }
+        let ends = [self.held.start, holding.thinning.periods.saturating_sub(1), self.cursor];
+        let spared = self.spared.into_iter().chain(ends).find_map(|period| {
+            Some((period, crate::thin::spared_for((state, holding), archive, period).ok()??))
+        });
         // An archive that is not mounted has lost nothing.
-        archive.confirm().map(|()| Absent { periods, checkpoint })
+        archive.confirm().map(|()| Absent { periods, checkpoint, spared })
     }
 }
 

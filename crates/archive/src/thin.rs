@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_cluster::archives::{Digest, Finding, Holding, Limit};
+use forewarn_cluster::archives::{Archives, Digest, Finding, Holding, Limit};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, Payload};
 
@@ -95,7 +95,7 @@ pub(crate) fn work(
     }
     Ok(match seal(period)? {
         own if own.last_block > limit.ordered => Finding::Sound,
-        own if !stays(visit, holding, period) && make(visit, target, &own)? => {
+        own if !stays(visit.state, holding, period) && make(visit, target, &own)? => {
             Finding::Written(own.id())
         }
         own => Finding::Whole(own.id()),
@@ -103,10 +103,24 @@ pub(crate) fn work(
 }
 
 /// An earlier cluster may still be restored from its own folder.
-fn stays(visit: &Visit, holding: &Holding, period: u64) -> bool {
-    visit.state.ancestors().iter().any(|it| period < it.periods)
-        || visit.state.lost().contains(&period)
+fn stays(state: &Archives, holding: &Holding, period: u64) -> bool {
+    state.ancestors().iter().any(|it| period < it.periods)
+        || state.lost().contains(&period)
         || period < holding.first_period()
+}
+
+/// The head for whose sake a period that is thin still has its write sets, if it has.
+pub(crate) fn spared_for(
+    (state, holding): (&Archives, &Holding),
+    archive: &Archive,
+    period: u64,
+) -> Result<Option<String>> {
+    let is_thin = period < holding.thinning.periods && !stays(state, holding, period);
+    let is_full = |it: &String| it.ends_with(".blocks");
+    match is_thin && archive.objects.list(&archive.folder_of(period))?.iter().any(is_full) {
+        true => needed_by(archive, period),
+        false => Ok(None),
+    }
 }
 
 /// Deletes the full objects of a period that is thin, unless another history in the place needs them.
@@ -116,7 +130,7 @@ pub(crate) fn release(
     holding: &Holding,
     period: u64,
 ) -> Result<()> {
-    let is_thin = period < holding.thinning.periods && !stays(visit, holding, period);
+    let is_thin = period < holding.thinning.periods && !stays(visit.state, holding, period);
     let Some(tip) = holding.tip.filter(|_| is_thin) else { return Ok(()) };
     let seal = walk(tip, |it| it.period >= period, |id| target.seal(id))?;
     let listed = target.objects.list(&target.folder_of(period))?;

@@ -39,6 +39,8 @@ pub(super) struct Roll {
     /// The oldest period that was absent, and an object of it, until nothing is owed.
     pub lack: Option<(u64, String)>,
     pub absent_checkpoint: Option<CheckpointId>,
+    /// See [`Absent`].
+    pub spared: Option<(u64, String)>,
     /// Why the last call failed, and how many have running.
     pub failure: Option<(String, u32)>,
 }
@@ -100,7 +102,8 @@ impl Roll {
         let mut periods = BTreeSet::from_iter(ends.chain(share.iter().copied()));
         // They have their alarm, and count again only when they have been read.
         periods.retain(|it| !holding.suspects.contains_key(it));
-        Some(RollCall { archive, periods, cursor: *share.last()?, held })
+        let spared = self.spared.as_ref().map(|it| it.0);
+        Some(RollCall { archive, periods, cursor: *share.last()?, held, spared })
     }
 
     pub fn called(
@@ -117,7 +120,7 @@ impl Roll {
             Err(why) => return self.failure = Some((why.to_string(), times)),
         };
         (self.cursor, self.periods) = (call.cursor, call.held.end);
-        self.absent_checkpoint = absent.checkpoint;
+        (self.absent_checkpoint, self.spared) = (absent.checkpoint, absent.spared.clone());
         self.owed = self.owed.saturating_sub(if self.is_stale { 0 } else { SHARE });
         if let Some(oldest) = absent.periods.first() {
             self.lack = self.lack.take().into_iter().chain([oldest.clone()]).min();

@@ -71,6 +71,7 @@ fn all_that_a_damaged_head_may_have_named_stays_until_an_operator_says_otherwise
     heads.retain(|it, _| it.contains("/heads/"));
     store.shelf().objects.extend(heads.keys().map(|it| (it.clone(), "rot".into())));
     let mut rival = rival_of(&lost, Chain::new(30, 3, 11));
+    rival.run_until(|it| it.alarms().contains(&Code::ArchiveDamaged));
     rival.run_for(9 * TIMING.checkpoint);
     assert_eq!(rival.alarms(), BTreeSet::<Code>::new());
     // A mark spares a step, and both histories have used the first ones.
@@ -168,6 +169,9 @@ fn thinning_spares_what_a_backup_or_a_restored_cluster_in_the_same_place_names()
         }
         thin_ten_periods(&mut world);
         assert!((0..10).all(|period| world.has(0, period) == (period < kept)), "{home}");
+        assert_eq!(world.alarms(), [Code::ArchiveBehind].into(), "{home}");
+        store.shelf().objects.retain(|it, _| !it.starts_with(home));
+        world.run_until(|it| it.is_settled() && (0..10).all(|period| !it.has(0, period)));
     }
 }
 

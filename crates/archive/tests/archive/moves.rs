@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -67,13 +68,26 @@ fn a_head_alone_does_not_give_a_place_the_old_id() {
 fn other_users_can_read_only_the_heads_in_a_folder() {
     let dir = tempfile::tempdir().unwrap();
     let objects = folder(dir.path(), DEADLINE).unwrap();
-    ["home/periods/a", "home/heads/a"]
-        .iter()
-        .for_each(|it| objects.replace(it, "x".into()).unwrap());
+    let mut world = World::new(1, 4, (vec![objects], true), Chain::new(9, 3, 100));
+    world.pins = true;
+    world.run_until(|it| {
+        it.is_settled() && gives_all(it, 0) && dir.path().join(CLUSTER).join("summaries").exists()
+    });
     fs::create_dir(dir.path().join("usual")).unwrap();
-    let [usual, modes @ ..] = ["usual", "home", "home/heads", "home/periods"]
-        .map(|it| dir.path().join(it).metadata().unwrap().mode() & 0o007);
-    assert_eq!(modes, [usual, usual, 0]);
+    let (home, mode) =
+        (dir.path().join(CLUSTER), |it: &Path| it.metadata().unwrap().mode() & 0o007);
+    let usual = mode(&dir.path().join("usual"));
+    let within =
+        |dir: &Path| Vec::from_iter(fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
+    let folders = Vec::from_iter(within(&home).into_iter().filter(|it| it.is_dir()));
+    assert_eq!((mode(&home), folders.len()), (usual, 5));
+    for folder in folders {
+        assert_eq!(mode(&folder), if folder.ends_with("heads") { usual } else { 0 }, "{folder:?}");
+    }
+    for head in within(&home.join("heads")).iter().map(|it| fs::read(it).unwrap()) {
+        let is_in_it = |part: &[u8]| head.windows(part.len()).any(|it| it == part);
+        assert!(!world.chain.blocks.iter().any(|it| is_in_it(&it[it.len() - 32..])));
+    }
 }
 
 #[test]
