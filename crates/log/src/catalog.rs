@@ -48,6 +48,8 @@ pub struct Shared {
     pub cutting: Mutex<Option<(Position, Table)>>,
     /// See [`crate::LogReader::next_to_rebuild`].
     pub wants_seal: AtomicBool,
+    /// See [`crate::LogReader::ends_in_a_bad_sector`].
+    pub is_end_bad: AtomicBool,
     /// Whether the commit mark's name is known to be durable.
     pub has_named_mark: AtomicBool,
     /// See [`crate::LogReader::judge_by`].
@@ -89,6 +91,7 @@ impl Shared {
             damage: Mutex::default(),
             cutting: Mutex::default(),
             wants_seal: false.into(),
+            is_end_bad: false.into(),
             has_named_mark: false.into(),
             judge: RwLock::default(),
             far: Arc::default(),

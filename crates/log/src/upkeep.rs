@@ -1,11 +1,13 @@
 //! Work on whole segments while the log is in use: checking and repairing.
 
 pub(crate) mod links;
+mod misnamed;
 mod rebuild;
 mod repair;
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_types::{Entry, Position};
 
@@ -99,6 +101,12 @@ impl LogReader {
         };
         let (before, file) = open();
         Ok(!file.is_in_place()? && open().0 == before)
+    }
+
+    /// Whether the last write failed for a sector of which the writer has no copy, as after a truncation that
+    /// ended in it. No footer can be added either, so the log must be opened again.
+    pub fn ends_in_a_bad_sector(&self) -> bool {
+        self.shared.is_end_bad.load(Relaxed)
     }
 
     /// Whether the segment that holds `index` is sound, now that it has another file. If so, it

@@ -132,7 +132,7 @@ impl LogWriter {
             lengths.push(format::put_record(&mut self.buffer, entry, link, offset));
         }
         let mut file = self.take_file()?;
-        extend(&mut file, &self.last_page, &self.buffer, start)?;
+        self.extend(&mut file, &self.buffer, start)?;
         self.last_page.extend(start, &self.buffer);
         if (start + self.buffer.len() as u64) / UNCACHE_BYTES > start / UNCACHE_BYTES {
             file.uncache_before(start.saturating_sub(CACHED_BYTES));
@@ -272,7 +272,7 @@ impl LogWriter {
         next.write_all_at(SEGMENT_MAGIC, 0)?;
         next.sync()?;
         disk.sync_dir(dir)?;
-        extend(&mut file, &self.last_page, &footer, offset)?;
+        self.extend(&mut file, &footer, offset)?;
         disk.volume().rename(&draft, &path)?;
         self.dropped.push(after);
         disk.sync_dir(dir)?;
@@ -326,18 +326,21 @@ impl LogWriter {
         disk.sync_dir(dir)?;
         Ok(file)
     }
-}
 
-/// Durably adds `bytes` to a `file` that ends at `end`. If that fails they are cut at once, since there may
-/// be no next call, and the next run could not read what the device never took.
-fn extend(file: &mut WriteFile, page: &LastPage, bytes: &[u8], end: u64) -> Result<()> {
-    let again = |error: std::io::Error| match Fault::of(&error) {
-        Some(Fault::Unreadable) => page.rewrite_with(file, bytes, end).ok_or(error),
-        _ => Err(error),
-    };
-    let written = file.write_all_at(bytes, end).or_else(again).and_then(|()| file.sync());
-    if written.is_err() && !planted("failed-sync-is-taken-over") {
-        let _ = file.set_len(end);
+    /// Durably adds `bytes` to a `file` that ends at `end`. If that fails they are cut at once, since there may
+    /// be no next call, and the next run could not read what the device never took.
+    fn extend(&self, file: &mut WriteFile, bytes: &[u8], end: u64) -> Result<()> {
+        let again = |error: std::io::Error| match Fault::of(&error) {
+            Some(Fault::Unreadable) => self.last_page.rewrite_with(file, bytes, end).ok_or(error),
+            _ => Err(error),
+        };
+        let written = file.write_all_at(bytes, end).or_else(again).and_then(|()| file.sync());
+        let is_unreadable =
+            written.as_ref().is_err_and(|it| Fault::of(it) == Some(Fault::Unreadable));
+        self.shared.is_end_bad.store(is_unreadable && !self.last_page.is_known(end), Relaxed);
+        if written.is_err() && !planted("failed-sync-is-taken-over") {
+            let _ = file.set_len(end);
+        }
+        Ok(written?)
     }
-    Ok(written?)
 }

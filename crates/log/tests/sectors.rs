@@ -33,6 +33,22 @@ fn an_append_gets_past_a_bad_sector_at_the_end_and_restores_it() {
 }
 
 #[test]
+fn a_log_that_is_cut_back_into_a_bad_sector_asks_to_be_opened_again() {
+    let (memory, mut writer, log) = spoilt_after(5);
+    let file = log.segment_path(1);
+    let length = || memory.disk().open(&file).unwrap().size().unwrap();
+    let end = length();
+    (6..=9).for_each(|index| writer.append(&[block(index)]).unwrap());
+    memory.spoil_sector(&file, end - 1);
+    assert!(!log.ends_in_a_bad_sector());
+    let _ = writer.truncate_after(5);
+    assert!(writer.append(&[block(6)]).is_err() && log.ends_in_a_bad_sector());
+    memory.heal_sectors();
+    writer.append(&[block(6)]).unwrap();
+    assert!(!log.ends_in_a_bad_sector());
+}
+
+#[test]
 fn a_segment_whose_footer_cannot_be_read_gives_its_records_and_calls_none_damaged() {
     let (memory, _, log) = spoilt_after(11);
     assert_eq!(log.entries(1, 1).unwrap(), [block(1)]);

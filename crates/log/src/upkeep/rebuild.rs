@@ -86,16 +86,16 @@ impl LogReader {
     pub fn rebuild(
         &self,
         index: u64,
-        fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
+        mut fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
     ) -> Result<()> {
         let shared @ Shared { dir, disk, truncations, .. } = &*self.shared;
         let truncations_before = *truncations.lock();
         let bounds @ Bounds { after, sealed, .. } = self.bounds(index);
         let target = segment::path(dir, after);
         let drafts = target.with_added_extension("new");
-        let replace = || {
+        let mut replace = || {
             disk.volume().create_dir_all(&drafts)?;
-            self.write_anew(&bounds, &drafts, fetch)?;
+            self.write_anew(&bounds, &drafts, &mut fetch)?;
             let now = truncations.lock();
             if !sealed || *now != truncations_before {
                 return Err(io::Error::other(TRUNCATED).into());
@@ -107,7 +107,7 @@ impl LogReader {
         };
         let replaced: Result<()> = replace();
         let _ = disk.volume().remove_dir_all(&drafts);
-        replaced?;
+        replaced.or_else(|error| self.drop_false_bound(&bounds, fetch).and(Err(error)))?;
         shared.forget(after);
         shared.damage.lock().remove(&(after.index + 1));
         Ok(())

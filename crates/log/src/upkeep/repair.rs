@@ -18,16 +18,16 @@ impl LogReader {
     pub fn repair(
         &self,
         index: u64,
-        fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
+        mut fetch: impl FnMut(u64) -> io::Result<Vec<Entry>>,
     ) -> Result<u64> {
         let truncations = *self.shared.truncations.lock();
         let (bounds, mut replaced) = (self.bounds(index), 0);
-        let rewritten = self.rewrite(&bounds, truncations, fetch, &mut replaced);
+        let rewritten = self.rewrite(&bounds, truncations, &mut fetch, &mut replaced);
         // Peers may need even what a repair that failed has repaired.
         if rewritten.is_ok() || replaced > 0 {
             self.shared.forget(bounds.after);
         }
-        rewritten?;
+        rewritten.or_else(|error| self.drop_false_bound(&bounds, fetch).and(Err(error)))?;
         let repaired = bounds.after.index + 1..=index;
         self.shared.damage.lock().retain(|first| !repaired.contains(first));
         Ok(replaced)

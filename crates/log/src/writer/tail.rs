@@ -41,11 +41,14 @@ impl LastPage {
         self.bytes.extend(&added[added.len().saturating_sub(length)..]);
     }
 
+    pub fn is_known(&self, end: u64) -> bool {
+        (self.end, self.bytes.len() as u64) == (end, end % PAGE_BYTES)
+    }
+
     /// Writes the page again, with `added` at `end`. `None` if it is not known, or that fails.
     pub fn rewrite_with(&self, file: &WriteFile, added: &[u8], end: u64) -> Option<()> {
-        let length = end % PAGE_BYTES;
-        ((self.end, self.bytes.len() as u64) == (end, length)).then_some(())?;
-        file.write_all_at(&[&self.bytes, added].concat(), end - length).ok()
+        self.is_known(end).then_some(())?;
+        file.write_all_at(&[&self.bytes, added].concat(), end - end % PAGE_BYTES).ok()
     }
 }
 
