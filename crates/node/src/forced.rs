@@ -197,6 +197,7 @@ impl Node {
             return Err(Declined::ForNow("it is restarting".into()));
         }
         self.owed.expect_start();
+        self.site.note_force(lost);
         let (archived, replica) = (LogId { term, index }, self.replica.get());
         let may_lack = index > 0 && replica.is_none_or(|it| !it.log.shape().covers(archived));
         // A start sees for itself whether its archives will do.

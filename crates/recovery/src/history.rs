@@ -6,7 +6,7 @@ use forewarn_consensus::LogShape;
 use forewarn_log::{Earlier, LogReader};
 use forewarn_types::{Entry, NodeId, Payload, Position};
 
-use crate::{DonorName, Peer, Result, Standing, ensure, holds};
+use crate::{CHUNK_BYTES, DonorName, Peer, Result, Standing, ensure, holds, supports};
 
 /// Gives the log one more segment before its first, from a `donor` whose log begins earlier.
 pub async fn copy_back(donor: &mut impl Peer, log: &LogReader) -> Result<()> {
@@ -112,4 +112,55 @@ pub async fn skip_damage(peers: &mut [impl Peer], log: &LogReader, index: u64) -
         }
     }
     Ok(false)
+}
+
+/// In a start that is forced without the `lost`, for a log with damage that could not be repaired. If so many `peers` need a damaged entry that
+/// no majority can commit, it begins after that segment from now on, and they copy the `store` instead. Returns
+/// whether it does. As above, no file is removed.
+pub async fn pass_hole(
+    (peers, lost): (&mut [impl Peer], &[NodeId]),
+    log: &LogReader,
+    store: Position,
+    blocks_before: u64,
+) -> Result<bool> {
+    let (starts, damage, shape) = (log.starts(), log.all_damage(), log.shape());
+    let has_answered = |id| peers.iter().any(|it| it.id() == id);
+    // This node is one. Any other may have a sound copy.
+    if shape.voters().ids().filter(|id| !lost.contains(id) && !has_answered(*id)).count() > 1 {
+        return Ok(false);
+    }
+    let mut ends = Vec::new();
+    for peer in peers.iter_mut().filter(|it| shape.voters().contains(it.id())) {
+        if peer.description().standing.is_running() {
+            return Ok(false);
+        }
+        ends.push(peer.pieces().await?.first().map_or(0, |it| it.last().index));
+    }
+    let sealed = starts.windows(2).rev().filter(|it| damage.contains(&(it[0].index + 1)));
+    for span in sealed.filter(|it| supports(it[1], store, blocks_before)) {
+        // An empty log may yet begin after the hole.
+        let is_blocked = |last: &&u64| {
+            **last > 1 && !is_sound(log, span[0].index.max(**last) + 1, span[1].index)
+        };
+        let blocked = ends.iter().filter(is_blocked).count();
+        if blocked > 0 && 1 + ends.len() - blocked < shape.voters().majority() {
+            log.raise_base(span[1])?;
+            tracing::warn!(
+                block = span[1].block,
+                "the log now begins after damage that no member can repair"
+            );
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn is_sound(log: &LogReader, mut first: u64, last: u64) -> bool {
+    while first <= last {
+        match log.entries(first, CHUNK_BYTES) {
+            Ok(entries) => first += entries.len().max(1) as u64,
+            Err(error) => return !error.needs_repair(),
+        }
+    }
+    true
 }

@@ -63,6 +63,7 @@ use forewarn_log::Far;
 use forewarn_peers::Peers;
 use forewarn_recovery::Shared;
 pub use forewarn_recovery::{ARCHIVE_IDS, archive_id};
+use forewarn_types::NodeId;
 use forewarn_types::alarm::Alarm;
 pub use lender::Lender;
 pub use log::linked_folder;
@@ -96,6 +97,8 @@ pub struct Site {
     /// Of the history that this node should hold. `None` until it has looked.
     has_peer_with_more: Mutex<Option<bool>>,
     is_copying_history: AtomicBool,
+    /// When the last order to force a start came, and whom it does without.
+    forced: Mutex<Option<(Instant, Vec<NodeId>)>>,
     pub recovery: Shared,
 }
 
@@ -117,6 +120,7 @@ impl Site {
             pins: Default::default(),
             has_peer_with_more: Mutex::default(),
             is_copying_history: false.into(),
+            forced: Mutex::default(),
         }
     }
 

@@ -6,19 +6,33 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use forewarn_consensus::Piece;
+use forewarn_consensus::{Force, Piece};
 use forewarn_log::LogReader;
-use forewarn_recovery::{Reach, skip_damage};
-use forewarn_types::{Entry, LogId, NodeId};
+use forewarn_recovery::{Reach, pass_hole, skip_damage};
+use forewarn_types::{Entry, LogId, NodeId, Position};
 use metrics::counter;
 use rand::seq::IteratorRandom;
 
 use crate::Site;
+use crate::base::blocks_before;
 use crate::donor::{self, Donor, blocking};
 
 const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 impl Site {
+    pub fn note_force(&self, lost: &[NodeId]) {
+        *self.forced.lock() = Some((Instant::now(), lost.into()));
+    }
+
+    /// See [`pass_hole`]. `store` is the saved one.
+    pub(crate) fn pass_hole_if_forced(&self, log: &LogReader, store: Position) -> Result<bool> {
+        let lapse = Duration::from_millis(Force::LAPSE_MS);
+        let forced = self.forced.lock().clone().filter(|it| it.0.elapsed() < lapse);
+        let Some((_, lost)) = forced else { return Ok(false) };
+        let mut peers = donor::find_logs(self, Reach::All);
+        Ok(blocking(pass_hole((&mut peers, &lost), log, store, blocks_before()))?)
+    }
+
     /// Some of the entries that follow `last` in the log of node `id`, committed or not.
     pub fn entries_after(&self, id: NodeId, last: LogId) -> Result<Vec<Entry>> {
         let mut donor = Donor::call(&self.peers, id, u64::MAX, self.upkeep.copy_rate.as_u64())?;

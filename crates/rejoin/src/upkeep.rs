@@ -106,7 +106,9 @@ impl Site {
                     tracing::error!("the log no longer leads to the store, which will be copied");
                     replace();
                 }
-                repaired?;
+                if repaired.is_ok() || !site.pass_hole_if_forced(&reader, store.saved())? {
+                    repaired?;
+                }
             }
             Ok(())
         })?;
@@ -122,6 +124,9 @@ impl Site {
         self.repeat("roll-call", ROLL_CALL, POLL, move |site| {
             if reader.has_lost_its_end()? {
                 tracing::error!("the log's last file is gone; it will be copied from peers");
+                reopen();
+            } else if reader.ends_in_a_bad_sector() {
+                tracing::error!("the log ends in a bad sector; it will be repaired from peers");
                 reopen();
             }
             site.call_roll(&*report)

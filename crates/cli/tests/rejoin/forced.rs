@@ -101,6 +101,33 @@ fn keeps_what_is_archived(archives: fn(&mut Upkeep, &Path)) {
 }
 
 #[test]
+fn a_forced_start_passes_an_old_entry_of_which_the_only_copy_is_damaged() {
+    let mut chain = Chain::start(5, |_, _| {});
+    let [holder, one, other, lost @ ..] =
+        [0, 1, 2, 3, 4].map(|it| (chain.devnet.leader() + it) % 5);
+    [one, other].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.grow(20, 32 << 10);
+    let (damaged, data) = (chain.head(), chain.data(holder));
+    chain.grow(20, 32 << 10);
+    chain.grow(300, 0);
+    lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.devnet.end_node(holder, Signal::TERM);
+    let log = Log::read_only(&data.join("log"), Disk::cached().unwrap()).unwrap();
+    let file = log.segment_path(log.index_of_block(damaged).unwrap());
+    flip(&file, 20_000);
+    [holder, one, other].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let head = chain.head();
+    assert!(chain.force(lost, &[]) >= head && file.exists());
+    for id in [holder, one, other] {
+        chain.devnet.wait_until_serving(id);
+        chain.devnet.client(id).send(&chain.wallet.pay(PAYEE, 0));
+        let balance = chain.devnet.client(id).balance(PAYEE, &json!("latest"));
+        assert_eq!(balance, U256::from(chain.receipts.len()));
+    }
+    eventually("it is known", || chain.devnet.problems().find("history-incomplete"));
+}
+
+#[test]
 fn a_forced_start_waits_for_an_archive_that_is_away_unless_that_is_named_too() {
     let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_two_archives);
     let archive = chain.devnet.scratch().join("other");
