@@ -146,6 +146,14 @@ impl Census {
         })
     }
 
+    /// Whether a majority may be running out of reach. A node that answers may be a new machine or a snapshot,
+    /// whose original is among them.
+    pub fn may_be_outvoted(&self) -> bool {
+        let logged = self.logged();
+        let is_here = |id: &NodeId| self.reports.get(id).is_some_and(|it| it.has_served_here);
+        logged.0.is_empty() || logged.ids().filter(|id| !is_here(id)).count() >= logged.majority()
+    }
+
     /// Passes if no holder but the `named` has, or may have, any of the `stake`.
     pub fn check(&self, stake: Stake, named: &[NodeId]) -> Result<(), Objection> {
         let unnamed =

@@ -280,6 +280,9 @@ pub struct Report {
     /// `None` until it has caught up.
     #[serde(default)]
     pub history: Option<Held>,
+    /// It has caught up since its machine booted, so it is no snapshot or new machine beside its original.
+    #[serde(default)]
+    pub has_served_here: bool,
 }
 
 /// What a node has of the old blocks.

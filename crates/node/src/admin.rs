@@ -242,6 +242,7 @@ impl Node {
             claimed: claimed.map(|it| (it.term, it.index)),
             known_replicas: self.known_replicas(),
             history: self.held(),
+            has_served_here: self.had_served_here || self.serving().is_some(),
             linked: self.peers.linked(),
             has_room: self
                 .replica

@@ -112,6 +112,8 @@ struct Node {
     vouched_executable: Mutex<Option<[u8; 32]>>,
     /// Unix time.
     started_ms: u64,
+    /// An earlier run has caught up since this machine booted.
+    had_served_here: bool,
     replica: OnceLock<Arc<Replica>>,
     alarms: alarms::Alarms,
     looks: operators::Looks,
@@ -214,6 +216,7 @@ impl Node {
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             owed: owed::Owed::load(&folder),
+            had_served_here: machine::is_of_this_boot(&folder.settled_file()),
             replica_list: replica_list::ReplicaList::load(&folder),
             folder,
             config,

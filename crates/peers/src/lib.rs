@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 pub use authority::Authority;
-pub use bind::{bind, listen_addresses};
+pub use bind::{bind, is_vacant, listen_addresses};
 use bytes::Bytes;
 pub use certificate::{Subject, Validity};
 pub use connection::{Connection, Socket};

@@ -59,6 +59,16 @@ fn every_member_of_the_newest_log_must_have_read_its_archives_or_be_named() {
     assert_eq!(force(&census, &[0, 1, 5]), Ok(()));
 }
 
+#[test]
+fn a_node_that_has_not_served_since_its_machine_booted_may_also_run_beside_the_silent() {
+    let mut census = survivors();
+    for id in 2..5 {
+        assert!(census.may_be_outvoted());
+        census.reports.insert(id, Report { has_served_here: true, ..ending_at(10) });
+    }
+    assert!(!census.may_be_outvoted());
+}
+
 fn serving(held: Held) -> Report {
     Report { role: Role::Follower, history: Some(held), ..ending_at(10) }
 }

@@ -11,6 +11,7 @@ use forewarn_admin::holders::{Census, Stake};
 use forewarn_admin::{Archived, Declined, Encoded, Error, Report, Request};
 use forewarn_cluster::Decrees;
 use forewarn_config::{Host, Roster};
+use forewarn_peers::is_vacant;
 use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
@@ -35,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "IDS", value_delimiter = ',', group = "force")]
     lost: Vec<NodeId>,
     /// Your word that the lost members are powered off, and not just cut off from here. It is needed
-    /// if they are a majority, or any of their machines is silent
+    /// if any of their machines is silent, or they could be part of a majority
     #[arg(long, requires = "lost")]
     lost_are_stopped: bool,
     /// Do without these archives, numbered from 1 as upkeep.archive lists them, from 5 for folders
@@ -290,15 +291,17 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 }
 
 impl Survey {
-    /// A machine that refuses the connection runs no node, but one that is silent or was not asked may.
-    /// One such is enough: any node that has restarted may be a snapshot, whose original runs beside it.
-    /// A firewall can refuse for a whole site, so no refusals show a majority to be stopped.
+    /// A machine that is silent or was not asked may run a node. So may one that refuses the connection, since a
+    /// firewall can do that. Those are let pass only if they could find no majority.
     fn check_stopped(&self, census: &Census, lost: &[NodeId]) -> Result<(), Declined> {
         let (logged, replicas) = (census.logged(), census.all_replicas());
-        let refuses = |id| {
+        let is_stopped = |id| {
             self.0.iter().any(|(host, answer)| {
                 let Err(Error::Unreachable(error)) = answer else { return false };
-                host.id == id && !host.has_rival(&logged) && error.kind() == ConnectionRefused
+                host.id == id
+                    && !host.has_rival(&logged)
+                    && error.kind() == ConnectionRefused
+                    && is_vacant(&host.admin).unwrap_or(!census.may_be_outvoted())
             })
         };
         let may_count = |id: &NodeId| {
@@ -306,7 +309,7 @@ impl Survey {
         };
         let answers = |id| self.reports().any(|(host, _)| host.id == id);
         let silent =
-            lost.iter().copied().filter(|id| may_count(id) && !refuses(*id) && !answers(*id));
+            lost.iter().copied().filter(|id| may_count(id) && !is_stopped(*id) && !answers(*id));
         let silent = Vec::from_iter(BTreeSet::from_iter(silent));
         let unheard = Vec::from_iter(logged.ids().filter(|id| lost.contains(id) && !answers(*id)));
         if silent.is_empty() && unheard.len() < logged.majority() {
@@ -321,7 +324,7 @@ impl Survey {
         Err(Declined::ForGood(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \
              receipts. A forced start would then fork the chain, and those receipts would be lost. \
-             Repair the network, or make sure that their machines are off and add --lost-are-stopped"
+             Repair the network, or make sure that they are stopped and add --lost-are-stopped"
         )))
     }
 }

@@ -86,7 +86,6 @@ fn a_majority_that_refuses_connections_is_not_taken_for_stopped() {
 
 /// Node 2 is a new machine, whose original could be running beside the two that are cut off.
 #[test]
-#[should_panic(expected = "known bug L-rejected-minority")]
 fn a_minority_behind_a_firewall_is_not_taken_for_stopped_beside_a_stand_in() {
     let mut devnet = cluster(5, 0, &[]);
     let old = OldFolder::copy(&devnet);
@@ -95,8 +94,9 @@ fn a_minority_behind_a_firewall_is_not_taken_for_stopped_beside_a_stand_in() {
     (0..2).for_each(|id| devnet.signal(id, Signal::STOP));
     fs::remove_dir_all(devnet.node_dir(2).join("data")).unwrap();
     (2..5).for_each(|id| devnet.start_node(id));
-    let is_forced = old.command("resume --lost 0,1").output().unwrap().status.success();
-    assert!(!is_forced, "known bug L-rejected-minority: it needs no word that they are stopped");
+    assert!(fails(&mut old.command("resume --lost 0,1")).contains("add --lost-are-stopped"));
+    (0..2).for_each(|id| devnet.end_node(id, Signal::KILL));
+    succeeds(&mut old.command("resume --lost 0,1 --lost-are-stopped"));
 }
 
 #[test]
