@@ -7,7 +7,7 @@ Status: fixed for a replica that runs and is in reach. Open for one that is not
 
 **Fix.** A replica with no source also calls every member that it knows twice a second, each on a thread of its own, from the start of its process.
 
-**Test.** `old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent`. At first it put the members back within 2 s of pausing the replica's source, and failed once, since the replica had yet to notice that silence. It now waits for that. Another model checked the change. Members that go back so quickly still miss the replica. Without the fix the test fails only now and then, since the search is shuffled.
+**Test.** `old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent`. It then failed once: the replica's own source had been paused, and a session ends only after 2 s of silence. A wait was added to the test, and the model that checked it objected. The replica now calls after 0.6 s of silence, and the wait is gone. Without the fix the test fails only now and then, since the search is shuffled.
 
 **Cost.** Two more handshakes a second on each member, for each replica that has no source.
 

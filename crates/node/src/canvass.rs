@@ -120,13 +120,14 @@ fn call_members(node: Arc<Node>) -> io::Result<()> {
             calls.retain(|_, it| !it.is_finished());
             let (known, replicas) = (node.peers.known(), node.listed_replicas());
             let is_due = |id: &NodeId| !replicas.contains(*id) && !calls.contains_key(id);
-            let due = known.into_iter().filter(|id| node.tree.followed().is_none() && is_due(id));
+            let is_fed = node.tree.uplink.get().is_some_and(|it| it.hears_source());
+            let due = known.into_iter().filter(|id| !is_fed && is_due(id));
             for id in Vec::from_iter(due) {
                 let peers = node.peers.clone();
                 let call = move || drop(peers.call_for(Service::News, id));
                 calls.extend(thread::Builder::new().spawn(call).map(|it| (id, it)));
             }
-            thread::sleep(LISTEN / 2);
+            thread::sleep(if is_fed { LISTEN / 10 } else { LISTEN / 2 });
         }
     };
     thread::Builder::new().name("canvass".into()).spawn(run).map(drop)

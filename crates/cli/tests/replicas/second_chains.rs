@@ -120,8 +120,6 @@ fn old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent() {
         devnet.client(9).send(&Wallet::new(0).pay(PAYEE, 1));
         (5..9).for_each(|id| devnet.signal(id, Signal::STOP));
     });
-    let status = || devnet.client(9).try_call("forewarn_status", json!([])).ok();
-    eventually("it searches", || status()?.to_string().find("no-source"));
     start_and_wait(&mut devnet, "resume --promote 9");
 }
 
