@@ -39,7 +39,8 @@ pub fn is_vacant(address: &str) -> Option<bool> {
         let any: IpAddr = if at.is_ipv4() { [0; 4].into() } else { [0; 16].into() };
         // This sends nothing. A bind would not do, since a machine may let any address be bound.
         let route = UdpSocket::bind((any, 0)).ok()?;
-        if !at.ip().is_loopback() && route.connect(at).and(route.local_addr()).ok()?.ip() != at.ip() {
+        if !at.ip().is_loopback() && route.connect(at).and(route.local_addr()).ok()?.ip() != at.ip()
+        {
             return None;
         }
         // One that does not listen is in the way of no node that starts just now.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use forewarn_archive::{Checkpoint, Error, Logged, Objects, Recorded, Saved};
 use forewarn_audit::{Archived, Progress, Record};
-use forewarn_block::Genesis;
+use forewarn_block::{Block, Genesis};
 use forewarn_cluster::{ClusterState, Decrees};
 use forewarn_config::Upkeep;
 use forewarn_consensus::{Force, LogShape, Piece};
@@ -20,7 +20,7 @@ use forewarn_recovery::{
     ensure,
 };
 use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Entry, LogId, Members, NodeId, Position, tagged};
+use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position, tagged};
 
 /// A start reads this many before its store's at most.
 const BLOCKS_BEFORE: u64 = 512;
@@ -132,24 +132,36 @@ impl History {
     }
 
     /// Terms and indexes repeat once a cluster has gone back without a forced start, so only a block's
-    /// bytes can show that. One that the log cannot read shows nothing.
+    /// bytes can show that. One that the log or the archive has lost shows nothing.
     fn check_against(&self, log: &LogReader) -> Result<()> {
         let number = log.end().block.min(self.last_block());
         let own = log.index_of_block(number).and_then(|index| log.entries(index, 1));
         let Some(own) = own.ok().and_then(|it| it.into_iter().next()).filter(|_| number > 0) else {
             return Ok(());
         };
-        for entries in self.saved.entries_after(number - 1) {
-            let entries = entries.map_err(Failure::other)?;
-            if let Some(Recorded { entry, .. }) = entries.iter().find(|it| it.block().is_some()) {
-                ensure!(
-                    entry.id != own.id || *entry == own,
-                    "its block {number} is of another history"
-                );
-                break;
-            }
+        match self.is_rival_of(own, number) {
+            Ok(is_rival) => ensure!(!is_rival, "its block {number} is of another history"),
+            // Its later blocks may be sound, and only it may have them.
+            Err(Error::Damaged(_) | Error::GivenUp(_)) => {}
+            Err(error) => return Err(Failure::other(error)),
         }
         Ok(())
+    }
+
+    /// Whether it has another block `number` under the same id.
+    fn is_rival_of(&self, mut own: Entry, number: u64) -> Result<bool, Error> {
+        let is_block = |it: &Recorded| it.block() == Some(number);
+        let mut objects = self.saved.entries_after(number - 1);
+        let found = objects.find_map(|it| it.map(|all| all.into_iter().find(is_block)).transpose());
+        let archived = match (found, &mut own.payload) {
+            (Some(Err(Error::Thinned(_))), Payload::Block { bytes, .. }) => {
+                *bytes = Block::thin(bytes)?;
+                self.saved.thin_entry(self.saved.periods_through(number - 1)?, number)?
+            }
+            (Some(found), _) => found?.entry,
+            (None, _) => return Ok(false),
+        };
+        Ok(archived.id == own.id && archived != own)
     }
 
     /// A checkpoint may be damaged, so after each of the `failures` the donor offers an older one.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use forewarn_cluster::archives::SealId;
+use forewarn_types::Entry;
+use forewarn_types::wire::Wire;
 
 use crate::archive::{Kind, OBJECT_BYTES_MAX};
 use crate::part::OBJECT_BYTES;
@@ -19,6 +21,16 @@ type Shards<'a> = &'a (dyn Fn(&[u8], u64, &[u8]) -> Option<u64> + Sync);
 impl Saved {
     pub fn seal_id(&self, period: u64) -> Result<SealId> {
         Ok(self.seal(period)?.id())
+    }
+
+    /// The entry of block `number`, in its thin form, from a `period` that has been thinned.
+    pub fn thin_entry(&self, period: u64, number: u64) -> Result<Entry> {
+        let (seal, lacking) = (self.seal(period)?, || Error::NotHeld(format!("block {number}")));
+        let part = seal.parts.iter().find(|it| it.last_block >= number).ok_or_else(lacking)?;
+        let (name, rows) = self.archive.thin_rows(period, part)?;
+        let row =
+            rows.into_iter().nth_back((part.last_block - number) as usize).ok_or_else(lacking)?;
+        Ok(Entry::from_bytes(&self.archive.read_range(&name, row.range, &row.digest)?)?)
     }
 
     /// The head's copies, and the tail.

@@ -101,6 +101,33 @@ fn keeps_what_is_archived(archives: fn(&mut Upkeep, &Path)) {
 }
 
 #[test]
+fn a_forced_start_keeps_an_archive_that_has_thinned_the_end_of_a_members_log() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let [away, one, other, lost @ ..] = [1, 2, 3, 4, 5].map(|it| (chain.devnet.leader() + it) % 5);
+    let client = chain.devnet.client(one);
+    chain.devnet.end_node(away, Signal::KILL);
+    chain.outgrow(&[one, other]);
+    let (through, ready) = (chain.head(), client.metric("forewarn_archive_ready_periods"));
+    let mut drop = chain.devnet.command(&["drop-write-sets", "--through", &through.to_string()]);
+    let thinned = r#"forewarn_archive_thinned_periods{archive="1"}"#;
+    let mut is_ordered = false;
+    // The last period or two hold only blocks from after it stopped.
+    while client.try_metric(thinned) < Some(ready - 1.0) {
+        assert!(chain.head() < 10_000, "the checkpoints never pass");
+        chain.grow(64, 32 << 10);
+        let ready = client.metric("forewarn_archive_ready_periods");
+        let is_stored = || client.metric("forewarn_archive_safe_periods") >= ready;
+        eventually("the archives keep up", || is_stored().then_some(()));
+        is_ordered = is_ordered || drop.output().unwrap().status.success();
+    }
+    lost.into_iter().chain([one, other]).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    [one, other].into_iter().for_each(|id| fs::remove_dir_all(chain.data(id)).unwrap());
+    [away, one, other].into_iter().for_each(|id| chain.devnet.start_node(id));
+    assert!(chain.force(lost, &[]) > through);
+    chain.await_history(away);
+}
+
+#[test]
 fn a_forced_start_passes_an_old_entry_of_which_the_only_copy_is_damaged() {
     let mut chain = Chain::start(5, |_, _| {});
     let [holder, one, other, lost @ ..] =
