@@ -151,21 +151,29 @@ fn lost_members_wait_though_a_replica_that_was_lost_with_them_answers() {
 }
 
 #[test]
-fn a_replica_that_has_lost_all_that_it_knew_settles_no_doubt() {
+fn a_replica_that_has_lost_all_that_it_knew_holds_up_a_start_only_if_it_has_a_members_keys() {
     let mut devnet = cluster(5, 1, &[]);
+    let blank = |devnet: &mut Devnet| {
+        devnet.end_node(5, Signal::KILL);
+        fs::remove_dir_all(devnet.node_dir(5).join("data")).unwrap();
+        fs::remove_file(devnet.node_dir(5).join("remembered")).unwrap();
+        devnet.start_node(5);
+        eventually("it runs", || devnet.client(5).role());
+    };
     undo(&mut devnet, |_| {});
-    devnet.end_node(5, Signal::KILL);
-    fs::remove_dir_all(devnet.node_dir(5).join("data")).unwrap();
-    fs::remove_file(devnet.node_dir(5).join("remembered")).unwrap();
-    devnet.start_node(5);
-    eventually("it runs", || devnet.client(5).role());
+    blank(&mut devnet);
+    (0..5).for_each(|id| devnet.start_node(id));
+    assert_paid(&devnet, &[0, 1, 2, 3, 4, 5], 0);
+
+    undo(&mut devnet, |devnet| drop(run(devnet, "promote-node 5")));
+    blank(&mut devnet);
     start_and_wait(&mut devnet, "none of the replicas [5] answers");
-    // It has copied their logs by then.
-    eventually("it has data", || devnet.problems().find("no-source"));
+    eventually("it has copied their logs", || {
+        let status = devnet.client(5).try_call("forewarn_status", json!([])).ok()?;
+        (!status.to_string().contains("not whole")).then_some(())
+    });
+    assert!(fails(&mut devnet.command(&["resume"])).contains("does not list node 5"));
     assert_no_second_chain(&devnet);
-    assert!(devnet.problems().contains("none of the replicas [5] answers"));
-    run(&devnet, "resume");
-    assert_paid(&devnet, &[0, 5], 0);
 }
 
 #[test]
