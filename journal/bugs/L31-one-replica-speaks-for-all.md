@@ -5,9 +5,11 @@ Status: fixed, but for the cases at the end
 
 **Cause.** Any answer ended the doubt about all the replicas.
 
-**Fix.** A cold start waits for `forewarn resume` while most replicas are silent, or four are, which is enough for a cluster. A replica that has lost both its log and its record counts as silent until it has caught up: the log that it shows may be a copy of the asker's.
+**Fix.** A cold start waits for `forewarn resume` while most replicas are silent, or four are, which is enough for a cluster. One that has a member's certificate, and has lost both its log and its record, counts as silent: the log that it shows may be a copy of the asker's.
 
-**Tests.** `lost_members_wait_though_a_replica_that_was_lost_with_them_answers`, `a_replica_that_has_lost_all_that_it_knew_settles_no_doubt`, and `canvass::tests`.
+**A fix that was wrong.** At first every blank replica counted as silent. A fault run then emptied both replicas in a blackout, and stayed down, against a promise. A replica's certificate shows that this one was not promoted, which is all that a stale replica shows. Another model checked the changed test.
+
+**Tests.** `lost_members_wait_though_a_replica_that_was_lost_with_them_answers`, `a_replica_that_has_lost_all_that_it_knew_holds_up_a_start_only_…`, and `canvass::tests`.
 
 **Replaced test.** `a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them` relied on that start. It now makes it by a mistaken `resume`. Another model checked it.
 

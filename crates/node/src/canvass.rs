@@ -61,7 +61,7 @@ struct News {
 struct Findings {
     /// What each node that was asked has seen commit, or `None` if it turned this node away.
     answers: BTreeMap<NodeId, Option<LogId>>,
-    /// Those that would have known of a promotion that they had seen.
+    /// Those that are still replicas by their certificates, or would know what came of their promotion.
     witnesses: BTreeSet<NodeId>,
     /// Each other member's list of replicas, if that is sound. This node's may be lost, or old.
     lists: BTreeMap<NodeId, Option<Members>>,
@@ -294,7 +294,8 @@ impl Node {
                 Ok((news @ News { committed: (term, index), .. }, is_member)) => {
                     let (committed, last) = (LogId { term, index }, replication.status().last);
                     found.answers.insert(node.id, Some(committed));
-                    found.witnesses.extend((term > 0 && !news.is_blank).then_some(node.id));
+                    let is_witness = !is_member || term > 0 && !news.is_blank;
+                    found.witnesses.extend(is_witness.then_some(node.id));
                     if is_member {
                         replication.hear_of(node.id, committed);
                         found.is_superseded |= Force::came_between(last.term, term);
