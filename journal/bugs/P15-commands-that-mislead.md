@@ -1,7 +1,13 @@
-# P15: `replace-authority` refuses a sound authority
+# P15: `replace-authority` refused a sound authority, and took one that could not finish
+Status: fixed
 
-**Open.** No fix has been tried. It was found in 0.5.0, by the tester who tried other projects' bug reports.
+**Found by** the tester who tried other projects' bug reports, in 0.5.0. The second case was a lead.
 
-An authority with two `DC` or `OU` parts is refused, and its key is blamed. By reasoning: rcgen keeps one value for each attribute, so what it issues names another issuer.
+| Case | Cause | Fix |
+|---|---|---|
+| An authority with two `DC` or `OU` parts was refused, and its key was blamed | rcgen keeps one value of each attribute, so what it issued named another issuer | Each certificate is signed again, with the bytes of the authority's own name |
+| An authority that excludes one node's name was taken. That replacement could not finish, and no other could begin | Only the operator's name was tried | Every node's name is tried first, and each certificate is checked as it is issued. A replacement that cannot finish gives way to another |
 
-**Test:** `an_authority_whose_name_repeats_an_attribute_is_the_issuer_of_what_it_signs`, which is expected to fail.
+**Tests.** `crates/cli/tests/keys/own_authorities.rs`. Each failed without the fix.
+
+**Cost.** One more signature and one check for each certificate.

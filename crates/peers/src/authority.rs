@@ -11,14 +11,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use alloy_primitives::{hex, keccak256};
-use forewarn_cluster::{Anchor, OperatorRole};
+use forewarn_cluster::{Anchor, OperatorRole, Trust};
 use forewarn_types::{NodeId, NodeRole};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PublicKeyData,
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PublicKeyData, SigningKey,
     SubjectPublicKeyInfo,
 };
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use x509_parser::asn1_rs::{Any, FromDer};
 
 use crate::certificate::NEWCOMER;
 use crate::credentials::{if_present, parse, read, unusable, write_private};
@@ -27,6 +28,8 @@ use crate::{Connection, Credentials, Roots, Subject, Validity};
 
 const KEY: &str = "authority.key";
 const NEXT_KEY: &str = "next-authority.key";
+const SEQUENCE: u8 = 0x30;
+const BIT_STRING: u8 = 3;
 
 pub struct Authority {
     /// What it issues comes with these.
@@ -68,12 +71,7 @@ impl Authority {
             return Err(unusable("the certificate", "it is not an authority's (CA:TRUE)"));
         }
         let authority = Self::parse(roots, format!("{certificate}\n{key}"), "the key")?;
-        match authority.verify(&parse(&authority.own_credentials()?.certificate, KEY)?) {
-            Ok(()) => Ok(authority),
-            Err(error) => Err(io::Error::other(format!(
-                "the key is not the certificate's, or may not sign for names in .forewarn: {error}"
-            ))),
-        }
+        authority.own_credentials().map(|_| authority)
     }
 
     fn parse(roots: Roots, file: String, name: &str) -> io::Result<Self> {
@@ -82,8 +80,8 @@ impl Authority {
         let key = KeyPair::try_from(&key).map_err(|error| unusable(name, error))?;
         let own = if file.contains("BEGIN CERTIFICATE") { &file } else { roots.cluster() };
         let certificate = parse(own, name)?;
-        let issuer = Issuer::from_ca_cert_der(&certificate, key)
-            .map_err(|error| unusable("the authority's certificate", error))?;
+        // Its name is put in afterwards.
+        let issuer = Issuer::new(CertificateParams::default(), key);
         Ok(Self { roots, certificate: certificate.to_vec(), issuer, file })
     }
 
@@ -139,7 +137,32 @@ impl Authority {
         [parameters.not_before, parameters.not_after] = [issued, ends].map(|it| {
             rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(it.min(Validity::ALWAYS.ends))
         });
-        Ok(parameters.signed_by(key, &self.issuer).map_err(io::Error::other)?.pem())
+        let draft = parameters.signed_by(key, &self.issuer).map_err(io::Error::other)?;
+        let der = self.rename_issuer(draft.der()).ok_or_else(|| {
+            unusable("the authority's certificate", "nothing can be issued in its name")
+        })?;
+        let alone = Anchor { certificate: self.certificate.clone(), since: 0 };
+        Verifier::new(&Trust::default(), vec![alone])?.judge(&der[..].into()).map_err(|error| {
+            let name = &names[0];
+            io::Error::other(format!(
+                "the key is not the certificate's, or may not sign for {name}: {error}"
+            ))
+        })?;
+        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        Ok(pem::encode_config(&pem::Pem::new("CERTIFICATE", der), config))
+    }
+
+    /// Signs `draft` again, with the very bytes of this authority's name. rcgen cannot write every name: it keeps
+    /// one value of each attribute.
+    fn rename_issuer(&self, draft: &[u8]) -> Option<Vec<u8>> {
+        let (_, own) = x509_parser::parse_x509_certificate(&self.certificate).ok()?;
+        let [body, algorithm, _] = fields(draft)?.try_into().ok()?;
+        let mut body = fields(body)?;
+        // After the version, the serial number and the algorithm.
+        *body.get_mut(3)? = own.subject().as_raw();
+        let body = encode(SEQUENCE, &body);
+        let signature = encode(BIT_STRING, &[&[0], &self.issuer.key().sign(&body).ok()?]);
+        Some(encode(SEQUENCE, &[&body, algorithm, &signature]))
     }
 
     /// Its own, as DER.
@@ -187,5 +210,26 @@ impl Authority {
     pub fn promote_next(dir: &Path) -> io::Result<()> {
         fs::rename(dir.join(NEXT_KEY), dir.join(KEY))?;
         File::open(dir)?.sync_all()
+    }
+}
+
+/// Those of a DER sequence, each whole.
+fn fields(sequence: &[u8]) -> Option<Vec<&[u8]>> {
+    let (mut rest, mut fields) = (Any::from_der(sequence).ok()?.1.data, Vec::new());
+    while !rest.is_empty() {
+        let after = Any::from_der(rest).ok()?.0;
+        fields.push(rest.split_off(..rest.len() - after.len())?);
+    }
+    Some(fields)
+}
+
+/// One DER value.
+fn encode(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let content = parts.concat();
+    let digits = content.len().to_be_bytes();
+    let digits = &digits[content.len().leading_zeros() as usize / 8..];
+    match content.len() {
+        short @ ..128 => [&[tag, short as u8], &content[..]].concat(),
+        _ => [&[tag, 0x80 | digits.len() as u8], digits, &content].concat(),
     }
 }

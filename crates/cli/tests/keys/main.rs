@@ -5,6 +5,7 @@ mod authority;
 mod harness;
 mod nodes;
 mod operators;
+mod own_authorities;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -2,7 +2,6 @@
 //! alone. With the fix, drop its `should_panic`, and move it beside the tests of its subject.
 
 mod batches;
-mod commands;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod limits;
@@ -26,15 +25,4 @@ fn from(devnet: &Devnet, folder: &str, line: &str) -> Command {
 #[track_caller]
 fn run(devnet: &Devnet, line: &str) -> String {
     succeeds(&mut from(devnet, CLUSTER, line))
-}
-
-/// Its standard error, if it fails.
-fn error_of(command: &mut Command) -> Option<String> {
-    let output = command.output().unwrap();
-    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into())
-}
-
-#[track_caller]
-fn shell(devnet: &Devnet, script: &str) {
-    succeeds(Command::new("sh").args(["-ec", script]).current_dir(devnet.scratch()));
 }

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::Anchor;
 use forewarn_config::Host;
-use forewarn_peers::{Authority, Validity};
+use forewarn_peers::{Authority, Subject, Validity};
 
 use super::{Lifetime, SKEW_MS_MAX, expiry, now};
 use crate::operate::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
@@ -57,6 +57,7 @@ pub fn replace(args: &Args) -> Result<()> {
     cluster.act_as_authority()?;
     cluster.follow_trust()?;
     cluster.list_members()?;
+    given.iter().try_for_each(|it| cluster.check_could_certify(it))?;
 
     let next = cluster.choose_next(given)?;
     let is_resumed = next.as_ref().is_none_or(|it| it.anchor().is_some());
@@ -108,6 +109,8 @@ impl Cluster {
             (self.folder.keys(), self.authority()?, self.roots.authorities());
         // Nothing depends on a key that the cluster does not trust, and copies of this folder may have it.
         let begun = Authority::load_next(&dir)?.filter(|it| it.anchor().is_some());
+        // One that can never finish stays trusted until the last step, like one whose key is lost.
+        let begun = begun.filter(|it| self.check_could_certify(it).is_ok());
         let next = match (begun, given) {
             (Some(begun), given) => {
                 ensure!(
@@ -123,6 +126,15 @@ impl Cluster {
         };
         next.save_as_next(&dir)?;
         Ok(Some(next))
+    }
+
+    /// An authority's certificate may exclude names.
+    fn check_could_certify(&self, authority: &Authority) -> Result<()> {
+        for &Host { id, key, is_replica, .. } in &self.roster.nodes {
+            authority
+                .issue_to(&Subject { is_replica, ..Subject::node(id, key, Validity::ALWAYS) })?;
+        }
+        Ok(())
     }
 
     /// Takes over from a replacement that another copy of `operator/` has begun since.
