@@ -30,6 +30,32 @@ fn without_sums(wrong: &[Address]) -> Devnet {
     devnet
 }
 
+/// Flips bits of a byte in the file that a stopped node's store shares with its genesis, behind a right
+/// checksum. Returns the file's name.
+fn forge(devnet: &Devnet, choose: impl Fn(&[u8]) -> (usize, u8)) -> String {
+    let data = devnet.node_dir(FAULTY).join("data");
+    let mut names = data
+        .join("genesis")
+        .read_dir()
+        .unwrap()
+        .map(|it| it.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|it| it.ends_with(".entries")).unwrap();
+    let [genesis, store] = ["genesis", "store"].map(|it| data.join(it).join(&name));
+    let (mut bytes, id) =
+        (std::fs::read(&store).unwrap(), u64::from_str_radix(&name[..16], 16).unwrap());
+    let (at, bits) = choose(&bytes);
+    bytes[at] ^= bits;
+    let (checksum, page) = bytes[at / 4096 * 4096..][..4096].split_at_mut(4);
+    let mut hasher =
+        crc32fast::Hasher::new_with_initial(((id ^ id >> 32) + at as u64 / 4096) as u32);
+    hasher.update(page);
+    checksum.copy_from_slice(&hasher.finalize().to_le_bytes());
+    // A devnet's other nodes have links to the same file.
+    [&genesis, &store].into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    std::fs::write(&store, bytes).and_then(|()| std::fs::hard_link(&store, &genesis)).unwrap();
+    name
+}
+
 fn first_balance(devnet: &Devnet, address: Address) -> U256 {
     let ask = || devnet.client(FAULTY).try_call("eth_getBalance", json!([address, "latest"])).ok();
     let answer = eventually("it answers", || devnet.client(FAULTY).role().and_then(|_| ask()));
@@ -151,31 +177,14 @@ fn a_wrong_file_that_is_also_the_genesis_is_not_used_for_its_own_repair() {
     let (mut devnet, wallet) = (Devnet::start(5, &[]), Wallet::new(0).address);
     let funds = first_balance(&devnet, wallet);
     devnet.end_node(FAULTY, Signal::TERM);
-    let data = devnet.node_dir(FAULTY).join("data");
-    let mut names = data
-        .join("genesis")
-        .read_dir()
-        .unwrap()
-        .map(|it| it.unwrap().file_name().into_string().unwrap());
-    let name = names.find(|it| it.ends_with(".entries")).unwrap();
-    let [genesis, store] = ["genesis", "store"].map(|it| data.join(it).join(&name));
-    let (mut bytes, id) =
-        (std::fs::read(&store).unwrap(), u64::from_str_radix(&name[..16], 16).unwrap());
-    let at = bytes.windows(20).position(|it| it == wallet.as_slice()).unwrap();
-    bytes[at] ^= 1;
-    let (checksum, page) = bytes[at / 4096 * 4096..][..4096].split_at_mut(4);
-    let mut hasher =
-        crc32fast::Hasher::new_with_initial(((id ^ id >> 32) + at as u64 / 4096) as u32);
-    hasher.update(page);
-    checksum.copy_from_slice(&hasher.finalize().to_le_bytes());
-    // A devnet's other nodes have links to the same file.
-    [&genesis, &store].into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
-    std::fs::write(&store, bytes).and_then(|()| std::fs::hard_link(&store, &genesis)).unwrap();
-
+    let name = forge(&devnet, |bytes| {
+        (bytes.windows(20).position(|it| it == wallet.as_slice()).unwrap(), 1)
+    });
     devnet.start_node(FAULTY);
     assert_eq!(first_balance(&devnet, wallet), funds);
-    let sound = devnet.node_dir(0).join("data/genesis").join(name);
-    assert!(std::fs::read(genesis).unwrap() == std::fs::read(sound).unwrap());
+    let sound = devnet.node_dir(0).join("data/genesis").join(&name);
+    let own = devnet.node_dir(FAULTY).join("data/genesis").join(&name);
+    assert!(std::fs::read(own).unwrap() == std::fs::read(sound).unwrap());
 }
 
 #[test]
@@ -186,4 +195,35 @@ fn a_minority_without_sums_reads_unwritten_keys_once_its_store_has_matched_the_r
     let unread = json!([Wallet::new(1).address, "0x0"]);
     let ask = || devnet.client(FAULTY).try_call("eth_getBalance", unread.clone()).ok();
     assert_eq!(eventually("it has scanned its store", ask), json!(funds));
+}
+
+fn assert_is_repaired(choose: fn(&[u8], U256) -> (usize, u8), words: &str) {
+    let mut devnet = Devnet::start(5, &[]);
+    let wallets = Vec::from_iter((0..10).map(|it| Wallet::new(it).address));
+    let funds = first_balance(&devnet, wallets[0]);
+    devnet.end_node(FAULTY, Signal::TERM);
+    forge(&devnet, |bytes| choose(bytes, funds));
+    harness::fails(&mut devnet.node_command(FAULTY, &["verify"]));
+    devnet.start_node(FAULTY);
+    wallets.into_iter().for_each(|it| assert_eq!(first_balance(&devnet, it), funds));
+    devnet.await_repair(FAULTY, words);
+}
+
+#[test]
+fn a_wrong_index_of_pages_fails_verify_and_is_repaired() {
+    let first_fence = |bytes: &[u8], _| {
+        let at = bytes.windows(8).rposition(|it| it == b"FWPART\x01\0").unwrap() + 8 + 3;
+        // Past most keys, and seldom past the last, which a scan would notice.
+        (at, bytes[at] ^ 0xc0)
+    };
+    assert_is_repaired(first_fence, "is damaged");
+}
+
+#[test]
+fn a_value_that_cannot_be_decoded_is_repaired() {
+    let length_of_a_balance = |bytes: &[u8], funds: U256| {
+        let funds = funds.to_be_bytes_trimmed_vec();
+        (bytes.windows(funds.len()).position(|it| it == funds).unwrap() - 1, 1)
+    };
+    assert_is_repaired(length_of_a_balance, "is damaged");
 }

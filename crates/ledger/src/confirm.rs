@@ -280,7 +280,11 @@ impl Ledger {
                 Ok(value)
             }
         };
-        move || match confirmation()? {
+        let note_failure = |error: &_| {
+            let is_malformed = matches!(error, forewarn_store::Error::Malformed(_));
+            self.0.confirming.is_undecided.fetch_or(is_malformed, SeqCst);
+        };
+        move || match confirmation().inspect_err(note_failure)? {
             Confirmation::Alone(stored, _) if records == Records::Own => Ok((stored, true)),
             // To settle it, this node would ask its peers in turn, and they might all wait for each other.
             Confirmation::Disputed(stored)

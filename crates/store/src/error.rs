@@ -17,6 +17,9 @@ pub enum Error {
     Io(Arc<io::Error>),
     #[error("{} is damaged at offset {offset}: {cause}", path.display())]
     Damaged { path: Arc<Path>, offset: u64, cause: &'static str },
+    /// Only a scan can name the file.
+    #[error("a value in the store was written wrongly: {0}")]
+    Malformed(DecodeError),
     #[error("{} was written by a later version of Forewarn, and this one cannot read it", .0.display())]
     TooNew(PathBuf),
     #[error("the store in {} is already open", .0.display())]

@@ -6,11 +6,11 @@ use std::ops::Range;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Value};
 
-use crate::Result;
 use crate::entries::{ABSENT, Placed, decode_value, visit_pages};
 use crate::prefix::Prefixes;
 use crate::read::Spot;
 use crate::shared::Version;
+use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Gathered {
@@ -92,7 +92,7 @@ impl Gathered {
 
 /// Its page had the right checksum, so it fails only if it was written wrongly.
 fn decode(value: &[u8]) -> Result<Value> {
-    Ok(decode_value(value).map_err(std::io::Error::other)?)
+    decode_value(value).map_err(Error::Malformed)
 }
 
 /// For a simulated store.

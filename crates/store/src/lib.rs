@@ -22,6 +22,7 @@ mod entries;
 mod error;
 mod fences;
 mod filter;
+mod findable;
 mod flush;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

@@ -8,11 +8,10 @@ use forewarn_types::{Key, Position, Value};
 
 use crate::entries::{ABSENT, decode_value};
 use crate::merge::Merge;
-use crate::page::PageReader;
 use crate::prefix::{ALL_PREFIXES, prefix_range};
 use crate::run::Run;
 use crate::shared::Shared;
-use crate::{Result, workers};
+use crate::{Result, findable, workers};
 
 /// About how much of the state one thread takes at a time.
 const TASK_BYTES: u64 = 16 << 20;
@@ -145,19 +144,13 @@ impl Snapshot {
         Ok(Ok(()))
     }
 
-    /// Checks every page that [`Self::scan`] does not read: indexes and filters.
+    /// Checks what [`Self::scan`] does not: that a look-up finds what a scan does. It reads every page.
     pub fn check(&self, threads: usize) -> Result<()> {
-        let mut spans = Vec::new();
-        for part in self.runs.iter().flat_map(|run| &run.parts) {
-            let scanned = part.span(&part.prefixes());
-            spans.extend([(part, 0..scanned.start), (part, scanned.end..part.summary.bytes)]);
-        }
-        let shared = &self.shared;
-        let checked = workers::share(threads, spans.len(), |(): &mut (), task| {
-            let (part, span) = &spans[task];
-            let mut pages = PageReader::new(span.clone());
-            while pages.advance(&shared.disk, part.file(), shared.budget.chunk_bytes())? {}
-            Ok(())
+        let (shared, parts) =
+            (&self.shared, Vec::from_iter(self.runs.iter().flat_map(|it| &it.parts)));
+        let chunk_bytes = shared.budget.chunk_bytes().max(SCAN_CHUNK_BYTES_MIN);
+        let checked = workers::share(threads, parts.len(), |(): &mut (), task| {
+            findable::check(&shared.disk, parts[task], &shared.salt, chunk_bytes)
         });
         checked.map(drop).map_err(|error| shared.noticed(error))
     }

@@ -37,6 +37,7 @@ fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
     // First, since the block may leave the log during the scan.
     let block = snapshot.position().block;
     let root = ledger.committed_block(block)?.header.state_root;
+    snapshot.check(THREADS)?;
     if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
         tracing::info!("a value had no second record, and a scan finds its store right");
         ledger.note_scan(Scan::Matched);

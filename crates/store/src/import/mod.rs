@@ -101,6 +101,8 @@ impl Importer {
                 sorter.write_bin(mem::take(&mut bin.lock()), 32 - BIN_BITS)?;
             }
             if let Some(part) = sorter.writer.finish()? {
+                // Every node gets this file, so none could contradict it.
+                crate::findable::check(&disk, &part, &self.salt, plan.chunk_bytes)?;
                 part.file().open_to_sync(&disk)?.sync()?;
                 parts.lock().push(part.summary);
             }

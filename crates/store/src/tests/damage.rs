@@ -195,3 +195,47 @@ fn entries_out_of_order_behind_a_right_checksum_are_damage_to_a_merge() {
         assert!(found.wait().contains(&name) && found.wait().contains("out of order"), "{found:?}");
     }
 }
+
+#[test]
+fn a_wrong_bit_behind_a_right_checksum_fails_the_check_or_changes_no_look_up() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(8));
+    let model = small_store(dir.path());
+    let (right, mut causes) = (scan(&open(dir.path(), SMALL)).unwrap(), Vec::new());
+    for name in named_files(dir.path()).into_iter().filter(|it| it.ends_with(".entries")) {
+        let (path, id) = (dir.path().join(&name), u64::from_str_radix(&name[..16], 16).unwrap());
+        let (good, mut pages, mut start) = (fs::read(&path).unwrap(), Vec::new(), 0);
+        while start < good.len() {
+            let length = u32::from_le_bytes(good[start + 4..][..4].try_into().unwrap()) as usize;
+            pages.push((start, length));
+            start += crate::page::page_bytes(length);
+        }
+        // The index, any filter, and entries.
+        for &(start, length) in pages.iter().rev().take(3).cycle().take(120) {
+            let mut bad = good.clone();
+            let page = &mut bad[start..][..crate::page::page_bytes(length)];
+            page[8 + random.random_range(0..length)] ^= 1 << random.random_range(0..8);
+            let checksum = crate::page::checksum(id, start as u64, &page[4..]);
+            page[..4].copy_from_slice(&checksum.to_le_bytes());
+            fs::write(&path, bad).unwrap();
+            let Ok(store) = Store::open(dir.path(), Disk::cached().unwrap(), SMALL) else {
+                continue;
+            };
+            match scan(&store) {
+                Err(Error::Damaged { cause, .. }) => causes.push(cause),
+                // The state root would show it.
+                Ok(scanned) if scanned != right => {}
+                scanned => {
+                    scanned.unwrap();
+                    for key in (0..Model::KEYS).map(key) {
+                        let found = store.get_blocking(&key, Priority::Query).unwrap();
+                        assert_eq!(found, model.value(&key), "{name} at {start}");
+                    }
+                }
+            }
+        }
+        fs::write(&path, good).unwrap();
+    }
+    for words in ["index does not fit", "filter lacks", "not where its key belongs"] {
+        assert!(causes.iter().any(|it| it.contains(words)), "{words}: {causes:?}");
+    }
+}

@@ -1,0 +1,11 @@
+# A value that could not be decoded failed its reads for good
+
+**Found by** the tester of the core, with a wrong bit in a balance's length, behind a right checksum. The node had no alarm, and began no repair.
+
+**Cause.** A client's read goes by bucket, where a value no longer knows its file. So the failure was a plain error, and not damage.
+
+**Fix.** Such a failure asks for a scan, which names the file, and the usual repair follows. Decoding each value as it is gathered would name the file at once, but witnesses only hash most of them.
+
+**Test:** `a_value_that_cannot_be_decoded_is_repaired`.
+
+**Cost.** Those reads fail until the scan has reached that page.
