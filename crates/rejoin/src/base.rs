@@ -7,9 +7,9 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forewarn_archive::Saved;
-use forewarn_cluster::archives::{Cover, Keeping};
+use forewarn_cluster::archives::Cover;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::{Disowned, LogReader};
@@ -35,9 +35,12 @@ const TRIMMED_MAX: usize = 256;
 /// Each has up to about 4 MiB.
 const STRETCHES_AHEAD: usize = 2;
 
-/// A node's archives, as its log needs them. The first two calls do no I/O.
+/// A node's archives, as its log needs them. The first three calls do no I/O.
 pub trait Archived: Send + Sync {
     fn cover(&self) -> Cover;
+
+    /// Why the archives that it names can never make a period safe, with the ways on.
+    fn why_never_safe(&self) -> Option<&'static str>;
 
     /// What each archive that it can read holds, those of other nodes among them.
     fn saved(&self) -> Vec<Saved>;
@@ -157,16 +160,12 @@ impl Site {
     }
 
     /// Fails once the log has outgrown its window, if these settings can never make a period safe. Only the
-    /// operator knows whether one bucket may be the only copy.
+    /// operator knows whether one place may have the only copy.
     fn ensure_enough_archives(&self, log: &LogReader) -> Result<()> {
-        let is_lone =
-            self.upkeep.archive.len() == 1 && self.upkeep.keeping() == Some(Keeping::Shared);
-        ensure!(
-            !is_lone || self.cover().safe > 0 || log.starts().len() <= self.window_segments() + 1,
-            "one bucket is not safe. List a second archive, or set upkeep.archive_is_durable if that bucket may be \
-             the only copy of history"
-        );
-        Ok(())
+        match self.archived.get().and_then(|it| it.why_never_safe()) {
+            Some(why) if log.starts().len() > self.window_segments() + 1 => bail!(why),
+            _ => Ok(()),
+        }
     }
 
     /// Opening the log reads the newest sealed segment, so that one always stays.

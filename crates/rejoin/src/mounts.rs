@@ -18,7 +18,7 @@ impl Mounts {
     }
 
     /// Fails if `dir` has been a mount point, and is none now.
-    pub fn check(&self, disk: &Disk, dir: &Path) -> io::Result<()> {
+    fn check(&self, disk: &Disk, dir: &Path) -> io::Result<()> {
         static WRITING: Mutex<()> = Mutex::new(());
         let is_noted = self.0.read()?.contains(dir);
         if is_noted && is_unmounted(dir)? {

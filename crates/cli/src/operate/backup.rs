@@ -302,8 +302,7 @@ impl Cluster {
     fn check_volume(&self, dir: &Path) -> io::Result<()> {
         let mounts = Mounts(PathList(self.folder.cluster_dir().join("backup-mount")));
         let (dir, disk) = (std::path::absolute(dir)?, Disk::plain());
-        let mut points = dir.ancestors().filter(|it| it.parent().is_some());
-        let checked = points.try_for_each(|it| mounts.check(&disk, it));
+        let checked = mounts.check_path(&disk, &dir);
         checked.or_else(|why| if dir.join("backup").try_exists()? { Ok(()) } else { Err(why) })
     }
 

@@ -137,3 +137,16 @@ fn a_member_whose_volume_is_away_is_not_removed_while_no_other_has_all_history()
     chain.await_refusal("remove-node 4 --drain 0s", "`forewarn remove-node 4 --lost`");
     succeeds(&mut chain.devnet.command(&["remove-node", "4", "--lost"]));
 }
+
+#[test]
+fn a_node_that_lists_one_of_two_archives_says_why_it_cannot_trim() {
+    let mut chain = Chain::start(4, with_two_archives);
+    chain.outgrow(&[0, 1, 2, 3]);
+    chain.devnet.end_node(3, Signal::TERM);
+    configure(&chain.devnet, 3, |it| {
+        (it.archive, it.archive_is_shared) = (it.archive[..1].into(), true)
+    });
+    chain.devnet.start_node(3);
+    chain.outgrow(&[0, 1, 2]);
+    eventually("it says so", || chain.devnet.problems().find("one archive is not safe"));
+}

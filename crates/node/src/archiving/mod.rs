@@ -368,6 +368,25 @@ impl Archived for Archiver {
         Cover { stored: cover.stored.max(annexed), ..cover }
     }
 
+    fn why_never_safe(&self) -> Option<&'static str> {
+        let (state, reached) = (self.own.ledger.cluster(), self.reached.lock().first()?.clone());
+        if let Some(volume) = &self.volume {
+            return volume.is_shared_by_most(&state.nodes().voters).then_some(
+                "most members' own archives are on one network volume. Give each a volume of its own, or set \
+                 upkeep.archive_is_durable if that one may be the only copy of history",
+            );
+        }
+        let holding = reached.and_then(|it| state.archives().get(&it.for_jobs.id()));
+        let is_durable = match holding.filter(|it| it.counts(state.nodes())) {
+            Some(holding) => holding.is_durable(state.nodes()),
+            None => self.upkeep.archive_is_durable,
+        };
+        (self.upkeep.archive.len() == 1 && !is_durable).then_some(
+            "one archive is not safe. List a second, or set upkeep.archive_is_durable on every member if this one \
+             may be the only copy of history",
+        )
+    }
+
     fn annex(&self, base: Position, period: u64) -> forewarn_archive::Result<bool> {
         self.fill_annex(base, period)
     }
@@ -376,7 +395,7 @@ impl Archived for Archiver {
         let places = self.reached.lock().clone().into_iter().flatten();
         let archives = Vec::from_iter(places.map(|it| it.for_jobs));
         let doubt = |archive, period| self.machine.lock().doubt(archive, period);
-        forewarn_archive::sees_safe(&self.own.ledger.cluster(), &archives, blocks, doubt)
+        self.why_never_safe().is_none() && forewarn_archive::sees_safe(&self.own.ledger.cluster(), &archives, blocks, doubt)
     }
 
     fn saved(&self) -> Vec<Saved> {
