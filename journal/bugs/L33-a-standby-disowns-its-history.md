@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** The old files are read through once, at the disk's speed.
 
-**What remains.** If every peer is lost before the gap is copied, the older files stay ignored: a log has no gaps.
+**What remains.** If every peer is lost before the gap is copied, the older files stay ignored: a log has no gaps, and the annex needs a seal for each period before its last. `the_files_before_a_gap_that_nobody_can_fill_still_give_their_blocks` is expected to fail. No fix was built: it needs a second, read-only log.

@@ -19,4 +19,4 @@ My first fix failed that test. A copy into the log also reads the end of the per
 
 **Cost.** 0.5.0 ignores the annex, and lacks those blocks again.
 
-**What remains.** Peers do not read an annex. If no node has an archive, a new node keeps `history-incomplete` until one is given a volume.
+**Peers** at first did not read an annex, so with no archive left a new node kept `history-incomplete`. A node that lacks history now asks each member for its annex's note, and reads that annex like a volume. `a_new_node_copies_thin_history_from_its_peers_annexes` shows it.

@@ -140,3 +140,12 @@ fn a_damaged_file_is_not_taken_back() {
     take_back(&log).and_then(|()| log.verify()).unwrap();
     assert!((1..12).contains(&log.base().index));
 }
+
+#[test]
+#[should_panic(expected = "known bug L33-gap")]
+fn the_files_before_a_gap_that_nobody_can_fill_still_give_their_blocks() {
+    let log = rebased(&Memory::new(0), 13);
+    take_back(&log).unwrap();
+    assert!(log.disowned().newest().unwrap().is_some(), "the files are there");
+    assert!(log.block(1).is_ok(), "known bug L33-gap: they are ignored");
+}

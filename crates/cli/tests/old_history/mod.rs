@@ -44,3 +44,15 @@ fn a_shared_archive_gives_way_to_a_volume_on_each_node() {
         .reopen_with(|it| (it.archive, it.archive_is_durable) = (vec![own.clone().into()], false));
     cluster.delete_when_calm(&shared);
 }
+
+#[test]
+fn a_new_node_copies_thin_history_from_its_peers_annexes() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    thin(&mut cluster, &archive, 4);
+    cluster.answers.retain(|it| !["eth_getBalance", "debug_traceTransaction"].contains(&it.0.0));
+    cluster.reopen_with(|it| (it.archive, it.archive_is_durable) = Default::default());
+    cluster.delete_when_calm(&archive);
+    cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
+    cluster.await_answers(0);
+    cluster.await_calm();
+}

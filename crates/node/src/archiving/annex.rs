@@ -6,8 +6,8 @@
 //! data/log/annex/tip    "FWANNEX" and the version (1), a `Note`, CRC-32 of both
 //! ```
 //!
-//! A replica cannot tell the cluster's log what it holds. So the note does, and only this node reads the annex: to
-//! answer clients, and to fill an archive once it has one.
+//! A replica cannot tell the cluster's log what it holds. So the note does. The node reads the annex to answer
+//! clients, and to fill an archive once it has one. A peer that lacks history reads a member's note, and then its annex.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use forewarn_archive::{Archive, Error, Result, Visit};
 use forewarn_cluster::archives::{ArchiveId, Archives, Beginning, Finding, Job, SealId, Task};
-use forewarn_rejoin::Pace;
+use forewarn_recovery::holds;
+use forewarn_rejoin::{Archived, Pace};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::{Position, alarm};
@@ -38,6 +39,8 @@ pub struct Annex {
     dir: PathBuf,
     place: Mutex<Place>,
     held: Mutex<Option<(Reached, Note)>>,
+    /// Other members' annexes, while this node lacks history.
+    lent: Mutex<Vec<(Reached, Note)>>,
     /// The period that cannot be repaired, and why.
     damage: Mutex<Option<(u64, String)>>,
 }
@@ -46,16 +49,23 @@ impl Annex {
     pub fn of(log_dir: &Path) -> io::Result<Self> {
         let dir = std::path::absolute(log_dir.join("annex"))?;
         let place = Place::new(dir.clone().into()).into();
-        Ok(Self { dir, place, held: Mutex::default(), damage: Mutex::default() })
+        let (held, lent, damage) = Default::default();
+        Ok(Self { dir, place, held, lent, damage })
     }
 
     pub fn reached(&self) -> Option<Reached> {
         self.held.lock().as_ref().map(|it| it.0.clone())
     }
 
-    /// The cluster's `state`, and the annex as one more archive.
+    pub fn lent(&self) -> Vec<Reached> {
+        self.lent.lock().iter().map(|it| it.0.clone()).collect()
+    }
+
+    /// The cluster's `state`, and each annex as one more archive.
     pub fn beside<'a>(&self, state: &'a Archives) -> Cow<'a, Archives> {
-        self.note(state).map_or(Cow::Borrowed(state), |it| Cow::Owned(state.with(it.0, it.2)))
+        let lent = Vec::from_iter(self.lent.lock().iter().map(|it| it.1));
+        let notes = lent.into_iter().filter(|it| it.1 == state.beginning()).chain(self.note(state));
+        notes.fold(Cow::Borrowed(state), |all, it| Cow::Owned(all.with(it.0, it.2)))
     }
 
     /// Or 0.
@@ -84,7 +94,7 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
     if archiver.upkeep.archive.is_empty() && archiver.upkeep.scrub_rate.as_u64() > 0 {
         archiver.repeat(Archiver::scrub_annex)?;
     }
-    Ok(())
+    archiver.repeat(Archiver::find_annexes)
 }
 
 impl Archiver {
@@ -115,9 +125,26 @@ impl Archiver {
         Ok(true)
     }
 
+    fn find_annexes(&self) {
+        let state = self.own.ledger.cluster();
+        let is_lacking =
+            !holds(self.own.log.base(), self.cover().held) || self.annex.alarm().is_some();
+        let asks = is_lacking && !state.archives().is_whole();
+        let find = |owner| {
+            let file = self.lenders.read(owner, NOTE_FILE).ok()??;
+            let note: Note = tagged::unseal(MAGIC, &file).ok()?;
+            Some((self.lenders.reach(owner, &self.cluster, state.archives(), note.0), note))
+        };
+        let others =
+            state.nodes().ids().filter(|it| asks && *it != self.id && self.lenders.is_up(*it));
+        let found = others.filter_map(find).collect();
+        *self.annex.lent.lock() = found;
+        std::thread::sleep(PAUSE);
+    }
+
     /// Returns the `note` if it is of the archive that is there, or else an empty one.
     fn open_annex(&self, note: Option<Note>) -> Result<Note> {
-        let (state, Annex { dir, place, held, .. }) = (self.own.ledger.cluster(), &self.annex);
+        let (state, Annex { dir, place, held, .. }) = (self.own.ledger.cluster(), &*self.annex);
         self.own.disk.volume().create_dir_all(dir)?;
         self.own.disk.sync_dir(dir.join(".."))?;
         let reached = place.lock().reach(None, |objects| {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_archive::{Archive, Objects, read_only, remote};
-use forewarn_cluster::archives::Archives;
+use forewarn_cluster::archives::{ArchiveId, Archives};
 use forewarn_peers::{Channel, Connection, Peers, Service};
 use forewarn_types::NodeId;
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ pub struct Lenders {
 }
 
 impl Lenders {
-    /// Also lends this node's `volume`, whenever it has one in reach.
+    /// Also lends this node's `volume`, whenever it has one in reach. With none in its settings, that is its annex.
     pub fn start(
         peers: &Peers,
         volume: impl Fn() -> Option<Archive> + Send + Sync + 'static,
@@ -45,14 +45,30 @@ impl Lenders {
     /// The volumes of the peers that are up, from the next node's on, so that not all ask the same one.
     pub fn volumes(self: &Arc<Self>, cluster: &str, state: &Archives) -> Vec<Reached> {
         let mut all = Vec::from_iter(state.iter().filter_map(|(id, it)| Some((it.owner()?, *id))));
-        // A replica has no links by which to tell.
-        all.retain(|it| self.peers.is_replica() || self.peers.is_connected(it.0, Channel::Control));
+        all.retain(|it| self.is_up(it.0));
         all.sort_by_key(|it| it.0.wrapping_sub(self.peers.id()));
-        let reach = |(owner, id)| {
-            let archive = Archive::known(self.through(owner, JOB_DEADLINE), cluster, state, id);
-            Reached::new(archive, self.through(owner, READ_DEADLINE))
-        };
-        all.into_iter().map(reach).collect()
+        all.into_iter().map(|(owner, id)| self.reach(owner, cluster, state, id)).collect()
+    }
+
+    pub fn is_up(&self, owner: NodeId) -> bool {
+        // A replica has no links by which to tell.
+        self.peers.is_replica() || self.peers.is_connected(owner, Channel::Control)
+    }
+
+    pub fn reach(
+        self: &Arc<Self>,
+        owner: NodeId,
+        cluster: &str,
+        state: &Archives,
+        id: ArchiveId,
+    ) -> Reached {
+        let archive = Archive::known(self.through(owner, JOB_DEADLINE), cluster, state, id);
+        Reached::new(archive, self.through(owner, READ_DEADLINE))
+    }
+
+    /// A small file among those that `owner` lends.
+    pub fn read(self: &Arc<Self>, owner: NodeId, name: &str) -> io::Result<Option<Bytes>> {
+        self.through(owner, READ_DEADLINE).get(name, 0..4096)
     }
 
     fn through(self: &Arc<Self>, owner: NodeId, deadline: Duration) -> Arc<dyn Objects> {

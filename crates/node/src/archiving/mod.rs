@@ -83,7 +83,7 @@ pub(crate) struct Archiver {
     mounts: Mounts,
     far: Arc<Far>,
     formers: Formers,
-    annex: Annex,
+    annex: Arc<Annex>,
     lenders: Arc<Lenders>,
     /// For reads of the node's own places.
     history: History,
@@ -120,11 +120,16 @@ impl Archiver {
         let keeping = upkeep.keeping().unwrap_or(Keeping::Shared);
         let reached = Arc::new(Mutex::new(vec![None::<Reached>; places.len()]));
         let lent = volume.as_ref().map(|_| reached.clone());
-        let lend = move || Some(lent.as_ref()?.lock()[0].clone()?.for_jobs);
+        let annex = Arc::new(Annex::of(&forewarn_ledger::Folders::new(&node.folder.data()).log)?);
+        let annexed = annex.clone();
+        let lend = move || {
+            let own = lent.as_ref().map_or_else(|| annexed.reached(), |it| it.lock()[0].clone());
+            own.map(|it| it.for_jobs)
+        };
         let archiver = Arc::new(Self {
             id,
             formers: Formers::of(node, volume.clone(), &log),
-            annex: Annex::of(&forewarn_ledger::Folders::new(&node.folder.data()).log)?,
+            annex,
             own: Own { ledger: ledger.clone(), log, disk: node.disk.clone() },
             leader: Mutex::default(),
             has_caught_up: false.into(),
@@ -204,7 +209,11 @@ impl Archiver {
 
     /// Its own, and then other nodes'.
     fn readable(&self, state: &ClusterState) -> impl Iterator<Item = Reached> {
-        self.own_archives().into_iter().chain(self.lenders.volumes(&self.cluster, state.archives()))
+        self.own_archives().into_iter().chain(self.lent(state))
+    }
+
+    fn lent(&self, state: &ClusterState) -> Vec<Reached> {
+        [self.lenders.volumes(&self.cluster, state.archives()), self.annex.lent()].concat()
     }
 
     fn repeat(self: &Arc<Self>, mut round: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
@@ -395,7 +404,8 @@ impl Archived for Archiver {
         let places = self.reached.lock().clone().into_iter().flatten();
         let archives = Vec::from_iter(places.map(|it| it.for_jobs));
         let doubt = |archive, period| self.machine.lock().doubt(archive, period);
-        self.why_never_safe().is_none() && forewarn_archive::sees_safe(&self.own.ledger.cluster(), &archives, blocks, doubt)
+        self.why_never_safe().is_none()
+            && forewarn_archive::sees_safe(&self.own.ledger.cluster(), &archives, blocks, doubt)
     }
 
     fn saved(&self) -> Vec<Saved> {

@@ -42,7 +42,7 @@ impl Reads {
             question(history, &known, &Vec::from_iter(all.into_iter().map(|it| it.for_reads)))
         };
         let own = || ask(&self.0.history, self.0.own_archives());
-        let lent = || ask(&self.1, self.0.lenders.volumes(&self.0.cluster, state.archives()));
+        let lent = || ask(&self.1, self.0.lent(&state));
         let [first, second]: [&dyn Fn() -> _; 2] =
             if forewarn_archive::has_hung_folder() { [&lent, &own] } else { [&own, &lent] };
         let answer = first().or_else(|error| match error {
