@@ -1,5 +1,5 @@
 # W18: a summary that left periods out was believed
-Status: fixed, but for the two cases at the end
+Status: fixed. A cluster that 0.5.0 restored must finalize its upgrade
 
 **Found by** the archive tester, the backup tester, and the tester who followed others' leads.
 
@@ -27,6 +27,12 @@ Status: fixed, but for the two cases at the end
 
 **Cost.** Up to five more requests for a key in each summary, and one for each inherited summary, whose pages are no longer cached. While shard 0 is damaged, a search that finds nothing may fail for any tag. None of it is on a new payment's path.
 
-**What remains,** reasoned, and only in shards that 0.5.0 wrote under marks that their reader lacks:
-- A hole that 0.5.0 merged into the middle of a summary of over 256 periods misleads until the scrub reaches that shard, if it is under about 1% of the summary.
-- A lost period that 0.5.0 left out of a later shard, and not out of shard 0, misleads a restored cluster until that has found the period's damage.
+**Two cases escaped the reader,** by reasoning, in shards that 0.5.0 wrote under marks that their reader lacks:
+- A hole that 0.5.0 merged into the middle of a summary of over 256 periods, if it is under about 1% of the summary.
+- A lost period that 0.5.0 left out of a later shard, and not out of shard 0.
+
+No check is cheap enough: in a year's summary one period in twenty is absent from a shard by chance. So such summaries are not kept. A restore inherits none from a head that 0.5.0 wrote, or if a period whose loss was accepted has been put back. `finalize-upgrade` gives up all those of a cluster that 0.5.0 restored with old blocks left in place. Until then that cluster can still meet these two cases.
+
+Their tests are in `crates/cluster/tests/heirs.rs`. `going_back/spoilt.rs` restores places that 0.5.0 has spoilt. Those are too small to have either case.
+
+**Their cost.** Searches that span over 64 old periods give errors until the summaries are made again: weeks for a year at full load, on paper. Sound clusters pay that too, since nothing tells them apart.

@@ -205,7 +205,11 @@ impl History {
             return holders.ask(table.period(), read);
         }
         let id = table.id();
-        let key = digest(format!("{id:?} {bytes:?} {:?}", state.beginning()).as_bytes());
+        // A summary that is given up is made again under its name.
+        let batches = |it: &(_, &Holding)| it.1.summaries.batches;
+        let made =
+            matches!(table, Table::Shard(..)).then(|| holders.all.iter().map(batches).sum::<u64>());
+        let key = digest(format!("{id:?} {bytes:?} {made:?} {:?}", state.beginning()).as_bytes());
         Ok(self.pages.get(key, || Ok((id, holders.ask(table.period(), read)?)))?.1.clone())
     }
 

@@ -123,6 +123,7 @@ impl Saved {
         let cut = |it: &Ancestor| Ancestor { periods: it.periods.min(periods), ..it.clone() };
         left.ancestors = self.head.ancestors.iter().map(cut).chain([own]).collect();
         left.beginning = self.head.beginning;
+        left.doubts_summaries = self.notes().decrees.as_ref().is_none_or(|it| !it.knows_losses());
         left.ancestors.dedup_by_key(|it| it.periods);
         let shared = state.iter().filter(|it| !it.1.is_volume);
         let others = shared.map(|(id, it)| (*id, it.sound_periods().min(periods)));

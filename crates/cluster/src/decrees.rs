@@ -48,6 +48,11 @@ pub struct Decrees {
 tagged_wire!(Decrees);
 
 impl Decrees {
+    /// Those that 0.5.0 wrote do not.
+    pub fn knows_losses(&self) -> bool {
+        self.given_up.is_some()
+    }
+
     /// With the retired programs and the removed nodes of all, since those do not date them.
     pub fn latest(all: impl IntoIterator<Item = Self>) -> Option<Self> {
         all.into_iter().reduce(|one, other| {

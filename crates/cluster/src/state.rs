@@ -207,6 +207,19 @@ impl ClusterState {
         self.versioning.date(next_block);
     }
 
+    /// Whether the order to drop write sets may be another cluster's. It is not carried out, and ends at version 6.
+    pub fn inherits_thinning(&self) -> bool {
+        self.version() < Versions::SIXTH
+            && self.archives.inherits_thinning(|it| self.has_ordered(it))
+    }
+
+    /// Whether the records show it, since the founding.
+    fn has_ordered(&self, command: &Command) -> bool {
+        let (text, founded_at) = (command.to_string(), self.nodes.founded_at);
+        self.records()
+            .any(|it| it.stamp.index > founded_at && it.refusal.is_none() && it.command == text)
+    }
+
     /// The newest orders, oldest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.records.iter()
@@ -336,7 +349,12 @@ impl ClusterState {
         let (mut next, nodes) = (self.clone(), &self.nodes);
         match command {
             Command::Announce(versions) => next.versioning.announce(*versions, stamp, nodes)?,
-            Command::RaiseVersion(to) => next.versioning.raise(*to, stamp, nodes, &self.leaves)?,
+            Command::RaiseVersion(to) => {
+                next.versioning.raise(*to, stamp, nodes, &self.leaves)?;
+                if self.version() < Versions::SIXTH && *to >= Versions::SIXTH {
+                    next.archives.disinherit(|it| self.has_ordered(it));
+                }
+            }
             Command::DisablePaths(paths) => next.disabled_paths.add(paths),
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
             Command::AcknowledgePaths(seen) => next.disabled_paths.acknowledge(seen),

@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{ArchiveId, Archives, Beginning, Holding, SealId};
+use super::{ArchiveId, Archives, Beginning, Holding, SealId, Task};
+use crate::Command;
 
 /// An earlier cluster of the same chain.
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -29,6 +30,9 @@ pub struct Inheritance {
     /// 0.5.0 gave none, and its clusters kept their ancestor's.
     #[n(3)]
     pub gaps: Option<Gaps>,
+    /// 0.5.0 wrote the head. It may have left periods out of some shards, for a loss that nothing else shows.
+    #[cbor(n(4), default)]
+    pub doubts_summaries: bool,
 }
 
 /// What the restored history lacks. The old cluster may have given up more, or have done so after the last block.
@@ -51,16 +55,54 @@ impl Archives {
         self.bequest = Some(inheritance.clone());
     }
 
+    /// Whether `restore` made the cluster. `init` founds one with the first entry.
+    fn is_restored(&self) -> bool {
+        self.founded_at > 1
+    }
+
+    /// Whether 0.5.0, if it restored the cluster, may have left it an order to thin. `is_own` tells an order that
+    /// is known to have come after the founding.
+    pub(crate) fn inherits_thinning(&self, is_own: impl Fn(&Command) -> bool) -> bool {
+        self.is_restored() && !is_own(&Command::DropWriteSets(self.thin_through))
+    }
+
+    /// Ends what a restore by 0.5.0 kept of its ancestor's marks, and the summaries that may have been made under
+    /// other marks than this cluster's. An order that is ended in doubt deletes nothing, and can be given again.
+    pub(crate) fn disinherit(&mut self, is_own: impl Fn(&Command) -> bool) {
+        if !self.is_restored() {
+            return;
+        }
+        let marks = (self.thinned, self.lost.clone());
+        if self.inherits_thinning(&is_own) {
+            self.thin_through = 0;
+        }
+        // With no ancestors, it was restored with every block whole.
+        if self.ancestors.is_empty() {
+            let has_thinned = |it: &Holding| it.thinning.periods > it.first_period();
+            self.thinned.take_if(|_| !self.holdings.values().any(has_thinned));
+            self.lost.retain(|it| is_own(&Command::AcceptLoss(*it)));
+        }
+        if !self.ancestors.is_empty() || marks != (self.thinned, self.lost.clone()) {
+            for holding in self.holdings.values_mut() {
+                holding.summaries.give_up_from(0);
+                holding.lanes[Task::Summarise.lane()].step += 1;
+            }
+        }
+    }
+
     pub(super) fn refound(&mut self) {
-        let Inheritance { ancestors, tips, beginning, gaps } =
+        let Inheritance { ancestors, tips, beginning, gaps, mut doubts_summaries } =
             self.bequest.take().unwrap_or_default();
         if let Some(Gaps { thinned, lost }) = gaps {
+            // A period that has been put back may still be left out.
+            let inherited = ancestors.last().map_or(0, |it| it.periods);
+            doubts_summaries |= self.lost.iter().any(|it| *it < inherited && !lost.contains(it));
             // The old order would thin what a backup had kept, or new blocks that have the old ones' numbers.
             (self.thin_through, self.thinned, self.lost) = (0, thinned, lost);
         }
         let held = |(id, tip): (ArchiveId, SealId)| {
             let new = Holding::new(beginning);
-            let old = self.holdings.get(&id).zip(ancestors.last());
+            let old = self.holdings.get(&id).zip(ancestors.last()).filter(|_| !doubts_summaries);
             let summaries =
                 old.map(|(it, maker)| it.summaries.inherited(&maker.cluster, tip.period));
             let summaries = summaries.unwrap_or(new.summaries);

@@ -218,6 +218,12 @@ impl Summaries {
         (self.offers, self.batches) = (BTreeMap::new(), self.batches + 1);
     }
 
+    /// The same for all that reach `period`.
+    pub(super) fn give_up_from(&mut self, period: u64) {
+        self.retire(|it| it.periods.1 >= period);
+        (self.offers, self.batches) = (BTreeMap::new(), self.batches + 1);
+    }
+
     fn retire(&mut self, is_over: impl Fn(&Summary) -> bool) {
         let over = self.all.extract_if(.., |it| is_over(&it.summary));
         self.merged.extend(

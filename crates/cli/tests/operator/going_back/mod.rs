@@ -5,6 +5,7 @@ mod damage;
 mod orders;
 mod places;
 mod rot;
+mod spoilt;
 
 use alloy_primitives::{B256, TxKind, keccak256};
 use forewarn_config::{ByteSize, Upkeep};
