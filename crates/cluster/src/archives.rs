@@ -9,6 +9,7 @@
 //! An archive has five *lanes* of work: adding periods, looking after them, checkpoints, summaries and thinning.
 //! A report names its lane's step, and counts only at that step. So a late or repeated one does nothing.
 
+mod bridge;
 mod checkpoints;
 mod inheritance;
 mod losses;
@@ -17,6 +18,7 @@ mod summaries;
 
 use std::collections::BTreeMap;
 
+pub use bridge::Bridge;
 pub use checkpoints::{CheckpointId, Checkpoints};
 use forewarn_types::NodeId;
 use forewarn_types::tagged::{self, Raw};
@@ -227,6 +229,9 @@ pub struct Archives {
     lost: Vec<u64>,
     #[n(15)]
     beginning: Option<Beginning>,
+    /// From version 6 on.
+    #[n(16)]
+    bridge: Option<Bridge>,
 }
 
 impl Task {

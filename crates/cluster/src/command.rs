@@ -78,6 +78,9 @@ pub enum Command {
     /// No node and no archive has the blocks before this.
     #[n(29)]
     BeginHistory(#[n(0)] crate::archives::Beginning),
+    /// No node and no archive has these periods, nor the seals from there on.
+    #[n(26)]
+    BridgeHistory(#[n(0)] crate::archives::Bridge),
     #[n(10)]
     AddClient(#[n(0)] String, #[n(1)] KeyHash, #[n(2)] Terms),
     #[n(11)]
@@ -157,6 +160,7 @@ impl Command {
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => Versions::FIRST,
             Self::ReachArchives(_) | Self::NotePeriod(..) => Versions::FIRST,
             Self::Bequeath(Inheritance { gaps: Some(_), .. }) => Versions::SIXTH,
+            Self::BridgeHistory(_) => Versions::SIXTH,
             Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => Versions::FIRST,
             Self::AddClient(..)
             | Self::ChangeClient(..)
@@ -179,7 +183,7 @@ impl Command {
             Self::ChangeRules(..) | Self::CancelRules(_) | Self::CallSystem(..) => false,
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => true,
-            Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
+            Self::DropWriteSets(_) | Self::AcceptLoss(_) | Self::BridgeHistory(_) => false,
             Self::ReachArchives(_) | Self::NotePeriod(..) => true,
             Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => false,
             Self::AddClient(..)
@@ -208,7 +212,7 @@ impl Command {
             #[cfg(feature = "next-version")]
             Self::SetLabel(_) => false,
             Self::SetPeriod(_) | Self::DropWriteSets(_) | Self::AcceptLoss(_) => false,
-            Self::ReachArchives(_) | Self::NotePeriod(..) => false,
+            Self::ReachArchives(_) | Self::NotePeriod(..) | Self::BridgeHistory(_) => false,
             Self::Bequeath(_) | Self::NoteBackup(..) | Self::BeginHistory(_) => false,
             // A key that has been ended stays so, and those in use go on working.
             Self::AddClient(..)
@@ -269,6 +273,10 @@ impl fmt::Display for Command {
             Self::SetPeriod(bytes) => write!(out, "end periods of history at {bytes} bytes"),
             Self::DropWriteSets(block) => write!(out, "drop the write sets up to block {block}"),
             Self::AcceptLoss(period) => write!(out, "accept the loss of period {period}"),
+            Self::BridgeHistory(it) => {
+                let (first, last) = (it.periods().start, it.periods().end.saturating_sub(1));
+                write!(out, "accept the loss of periods {first} to {last}")
+            }
             Self::BeginHistory(it) => {
                 write!(out, "accept the loss of blocks 1 to {}", it.after.block)
             }

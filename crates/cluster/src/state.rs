@@ -377,6 +377,7 @@ impl ClusterState {
             Command::DropWriteSets(through) => next.archives.drop_write_sets(*through),
             Command::AcceptLoss(period) => next.archives.accept_loss(*period, nodes)?,
             Command::BeginHistory(beginning) => next.archives.begin_at(*beginning)?,
+            Command::BridgeHistory(bridge) => next.archives.build(*bridge)?,
             Command::Bequeath(inheritance) => next.archives.bequeath(inheritance),
             &Command::NoteBackup(block, took_ms) => {
                 let began_ms = stamp.at_ms.saturating_sub(took_ms);

@@ -109,6 +109,6 @@ impl Archives {
             (id, Holding { tip: Some(tip), is_inherited: true, summaries, ..new })
         };
         self.holdings = tips.into_iter().map(held).collect();
-        (self.ancestors, self.beginning) = (ancestors, beginning);
+        (self.ancestors, self.beginning, self.bridge) = (ancestors, beginning, None);
     }
 }

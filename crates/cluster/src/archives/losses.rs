@@ -9,7 +9,7 @@ use forewarn_types::{NodeId, Position, tagged_wire};
 use super::{Archives, Finding, Holding, Reporter, SealId, Task};
 use crate::{Nodes, Outcome};
 
-const LOST_MAX: usize = 1024;
+pub(super) const LOST_MAX: usize = 1024;
 
 /// Where history begins, once an operator has given up all before. The default is the genesis.
 #[derive(
@@ -92,7 +92,7 @@ impl Archives {
         }
         self.beginning = Some(beginning);
         // The periods' numbers may be used again.
-        (self.lost, self.thinned, self.ancestors) = Default::default();
+        (self.lost, self.thinned, self.ancestors, self.bridge) = Default::default();
         self.holdings.retain(|_, it| !it.nodes.is_empty());
         for holding in self.holdings.values_mut() {
             let Holding { nodes, mut lanes, is_volume, .. } = std::mem::take(holding);

@@ -1,0 +1,66 @@
+//! History with a stretch missing, as when the only archive is put back from a snapshot that ends before the logs.
+//!
+//! The newest seal is lost, and names seals that nobody can make again. So the archives go back to the last seal that
+//! is left, and get an empty one for each lost period. The chain of seals goes on from those.
+
+use super::{Archives, Beginning, Checkpoints, Holding, SealId};
+use crate::Outcome;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Bridge {
+    /// The last period that is left.
+    #[n(0)]
+    pub from: SealId,
+    /// The first that the nodes' logs have.
+    #[n(1)]
+    pub to: Beginning,
+}
+
+forewarn_types::tagged_wire!(Bridge);
+
+impl Bridge {
+    /// The most that one may span.
+    pub const PERIODS_MAX: u64 = super::losses::LOST_MAX as u64;
+
+    /// Those that are lost.
+    pub fn periods(&self) -> std::ops::Range<u64> {
+        self.from.period.saturating_add(1)..self.to.period
+    }
+}
+
+impl Archives {
+    /// The latest, if it spans `period`. An archive copies the seals of any earlier one from another.
+    pub fn bridge_over(&self, period: u64) -> Option<Bridge> {
+        self.bridge.filter(|it| it.periods().contains(&period))
+    }
+
+    pub(crate) fn build(&mut self, bridge: Bridge) -> Outcome {
+        let (periods, from) = (bridge.periods(), bridge.from);
+        let stored = self.holdings.values().map(Holding::periods).max().unwrap_or(0);
+        if self.bridge == Some(bridge) {
+            return Ok(());
+        } else if periods.is_empty()
+            || periods.end > stored
+            || from.period < self.beginning.unwrap_or_default().period
+            || from.last_block >= bridge.to.after.block
+        {
+            return Err(format!("no archive has lost periods from {} on", periods.start));
+        } else if self.lost.len() as u64 + (periods.end - periods.start) > Bridge::PERIODS_MAX {
+            return Err(format!(
+                "the loss of at most {} periods can be accepted",
+                Bridge::PERIODS_MAX
+            ));
+        }
+        self.bridge = Some(bridge);
+        self.give_up((0, periods.clone().collect()));
+        for holding in self.holdings.values_mut().filter(|it| it.periods() > periods.start) {
+            (holding.tip, holding.checkpoints) = (Some(from), Checkpoints::default());
+            (holding.offers, holding.suspects, holding.scrub_next) = Default::default();
+            holding.summaries.give_up_from(periods.start);
+            let thin = holding.thinning.periods.min(periods.start);
+            holding.thinning = super::Thinning { periods: thin, ..Default::default() };
+            holding.lanes.iter_mut().for_each(|it| it.step += 1);
+        }
+        Ok(())
+    }
+}
