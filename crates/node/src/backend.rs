@@ -13,7 +13,9 @@ use forewarn_rpc::{
     Answer, Arrival, Backend, Batch, NodeStatus, PeerHandler, Role, Status, SubmitError,
 };
 use forewarn_types::alarm::Audience;
-use forewarn_types::{Moment, NodeId, SystemCall, TRANSACTION_BYTES_MAX, Transaction};
+use forewarn_types::{
+    Address, Moment, NodeId, Refusal, SystemCall, TRANSACTION_BYTES_MAX, Transaction,
+};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
@@ -165,6 +167,10 @@ impl Backend for Node {
         timeout: Duration,
     ) -> BoxFuture<'static, Answer> {
         self.take_call((raw, None), batch, arrival, timeout)
+    }
+
+    fn strand(&self, batch: &Batch, place: (Address, u64), refusal: &Refusal) {
+        self.serving().inspect(|it| it.router.gateway().strand(batch, place, refusal));
     }
 
     fn answered(&self) -> u64 {

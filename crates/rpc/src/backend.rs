@@ -6,8 +6,8 @@ use bytes::Bytes;
 use forewarn_cluster::Access;
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::{Answer, Arrival, Batch};
-use forewarn_types::NodeId;
 use forewarn_types::alarm::{Conditions, Effect};
+use forewarn_types::{Address, NodeId, Refusal};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,9 @@ pub trait Backend: Send + Sync + 'static {
         arrived: Arrival,
         timeout: Duration,
     ) -> BoxFuture<'static, Answer>;
+
+    /// Says that a call of that batch was refused, with this sender and nonce. No other should wait for it.
+    fn strand(&self, _batch: &Batch, _place: (Address, u64), _refusal: &Refusal) {}
 
     /// A block number that covers every answer that [`Self::submit`] has given. The ledger may not
     /// have it yet.

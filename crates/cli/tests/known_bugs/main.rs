@@ -1,7 +1,6 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail at that assertion
 //! alone. With the fix, drop its `should_panic`, and move it beside the tests of its subject.
 
-mod batches;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod limits;
@@ -10,7 +9,7 @@ use std::process::Command;
 
 use alloy_primitives::Address;
 use harness::{Devnet, Wallet, eventually, forewarn, succeeds};
-use serde_json::{Value, json};
+use serde_json::json;
 
 /// The folder that has the authority's key.
 const CLUSTER: &str = "cluster";

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{Address, B256, keccak256};
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_check::Groundwork;
@@ -321,6 +321,12 @@ impl GatewayDriver {
     /// See [`Gateway::is_behind`].
     pub fn is_behind(&self) -> bool {
         self.shared.is_behind.load(Relaxed)
+    }
+
+    /// For a call of that `batch` that was refused before it came here, so that no other waits for its nonce.
+    pub fn strand(&self, batch: &Batch, place: (Address, u64), refusal: &Refusal) {
+        self.shared.with_gateway(|gateway, _, _| gateway.strand(batch, place, refusal));
+        self.shared.flush_later();
     }
 
     /// Queues a signed transaction at once. The future needs a Tokio runtime.

@@ -488,10 +488,15 @@ impl<C: Client> Gateway<C> {
     /// Tells the leader of the calls that now hold up a refusal's answer by waiting for its nonce.
     fn strand_batch(&mut self, checked: &Checked, call: &Call<C>, refusal: &Refusal) {
         let Some(batch) = &call.batch else { return };
+        self.strand(batch, (checked.sender, checked.transaction.nonce()), refusal);
+    }
+
+    /// The same for a call that was refused before it came here.
+    pub fn strand(&mut self, batch: &Batch, (sender, nonce): (Address, u64), refusal: &Refusal) {
         let is_load = *refusal == Refusal::Overloaded;
         let refusal = if is_load { Refusal::Overloaded } else { Refusal::Stranded };
-        let gap = Gap { nonce: checked.transaction.nonce(), refusal };
-        for ticket in batch.refuse(checked.sender, &gap) {
+        let gap = Gap { nonce, refusal };
+        for ticket in batch.refuse(sender, &gap) {
             let Some(kept) = self.kept.get_mut(&ticket) else { continue };
             kept.behind = Some(gap.clone());
             self.outbox.stranded.extend(kept.stranded(ticket));

@@ -7,7 +7,7 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{U64, keccak256};
+use alloy_primitives::{Address, U64, keccak256};
 use bytes::Bytes;
 use forewarn_pipeline::{Answer, Committed};
 use forewarn_types::{Key, Outline, Refusal, Transaction};
@@ -139,6 +139,12 @@ async fn submit(
         }
         Err(error) => Err(error),
     };
+    if let (Err(SubmitError::Refused(refusal @ Refusal::Invalid(_))), Some(batch)) =
+        (&answer, &request.batch)
+        && let Some(place) = Box::pin(place_of(request, raw.clone())).await
+    {
+        request.api.backend.strand(batch, place, refusal);
+    }
     // The halt came while it waited. The operator may keep its block, or give it up.
     let answer = answer.and_then(|committed| match request.api.vouch(committed.0.number()) {
         Ok(()) => Ok(committed),
@@ -159,6 +165,17 @@ async fn submit(
         }
         _ => explain(error, &raw, method),
     })
+}
+
+/// The sender and nonce of a refused payment. The gateway has seen neither if it was too large, too dear, or
+/// for another chain.
+async fn place_of(request: &Request<'_>, raw: Bytes) -> Option<(Address, u64)> {
+    let recover = move || {
+        Ok(Transaction::decode(raw)
+            .ok()
+            .and_then(|it| Some((it.recover_sender().ok()?, it.nonce()))))
+    };
+    request.api.pools.lookups.run(request.client.id, recover).await.ok()?
 }
 
 /// Callers who are shown it may not hold the bytes, so it says what not to do.
