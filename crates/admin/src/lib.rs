@@ -40,6 +40,13 @@ pub enum Request {
     RemoveMember(NodeId),
     /// The same, with the operator's word that its copy of history is gone, which counts only if it is silent.
     RemoveLost(NodeId),
+    /// Either of those, from version 6 on. Declined if, with only those members `working`, and less any that are
+    /// restarting, one more site's loss would then stop payments.
+    RemoveIfSitesHold {
+        id: NodeId,
+        is_lost: bool,
+        working: Vec<NodeId>,
+    },
     /// To the leader. Granted once a majority without this node have shown that they can commit.
     /// Answered by those, and by this node too if it stores the leader's entries.
     Spare(NodeId),
@@ -106,6 +113,9 @@ pub enum Request {
         /// The answer to [`Request::Spare`]. Declined unless a majority of the members are among these,
         /// and are not restarting.
         able: Vec<NodeId>,
+        /// See [`Request::RemoveIfSitesHold`]. `None` ignores the sites.
+        #[serde(default)]
+        working: Option<Vec<NodeId>>,
         /// For how long it first fails `/health`.
         drain: Duration,
     },

@@ -6,6 +6,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, U256};
+use forewarn_admin::{Declined, Error, Request};
 use harness::{Devnet, Signal, Wallet, eventually, fails, succeeds};
 use serde_json::{Value, json};
 
@@ -204,4 +205,39 @@ fn a_node_with_no_leader_goes_on_answering_for_the_blocks_that_it_has() {
         http.get(format!("{}/health?reads", devnet.url(4))).call().ok()
     });
     assert_eq!(reply.status(), 503);
+}
+
+#[test]
+fn a_replacement_that_would_make_a_site_critical_is_refused() {
+    let mut devnet = Devnet::start(5, &["--sites", "a,a,b,b,c"]);
+    let replace = format!("replace-node 4 --drain 0s --host {}", devnet.host(5));
+    let said = fails(&mut command(&devnet, &format!("{replace} --create-only --site a")));
+    assert!(said.contains("losing site a would then stop payments"), "{said}");
+    assert!(!devnet.node_dir(5).exists());
+    run(&devnet, &format!("{replace} --create-only --site d"));
+    devnet.start_node(5);
+    assert!(run(&devnet, &replace).contains(SAFE));
+}
+
+/// As two commands that have both checked the sites before either has acted.
+#[test]
+fn the_later_of_two_restarts_or_removals_counts_the_earlier() {
+    let devnet = Devnet::start(7, &["--sites", "a,a,b,b,c,c,d"]);
+    run(&devnet, "move-leader --to 0");
+    let all = Vec::from_iter(0..7);
+    let ask = |id, request: &Request| {
+        let answer = || Some(harness::admin::try_ask::<()>(&devnet, id, request));
+        eventually("it is answered for good", || {
+            answer().filter(|it| !matches!(it, Err(Error::Declined(Declined::ForNow(_)))))
+        })
+    };
+    let remove =
+        |id| ask(0, &Request::RemoveIfSitesHold { id, is_lost: false, working: all.clone() });
+    let (able, working, drain) = (all.clone(), Some(all.clone()), Duration::from_secs(600));
+    let restart = Request::Restart { executable: None, able, working, drain };
+    ask(2, &restart).unwrap();
+    for refused in [ask(4, &restart), remove(4)] {
+        let said = refused.unwrap_err().to_string();
+        assert!(said.contains("losing site a would then stop payments"), "{said}");
+    }
 }

@@ -21,6 +21,12 @@ impl Leaves {
         self.0.get(&node).map(|(number, _)| *number)
     }
 
+    /// Those of `nodes` that have no leave, or took it after `node` took its own.
+    pub fn staying_for(&self, node: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
+        let taken_at = |id| self.0.get(&id).map_or(u64::MAX, |(_, at)| *at);
+        nodes.iter().copied().filter(|id| taken_at(*id) >= taken_at(node)).collect()
+    }
+
     /// Fails unless `needed` of the `able` would stay if `spared` went too.
     pub fn check(&self, spared: NodeId, able: &[NodeId], needed: usize) -> Outcome {
         let others = able.iter().filter(|id| **id != spared);

@@ -104,6 +104,20 @@ impl Sites {
         &risked(working) | &risked(members)
     }
 
+    /// The sites that would become critical if `node` gave way to a new member in `site`.
+    pub fn risked_by_replacement(
+        &self,
+        node: NodeId,
+        site: Option<&str>,
+        members: &[NodeId],
+    ) -> BTreeSet<String> {
+        let mut after = self.clone();
+        // The newcomer counts just as that node would there.
+        let _ = after.set(&[node], site);
+        let risked = &after.critical(members, members) - &self.critical(members, members);
+        risked.into_iter().map(String::from).collect()
+    }
+
     pub(crate) fn set(&mut self, nodes: &[NodeId], name: Option<&str>) -> Outcome {
         name.map_or(Ok(()), Self::check_name)?;
         for &id in nodes {

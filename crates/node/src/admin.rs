@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use forewarn_admin::{Declined, Encoded, Held, LastEntry, Report, Request, Role};
+use forewarn_config::NodeConfig;
 use forewarn_peers::{Connection, Subject, serve_operators};
 use forewarn_recovery::holds;
 use forewarn_rejoin::Archived;
@@ -110,8 +111,8 @@ impl Node {
             Request::FinalizeUpgrade => {
                 self.finalize_upgrade(replica()?, orderer(who)).map(|it| json!(it))
             }
-            Request::Restart { executable, able, .. } => {
-                *restart = Some(Restart::prepare(self, *executable, able)?);
+            Request::Restart { executable, able, working, .. } => {
+                *restart = Some(Restart::prepare(self, *executable, able, working.as_deref())?);
                 Ok(Value::Null)
             }
             Request::Drain(time) => {
@@ -158,16 +159,31 @@ impl Node {
                 Ok(json!(replica()?.acknowledge_programs(orderer(who))?))
             }
             Request::BackupNotes => {
-                replica()?.backup_notes(&self.config).map(|it| json!(it)).map_err(for_good)
+                let config = self.settings_as_a_member().map_err(for_good)?;
+                replica()?.backup_notes(&config).map(|it| json!(it)).map_err(for_good)
             }
             Request::MoveLeader { to } => members::move_leader(replica()?, *to),
             Request::AddMember(member) => members::add(replica()?, member),
             &Request::AddIfFit { ref member, wall_ms, has_room, replaces } => {
                 members::add_if_fit(replica()?, self.config.id, member, wall_ms, has_room, replaces)
             }
-            Request::RemoveMember(id) => members::remove(replica()?, self.config.id, *id, false),
-            Request::RemoveLost(id) => members::remove(replica()?, self.config.id, *id, true),
+            Request::RemoveMember(id) => {
+                members::remove(replica()?, self.config.id, *id, false, None)
+            }
+            Request::RemoveLost(id) => members::remove(replica()?, self.config.id, *id, true, None),
+            Request::RemoveIfSitesHold { id, is_lost, working } => {
+                members::remove(replica()?, self.config.id, *id, *is_lost, Some(working))
+            }
         }
+    }
+
+    /// A replica runs without the volume that its file names. New nodes, and those of a restore, need that.
+    fn settings_as_a_member(&self) -> anyhow::Result<NodeConfig> {
+        let mut config = self.config.clone();
+        if self.peers.is_replica() && config.upkeep.archive.is_empty() {
+            config.upkeep.archive = self.folder.config_to_run()?.upkeep.archive;
+        }
+        Ok(config)
     }
 
     fn held(&self) -> Option<Held> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use forewarn_admin::Declined;
@@ -18,7 +18,10 @@ use forewarn_cluster::Command;
 use forewarn_types::{Moment, NodeId};
 use parking_lot::Mutex;
 
+use crate::strength::{Absence, check_sites};
 use crate::{Node, successor};
+
+const APPLY_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Restarting {
@@ -53,6 +56,7 @@ impl<'a> Restart<'a> {
         node: &'a Node,
         executable: Option<[u8; 32]>,
         able: &[NodeId],
+        working: Option<&[NodeId]>,
     ) -> Result<Self, Declined> {
         let number = Moment::now().wall_ms;
         match &mut *node.restarting.leave.lock() {
@@ -78,8 +82,26 @@ impl<'a> Restart<'a> {
         match node.replica.get().map_or(Ok(()), |replica| replica.orders.give(&leave)) {
             // It is cut off or behind, so nobody counts on it, and a restart may be the cure.
             Err(Declined::ForNow(_)) if !able.contains(&node.config.id) => Ok(restart),
-            given => given.map(|()| restart),
+            given => {
+                given?;
+                working.map_or(Ok(()), |it| restart.check_sites(number, it)).map(|()| restart)
+            }
         }
+    }
+
+    /// Once it has applied the leave of that `number`, this node knows of every earlier one, and of every removal.
+    fn check_sites(&self, number: u64, working: &[NodeId]) -> Result<(), Declined> {
+        let (Some(replica), id) = (self.0.replica.get(), self.0.config.id) else { return Ok(()) };
+        let deadline = Instant::now() + APPLY_PATIENCE;
+        let state = loop {
+            match replica.ledger.cluster() {
+                state if state.leaves().of(id) == Some(number) => break state,
+                // Nobody counts on a node that is so far behind.
+                _ if Instant::now() > deadline => return Ok(()),
+                _ => thread::sleep(Duration::from_millis(5)),
+            }
+        };
+        check_sites(&state, id, Absence::Restart, &Vec::from_iter(state.nodes().ids()), working)
     }
 
     pub fn carry_out(self, drain: Duration) {

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use forewarn_admin::Declined;
+use forewarn_cluster::ClusterState;
 use forewarn_replication::{ChangeError, Role};
 use forewarn_types::{Members, NodeId};
 use parking_lot::MutexGuard;
@@ -96,6 +97,7 @@ pub(crate) fn remove(
     own: NodeId,
     id: NodeId,
     is_lost: bool,
+    working: Option<&[NodeId]>,
 ) -> Result<Result<(), ChangeError>, Declined> {
     let before = replica.vitals.means(id);
     let mut able = spare(replica, own, id, Absence::Removal)?;
@@ -107,6 +109,10 @@ pub(crate) fn remove(
     able.retain(|it| rest.contains(it));
     let needed = Members::majority_of(rest.len());
     replica.ledger.cluster().leaves().check(id, &able, needed).map_err(Declined::ForNow)?;
+    if let Some(working) = working {
+        let members = Vec::from_iter(replica.replication.status().members.ids());
+        check_sites(&replica.ledger.cluster(), id, Absence::Removal, &members, working)?;
+    }
     match has_history {
         Some(true) => check_history(replica, id).map_err(Declined::ForNow)?,
         None if !is_lost => check_history(replica, id).map_err(|why| {
@@ -124,6 +130,27 @@ pub(crate) fn remove(
         _ => {}
     }
     Ok(replica.replication.remove_member(id))
+}
+
+/// The operator's command has checked the sites, and has found those members `working`. Another may have taken
+/// some away since.
+pub(crate) fn check_sites(
+    state: &ClusterState,
+    id: NodeId,
+    absence: Absence,
+    members: &[NodeId],
+    working: &[NodeId],
+) -> Result<(), Declined> {
+    let working = state.leaves().staying_for(id, working);
+    let risked = match absence {
+        Absence::Restart => state.sites().risked_by_restart(id, members, &working),
+        _ => state.sites().risked_by_removal(id, members, &working),
+    };
+    let Some(site) = risked.first() else { return Ok(()) };
+    Err(Declined::ForGood(format!(
+        "losing site {site} would then stop payments, since another command has just taken a member away. Run \
+         this again once that has ended"
+    )))
 }
 
 fn holds_history(replica: &Replica, id: NodeId) -> bool {

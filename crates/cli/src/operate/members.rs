@@ -11,7 +11,7 @@ use forewarn_admin::holders::Stake;
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_cluster::{Access, Command};
 use forewarn_config::{Host, NodeConfig, Roster};
-use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
+use forewarn_types::{Member, Members, NodeId, NodeRole, Register, Versions};
 
 use super::init::parse_host;
 use super::restart::{Drain, HEIR_PATIENCE};
@@ -77,6 +77,9 @@ pub struct ReplaceArgs {
     id: NodeId,
     #[command(flatten)]
     new: NewNode,
+    /// Go on even if one more site's loss would then stop payments
+    #[arg(long)]
+    ignore_sites: bool,
     #[command(flatten)]
     drain: Drain,
 }
@@ -94,10 +97,9 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
     let (mut cluster, id) = (Cluster::open(&args.cluster)?, args.id);
     cluster.follow_log(Some(id))?;
     if !(args.destroyed && cluster.roster.retired.contains(&id)) {
-        if !args.ignore_sites {
-            cluster.check_sites(id, Absence::Removal)?;
-        }
-        dismiss(&mut cluster, id, &args.drain, args.lost)?;
+        let working =
+            if args.ignore_sites { None } else { cluster.check_sites(id, Absence::Removal)? };
+        dismiss(&mut cluster, id, &args.drain, args.lost, working)?;
     }
     if args.destroyed && !cluster.roster.silenced.contains(&id) {
         cluster.change_roster(|roster| roster.silence(id))?;
@@ -107,7 +109,7 @@ pub fn remove(args: &RemoveArgs) -> Result<()> {
 }
 
 /// Adds first, so that the cluster is never weaker than it was.
-pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
+pub fn replace(ReplaceArgs { id, new, ignore_sites, drain }: &ReplaceArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
     cluster.follow_log(Some(*id))?;
     let is_member =
@@ -115,6 +117,11 @@ pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
     let is_kin = |host: &&Host| host.id == *id || host.replaces == Some(*id);
     let is_replica =
         !is_member && cluster.roster.nodes.iter().find(is_kin).is_some_and(|it| it.is_replica);
+    if is_member && !ignore_sites {
+        // No node has this id, and so no site.
+        let wanted = Host { replaces: Some(*id), ..parse_host(NodeId::MAX, &new.host)? };
+        cluster.check_replacement(*id, &wanted, new.site.as_deref())?;
+    }
     let host = join(&mut cluster, new, Some(*id), is_replica)?;
     if new.create_only {
         return Ok(());
@@ -126,7 +133,7 @@ pub fn replace(ReplaceArgs { id, new, drain }: &ReplaceArgs) -> Result<()> {
             .check(Stake::Node { old: *id, new: host.id }, &[])
             .map_err(|it| Declined::ForNow(it.to_string()))?)
     })?;
-    dismiss(&mut cluster, *id, drain, false)
+    dismiss(&mut cluster, *id, drain, false, None)
 }
 
 fn join(
@@ -250,7 +257,7 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
 }
 
 /// Those that a member runs with, the `replaced` one for choice. The copies in the cluster's folder lack every
-/// change that was made on the hosts. A replica's lack its volume.
+/// change that was made on the hosts. Those of a replica of 0.5.0 lack its volume.
 fn siblings_settings(
     cluster: &Cluster,
     roster: &Roster,
@@ -299,7 +306,13 @@ fn await_copy(cluster: &Cluster, host: &Host) -> Result<Member> {
     })
 }
 
-fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> Result<()> {
+fn dismiss(
+    cluster: &mut Cluster,
+    id: NodeId,
+    drain: &Drain,
+    is_lost: bool,
+    working: Option<Vec<NodeId>>,
+) -> Result<()> {
     let (_, report) = cluster.follow_leader(Some(id))?;
     if report.members.contains(id) {
         let fewest = Members::VOTERS_MIN;
@@ -322,7 +335,11 @@ fn dismiss(cluster: &mut Cluster, id: NodeId, drain: &Drain, is_lost: bool) -> R
     let is_heard = !report.unheard.contains(&id);
     let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
     drained.inspect(|()| std::thread::sleep(drain.time));
-    let request = if is_lost { Request::RemoveLost(id) } else { Request::RemoveMember(id) };
+    let request = match working.filter(|_| report.newest_version >= Versions::SIXTH) {
+        Some(working) => Request::RemoveIfSitesHold { id, is_lost, working },
+        None if is_lost => Request::RemoveLost(id),
+        None => Request::RemoveMember(id),
+    };
     // The lead may come to it at any time, as when its successor loses the election.
     let remove = || {
         let leading = || cluster.leader().map(|it| Some(it.0).filter(|it| it.id == id));

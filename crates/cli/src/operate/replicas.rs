@@ -78,7 +78,8 @@ impl Cluster {
             }
             Ok(())
         })?;
-        let restart = Request::Restart { executable: None, able: Vec::new(), drain: DRAIN };
+        let restart =
+            Request::Restart { executable: None, able: Vec::new(), working: None, drain: DRAIN };
         retry(&format!("restarting node {}", host.id), START_PATIENCE, || {
             match self.ask(host, &Request::Status)? {
                 Report { is_replica: false, .. } => return Ok(()),

@@ -123,11 +123,10 @@ impl Cluster {
         executable: Option<[u8; 32]>,
         args: &Args,
     ) -> Result<Option<String>> {
-        if !host.is_replica && !args.ignore_sites {
-            self.check_sites(host.id, Absence::Restart)?;
-        }
+        let heeds_sites = !host.is_replica && !args.ignore_sites;
+        let working = if heeds_sites { self.check_sites(host.id, Absence::Restart)? } else { None };
         let able = if host.is_replica { Vec::new() } else { self.spare(host)? };
-        let request = Request::Restart { executable, able, drain: args.drain.time };
+        let request = Request::Restart { executable, able, working, drain: args.drain.time };
         let failed = format!("cannot restart node {}", host.id);
         let before: Report = retry(&failed, Duration::ZERO, || self.ask(host, &Request::Status))?;
         // Its leave may meet an election.

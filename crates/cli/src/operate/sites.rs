@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forewarn_admin::{Declined, Report, Role};
 use forewarn_cluster::{Command, Sites};
 use forewarn_config::Host;
@@ -128,13 +128,38 @@ impl Cluster {
         sites.of(new.id).or(sites.of(old.id)).map(String::from)
     }
 
+    /// Fails if one more site's loss would stop payments once `new` has replaced the member `old`.
+    pub(super) fn check_replacement(
+        &self,
+        old: NodeId,
+        new: &Host,
+        site: Option<&str>,
+    ) -> Result<()> {
+        let survey = self.survey();
+        let Some(Layout { sites, mut members, .. }) = survey.layout() else { return Ok(()) };
+        let made =
+            self.roster.nodes.iter().find(|it| it.replaces == Some(old) && it.rpc == new.rpc);
+        members.retain(|id| made.is_none_or(|it| it.id != *id));
+        let inherited = self.inherited_site(made.unwrap_or(new));
+        let site = site.or(made.and_then(|it| sites.of(it.id))).or(inherited.as_deref());
+        let Some(risked) = sites.risked_by_replacement(old, site, &members).pop_first() else {
+            return Ok(());
+        };
+        let cure = if site.is_some() {
+            "Choose another site"
+        } else {
+            "Name the new node's site with --site"
+        };
+        bail!("losing site {risked} would then stop payments. {cure}, or add --ignore-sites")
+    }
+
     /// Fails if one more site's loss would stop payments without node `id`. It waits a while, since the
-    /// member that is missing may be on its way back.
-    pub(super) fn check_sites(&self, id: NodeId, absence: Absence) -> Result<()> {
+    /// member that is missing may be on its way back. Returns the members that work, if there are sites.
+    pub(super) fn check_sites(&self, id: NodeId, absence: Absence) -> Result<Option<Vec<NodeId>>> {
         retry(&format!("checking the sites without node {id}"), LEADER_PATIENCE, || {
             let survey = self.survey();
             // The command's own checks say what is wrong with a cluster that has no leader.
-            let Some(layout) = survey.layout() else { return Ok(()) };
+            let Some(layout) = survey.layout() else { return Ok(None) };
             let Layout { sites, members, working, leader, .. } = &layout;
             let risked = |working| match absence {
                 Absence::Restart => sites.risked_by_restart(id, members, working),
@@ -152,7 +177,7 @@ impl Cluster {
                 (_, Some(site)) => {
                     Declined::ForNow(refusal(site, &format!("Bring the members {absent:?} back")))
                 }
-                _ => return Ok(()),
+                _ => return Ok(Some(working.clone())),
             }
             .into())
         })

@@ -108,7 +108,8 @@ fn commands_that_run_at_once_do_not_count_on_each_others_nodes() {
         let error = fails(&mut devnet.command(&["restart", "3"]));
         assert!(error.contains("another command is taking [2] away"), "{error}");
     }
-    let late = Request::Restart { executable: None, able, drain: Default::default() };
+    let late =
+        Request::Restart { executable: None, able, working: None, drain: Default::default() };
     let error = ask::<()>(&operator, 3, &address(3), &late).err().unwrap().to_string();
     assert!(error.contains("another command is taking [2] away"), "{error}");
 

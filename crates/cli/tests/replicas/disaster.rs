@@ -264,3 +264,17 @@ fn a_second_chain_that_has_removed_the_promoted_replicas_does_not_dismiss_them()
     assert!((5..9).all(|id| !devnet.node_dir(id).join("keys/removed").exists()));
     assert_paid(&devnet, &[5, 6, 7, 8], 2);
 }
+
+#[test]
+fn a_node_that_is_made_while_only_a_replica_answers_gets_the_members_volume() {
+    let mut devnet = cluster(4, 1, &[]);
+    let (folder, volume) = (NodeFolder::new(devnet.node_dir(4)), devnet.scratch().join("volume"));
+    let mut config = folder.load_config().unwrap();
+    config.upkeep.archive = vec![volume.into()];
+    folder.save_config(&config).unwrap();
+    run(&devnet, "restart 4 --drain 0s");
+    (0..4).for_each(|id| devnet.end_node(id, Signal::KILL));
+    run(&devnet, &format!("add-node --replica --create-only --host {}", devnet.host(5)));
+    let made = NodeFolder::new(devnet.node_dir(5)).load_config().unwrap();
+    assert_eq!(made.upkeep.archive, config.upkeep.archive);
+}

@@ -36,7 +36,7 @@ pub(super) fn add_if_fit(
         // From an even size, so the rest tolerate as many faults as before.
         Err(ChangeError::Behind(id)) if Some(id) == replaces && is_down(replica, id) => {
             // The command then asks again.
-            strength::remove(replica, own, id, false)?.and(Err(ChangeError::Busy))
+            strength::remove(replica, own, id, false, None)?.and(Err(ChangeError::Busy))
         }
         added => added,
     })
@@ -47,8 +47,9 @@ pub(super) fn remove(
     own: NodeId,
     id: NodeId,
     is_lost: bool,
+    working: Option<&[NodeId]>,
 ) -> Result<Value, Declined> {
-    match strength::remove(replica, own, id, is_lost)? {
+    match strength::remove(replica, own, id, is_lost, working)? {
         // An earlier attempt got there.
         Err(ChangeError::NotMember(_)) => Ok(Value::Null),
         removed => answer(removed),
