@@ -425,7 +425,11 @@ test("known bug: the WebSocket listeners of ethers and web3.js hear nothing afte
   await cluster.restart();
   const head = async () => Number(await rpc(leader.rpc, "eth_blockNumber"));
   const restarted = await head();
-  await until("more blocks", async () => (await head()) > restarted + 3);
+  // The node itself is not silent.
+  const [fresh, anew] = [new WebSocketProvider(url), []];
+  context.after(() => fresh.websocket.terminate());
+  await fresh.on("block", (number) => anew.push(number));
+  await until("a new listener to hear more blocks", () => anew.at(-1) > restarted + 3);
   // Expected to fail, and so itself fails once the bug is gone.
   for (const last of Object.values(heard)) {
     assert.throws(() => assert.ok(last > restarted, "known bug H-listeners"), /known bug H-listeners/);
@@ -606,9 +610,11 @@ test("known bug: HAProxy does not send a request of over 60 KB again when its no
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   const url = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${server.address().port}` }]);
-  const send = (bytes) => rpc(url, SYNC, `0x${"00".repeat(bytes / 2)}`).catch(() => null);
-  assert.equal(await send(60_000), "0x1");
-  const large = await send(200_000);
+  const params = (bytes) => [`0x${"00".repeat(bytes / 2)}`];
+  assert.equal(await rpc(url, SYNC, ...params(60_000)), "0x1");
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: SYNC, params: params(200_000) });
+  const { status } = await fetch(url, { method: "POST", body });
   // Expected to fail, and so itself fails once the bug is gone.
-  assert.throws(() => assert.equal(large, "0x1", "known bug P-large-request"), /known bug P-large-request/);
+  assert.throws(() => assert.equal(status, 200, "known bug P-large-request"), /known bug P-large-request/);
+  assert.equal(status, 502);
 });

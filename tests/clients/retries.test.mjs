@@ -287,10 +287,12 @@ test("known bug: ethers' payments wait for each other in their own batch", async
   const provider = new JsonRpcProvider(balancer, chain.id, { batchStallTime: 500, staticNetwork: true });
   context.after(() => provider.destroy());
   const [signer, payment] = [new NonceManager(new Wallet(key, provider)), { to, value: 1n }];
-  await Promise.allSettled([signer.sendTransaction(payment), signer.sendTransaction({ ...payment, gasLimit: 21_000 })]);
+  const sends = [payment, { ...payment, gasLimit: 21_000 }].map((it) => signer.sendTransaction(it));
+  const [, second] = await Promise.allSettled(sends);
   const made = await paid();
   // Expected to fail, and so itself fails once the bug is gone.
   assert.throws(() => assert.equal(made, 2n, "known bug H-batch"), /known bug H-batch/);
+  assert.match(second.reason.message, /nonce too high/);
   assert.equal(made, 1n);
 });
 

@@ -152,7 +152,7 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
         tasks: Vec<Task>,
         heard: Option<Checked>,
     }
-    for seed in 0..50 {
+    for seed in 0..200 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (mut nodes, mut leader, start) = (vec![Node::default(); 5], 0, Checked::after(mark(0)));
         let (mut blocks, mut passed) = (Vec::<Shares>::new(), BTreeSet::new());

@@ -297,6 +297,8 @@ fn snapshots_wait_if_one_of_their_machines_has_stayed_up() {
     cluster.nodes.env.push(("RUNTIME_DIRECTORY", runtime));
     cluster.run([0]);
     cluster.check();
+    // All at once, so that only node 0's copy in memory can know better, however slow this machine is.
+    (0..5).for_each(|id| cluster.nodes.signal(id, Signal::STOP));
     cluster.kill(3..5);
     cluster.lose_the_holders_unseen();
     let has_started = eventually("it starts, or says why not", || {
@@ -382,7 +384,12 @@ fn snapshots_from_just_after_the_others_stopped_and_an_empty_disk_wait() {
     cluster.kill(3..5);
     cluster.lose_the_holders_unseen();
     let has_started = cluster.starts_without(4, "have lost their disks");
-    assert!(!has_started, "known bug L18: the cluster started without receipted blocks");
+    if has_started {
+        let ask = json!([cluster.wallet.address, "pending"]);
+        let ask = || cluster.nodes.client(4).try_call("eth_getTransactionCount", ask.clone()).ok();
+        let (kept, receipted) = (eventually("it answers", ask), cluster.wallet.nonce);
+        assert_eq!(kept, json!(format!("{receipted:#x}")), "known bug L18: receipts are gone");
+    }
 }
 
 #[test]

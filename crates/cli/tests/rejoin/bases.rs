@@ -152,9 +152,9 @@ fn emptied_nodes_serve_at_once_and_count_as_faults_until_they_have_copied_histor
         chain.await_history(id);
     }
     chain.await_calm();
-    let is_whole =
-        |id| chain.base(id) == Some(0) && chain.devnet.client(id).health_problem().is_none();
-    eventually("all have everything", || (0..5).all(is_whole).then_some(()));
+    assert_eq!([0, 1, 2, 3, 4].map(|id| chain.base(id)), [Some(0); 5]);
+    let is_healthy = |id| chain.devnet.client(id).health_problem().is_none();
+    eventually("all pass their health checks", || (0..5).all(is_healthy).then_some(()));
     chain.devnet.end_node(one, Signal::TERM);
     succeeds(&mut chain.devnet.node_command(one, &["replay"]));
 }
@@ -331,6 +331,15 @@ fn replacing_all_nine_nodes_that_trim_loses_no_history() {
 
 #[test]
 fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
+    rejoin_after_the_rest_have_trimmed(true);
+}
+
+#[test]
+fn they_also_rejoin_a_leader_that_has_run_on() {
+    rejoin_after_the_rest_have_trimmed(false);
+}
+
+fn rejoin_after_the_rest_have_trimmed(the_rest_restart: bool) {
     let mut chain = Chain::start(5, with_two_archives);
     let leader = chain.devnet.leader();
     let [stopped, paused, rest @ ..] = [1, 2, 3, 4, 5].map(|it| (leader + it) % 5);
@@ -343,7 +352,7 @@ fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
     chain.devnet.start_node(stopped);
     chain.devnet.wait_until_serving(stopped);
     // A leader also has recent entries in memory.
-    for id in rest {
+    for id in rest.into_iter().filter(|_| the_rest_restart) {
         chain.devnet.end_node(id, Signal::TERM);
         chain.start_with(id, ByteSize::mib(200));
     }
@@ -351,7 +360,7 @@ fn followers_that_were_stopped_or_paused_while_the_rest_trimmed_rejoin() {
     chain.outgrow(&[stopped, paused]);
     for id in [stopped, paused] {
         let log = fs::read_to_string(chain.devnet.node_dir(id).join("node.log")).unwrap();
-        assert!(log.contains("the log begins anew"));
+        assert!(log.contains("the log begins anew") || (id == paused && !the_rest_restart));
         chain.await_history(id);
         assert!(segments(&chain.data(id)).len() < 30);
     }

@@ -23,6 +23,7 @@ mod read_faults;
 mod shaped;
 mod trimmed_state;
 mod uneven;
+mod volume_crashes;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

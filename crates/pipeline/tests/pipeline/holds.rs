@@ -297,6 +297,7 @@ fn a_bank_that_sends_a_missing_nonce_at_once_catches_up_over_few_connections() {
 fn a_bank_whose_connections_fill_at_a_gap_catches_up() {
     assert!(bank_arrears(500, false) < 100, "it catches up if it has connections to spare");
     let arrears = bank_arrears(228, false);
+    assert!(arrears < 4000, "it has got worse: {arrears}");
     assert!(arrears < 100, "known bug H18: {arrears} of 6,000 payments have no receipt");
 }
 

@@ -1,0 +1,24 @@
+# T10 and T12: eased and loose tests, outside the simulation
+
+**Found by** the checker of the tests' history, which listed 21 easings. The simulation's are in [their own file](T10-simulations-easings.md).
+
+| Easing | Outcome |
+|---|---|
+| Three tests hid a folder that was made again | Put back with the fix of L25 |
+| Every base is 0 once `status` is calm | Put back, and passes |
+| The rest restart before a paused follower wakes | `they_also_rejoin_a_leader_that_has_run_on` has no restart, and passes |
+| 50 seeds of the checks' schedule | 200 again, and all pass |
+| No real node is killed while its volume fills | `volume_crashes.rs` kills one four times, and replays the volume. It passes |
+| A third alarm in the test of a machine that stayed up | All nodes now stop together, so each of the three can come only from that machine's copy. The test of L18 is the same without the copy, and starts |
+| A second success is excused from the block's time | **Not changed.** The checker proposed to count from the first reply. But the test's own process reads that reply, and its stalls are what the excuse is for. So that would fail sound nodes |
+| Error 5 is retried if the test's own sync took 1 s | **Not changed.** Sixteen clusters share that disk, and a node whose disk stalls is right to refuse. Watching only the scheduler would fail on other tests' writes |
+| The `shuttle` test of postings, and a check's memory | **Open.** A queue of checks has a test of its bound, and a single check has none |
+| A wrong slot that a checker's block overwrites; a store that is closed in a merge; the bound of 32 KiB on the archives' state | **Open** |
+| The fault run's: `replay` on a flipped node, restarts that nothing explains, one run of all kinds | **Open,** with T11 |
+
+| Loose test | Now |
+|---|---|
+| Three tests that need SeaweedFS ran without it | The profile `without-s3` leaves them out |
+| L18's expected failure saw only a start | It asserts that the receipted nonces are gone |
+| HAProxy's large request; ethers' batch; silent listeners | They assert HTTP 502, `nonce too high`, and that a new listener hears |
+| H18's two accepted any figure | The bank's has an upper bound. In the other a cheap call never ends, so nothing is worse |
