@@ -85,6 +85,15 @@ fn settings(variables: impl IntoIterator<Item = (String, String)>) -> io::Result
     if !values(&[Endpoint, S3Endpoint]).iter().all(is_url) {
         return Err(invalid("AWS_ENDPOINT_URL must be a URL such as https://s3.example.com:9000"));
     }
+    // The library sends no password that a URL has, and prints it in every error.
+    for key in [Endpoint, S3Endpoint] {
+        if let Some(text) = builder.get_config_value(&key)
+            && let Some((scheme, rest)) = text.split_once("://")
+            && let Some(at) = rest.split('/').next().and_then(|it| it.rfind('@'))
+        {
+            builder = builder.with_config(key, format!("{scheme}://{}", &rest[at + 1..]));
+        }
+    }
     Ok(builder)
 }
 
@@ -218,4 +227,17 @@ fn variables_that_are_missing_or_mistyped_are_refused_by_name() {
     let saved_on_windows = with("AWS_ACCESS_KEY_ID", "test-key\r").unwrap();
     let key = saved_on_windows.get_config_value(&AmazonS3ConfigKey::AccessKeyId);
     assert_eq!(key.as_deref(), Some("test-key"));
+}
+
+#[test]
+fn a_password_in_the_endpoint_reaches_no_request_and_so_no_error() {
+    for (name, key) in [
+        ("AWS_ENDPOINT_URL", AmazonS3ConfigKey::Endpoint),
+        ("AWS_ENDPOINT_URL_S3", AmazonS3ConfigKey::S3Endpoint),
+    ] {
+        let url = "http://user:secret@127.0.0.1:9000/a@b";
+        let all = [("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), (name, url)];
+        let builder = settings(all.map(|(name, value)| (name.into(), value.into()))).unwrap();
+        assert_eq!(builder.get_config_value(&key).unwrap(), "http://127.0.0.1:9000/a@b");
+    }
 }
