@@ -12,17 +12,18 @@ use crate::harness::Signal;
 use crate::tree::{join, mock};
 use crate::*;
 
-/// A drain outlasts its command. With every member in one, a replica has no other choice.
+/// A drain outlasts its command.
+fn drain(devnet: &Devnet, id: u8) {
+    let mut remove = devnet.command(&["remove-node", &id.to_string(), "--drain", "10m"]);
+    let mut remove = remove.stdout(Stdio::null()).spawn().unwrap();
+    let problem = || devnet.client(id).health_problem();
+    eventually("the member drains", || problem().filter(|it| it.contains("about to be removed")));
+    remove.kill().and_then(|()| remove.wait()).unwrap();
+}
+
+/// A replica then has no other choice.
 fn drain_every_member(devnet: &Devnet) {
-    for id in 0..5 {
-        let mut remove = devnet.command(&["remove-node", &id.to_string(), "--drain", "10m"]);
-        let mut remove = remove.stdout(Stdio::null()).spawn().unwrap();
-        let problem = || devnet.client(id).health_problem();
-        eventually("the member drains", || {
-            problem().filter(|it| it.contains("about to be removed"))
-        });
-        remove.kill().and_then(|()| remove.wait()).unwrap();
-    }
+    (0..5).for_each(|id| drain(devnet, id));
 }
 
 #[test]
@@ -51,6 +52,9 @@ fn a_replica_that_has_only_an_unfit_source_fails_its_health_check_too() {
 #[test]
 fn the_removal_of_its_source_fails_none_of_a_replicas_payments() {
     let devnet = cluster(5, 1, &[]);
+    let first = source_of(&devnet, 5);
+    drain(&devnet, first);
+    eventually("it moves during a drain", || (source_of(&devnet, 5) != first).then_some(()));
     let removal = format!("remove-node {}", source_of(&devnet, 5));
     run_while_paying(&devnet, &mut Wallet::new(0), 5, &removal);
 }
@@ -74,13 +78,15 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
     const WAITING: u64 = 66_000;
     let mut devnet = cluster(4, 1, &[]);
     devnet.end_node(4, Signal::KILL);
-    let (replica, mut bank) = (mock(&devnet, 4), Wallet::new(0));
+    let replica = mock(&devnet, 4);
     let [mut down, mut up] = eventually("it is taken", || join(&replica, devnet.follower()));
-    // The first is lost on its way, so the second waits.
-    let [_, early] = [1, 2].map(|value| bank.pay(Address::ZERO, value));
-    let single = Wallet::new(1).pay(Address::ZERO, 1);
+    // Each bank's first is lost on its way, so copies of its second wait.
+    let early = [1, 2, 3, 4, 5]
+        .map(Wallet::new)
+        .map(|mut bank| [1, 2].map(|it| bank.pay(Address::ZERO, it)));
+    let single = Wallet::new(0).pay(Address::ZERO, 1);
     let pay = |call| {
-        let raw = if call < WAITING { early.clone() } else { single.clone() };
+        let raw = if call < WAITING { early[call as usize % 5][1].clone() } else { single.clone() };
         let payment = Payment {
             call,
             raw,
