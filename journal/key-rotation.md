@@ -45,6 +45,6 @@ Moving the lead first was the other option. It would have left each follower's g
 
 - The authority's key must be a file. A node makes its own key already, so an HSM or an outside issuer needs only a command that exports the request and one that installs the answer.
 - Nothing renews by itself, and `init` and `add-node` take neither a lifetime nor an authority.
-- A leader is believed. A thief whose node comes to lead can add an authority. Having the old authority sign its successor would close that.
+- A leader is believed in all but [a new authority](bugs/X-stolen-leader-adds-an-authority.md).
 - A whole machine from before a revocation accepts that certificate until it has caught up. If its own key has been replaced too, that is until it is given new keys.
 - Replacing the authority ends every operator's certificate at once.

@@ -42,6 +42,15 @@ pub struct Anchor {
     /// What it issued earlier is refused: that was for another cluster, which may have revoked it.
     #[n(1)]
     pub since: u64,
+    /// From version 6: the word of the authority before it, without which nobody takes it from the log.
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub endorsement: Option<Vec<u8>>,
+}
+
+impl Anchor {
+    pub fn new(certificate: Vec<u8>, since: u64) -> Self {
+        Self { certificate, since, endorsement: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, minicbor::Encode, minicbor::Decode)]

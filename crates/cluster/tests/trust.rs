@@ -8,8 +8,7 @@ fn granting(id: u16, issued: u64, is_revoked: bool) -> Trust {
 }
 
 fn anchoring(epoch: u64, name: u8) -> Trust {
-    Trust { epoch, ..Trust::default() }
-        .anchoring(vec![Anchor { certificate: vec![name], since: 0 }])
+    Trust { epoch, ..Trust::default() }.anchoring(vec![Anchor::new(vec![name], 0)])
 }
 
 fn order(state: &mut ClusterState, by: Orderer, change: Trust) -> bool {

@@ -27,7 +27,7 @@ pub(crate) fn follow(node: &Arc<Node>, orders: &Arc<Orders>) -> io::Result<()> {
     orders.pursue(move |state| {
         if has_failed || learnt != *state.trust() {
             learnt = state.trust().clone();
-            let failure = learn(&keyring, &learnt, &dir).err();
+            let failure = learn(&keyring, &keyring.roots().vet(state), &dir).err();
             if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
                 tracing::warn!("cannot keep the revoked certificates for the next start: {error}");
             }

@@ -126,7 +126,7 @@ fn orders_that_are_put_back_could_add_an_authority_and_so_take_its_key() {
 #[test]
 fn a_forced_start_that_brings_other_authorities_takes_the_key_too() {
     let old = Trust { cluster: "bank".into(), ..Trust::default() };
-    let new = old.anchoring(vec![forewarn_cluster::Anchor { certificate: vec![7], since: 0 }]);
+    let new = old.anchoring(vec![forewarn_cluster::Anchor::new(vec![7], 0)]);
     let (mut state, command) =
         (forewarn_cluster::ClusterState::default(), Command::ChangeTrust(new.clone()));
     state.apply(1, &forewarn_cluster::Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();

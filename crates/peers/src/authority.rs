@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use alloy_primitives::{hex, keccak256};
-use forewarn_cluster::{Anchor, OperatorRole, Trust};
+use forewarn_cluster::{Anchor, Trust};
 use forewarn_types::{NodeId, NodeRole};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PublicKeyData, SigningKey,
@@ -110,14 +110,13 @@ impl Authority {
     }
 
     pub(crate) fn own_credentials(&self) -> io::Result<Credentials> {
-        let role = Some(OperatorRole::Admin);
-        self.issue_to(&Subject {
-            holder: None,
-            role,
-            member_key: None,
-            is_replica: false,
-            validity: Validity::ALWAYS,
-        })
+        self.issue_to(&Subject::authority(None))
+    }
+
+    /// An [`Anchor::endorsement`]: a certificate that names the successor by its hash, and whose key nobody keeps.
+    pub fn endorse(&self, successor: &Anchor) -> io::Result<Vec<u8>> {
+        let issued = self.issue_to(&Subject::authority(Some(self.roots.name_of(successor))))?;
+        Ok(parse(&issued.certificate, KEY)?.to_vec())
     }
 
     fn issue_named(&self, names: Vec<String>, validity: Validity) -> io::Result<Credentials> {
@@ -141,7 +140,7 @@ impl Authority {
         let der = self.rename_issuer(draft.der()).ok_or_else(|| {
             unusable("the authority's certificate", "nothing can be issued in its name")
         })?;
-        let alone = Anchor { certificate: self.certificate.clone(), since: 0 };
+        let alone = Anchor::new(self.certificate.clone(), 0);
         Verifier::new(&Trust::default(), vec![alone])?.judge(&der[..].into()).map_err(|error| {
             let name = &names[0];
             io::Error::other(format!(
@@ -181,7 +180,7 @@ impl Authority {
     }
 
     fn verify(&self, certificate: &rustls::pki_types::CertificateDer) -> io::Result<()> {
-        let untrusted = || Anchor { certificate: self.certificate.clone(), since: 0 };
+        let untrusted = || Anchor::new(self.certificate.clone(), 0);
         let alone =
             Verifier::new(&self.roots.trust, vec![self.anchor().unwrap_or_else(untrusted)])?;
         alone.judge(certificate).map(drop).map_err(io::Error::other)

@@ -89,6 +89,12 @@ impl Subject {
         Self { holder: Some(Holder::Node(id)), role: None, member_key, is_replica: false, validity }
     }
 
+    /// What only a holder of the authority's key shows.
+    pub(crate) fn authority(member_key: Option<B256>) -> Self {
+        let (role, validity) = (Some(OperatorRole::Admin), Validity::ALWAYS);
+        Self { holder: None, role, member_key, is_replica: false, validity }
+    }
+
     pub fn is_node(&self, id: NodeId) -> bool {
         self.holder == Some(Holder::Node(id))
     }

@@ -16,8 +16,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use alloy_primitives::{B256, hex, keccak256};
-use forewarn_cluster::{Anchor, Trust};
-use forewarn_types::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NodeId, tagged};
+use forewarn_cluster::{Anchor, ClusterState, Trust};
+use forewarn_types::{AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NodeId, Versions, tagged};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{CertificateError, Error};
@@ -103,9 +103,30 @@ impl Roots {
     /// Those that are trusted now, oldest first.
     pub fn authorities(&self) -> Vec<Anchor> {
         match self.trust.authorities.is_empty() {
-            true => vec![Anchor { certificate: self.first_der.clone(), since: 0 }],
+            true => vec![Anchor::new(self.first_der.clone(), 0)],
             false => self.trust.authorities.clone(),
         }
+    }
+
+    /// The log's trust, without its authorities if one of them is new here, and no present one has endorsed it.
+    /// A node's stolen key may come to lead, and would otherwise outlast its renewal.
+    pub fn vet(&self, state: &ClusterState) -> Trust {
+        let (mut logged, own) = (state.trust().clone(), self.authorities());
+        let is_vouched = |new: &Anchor| {
+            let name = self.name_of(new);
+            let endorsed = || self.verifier().ok()?.judge(&new.endorsement.as_deref()?.into()).ok();
+            own.iter().any(|it| self.name_of(it) == name)
+                || endorsed() == Some(Subject::authority(Some(name)))
+        };
+        let is_sound = !logged.authorities.is_empty() && logged.authorities.iter().all(is_vouched);
+        if state.version() >= Versions::SIXTH && !is_sound {
+            (logged.epoch, logged.authorities) = Default::default();
+        }
+        logged
+    }
+
+    pub(crate) fn name_of(&self, Anchor { certificate, since, .. }: &Anchor) -> B256 {
+        keccak256([self.trust.cluster.as_bytes(), &since.to_le_bytes(), certificate].concat())
     }
 
     pub(crate) fn verifier(&self) -> io::Result<Verifier> {

@@ -40,7 +40,7 @@ impl Verifier {
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
-        let prepare = |Anchor { certificate, since }| {
+        let prepare = |Anchor { certificate, since, .. }| {
             let mut roots = RootCertStore::empty();
             roots.add(certificate.into()).map_err(io::Error::other)?;
             let builder =

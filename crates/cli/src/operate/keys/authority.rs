@@ -16,6 +16,7 @@ use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::Anchor;
 use forewarn_config::Host;
 use forewarn_peers::{Authority, Subject, Validity};
+use forewarn_types::Versions;
 
 use super::{Lifetime, SKEW_MS_MAX, expiry, now};
 use crate::operate::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
@@ -55,7 +56,11 @@ pub fn replace(args: &Args) -> Result<()> {
         ensure!(now() < validity.ends, "the certificate {}", expiry(validity));
     }
     cluster.act_as_authority()?;
-    cluster.follow_trust()?;
+    let state = cluster.follow_trust()?;
+    // The log may have authorities that nobody endorsed. Each order here follows them, and so ends them.
+    if state.trust().cluster == cluster.roots.trust.cluster {
+        cluster.roots.trust.epoch = cluster.roots.trust.epoch.max(state.trust().epoch);
+    }
     cluster.list_members()?;
     given.iter().try_for_each(|it| cluster.check_could_certify(it))?;
 
@@ -66,7 +71,11 @@ pub fn replace(args: &Args) -> Result<()> {
         // Renewals within one second are dated ahead. A date far ahead must not become every certificate's.
         let dates = cluster.roots.trust.holders.values().map(|it| it.issued.saturating_add(1));
         let since = dates.filter(|it| *it < now() + SKEW_MS_MAX / 1000).fold(now(), u64::max);
-        let anchor = Anchor { certificate: next.certificate().into(), since };
+        let mut anchor = Anchor::new(next.certificate().into(), since);
+        if state.version() >= Versions::SIXTH {
+            // One that may not sign for that name is replaced all the same, since every node is told.
+            anchor.endorsement = cluster.authority()?.endorse(&anchor).ok();
+        }
         let all = [cluster.roots.authorities(), vec![anchor]].concat();
         cluster.order_trust(&cluster.roots.trust.anchoring(all))?;
     }

@@ -12,11 +12,14 @@ use crate::process::print;
 
 pub fn list(dir: &ClusterDir) -> Result<()> {
     let mut cluster = Cluster::open(dir)?;
-    let mut logged = None;
+    let (mut logged, mut has_stranger) = (None, false);
     match cluster.find_leader() {
         Ok(_) => {
             let blank = Trust { cluster: cluster.roots.trust.cluster.clone(), ..Trust::default() };
-            logged.insert(blank).merge(cluster.state()?.trust());
+            let state = cluster.state()?;
+            let vetted = cluster.roots.vet(&state);
+            has_stranger = vetted != *state.trust() && state.trust().cluster == blank.cluster;
+            logged.insert(blank).merge(&vetted);
         }
         Err(why) => print(format_args!(
             "operators are listed as this folder and the nodes in reach know them: {why}"
@@ -34,6 +37,10 @@ pub fn list(dir: &ClusterDir) -> Result<()> {
     for (age, anchor) in authorities.iter().rev().enumerate() {
         let state = Validity::of(&anchor.certificate).map(expiry).unwrap_or_default();
         row(if age == 0 { "authority" } else { "outgoing authority" }, "authority", state);
+    }
+    if has_stranger {
+        let advice = "in the log, and endorsed by none: see `forewarn orders`, and run `forewarn replace-authority`";
+        row("unknown authority", "none", advice.into());
     }
     for host in &cluster.roster.nodes {
         let call = cluster.call::<Report>(host, &Request::Status);

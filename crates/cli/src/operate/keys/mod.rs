@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use forewarn_admin::{Declined, Encoded, Error, Request};
-use forewarn_cluster::{Command, Holder, Trust};
+use forewarn_cluster::{ClusterState, Command, Holder, Trust};
 use forewarn_config::{Host, Roster};
 use forewarn_peers::{Authority, Operator, Roots, Validity};
 use forewarn_types::wire::Wire;
@@ -94,13 +94,14 @@ impl Cluster {
     }
 
     /// Learns what the log has, and checks that this machine's clock is fit to date certificates.
-    pub(super) fn follow_trust(&mut self) -> Result<()> {
+    pub(super) fn follow_trust(&mut self) -> Result<ClusterState> {
         retry("looking for the leader", LEADER_PATIENCE, || {
             let skew_ms = self.find_leader()?.1.wall_ms.abs_diff(Moment::now().wall_ms);
             let why = format!("its clock and this machine's are {} s apart", skew_ms / 1000);
             (skew_ms <= SKEW_MS_MAX).then_some(()).ok_or(Declined::ForNow(why).into())
         })?;
-        self.learn(self.state()?.trust())
+        let state = self.state()?;
+        self.learn(&self.roots.vet(&state)).map(|()| state)
     }
 
     /// Merges `trust` into this folder's, under the roster's lock.

@@ -91,7 +91,7 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
     );
     // Followers may still name a leader that has gone.
     let state = cluster.follow_log(None)?.and_then(|_| cluster.state().ok());
-    state.iter().try_for_each(|it| cluster.learn(it.trust()))?;
+    state.iter().try_for_each(|it| cluster.learn(&cluster.roots.vet(it)))?;
     let Copies { nodes, time } = cluster.copies();
     let grant = match holder {
         Holder::Operator(_) => {
