@@ -6,3 +6,5 @@
 and the leader refused the transaction as overdue. A refusal in one of a case's three runs counts as a changed result. No run computed a different one, as far as the log shows: it does not print the 27 verdicts.
 
 **Fix.** The clock stands still while a preparer or a lane waits for the disk. The cases and their checks are the same.
+
+The test now prints both verdicts. It has since passed in whole runs of the suite at loads of 200-400, but the 27 have not been reproduced with the old clock, so their cause is still inferred.

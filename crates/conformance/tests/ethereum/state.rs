@@ -151,7 +151,10 @@ fn execute(
     let unhinted = results(unhinted);
     let right = attempt.right_hint();
     for hint in [&right, &Attempt::wrong_hint(&right)] {
-        require(results(attempt.execute(hint).1) == unhinted, "a hint changed the result")?;
+        let hinted = results(attempt.execute(hint).1);
+        if hinted != unhinted {
+            return Err(format!("a hint changed the result from {unhinted:?} to {hinted:?}"));
+        }
     }
     Ok(unhinted.map(|(transactions, writes)| {
         let body = Body::new(BlockEnv { number: 1, ..env }, 0, transactions, writes);
