@@ -71,13 +71,26 @@ impl Cluster {
     pub(super) fn restart_as_newcomer(&self, host: &Host, lifetime: &Lifetime) -> Result<()> {
         let (issuer, doing) =
             (self.issuer()?, format!("giving node {} a member's certificate", host.id));
-        retry(&doing, LEADER_PATIENCE, || {
+        let (promote, mut shown) = (|old| Subject { is_replica: false, ..old }, None);
+        let certified = retry(&doing, LEADER_PATIENCE, || {
+            shown = None;
             let (_, call) = self.call::<Report>(host, &Request::Status)?;
-            if call.peer()?.is_replica {
-                self.certify(host, &issuer, lifetime, |old| Subject { is_replica: false, ..old })?;
+            if shown.insert(call.peer()?).is_replica {
+                self.certify(host, &issuer, lifetime, promote)?;
             }
             Ok(())
-        })?;
+        });
+        if let (Err(error), Some(old)) = (&certified, shown) {
+            let out = self.folder.cluster_dir().join(format!("promoted{}", host.id));
+            let new = self.successor(&issuer, promote(old), host.id, lifetime);
+            issuer.issue_to(&new)?.save_renewed(&out)?;
+            bail!(
+                "{error:#}. If it cannot write to its keys/, copy renewed.key and trust there from {}, \
+                 restart it, and run this again",
+                out.display()
+            );
+        }
+        certified?;
         let restart =
             Request::Restart { executable: None, able: Vec::new(), working: None, drain: DRAIN };
         retry(&format!("restarting node {}", host.id), START_PATIENCE, || {

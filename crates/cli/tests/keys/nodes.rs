@@ -148,3 +148,24 @@ fn a_removal_holds_at_every_node_that_the_command_does_not_name() {
     }
     assert!(is_named(4) && !(0..4).all(is_named), "{said}");
 }
+
+#[test]
+fn a_replica_that_cannot_save_a_key_is_promoted_with_a_written_one() {
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.add_replica(5);
+    shell(&devnet, "mkdir $CLUSTER/node5/keys/renewed.key.new");
+    (2..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let resume = "resume --lost 2,3,4 --lost-are-stopped --promote 5,6";
+    run(&devnet, &format!("add-node --replica --create-only --host {}", devnet.host(6)));
+    devnet.start_node(6);
+    let said = eventually("it names the way on", || {
+        Some(fails(&mut from(&devnet.dir(), resume))).filter(|it| it.contains("renewed.key"))
+    });
+    assert!(said.contains("promoted5"), "{said}");
+    shell(&devnet, "cd $CLUSTER; cp promoted5/renewed.key promoted5/trust node5/keys/");
+    devnet.end_node(5, Signal::TERM);
+    devnet.start_node(5);
+    run(&devnet, resume);
+    pay_through_each(&devnet, &mut Wallet::new(0));
+    assert_ne!(devnet.client(5).role().unwrap(), "replica");
+}

@@ -93,13 +93,23 @@ impl Cluster {
     ) -> Result<Subject, Error> {
         self.ask::<()>(host, &self.trust_request())?;
         let (Encoded(public_key), call) = self.call(host, &Request::MakeKey)?;
-        let (old, mut validity) =
-            (call.peer()?, self.validity(issuer, &Holder::Node(host.id), lifetime));
-        validity.issued = validity.issued.max(old.validity.issued + 1);
-        validity.ends = validity.ends.max(validity.issued);
-        let new = Subject { validity, ..change(old) };
+        let new = self.successor(issuer, change(call.peer()?), host.id, lifetime);
         let certificate = Encoded(issuer.certify(&new, &public_key)?.into());
         self.ask::<()>(host, &Request::Install(certificate)).map(|()| new)
+    }
+
+    /// The same as what node `id` has `shown`, but dated to replace that and all its earlier ones.
+    pub(in crate::operate) fn successor(
+        &self,
+        issuer: &Authority,
+        shown: Subject,
+        id: NodeId,
+        lifetime: &Lifetime,
+    ) -> Subject {
+        let mut validity = self.validity(issuer, &Holder::Node(id), lifetime);
+        validity.issued = validity.issued.max(shown.validity.issued + 1);
+        validity.ends = validity.ends.max(validity.issued);
+        Subject { validity, ..shown }
     }
 
     /// Needs no node to be running. The old key works until the node has started with the new one.
