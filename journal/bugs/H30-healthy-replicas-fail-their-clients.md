@@ -12,7 +12,7 @@ Status: fixed
 **Rejected.** Ending the silent session at 0.6 s is simpler. But a source that then wakes has no call to give the success to, so each pause of under 2 s would have given `undated`.
 
 **Tests.** `crates/cli/tests/replicas/sources.rs`, and the unit tests of `source/fitness.rs` and `uplink/payments.rs` in `crates/replica`. The former failed without the fix, but for the one below.
-Two of them at first passed without it, and were sharpened: one payer missed the half second of refusals, and one sender may have only 16,384 calls waiting. The unit tests are of new functions, and were not run on the old code.
+Two of them at first passed without it, and were sharpened: one payer missed the half second of refusals, and one sender may have only 16,384 calls waiting. That test can still pass on the old code on a very busy machine, where the first calls time out too soon. The unit tests are of new functions, and were not run on the old code.
 
 **Refuted.** A replica that was down while every node that it knew left does find a source, since followers call each listed replica. `a_replica_that_was_down_while_every_node_left_follows_their_successors` passes with no change.
 

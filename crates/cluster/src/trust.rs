@@ -162,6 +162,11 @@ impl Trust {
     }
 }
 
+impl Grant {
+    /// For a removed node. Its id is never used again, and keys may have been written that it never started with.
+    pub const NEVER_AGAIN: Self = Self { issued: u64::MAX, is_revoked: true, ends: 0, role: None };
+}
+
 impl Holder {
     /// The name is one label of a DNS name, in the certificate.
     pub fn operator(name: &str) -> Outcome<Self> {

@@ -4,8 +4,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use forewarn_admin::{Declined, Error, Report, Request};
+use forewarn_admin::{Declined, Encoded, Error, Report, Request};
+use forewarn_cluster::{Grant, Holder};
 use forewarn_config::{Host, Roster};
+use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId, Register};
 
 use super::{Cluster, LEADER_PATIENCE, RETRY_DELAY, retry};
@@ -46,6 +48,7 @@ impl Cluster {
                 match answer {
                     Ok(register) if register.removed.contains(&id) => {}
                     Ok(_) if Instant::now() < deadline => continue,
+                    _ if self.part_from_source(other, id).is_some() => {}
                     _ => say(format_args!(
                         "node {other} has not confirmed the removal, and heeds it once it catches up"
                     )),
@@ -54,6 +57,14 @@ impl Cluster {
             }
             thread::sleep(RETRY_DELAY / 4);
         }
+    }
+
+    /// A replica hears of a removal only from its source. So one that follows the removed node is told to refuse that.
+    fn part_from_source(&self, replica: NodeId, removed: NodeId) -> Option<()> {
+        let host = self.host(replica).ok().filter(|it| it.is_replica)?;
+        self.ask::<Report>(host, &Request::Status).ok().filter(|it| it.source == Some(removed))?;
+        let change = self.roots.trust.granting(Holder::Node(removed), Grant::NEVER_AGAIN);
+        self.ask(host, &Request::Trust(Encoded(change.to_bytes().into()))).ok()
     }
 
     /// That of the leader, or of a follower that hears one, and the replicas.

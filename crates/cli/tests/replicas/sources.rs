@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, thread};
 
+use forewarn_peers::Service;
 use forewarn_replica::{Message, Outcome, Payment};
 use forewarn_types::wire::{Reader, Wire};
 
@@ -104,7 +105,9 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
             while !is_done.load(Relaxed)
                 && up.send(&Vec::from_iter(frames.by_ref().take(1_000))).is_ok()
             {
-                thread::sleep(Duration::from_millis(10));
+                if frames.len() == 0 {
+                    thread::sleep(Duration::from_millis(10));
+                }
             }
         });
         let outcome = std::iter::from_fn(|| down.receive().ok()).find_map(|frame| {
@@ -119,4 +122,37 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
         outcome
     });
     assert!(matches!(outcome, Some(Outcome::First(_) | Outcome::Repeat(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_replica_leaves_a_removed_source_that_keeps_its_removal_to_itself() {
+    let mut devnet = cluster(5, 2, &[]);
+    [5, 6].into_iter().for_each(|id| devnet.end_node(id, Signal::TERM));
+    drain_every_member(&devnet);
+    let status = devnet.client(0).call("forewarn_status", json!([]));
+    let (source, term) = (mock(&devnet, 5), status["term"].as_u64().unwrap());
+    let (feeding, fed) = std::sync::mpsc::channel();
+    source.serve_for(Service::Uplink, |_, call| {
+        loop {
+            call.receive()?;
+        }
+    });
+    source.serve_for(Service::Downlink, move |_, call| {
+        let Ok(Message::Join(_, index)) = Message::from_bytes(&call.receive()?) else { panic!() };
+        call.send(&[
+            Message::Entries(forewarn_types::LogId { term, index }, Vec::new()).to_bytes()
+        ])?;
+        let _ = feeding.send(());
+        loop {
+            thread::sleep(Duration::from_millis(100));
+            call.send(&[b""])?;
+        }
+    });
+    devnet.start_node(6);
+    assert_eq!((fed.recv_timeout(Duration::from_secs(90)), source_of(&devnet, 6)), (Ok(()), 5));
+    run(&devnet, "remove-node 5 --drain 0s");
+    let log = || fs::read_to_string(devnet.node_dir(6).join("node.log")).unwrap();
+    eventually("it has left", || log().find("lost the source"));
+    let status = devnet.command(&["status", "--json"]).output().unwrap().stdout;
+    assert!(!String::from_utf8_lossy(&status).replace(' ', "").contains(r#""source":5"#));
 }

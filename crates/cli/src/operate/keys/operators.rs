@@ -117,8 +117,7 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
                 "node {id} has not been removed: run `forewarn remove-node {id}`, or give it a new \
                  key with `forewarn renew-keys {id}`"
             );
-            // Its id is never used again, and keys may have been written that it never started with.
-            Grant { issued: u64::MAX, ..Grant::default() }
+            Grant::NEVER_AGAIN
         }
     };
     let change = cluster.roots.trust.granting(holder.clone(), Grant { is_revoked: true, ..grant });
