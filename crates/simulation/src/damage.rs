@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use forewarn_consensus::Bug;
 use forewarn_disk::simulated::{Faults, Snapshot};
-use forewarn_log::{Log, testing};
-use forewarn_types::{Entry, LogId, NodeId, Payload};
+use forewarn_log::Log;
+use forewarn_types::{Entry, LogId, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -124,7 +124,11 @@ impl World {
                 // The scrub comes by.
                 let _ = self.process(id).map(|it| it.reader.verify());
             }
-            (Harm::LoseSegment, Some(_)) if self.setup.has_bases && self.rng.random_ratio(1, 3) => {
+            (Harm::LoseSegment, _)
+                if self.setup.has_bases
+                    && !self.files(id).log_files().is_empty()
+                    && self.rng.random_ratio(1, 3) =>
+            {
                 self.swap_disk(id, &self.files(id).without(&Log::base_file(LOG.as_ref())))
             }
             (Harm::LoseSegment, Some((file, _))) => {
@@ -147,10 +151,7 @@ impl World {
             (Harm::Empty, _) => self.swap_disk(id, &Snapshot::default()),
             (Harm::Unused, _) => self.swap_disk(id, &backups[0]),
             (Harm::Old, _) => self.swap_disk(id, old),
-            (Harm::OldSegments, _) => self.swap_disk(
-                id,
-                &self.files(id).under(&Files::of(old), |name| self.is_true_name(name)),
-            ),
+            (Harm::OldSegments, _) => self.swap_disk(id, &self.files(id).under(&Files::of(old))),
             _ => {}
         }
         self.damaged.extend(&held - &self.sound_ids(id));
@@ -186,16 +187,6 @@ impl World {
                 .entries()
                 .nth(last.id.index as usize - 1)
                 .is_some_and(|it| it.id != last.id)
-        })
-    }
-
-    /// False for a segment that was named for a block that never committed. Nothing repairs a name.
-    fn is_true_name(&self, name: &str) -> bool {
-        testing::parse_name(name).is_none_or(|after| {
-            let before = self.history.entries().take(after.index as usize);
-            before.filter(|it| matches!(it.payload, Payload::Block { .. })).count() as u64
-                == after.block
-                && after.index <= self.committed()
         })
     }
 

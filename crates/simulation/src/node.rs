@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_block::Block;
 use forewarn_consensus::{
-    Alarm, Core, DiskReport, Event, LogWrite, Message, Origin, Output, Status, Wait,
+    Core, DiskReport, Event, LogWrite, Message, Origin, Output, Status, Wait,
 };
 use forewarn_disk::simulated::Snapshot;
 use forewarn_log::{LogReader, LogWriter};
@@ -40,7 +40,8 @@ pub struct Node {
     pub doom: Option<Crash>,
     pub run: Option<Run>,
     pub process: Option<Process>,
-    pub alarm: Option<Alarm>,
+    /// Why it has stopped, on meeting another history.
+    pub alarm: Option<String>,
     /// Recorded with its keys, so no change of disk undoes it.
     pub removed: bool,
     /// It likewise outlasts a change of disk, but not a snapshot of the whole machine.
@@ -372,7 +373,7 @@ impl World {
     pub fn take_dismissal(&mut self, id: NodeId) -> Checked {
         self.nodes[usize::from(id)].removed = true;
         self.crash(id, Crash::Kill);
-        let is_true = !self.history.members.contains(id) || self.overridden;
+        let is_true = !self.history.members.contains(id);
         require(is_true, Promise::TrueRemoval, || format!("node {id} is a member"))
     }
 
@@ -423,7 +424,7 @@ impl World {
             }
             Event::MembersChanged(result) => self.changes_reported += u64::from(result.is_ok()),
             Event::Diverged(alarm) => {
-                node.alarm = Some(alarm);
+                node.alarm = Some(alarm.to_string());
                 node.disk.unsynced.clear();
                 self.crash(id, Crash::Kill);
                 require(self.overridden, Promise::NeverLost, || format!("node {id}: {alarm}"))?;

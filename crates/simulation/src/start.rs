@@ -162,6 +162,7 @@ impl World {
             }
             Some(Err(failure)) if failure.cause == Cause::Diverged => {
                 require(self.overridden, Promise::NeverLost, || format!("node {id}: {failure}"))?;
+                self.nodes[usize::from(id)].alarm = Some(failure.to_string());
                 self.crash(id, Crash::Kill);
             }
             Some(Err(failure)) => {

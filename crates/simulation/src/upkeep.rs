@@ -3,9 +3,8 @@
 
 use std::io;
 
-use forewarn_disk::simulated::Faults;
 use forewarn_log::LogReader;
-use forewarn_recovery::{Source, holds, skip_damage, supports};
+use forewarn_recovery::{Source, holds, pass_hole, skip_damage, supports};
 use forewarn_types::{Entry, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -21,25 +20,28 @@ impl World {
     pub fn keep_up(&mut self, id: NodeId) {
         let Node { run: Some(run), process, .. } = &self.nodes[usize::from(id)] else { return };
         let has_found_entries = process.is_some() && run.shared.has_found_entries() == Ok(true);
-        if has_found_entries || run.disk().volume().check_in_place().is_err() {
+        let is_end_bad = process.as_ref().is_some_and(|it| it.reader.ends_in_a_bad_sector());
+        if has_found_entries || is_end_bad || run.disk().volume().check_in_place().is_err() {
             return self.restart(id, Crash::Kill);
         }
         if let Some(process) = process
             && let Some(&index) = process.reader.all_damage().choose(&mut self.rng)
         {
             let log = process.reader.clone();
-            self.repaired += u64::from(self.repair(id, &log, index));
-            let store = self.files(id).stored();
+            let (is_repaired, store) = (self.repair(id, &log, index), self.files(id).stored());
+            self.repaired += u64::from(is_repaired);
+            // The operator's command goes on until a leader serves.
+            if !is_repaired && self.setup.has_bases && self.overridden {
+                let store = store.unwrap_or_default().position();
+                let lost = Vec::from_iter(self.ids().filter(|it| !self.runs(*it)));
+                let _ = self.with_peers(id, async |mut it| {
+                    pass_hole((&mut it, &lost), &log, store, BLOCKS_BEFORE).await
+                });
+            }
             if store.is_some_and(|it| !supports(log.base(), it.position(), BLOCKS_BEFORE)) {
                 return self.restart(id, Crash::Kill);
             }
-            let sealed = self.process(id).expect("it runs").writer.seal_if_asked();
-            // The very sector that it must write next is bad. Only the operator's restart repairs that.
-            if sealed.is_err()
-                && self.nodes[usize::from(id)].disk.memory.faults() == Faults::default()
-            {
-                return self.restart(id, Crash::Kill);
-            }
+            let _ = self.process(id).expect("it runs").writer.seal_if_asked();
         }
         if !self.keep_base(id) {
             return;

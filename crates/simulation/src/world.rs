@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forewarn_consensus::{Alarm, Boot, Bug, Config, Core, Event, Force, Role, Status};
+use forewarn_consensus::{Boot, Bug, Config, Core, Event, Force, Role, Status};
 use forewarn_disk::simulated::{Faults, Snapshot, Tearing};
 use forewarn_pipeline::planted::PLANTED;
 use forewarn_recovery::Opened;
@@ -193,8 +193,8 @@ impl World {
         self.nodes[usize::from(id)].process.as_ref().map(|process| process.core.status())
     }
 
-    pub fn alarm(&self, id: NodeId) -> Option<Alarm> {
-        self.nodes[usize::from(id)].alarm
+    pub fn alarm(&self, id: NodeId) -> Option<&str> {
+        self.nodes[usize::from(id)].alarm.as_deref()
     }
 
     /// The node that leads the newest term, among those that believe they lead.
@@ -255,11 +255,7 @@ impl World {
         }
         // Its hash would show a note to be of a lost block.
         self.nodes.iter_mut().for_each(|node| node.memory = Default::default());
-        self.books = self.books.after_override();
-        self.history
-            .entries()
-            .try_for_each(|entry| self.books.commit(entry, self.now_ms))
-            .expect("it passed before");
+        self.books.cut_to(self.history.entries(), self.now_ms);
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.committed_at_boot = process.committed_at_boot.min(kept);
         }

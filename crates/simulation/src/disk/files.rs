@@ -84,8 +84,8 @@ impl Files {
     }
 
     /// With what can be read of the files of `old`'s log copied over these.
-    pub fn under(self, old: &Self, is_copied: impl Fn(&str) -> bool) -> Snapshot {
-        for (name, _) in old.log_files().iter().filter(|it| is_copied(&it.0.to_string_lossy())) {
+    pub fn under(self, old: &Self) -> Snapshot {
+        for (name, _) in old.log_files() {
             let path = Path::new(LOG).join(name);
             let _ =
                 old.0.disk().volume().read(&path).and_then(|it| self.0.disk().replace(path, &it));

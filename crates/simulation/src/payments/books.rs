@@ -25,8 +25,8 @@ pub struct Books {
     pub withdrawals: u64,
     applied: BTreeSet<B256>,
     accounts: Standings,
-    /// For each transaction, its submissions that have not been refused. `None` after an override.
-    unrefused: Option<BTreeMap<B256, u32>>,
+    /// For each transaction, its submissions that have not been refused.
+    unrefused: BTreeMap<B256, u32>,
     decoded: BTreeMap<LogId, Arc<Block>>,
     pub refusals: u64,
     /// Of those, the ones for load.
@@ -61,7 +61,7 @@ impl Default for Books {
             withdrawals: 0,
             applied: BTreeSet::new(),
             accounts: WORKLOAD.senders.iter().map(|sender| opening(sender.address)).collect(),
-            unrefused: Some(BTreeMap::new()),
+            unrefused: BTreeMap::new(),
             decoded: BTreeMap::new(),
             refusals: 0,
             overloads: 0,
@@ -74,20 +74,22 @@ impl Default for Books {
 }
 
 impl Books {
-    /// For a log that an operator has cut short, whose submissions are no longer known.
-    pub fn after_override(&self) -> Self {
-        let Self { has_fault, withdrawals, .. } = *self;
-        Self { unrefused: None, has_fault, withdrawals, ..Self::default() }
+    /// For a log that an operator has cut short to the `kept` entries. What was given up may succeed again.
+    pub fn cut_to<'a>(&mut self, mut kept: impl Iterator<Item = &'a Entry>, now_ms: u64) {
+        let Self { has_fault, withdrawals, unrefused, credited, .. } = std::mem::take(self);
+        *self = Self { has_fault, withdrawals, unrefused, ..Self::default() };
+        kept.try_for_each(|entry| self.commit(entry, now_ms)).expect("it passed before");
+        self.credited = &credited & &self.applied;
     }
 
     pub fn submit(&mut self, checked: &forewarn_pipeline::gateway::Checked) -> Submission {
         let (transaction, sender) = (checked.transaction.clone(), checked.sender);
-        self.unrefused.iter_mut().for_each(|it| *it.entry(transaction.hash).or_default() += 1);
+        *self.unrefused.entry(transaction.hash).or_default() += 1;
         Submission { transaction, sender, after: self.transactions() }
     }
 
     fn check_unrefused(&self, hash: &B256) -> Checked {
-        let is_refused = self.unrefused.as_ref().is_some_and(|it| it.get(hash) == Some(&0));
+        let is_refused = self.unrefused.get(hash) == Some(&0);
         require(!(is_refused && self.applied.contains(hash)), Promise::RefusedIsNotApplied, || {
             format!("{hash} is applied, though every submission of it was refused")
         })
@@ -100,9 +102,6 @@ impl Books {
         (block, index): &Committed,
         is_late: bool,
     ) -> Checked {
-        if self.unrefused.is_none() {
-            return Ok(());
-        }
         let hash = submission.transaction.hash;
         let is_true = self.replay.hash(block.number()) == Ok(block.hash)
             && block.transactions[*index].hash == hash;
@@ -117,7 +116,7 @@ impl Books {
     pub fn check_duplicate(&mut self, submission: &Submission, is_late: bool) -> Checked {
         self.duplicates += 1;
         let hash = submission.transaction.hash;
-        let is_committed = self.applied.contains(&hash) || self.unrefused.is_none();
+        let is_committed = self.applied.contains(&hash);
         require(is_committed, Promise::SuccessIsCommitted, || format!("{hash} is no duplicate"))?;
         require(!is_late, Promise::OneSuccess, || format!("a late retry of {hash} failed"))
     }
@@ -152,8 +151,7 @@ impl Books {
 
     /// A gateway now answers its calls from `block`.
     pub fn check_told(&self, block: &Block) -> Checked {
-        let is_true =
-            self.unrefused.is_none() || self.replay.hash(block.number()) == Ok(block.hash);
+        let is_true = self.replay.hash(block.number()) == Ok(block.hash);
         require(is_true, Promise::SuccessIsCommitted, || {
             format!("a gateway was told of a block {} that is not committed", block.number())
         })
@@ -227,8 +225,7 @@ impl Books {
 
     /// No copy of this call may ever be applied.
     pub fn check_untaken(&mut self, submission: &Submission) -> Checked {
-        let Some(unrefused) = &mut self.unrefused else { return Ok(()) };
-        *unrefused.get_mut(&submission.transaction.hash).expect("it was submitted") -= 1;
+        *self.unrefused.get_mut(&submission.transaction.hash).expect("it was submitted") -= 1;
         self.check_unrefused(&submission.transaction.hash)
     }
 
@@ -243,15 +240,13 @@ impl Books {
         self.overloads += u64::from(*refusal == Refusal::Overloaded);
         let transaction = &submission.transaction;
         self.check_untaken(submission)?;
-        if self.unrefused.is_some() {
-            let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
-                && self.applied.contains(&transaction.hash);
-            require(!is_own_nonce, Promise::TrueRefusals, || {
-                format!("{} was refused for the nonce that it had used", transaction.hash)
-            })?;
-            if let Refusal::NonceTooHigh { expected, .. } = refusal {
-                gaps::check_wait(&self.accounts, submission.sender, *expected, now_ms)?;
-            }
+        let is_own_nonce = matches!(refusal, Refusal::NonceTooLow { .. })
+            && self.applied.contains(&transaction.hash);
+        require(!is_own_nonce, Promise::TrueRefusals, || {
+            format!("{} was refused for the nonce that it had used", transaction.hash)
+        })?;
+        if let Refusal::NonceTooHigh { expected, .. } = refusal {
+            gaps::check_wait(&self.accounts, submission.sender, *expected, now_ms)?;
         }
         let since = gaps::since(&self.accounts, submission);
         let justifies = |Standing { account, .. }: &Standing| match refusal {

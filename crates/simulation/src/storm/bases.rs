@@ -3,6 +3,7 @@
 //! No disk is damaged, so no log may ever look so. In the end each holds all that no archive does.
 
 use forewarn_disk::simulated::Snapshot;
+use forewarn_types::NodeId;
 use rand::RngExt;
 
 use super::{Report, SETTLE_MS_MAX, Storm};
@@ -10,7 +11,7 @@ use crate::checkers::Violation;
 use crate::disk::{Files, STORE};
 use crate::network::Weather;
 use crate::payments::Load;
-use crate::world::{Crash, Setup};
+use crate::world::{Crash, Setup, World};
 
 pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Report, Violation> {
     let mut storm = Storm::draw(seed, |setup| {
@@ -31,7 +32,20 @@ pub fn run_with_crashes(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Re
         }
         let away_ms = world.rng.random_range(0..4_000);
         world.run_for(away_ms)?;
+        if world.is_up(id) && world.setup.has_archive {
+            // Until the others have dropped what it needs next, if they ever do.
+            let end = world.backup(id).shape().last().index;
+            let has_passed = |it: &World, other: NodeId| {
+                let process = it.nodes[usize::from(other)].process.as_ref();
+                other == id || process.is_some_and(|it| it.reader.base().index > end)
+            };
+            world.run_until(away_ms, |it| it.ids().all(|other| has_passed(it, other)))?;
+        }
         world.heal();
+        // A start would copy that without being asked.
+        if world.is_up(id) && away_ms % 2 == 0 {
+            world.settle(SETTLE_MS_MAX)?;
+        }
         for _ in 0..world.rng.random_range(0..6) {
             world.start(id);
             let memory = world.nodes[usize::from(id)].disk.memory.clone();

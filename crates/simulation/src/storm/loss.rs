@@ -45,8 +45,9 @@ impl Storm {
             world.start(id);
         }
         if let Err(mut violation) = world.settle(patience_ms) {
-            if world.history.members.ids().any(|id| world.is_up(id) && world.waits_in_vain(id)) {
-                violation.detail += "; known bug H27-hole: no sound copy of an old entry is left";
+            for id in world.ids().filter(|&id| world.is_up(id) && world.waits_in_vain(id)) {
+                let next = world.backup(id).log.len() + 1;
+                violation.detail += &format!("; node {id} has no sound copy of entry {next}");
             }
             return Err(violation);
         }

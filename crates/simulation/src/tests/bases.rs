@@ -23,7 +23,7 @@ fn no_crash_makes_a_moving_base_look_like_damage() {
     let reports = check_seeds(|seed, trace| run_with_crashes(seed, |it| it.trace = trace));
     assert_often(&reports, 3, "trimmed", |it| it.bases.trims > 0);
     assert_often(&reports, 3, "copied history", |it| it.bases.copied_back > 0);
-    assert_often(&reports, 50, "left a running node behind", |it| it.bases.stranded > 0);
+    assert_often(&reports, 20, "left a running node behind", |it| it.bases.stranded > 0);
 }
 
 #[test]
@@ -57,7 +57,8 @@ fn bases_break_no_promise_in_storms_and_forced_starts() {
 fn assert_found(bug: &'static str, run: fn(u64, Option<WiringBug>) -> Result<Report, Violation>) {
     let broken = |seed| {
         let violation = run(seed, Some(WiringBug::Recovery(bug))).err()?;
-        run(seed, None).is_ok().then_some((seed, violation))
+        run(seed, None).unwrap_or_else(|it| panic!("seed {seed}, with no bug: {it}"));
+        Some((seed, violation))
     };
     let (seed, violation) =
         (0..2_000).find_map(broken).unwrap_or_else(|| panic!("{bug} is missed"));

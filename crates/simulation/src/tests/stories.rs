@@ -348,7 +348,7 @@ fn after_a_forced_restore_a_node_from_the_lost_history_raises_the_alarm() -> Che
     world.restore(8, Image { applied: 0, ..world.backup(8) });
     world.start(8);
     world.run_for(1_000)?;
-    assert_eq!(world.alarm(8).map(|alarm| alarm.index), Some(kept + 1));
+    assert!(world.alarm(8).unwrap().starts_with(&format!("entry {} is committed", kept + 1)));
     assert_eq!(world.leader(), leader);
     Ok(())
 }

@@ -38,7 +38,7 @@ fn lost_nodes_that_return_with_entries_that_were_given_up_change_nothing() {
         // This one is expected to fail, for that cause alone.
         let Violation { promise, detail } = run.expect_err("known bug H27-hole is gone");
         assert!(promise == crate::checkers::Promise::Live, "{detail}");
-        assert!(detail.contains("known bug H27-hole"), "{detail}");
+        assert!(detail.ends_with("; node 0 has no sound copy of entry 329"), "{detail}");
         Ok(Report { stayed_stopped: true, ..Report::default() })
     });
     assert_often(&reports, 5, "stopped a node", |it| it.given_up > 0 && it.alarms > 0);

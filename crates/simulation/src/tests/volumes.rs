@@ -19,6 +19,14 @@ fn bad_volumes_break_no_promise() {
     assert_often(&reports, 3, "came back by themselves", |it| !it.was_forced);
 }
 
+/// In each, an old file is named for a block that never committed.
+#[test]
+fn segments_with_false_names_are_set_aside() {
+    for seed in [428, 554, 1142, 1168, 1176, 1276] {
+        run_on_bad_volumes(seed, |_| {}).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
 /// The first seed of each kind of storm. They alternate.
 const TOLERATED: u64 = 0;
 const BEYOND: u64 = 1;
@@ -28,7 +36,9 @@ fn assert_found(bug: &'static str, first: u64, by: &[Promise]) {
     let broken = |seed| {
         let run = || run_on_bad_volumes(seed, |it| it.wiring_bug = Some(WiringBug::Recovery(bug)));
         let violation = catch_unwind(run).ok()?.err().filter(|it| by.contains(&it.promise))?;
-        run_on_bad_volumes(seed, |_| {}).is_ok().then_some((seed, violation))
+        run_on_bad_volumes(seed, |_| {})
+            .unwrap_or_else(|it| panic!("seed {seed}, with no bug: {it}"));
+        Some((seed, violation))
     };
     let (seed, violation) =
         (first..20_000).step_by(2).find_map(broken).expect("no seed caught the bug");

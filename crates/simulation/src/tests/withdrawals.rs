@@ -5,7 +5,7 @@ use std::panic::catch_unwind;
 
 use forewarn_types::Payload;
 
-use super::storms::check_seeds;
+use super::storms::{assert_often, check_seeds};
 use crate::checkers::{Checked, Promise};
 use crate::checks::Fault;
 use crate::disk::Image;
@@ -14,29 +14,25 @@ use crate::storm::{run, run_forced};
 use crate::world::{Crash, Setup, World};
 
 macro_rules! storms {
-    ($($name:ident: $fault:ident;)+) => {$(
+    ($($name:ident: $fault:ident, $one_in:literal;)+) => {$(
         #[test]
         fn $name() {
             let reports = check_seeds(|seed, trace| {
                 let run = [run, run, run, run_forced][seed as usize % 4];
                 run(seed, |it: &mut Setup| (it.trace, it.fault) = (trace, Some(Fault::$fault)))
             });
-            let count = reports.iter().filter(|it| it.withdrawals > 0).count();
-            println!("{count} withdrew blocks");
-            // Few seeds have a stale fill in a block.
-            let mut more = (100..2_000).map(|seed| run(seed, |it| it.fault = Some(Fault::$fault)));
-            assert!(count > 0 || more.any(|it| it.unwrap().withdrawals > 0));
+            assert_often(&reports, $one_in, "withdrew blocks", |it| it.withdrawals > 0);
         }
     )+};
 }
 
 storms! {
-    no_storm_shows_a_stale_fill: StaleFill;
-    no_storm_shows_a_wrong_compiled_path: WrongPath;
-    no_storm_shows_a_wrong_store: WrongStore;
-    no_storm_shows_a_store_that_has_gone_wrong_under_its_sums: RottenStore;
-    no_storm_shows_a_flipped_bit: FlippedBit;
-    no_false_alarm_withdraws_a_block_that_was_shown: FalseAlarms;
+    no_storm_shows_a_stale_fill: StaleFill, 50;
+    no_storm_shows_a_wrong_compiled_path: WrongPath, 50;
+    no_storm_shows_a_wrong_store: WrongStore, 4;
+    no_storm_shows_a_store_that_has_gone_wrong_under_its_sums: RottenStore, 4;
+    no_storm_shows_a_flipped_bit: FlippedBit, 2;
+    no_false_alarm_withdraws_a_block_that_was_shown: FalseAlarms, 2;
 }
 
 /// Node 0 leads, and makes a wrong block. The leader of the moment fails at that step after the first payment.
