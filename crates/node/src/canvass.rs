@@ -138,8 +138,8 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
     let archived = read_archives(node.clone())?;
     let run = move || {
         let Replica { replication, log, caught_up, .. } = &**node.replica.wait();
-        let has_run = replication.status().last.term > 0;
-        let listens_until = Instant::now() + if has_run { LISTEN } else { Duration::ZERO };
+        // In a first start too, since the same folders may have been deployed before.
+        let listens_until = Instant::now() + LISTEN;
         let (own, mut had_leader, mut found) = (node.peers.id(), false, Findings::default());
         replication.set_doubts(vec![Doubt::ReplicasUnknown]);
         let first_list = node.first_list();

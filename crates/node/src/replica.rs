@@ -68,6 +68,7 @@ impl Replica {
             hash_span: config.upkeep.hash_span,
             ..Default::default()
         };
+        node.voting.speak_for(node.clone());
         node.prepare_folder()?;
         if node.remembered.is_unread {
             site.recovery.count_as_emptied();
@@ -76,7 +77,6 @@ impl Replica {
         let origin =
             node.remembered.origin(Log::has_commit_mark(&log) || Log::has_damaged_mark(&log));
         node.voting.with(|voter, _| voter.origin = origin);
-        node.voting.speak_for(node.clone());
         let order = || node.voting.with(|voter, now_ms| voter.order(now_ms).cloned()).flatten();
         let Opened { writer, reader, store: ledger } =
             site.recover(&options, node.remembered.past.remembered, &order, &|| node.places())?;

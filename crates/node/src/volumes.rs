@@ -6,12 +6,12 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use forewarn_config::{ConfigError, NodeFolder};
 use forewarn_disk::{Disk, Fault};
-use forewarn_recovery::Failure;
+use forewarn_recovery::{Failure, UNREADABLE_MS};
 use forewarn_types::alarm;
 
 use crate::Node;
@@ -73,7 +73,7 @@ impl Node {
         self.sync_folder()
     }
 
-    /// Comes before any vote: a power cut could otherwise take the settings, the keys and the
+    /// Comes before any vote but an emptied disk's: a power cut could otherwise take the settings, the keys and the
     /// genesis of a folder that was copied here moments ago, on every node at once.
     fn sync_folder(&self) -> Result<()> {
         let Err(error) = self.folder.sync() else { return Ok(()) };
@@ -122,9 +122,17 @@ impl Node {
         is_waited_for: impl Fn(&ConfigError) -> bool,
         attempt: impl Fn() -> Result<T, ConfigError>,
     ) -> Result<T, ConfigError> {
+        let mut votes_at = None;
         loop {
             match attempt() {
                 Err(error) if is_waited_for(&error) => {
+                    // A volume that is only away may have the one copy of a block.
+                    let patience = Duration::from_millis(UNREADABLE_MS);
+                    if matches!(error, ConfigError::Io { .. })
+                        && Instant::now() >= *votes_at.get_or_insert(Instant::now() + patience)
+                    {
+                        self.site.recovery.vote_by_record(self.remembered.past.remembered);
+                    }
                     self.site.recovery.hold_up(Some(failure(error)));
                     thread::sleep(RETRY_DELAY);
                 }

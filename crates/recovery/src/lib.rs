@@ -38,7 +38,7 @@ pub use forewarn_consensus::Order;
 pub use forewarn_log::Loss;
 pub use history::{BackWriter, Fetched, copy_back, fetch_back, pass_hole, skip_damage};
 pub use host::{Description, Distance, Host, Peer, Reach, Standing};
-pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings};
+pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings, UNREADABLE_MS};
 pub use record::{NodeRecord, Note, Place};
 pub use runner::{Opened, Setup, start};
 pub use shared::Shared;

@@ -32,6 +32,7 @@ use forewarn_types::{LogId, Members, NodeId};
 use self::archive::Recourse;
 use self::fetch::Fetch;
 use self::stall::Stall;
+pub use self::stall::UNREADABLE_MS;
 use crate::{Action, Failure, Finding, Input, LogView, Order, PeerLog, Result, Survey};
 
 /// Between attempts.
@@ -88,6 +89,14 @@ pub(crate) enum Ballot {
     /// The log meets its claim, and only committed entries are added to it. `unused` is judged before the
     /// copy, after which the log no longer shows it.
     Copying { term: u64, unused: bool },
+}
+
+impl Ballot {
+    /// For a node that knows only the entry that it has `remembered`, if any.
+    pub fn by_record(remembered: LogId) -> Option<Self> {
+        let claim = Claim { last: remembered, ..Claim::default() };
+        (remembered.index > 0).then_some(Self::Stuck { term: remembered.term, claim })
+    }
 }
 
 /// What others see of the machine. It must be visible before the next action begins.

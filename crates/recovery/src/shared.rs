@@ -55,6 +55,11 @@ impl Shared {
         self.outlook.lock().0.report(failure);
     }
 
+    /// Likewise, once its disk has failed for [`UNREADABLE_MS`](crate::UNREADABLE_MS). The start takes the vote back.
+    pub fn vote_by_record(&self, remembered: LogId) {
+        self.outlook.lock().0.ballot = Ballot::by_record(remembered).unwrap_or_default();
+    }
+
     /// Where the log ended when the start last had to wait.
     pub fn waits_at(&self) -> Option<LogId> {
         self.outlook.lock().0.waits_at

@@ -54,6 +54,24 @@ fn a_node_syncs_its_whole_folder_before_it_stores_anything() {
     assert!(first.contains("syncfs(") && syncs(first, &devnet.node_dir(1)), "{calls}");
 }
 
+#[test]
+fn a_node_that_can_never_sync_its_folder_does_not_hold_up_a_cold_start() {
+    let mut devnet = Devnet::start(5, &[]);
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let (failing, trace) =
+        (["trace=syncfs", "inject=syncfs:error=EIO"], devnet.scratch().join("trace"));
+    let mut node = traced_by(&failing, &devnet.node_command(1, &["node"]), &trace);
+    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
+    [0, 2, 3, 4].into_iter().for_each(|id| devnet.start_node(id));
+    let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        devnet.wait_until_serving(0);
+        assert_eq!(devnet.client(1).role().unwrap(), "recovering");
+    }));
+    node.kill().and_then(|()| node.wait()).unwrap();
+    done.unwrap();
+}
+
 /// The first such call of each run fails, and any other succeeds, as on Linux after a lost write.
 #[test]
 fn a_node_whose_first_sync_fails_reads_its_folder_again_from_the_disk() {

@@ -343,6 +343,16 @@ fn a_node_whose_whole_log_fails_reads_does_not_hold_up_a_cold_start() {
     cluster.check(1);
 }
 
+#[test]
+fn a_node_whose_volume_is_read_only_does_not_hold_up_a_cold_start() {
+    let (mut cluster, faults) = stop_with_bad_sectors(&[]);
+    faults.make_read_only(&cluster.data(1));
+    MEMBERS.into_iter().for_each(|id| cluster.devnet.start_node(id));
+    cluster.devnet.wait_until_serving(0);
+    faults.end();
+    cluster.check(1);
+}
+
 /// A limit on file sizes stands in for a full disk.
 #[test]
 fn a_node_with_a_full_disk_and_a_bad_sector_does_not_hold_up_a_cold_start() {

@@ -174,6 +174,7 @@ fn a_replica_that_has_lost_all_that_it_knew_holds_up_a_start_only_if_it_has_a_me
     });
     assert!(fails(&mut devnet.command(&["resume"])).contains("does not list node 5"));
     assert_no_second_chain(&devnet);
+    run(&devnet, "resume --members 0,1,2,3,4");
 }
 
 #[test]

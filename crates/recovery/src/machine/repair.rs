@@ -110,13 +110,13 @@ impl Recovery {
         self.repair_later(alarm.into())
     }
 
-    /// A cold start need not wait for a node that lacks only room.
+    /// A cold start need not wait for a node that only cannot write.
     fn repair_later(&mut self, failure: Failure) -> Action {
-        let is_full = failure.fault() == Some(Fault::Full);
-        if !is_full {
+        let is_unwritable = matches!(failure.fault(), Some(Fault::Full | Fault::ReadOnly));
+        if !is_unwritable {
             self.withdraw_ballot();
         }
-        self.wait(failure, is_full, Action::Reread)
+        self.wait(failure, is_unwritable, Action::Reread)
     }
 }
 

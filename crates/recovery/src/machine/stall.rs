@@ -1,6 +1,6 @@
 //! What comes between a step that failed and its next attempt.
 //!
-//! For [`PATIENCE_MS`] that is only a pause. After it, a node whose disk is full or failing votes by what
+//! For [`PATIENCE_MS`] that is only a pause. After it, a node whose disk is full, read-only or failing votes by what
 //! it can read in place, and a file with bad sectors is blanked if the other nodes are seen to be sound.
 //! After [`UNREADABLE_MS`], one that can read too little for that votes by its record outside `data/`.
 
@@ -13,7 +13,7 @@ use super::{Ballot, PATIENCE_MS, Phase, RETRY_MS, Recovery};
 use crate::{Action, Cause, Failure, Finding, Result};
 
 /// The record may be seconds behind the log, so a fault that passes soon is waited out.
-const UNREADABLE_MS: u64 = 5 * PATIENCE_MS;
+pub const UNREADABLE_MS: u64 = 5 * PATIENCE_MS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Stall {
@@ -54,7 +54,7 @@ impl Recovery {
         let votes = is_late
             && self.outlook.phase == Phase::Inspecting
             && action != Action::Tidy
-            && matches!(failure.fault(), Some(Fault::Full | Fault::Unreadable));
+            && failure.fault().is_some_and(Fault::may_pass);
         self.stall(Retry { action, failure, votes, may_blank: is_late })
     }
 
@@ -117,14 +117,12 @@ impl Recovery {
     fn after_reading(&mut self, retry: &Retry) -> Action {
         if let Some((term, claim)) = self.stall.in_place.filter(|_| retry.votes) {
             self.outlook.ballot = Ballot::Stuck { term, claim };
-        } else if let last = self.settings.remembered
-            && last.index > 0
+        } else if let Some(ballot) = Ballot::by_record(self.settings.remembered)
             && self.outlook.phase == Phase::Inspecting
-            && retry.failure.fault() == Some(Fault::Unreadable)
+            && retry.failure.fault().is_some_and(Fault::may_pass)
             && self.stall.since_ms.is_some_and(|it| self.now_ms >= it + UNREADABLE_MS)
         {
-            let claim = Claim { last, ..Claim::default() };
-            self.outlook.ballot = Ballot::Stuck { term: last.term, claim };
+            self.outlook.ballot = ballot;
         }
         match retry.failure.cause {
             _ if retry.may_blank => Action::FindBadFile { of_log: retry.is_of_log() },
