@@ -1,5 +1,5 @@
 # H: a leader that no follower could hand a payment to stayed in office
-Status: partly fixed
+Status: fixed
 
 **Found by** the core tester. Packets of over 1,400 bytes to the leader were lost, as with a wrong MTU. No follower gave a receipt for as long as that lasted, and no node had an alarm. Nothing was lost.
 
@@ -15,14 +15,12 @@ Status: partly fixed
 
 **Tests.** `a_leader_that_payments_cannot_reach_hands_over` in `crates/cli/tests/vitals.rs`, which gets no receipt in 90 s without the fix, and three of the rule in `crates/node/src/vitals/tests/links.rs`. The tester's script exits 0, with and without jumbo frames.
 
-**What the tester of the fix found.** Both need a probe with large packets between the nodes, which was not tried.
+**What the tester of the fix found.** Both needed a probe with large packets between the nodes.
 
-- **Clients used only half of the followers.** The other links were idle and held, so the leader stayed, with no alarm. Now any jammed link raises the alarm, but the leader still stays. A lower threshold would let a minority's own faults move it. Expected to fail: `a_leader_is_unfit_if_every_link_that_carries_payments_is_jammed`.
-- **Large packets reached no node.** This is the fix's own doing. The successor's first block has its own clients' payments and cannot commit, so elections go on until the network is mended. Before, the leader stayed and took small payments that were sent to it, though no follower gave a receipt. The fix stays, since it ends an outage that one node's fault causes. Expected to fail: `a_leader_stays_if_large_packets_reach_no_node`.
+- **Clients used only half of the followers.** The other links were idle and held, so the leader stayed, with no alarm. Now any jammed link raises the alarm, but the leader still stays. A lower threshold would let a minority's own faults move it. Test: `a_leader_hands_over_if_every_link_that_carries_payments_is_jammed`.
+- **Large packets reached no node.** This is the fix's own doing. The successor's first block has its own clients' payments and cannot commit, so elections go on until the network is mended. Before, the leader stayed and took small payments that were sent to it, though no follower gave a receipt. The fix stays, since it ends an outage that one node's fault causes. Test: `a_leader_stays_if_large_packets_reach_no_node`.
 
-**A probe was weighed later, and not built.** Padding the keepalives of the links for payments is a few lines, and would make idle links jam too. But it would also jam, for as long as the fault lasts, links over which small payments still pass.
-A probe on a connection of its own does no such harm. It needs a new service, and a way for each node to say what it found, so that the leader leaves only for a member that is better off.
-It was weighed again for 0.5.0 and left. It would be a fourth rule that moves the lead, and a probe that a full link delays could move it at peak traffic. Neither case loses anything, and both end when the network is repaired.
+**The probe** is in `vitals/soundings.rs`. It runs only while a link is jammed, so a full link at peak traffic cannot set it off. Each member tries this node and one other, which tells this node's fault from the sender's and from the network's. Padding the keepalives was rejected: it would jam links over which small payments still pass. It delays a handover by up to 4 s.
 
 A node that is unfit in this way also no longer counts as able, so it is not named heir. That has no test of its own.
 

@@ -209,7 +209,6 @@ fn has_left_for_a_jam(devnet: &Devnet, id: u8) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug H-idle-links")]
 fn a_leader_hands_over_if_every_link_that_carries_payments_is_jammed() {
     let (devnet, faults) = start_with_faults();
     // On a busy machine an election may come first, and then its winner is tried.
@@ -225,17 +224,16 @@ fn a_leader_hands_over_if_every_link_that_carries_payments_is_jammed() {
         let knows = status["alarm"].as_str().is_some_and(|it| it.contains("payments cannot pass"));
         (has_left || knows && status["term"] == term).then_some(has_left)
     });
-    assert!(has_left, "known bug H-idle-links: it stays");
+    assert!(has_left, "it stays");
 }
 
 /// A successor could commit none of its own clients' large payments, and would be replaced in its turn.
 #[test]
-#[should_panic(expected = "known bug H-narrow-network")]
 fn a_leader_stays_if_large_packets_reach_no_node() {
     let (devnet, faults) = start_with_faults();
     let (leader, mut followers) = (devnet.leader(), devnet.ids());
     followers.retain(|id| *id != leader);
     faults.narrow(0);
     let one_has_left = || (0..5).any(|id| has_left_for_a_jam(&devnet, id));
-    assert!(!jam(&devnet, &followers, PATIENCE, one_has_left), "known bug H-narrow-network");
+    assert!(!jam(&devnet, &followers, PATIENCE, one_has_left), "one has left");
 }

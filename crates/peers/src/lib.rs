@@ -112,6 +112,9 @@ pub enum Service {
     /// A member's question whether the cluster has gone on without it.
     #[n(12)]
     News,
+    /// Whether large packets pass between two members.
+    #[n(13)]
+    Sounding,
 }
 
 impl Service {
@@ -121,7 +124,7 @@ impl Service {
         match self {
             Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink | Self::Volume => true,
             Self::News => true,
-            Self::Orders => false,
+            Self::Orders | Self::Sounding => false,
         }
     }
 }

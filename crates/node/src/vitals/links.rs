@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use forewarn_types::NodeId;
 
+use super::soundings::Sounding;
+
 /// A link that has been up for this long holds. One that jams is reset after 2 s, and may open again at once.
 const HOLDS: Duration = Duration::from_secs(5);
 /// It takes at least three resets, or a link that stays down.
@@ -29,6 +31,12 @@ pub(super) struct Links {
     failing: BTreeMap<NodeId, u64>,
     /// Those for which that has lasted.
     pub jammed: Vec<NodeId>,
+    /// Those whose links for the clock hold.
+    pub heard: Vec<NodeId>,
+    /// The latest, while any link is jammed.
+    pub soundings: Vec<Sounding>,
+    /// Nothing is concluded until the first have come.
+    pub awaits_soundings: bool,
     /// Whether it should not lead.
     pub is_unfit: bool,
     rest_until_ms: u64,
@@ -41,10 +49,21 @@ impl Links {
         self.failing = heard.iter().filter(|it| it.gateway < HOLDS).map(since).collect();
         let jammed = self.failing.iter().filter(|(_, since_ms)| now_ms >= *since_ms + JAMMED_MS);
         self.jammed = jammed.map(|(peer, _)| *peer).collect();
+        self.heard = heard.iter().map(|it| it.peer).collect();
+        if self.jammed.is_empty() {
+            self.soundings.clear();
+        }
+        let is_shut_out = |id: &&NodeId| {
+            let fails = |it: &Sounding| it.peer == **id && it.reaches_another && !it.reaches_this;
+            self.jammed.contains(id) || self.soundings.iter().any(fails)
+        };
+        let shut_out = self.heard.iter().filter(is_shut_out).count();
+        let is_everywhere =
+            !self.soundings.is_empty() && !self.soundings.iter().any(|it| it.reaches_another);
         // One link alone does not show at which end the fault is.
-        if self.jammed.len() < 2 || 2 * self.jammed.len() <= heard.len() {
+        if shut_out < 2 || 2 * shut_out <= heard.len() || is_everywhere {
             self.is_unfit = false;
-        } else if now_ms >= self.rest_until_ms {
+        } else if !self.awaits_soundings && now_ms >= self.rest_until_ms {
             (self.is_unfit, self.rest_until_ms) = (true, now_ms + REST_MS);
         }
     }

@@ -12,6 +12,7 @@ mod power;
 mod ranking;
 mod report;
 mod rule;
+mod soundings;
 mod standing;
 mod strain;
 #[cfg(test)]
@@ -31,7 +32,7 @@ use forewarn_peers::{Channel, Peers};
 use forewarn_replication::{Replication, Role, Status};
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
-use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
+use forewarn_types::{Members, Moment, Niceness, NodeId, Versions, process_cpu_time};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
@@ -46,6 +47,8 @@ pub(crate) use self::standing::{Means, Standing};
 use self::strain::Tally;
 
 const PERIOD: Duration = Duration::from_millis(250);
+/// Between soundings, while a link is jammed.
+const SOUNDING_PAUSE: Duration = Duration::from_secs(5);
 /// Out of step with the 100 ms slices in which kernels ration disks and cores.
 const TICK: Duration = Duration::from_millis(31);
 /// Of its cores. A node that uses more makes its own threads wait.
@@ -126,6 +129,11 @@ impl Vitals {
             Niceness::Urgent.set();
             reader.disk.run(&device, store);
         })?;
+        if !vitals.peers.is_replica() {
+            soundings::serve(&vitals.peers);
+            let sounder = vitals.clone();
+            thread::Builder::new().name("vitals-links".into()).spawn(move || sounder.sound())?;
+        }
         Ok(vitals)
     }
 
@@ -257,13 +265,34 @@ impl Vitals {
         }
     }
 
+    /// An earlier release takes no such call.
+    fn can_sound(&self) -> bool {
+        self.ledger.cluster().version() >= Versions::SIXTH
+    }
+
+    fn sound(&self) {
+        loop {
+            thread::sleep(PERIOD);
+            let links = self.links.lock();
+            let heard = (!links.jammed.is_empty()).then(|| links.heard.clone());
+            drop(links);
+            let Some(heard) = heard.filter(|_| self.can_sound()) else { continue };
+            let taken = soundings::take(&self.peers, &heard);
+            let mut links = self.links.lock();
+            (links.soundings, links.awaits_soundings) = (taken, false);
+            drop(links);
+            thread::sleep(SOUNDING_PAUSE);
+        }
+    }
+
     fn judge_links(&self, now_ms: u64, members: &Members) {
         let ages = |peer| {
             let age = |channel| self.peers.link_age(peer, channel).unwrap_or_default();
             Ages { peer, clock: age(Channel::Clock), gateway: age(Channel::Gateway) }
         };
         let ages = Vec::from_iter(members.ids().filter(|id| *id != self.id).map(ages));
-        let mut links = self.links.lock();
+        let (can_sound, mut links) = (self.can_sound(), self.links.lock());
+        links.awaits_soundings |= can_sound && links.jammed.is_empty();
         let was_unfit = links.is_unfit;
         links.step(now_ms, &ages);
         let is_unfit = links.is_unfit;

@@ -2,6 +2,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::vitals::links::{Ages, Links};
+use crate::vitals::soundings::Sounding;
 
 /// Each peer is a letter. Returns the seconds in which the node is unfit.
 fn unfit(links: &mut Links, seconds: Range<u64>, peers: &str) -> Vec<u64> {
@@ -51,4 +52,19 @@ fn a_fault_that_comes_with_the_office_moves_it_once_in_ten_minutes() {
     assert!(unfit(&mut links, 16..30, "....").is_empty());
     assert_eq!(unfit(&mut links, 30..616, "JJJJ"), [615]);
     assert_eq!(unfit(&mut links, 616..2000, "JJJJ").len(), 2000 - 616);
+}
+
+#[test]
+fn soundings_count_idle_links_and_show_whether_another_node_is_better_off() {
+    let cases =
+        [("JJ..", false, true, true), ("JJ..", true, true, false), ("JJJJ", false, false, false)];
+    for (peers, reaches_this, reaches_another, is_unfit) in cases {
+        let mut links = Links::default();
+        links.awaits_soundings = true;
+        assert!(unfit(&mut links, 0..20, peers).is_empty());
+        links.soundings =
+            (0..4).map(|peer| Sounding { peer, reaches_this, reaches_another }).collect();
+        links.awaits_soundings = false;
+        assert_eq!(unfit(&mut links, 20..21, peers) == [20], is_unfit, "{peers}");
+    }
 }
