@@ -165,9 +165,8 @@ impl World {
         let (files, rng) = (self.files(id), &mut self.rng);
         if harm == Harm::FlipAnywhere {
             let (name, bytes) = files.log_files().choose(rng)?.clone();
-            // Not the version in a magic: with no sound record either, such a file is refused, and not repaired.
             let at = bytes.saturating_sub(1 + rng.random_range(0..bytes.clamp(1, 200)));
-            return (at != 7).then(|| (Path::new(LOG).join(name), at));
+            return Some((Path::new(LOG).join(name), at));
         }
         let records = files.records();
         let terms = Vec::from_iter(records.chunk_by(|a, b| a.entry.id.term == b.entry.id.term));
@@ -268,9 +267,23 @@ impl World {
         ids.flat_map(move |id| away(id).chain([self.files(id)])).map(Files::healed)
     }
 
-    /// Whether some node needs an entry that was damaged, and of which no disk has a copy that it can use.
+    /// Whether the last wait to settle failed for an entry that was damaged, and of which no disk has a copy that
+    /// can be used. That holds up every member, or else only those that need it.
     pub fn lacks_a_last_copy(&self) -> bool {
-        self.ids().any(|id| self.runs(id) && self.waits_in_vain(id))
+        let running = Vec::from_iter(self.history.members.ids().filter(|&id| self.runs(id)));
+        let is_stopped = running.iter().all(|id| self.unsettled.contains(id));
+        running.iter().any(|&id| self.waits_in_vain(id))
+            && (is_stopped || self.unsettled.iter().all(|&id| self.needs_a_lost_entry(id)))
+    }
+
+    /// As a hole in its log, or past its end, or before its base.
+    pub fn needs_a_lost_entry(&self, id: NodeId) -> bool {
+        let (end, base) = (self.backup(id).log.len() as u64, self.files(id).base().index);
+        let mut holders = self.ids().filter(|&it| self.runs(it) && self.waits_in_vain(it));
+        holders.any(|it| {
+            let hole = self.backup(it).log.len() as u64 + 1;
+            it == id || end < hole || hole <= base
+        })
     }
 
     pub fn waits_in_vain(&self, id: NodeId) -> bool {

@@ -78,7 +78,7 @@ impl World {
         };
         while let Some((id, flaw)) = self.ids().find_map(|id| Some((id, flaw(self, id)?))) {
             if self.now_ms >= deadline_ms {
-                return require(self.lacks_a_last_copy(), Promise::Repaired, || {
+                return require(self.needs_a_lost_entry(id), Promise::Repaired, || {
                     format!("node {id}: {flaw}")
                 });
             }

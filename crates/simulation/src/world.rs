@@ -114,6 +114,8 @@ pub struct World {
     pub changes_reported: u64,
     /// Every entry of which some copy was damaged.
     pub damaged: BTreeSet<LogId>,
+    /// The members that had not settled when that was last required.
+    pub unsettled: Vec<NodeId>,
     pub overridden: bool,
     /// The operator repeats it to every node until one leads.
     pub force: Option<Force>,
@@ -165,6 +167,7 @@ impl World {
             bases: Bases::default(),
             changes_reported: 0,
             damaged: BTreeSet::new(),
+            unsettled: Vec::new(),
             overridden: false,
             force: None,
             untold: Vec::new(),
@@ -506,6 +509,7 @@ impl World {
             is_led && world.history.members.ids().all(|id| settled(world, id))
         };
         let took_ms = self.run_until(limit_ms, all_settled)?;
+        self.unsettled = self.history.members.ids().filter(|&id| !settled(self, id)).collect();
         require(took_ms.is_some(), Promise::Live, || {
             let describe =
                 |id| format!("\n  node {id}: {}. It has {}", self.describe(id), self.backup(id));

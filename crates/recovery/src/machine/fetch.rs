@@ -103,7 +103,7 @@ impl Recovery {
                     DataIncomplete,
                     "this node's log begins after block {}, and node {} has no state that leads there. \
                      It takes an archive's once every member answers, or is named in `forewarn resume \
-                     --lost`",
+                     --lost`. If there is none, stop this node and name it too, which gives up its blocks",
                     self.log.base.block,
                     donor
                 );

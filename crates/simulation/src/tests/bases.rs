@@ -4,7 +4,7 @@ use forewarn_types::{Entry, LogId, Payload};
 
 use super::storms::{assert_often, check_seeds};
 use crate::checkers::{Checked, Violation};
-use crate::disk::Image;
+use crate::disk::{Image, STORE};
 use crate::payments::WiringBug;
 use crate::storm::{
     Report, run, run_forced, run_left_behind, run_on_bad_volumes, run_with_crashes,
@@ -128,6 +128,25 @@ fn entries_that_never_committed_and_reach_past_every_base_give_way() -> Checked 
     let bug = WiringBug::Recovery("a-dead-end-passes-for-the-base");
     assert!(returns_with_a_long_dead_end(0, Some(bug)).is_err());
     Ok(())
+}
+
+/// No state is left that its entries follow, so the operator must do as its alarm says.
+#[test]
+fn a_forced_start_goes_on_from_an_older_log_once_the_newest_that_has_no_store_is_named() -> Checked
+{
+    let (mut world, _) = left_behind(0, None)?;
+    world.ids().for_each(|id| world.crash(id, Crash::PowerLoss));
+    world.bases.safe_block = 0;
+    world.swap_disk(0, &world.files(0).without(STORE.as_ref()));
+    [1, 2].into_iter().for_each(|id| world.restore(id, Image::default()));
+    world.force_without(&[1, 2, 3]);
+    [0, 1, 2, 4].into_iter().for_each(|id| world.start(id));
+    let advises = |it: &World| it.describe(0).contains("stop this node and name it too");
+    world.run_until(10_000, advises)?.expect("it says how to go on");
+    assert!(world.settle(10_000).is_err());
+    world.crash(0, Crash::Kill);
+    world.force_without(&[0, 1, 2, 3]);
+    world.settle(10_000).map(drop)
 }
 
 #[test]
