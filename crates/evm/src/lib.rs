@@ -6,6 +6,7 @@
 //! code, so they can differ only in what they let it read.
 
 mod allowlist;
+mod code_room;
 pub mod differences;
 mod digests;
 mod environment;

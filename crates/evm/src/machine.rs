@@ -21,6 +21,7 @@ use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::{Host, Instruction, InstructionResult};
 
+use crate::code_room::{self, CodeRoom, CodeShare};
 use crate::digests::{self, Digests, Precompiles};
 use crate::environment::{self, Context, MachineEvm as Evm, new_evm, transaction_env};
 use crate::refusal::refusal;
@@ -33,6 +34,8 @@ use crate::{allowlist, supervision, system};
 /// Accounts that the machine keeps room for. Clearing a table costs its capacity, so one wide
 /// transaction must not leave it large for all that follow.
 const ACCOUNTS_KEPT: usize = 28;
+/// A run that took less gas leaves buffers of a megabyte or so. After any other, the machine drops its own.
+const BUFFERS_KEPT_GAS: u64 = 500_000;
 /// A log, besides its data.
 pub(crate) const LOG_BYTES: usize = 256;
 /// No block's number. See [`Machine::numberless`].
@@ -89,6 +92,8 @@ pub struct Machine {
     rules: Option<Rules>,
     /// Makes plain revm into this kind of machine.
     fit: fn(&mut Self),
+    /// Where its runs with no time limit count their code.
+    code_room: Option<&'static CodeRoom>,
 }
 
 impl Machine {
@@ -105,7 +110,7 @@ impl Machine {
             Precompiles { all: evm.precompiles.clone(), repeats: None, tried: None, gas: 0 };
         let evm = evm.with_precompiles(precompiles);
         let (handler, spec) = (Watchful::default(), spec.clone());
-        let mut machine = Self { evm: Box::new(evm), handler, spec, rules, fit };
+        let mut machine = Self { evm: Box::new(evm), handler, spec, rules, fit, code_room: None };
         fit(&mut machine);
         machine
     }
@@ -113,6 +118,7 @@ impl Machine {
     /// revm, but a precompile call or a hash that a transaction repeats is computed once.
     pub fn for_checks(spec: &ChainSpec) -> Self {
         Self::build(spec, None, |machine| {
+            machine.code_room = Some(&code_room::FOR_CHECKS);
             machine.evm.precompiles.repeats = Some(Default::default());
             machine.replace(KECCAK256, Instruction::new(repeats::keccak));
         })
@@ -146,6 +152,7 @@ impl Machine {
     }
 
     fn hide_number(&mut self) {
+        self.code_room = Some(&code_room::FOR_REHEARSALS);
         for opcode in [NUMBER, BLOCKHASH] {
             let abort = Instruction::new(|context| {
                 Host::block_hash(context.host, 0);
@@ -214,6 +221,7 @@ impl Machine {
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
         let lent = &mut context.journaled_state.database.0;
         (lent.view, lent.hashes) = (Some(view), Hashes::default());
+        lent.code = self.code_room.filter(|_| !self.handler.supervised).map(CodeRoom::share);
         lent.digests().into_iter().for_each(|it| it.begin(self.spec.under(env.rules).fork));
 
         let result = self.transact(checks);
@@ -231,8 +239,21 @@ impl Machine {
         touched.clear();
         touched.shrink_to(ACCOUNTS_KEPT);
         journal.inner.state = touched;
-        journal.database.0.view = None;
+        (journal.database.0.view, journal.database.0.code) = (None, None);
+        let gas = executed.as_ref().map_or(context.tx.gas_limit, |it| it.outcome.gas_used);
+        if gas > BUFFERS_KEPT_GAS {
+            self.drop_buffers();
+        }
         executed
+    }
+
+    fn drop_buffers(&mut self) {
+        self.evm.frame_stack = Default::default();
+        let context = &mut self.evm.ctx;
+        context.local = Default::default();
+        let journal = &mut context.journaled_state.inner;
+        (journal.transient_storage, journal.journal, journal.logs) = Default::default();
+        self.evm.precompiles.repeats.iter_mut().for_each(|repeats| *repeats = Default::default());
     }
 
     fn transact(&mut self, checks: Checks) -> Result<ExecutionResult, Failure> {
@@ -297,6 +318,7 @@ impl Handler for Watchful {
 #[derive(Default)]
 pub(crate) struct LentView {
     view: Option<NonNull<dyn StateView>>,
+    code: Option<CodeShare>,
     lends_digests: bool,
     /// Used only by a checker's machine.
     pub hashes: Hashes,
@@ -312,7 +334,11 @@ impl LentView {
 
 impl StateView for LentView {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        self.view().get(key)
+        let value = self.view().get(key)?;
+        if let (Value::Code(code), Some(share)) = (&value, &mut self.code) {
+            share.add(code.len());
+        }
+        Ok(value)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

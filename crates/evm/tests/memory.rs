@@ -16,7 +16,6 @@ fn resident_kib() -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug H29")]
 fn a_machine_gives_back_the_memory_of_a_large_call() {
     let [sender, contract, coinbase] = [0x5e, 0xcc, 0xc0].map(Address::repeat_byte);
     let (chain_id, gas_limit, code_hash) = (7, 1 << 24, keccak256(NESTED));
@@ -39,5 +38,5 @@ fn a_machine_gives_back_the_memory_of_a_large_call() {
     let before = resident_kib();
     machine.execute(&mut state, &BlockEnv::default(), &call, sender, Checks::All).unwrap();
     let kept = resident_kib().saturating_sub(before);
-    assert!(kept < 8 << 10, "known bug H29: it keeps {kept} KiB");
+    assert!(kept < 8 << 10, "it keeps {kept} KiB");
 }
