@@ -9,4 +9,4 @@ Status: fixed
 
 **Test.** `a_wide_step_that_runs_out_leaves_its_job_time_to_read_blocks` covers the sharing of time, and came with it. Only the tester's script has a slow bucket with enough tags to show the bug itself.
 
-**Cost.** Such a page may be short or empty, where a slightly longer step would have filled it. A subscription still reads archived blocks one at a time, so a busy one may not catch up (reasoned).
+**Cost.** Such a page may be short or empty, where a slightly longer step would have filled it. That scan was [too slow to catch up](H31-wide-poll-reads-every-block.md), and so was [a subscription](H31-feed-reads-one-archived-block-at-a-time.md).

@@ -1,13 +1,18 @@
 //! History that this node has dropped or lost, from an archive. A read waits for one only on a thread
-//! that has [`Leave`](crate::Leave). On any other it fails at once, with [`Error::needs_archive`].
+//! that has [`Leave`]. On any other it fails at once, with [`Error::needs_archive`].
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forewarn_block::Block;
 
-use crate::{Error, Ledger, Result};
+use crate::helpers::side_by_side;
+use crate::{Error, Leave, Ledger, Result};
+
+/// Two rounds of a client's helpers.
+const BLOCKS_AHEAD_MAX: usize = 49;
 
 pub(crate) type ArchiveReader = Box<dyn Fn(u64) -> io::Result<Bytes> + Send + Sync>;
 
@@ -26,13 +31,43 @@ impl Ledger {
         self.index().frozen_block() + 1
     }
 
+    /// A committed block, for a reader that will want others next. `following` names up to so many of them.
+    ///
+    /// A thread that must wait for an archive reads those at the same time, into the cache of old blocks.
+    pub fn block_before(
+        &self,
+        number: u64,
+        following: impl FnOnce(usize) -> Vec<u64>,
+    ) -> Result<Arc<Block>> {
+        match Leave::None.during(|| self.committed_block(number)) {
+            Err(_) if Leave::current() != Leave::None => {}
+            held => return held,
+        }
+        let (most, first) = (self.0.old.lock().fitting().min(BLOCKS_AHEAD_MAX), OnceLock::new());
+        let numbers = Vec::from_iter([number].into_iter().chain(following(most)));
+        side_by_side(numbers, most, |it| {
+            let block = self.committed_block(it);
+            let goes_on = block.is_ok() && self.0.old.lock().fitting() >= most / 2;
+            if it == number {
+                first.get_or_init(|| block);
+            }
+            if goes_on { Continue(()) } else { Break(()) }
+        });
+        first.into_inner().expect("the first is always read")
+    }
+
     /// Stands in for the log, which gave `error`.
-    pub(crate) fn archived_block(&self, number: u64, error: Error) -> Result<Arc<Block>> {
+    pub(crate) fn archived_block(
+        &self,
+        number: u64,
+        error: Error,
+        bytes_max: usize,
+    ) -> Result<Arc<Block>> {
         let none = || Err(io::Error::new(ErrorKind::NotFound, "this node has no archive"));
         let is_dropped = matches!(error, Error::Log(forewarn_log::Error::BeforeBase(_)));
         match self.0.archive.get().map_or_else(none, |read| read(number)) {
             Ok(bytes) if Block::plain_bytes(&bytes).is_ok() => {
-                self.decode_in_turn(number, &bytes, Block::decode)
+                self.decode_in_turn(number, &bytes, Block::decode, bytes_max)
             }
             Ok(thin) => Block::decode_archived(self.spec(), &thin)
                 .map(Arc::new)

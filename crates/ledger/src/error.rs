@@ -34,6 +34,10 @@ pub enum Error {
          sets up to there"
     )]
     Thinned { through: u64 },
+    #[error("the block's contents take {bytes} bytes, which is more than was allowed for")]
+    Large { bytes: usize },
+    #[error("the read was given no room in memory")]
+    NoRoom,
     #[error("entry {index} does not follow entry {applied}")]
     EntryOutOfOrder { index: u64, applied: u64 },
     #[error(

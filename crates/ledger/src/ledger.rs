@@ -43,7 +43,7 @@ const RECEIPTS_SHARE: usize = 16;
 const BYTES_PER_LINK: usize = 1024;
 /// A decoded block may take ten times the size of its contents, and dozens of threads read old ones.
 /// So only a few that are larger than this are decoded at once.
-const LARGE_BLOCK_BYTES: usize = 128 << 10;
+pub(crate) const LARGE_BLOCK_BYTES: usize = 128 << 10;
 const LARGE_DECODES_MAX: usize = 4;
 /// A start waits so long for the index to be made from the log. Payments do not need it, so after that the
 /// node goes on, and reads that do need it fail until it is whole.
@@ -98,12 +98,13 @@ pub(crate) struct Shared {
     pub recent: RwLock<Recent>,
     /// As `recent` has it. A reader of low priority that took that lock could hold up the applier.
     head_number: AtomicU64,
-    old: Mutex<OldBlocks>,
+    pub old: Mutex<OldBlocks>,
     /// The same for those that were decoded thin.
     old_thin: Mutex<OldBlocks>,
     /// The index's links of the blocks that were applied lately, in a ring. They spare a read of the index.
     links: Box<[AtomicU64]>,
     pub archive: std::sync::OnceLock<crate::archived::ArchiveReader>,
+    pub searches: crate::logs::Searches,
     decoding: [Mutex<()>; LARGE_DECODES_MAX],
     pub cluster: watch::Sender<Arc<ClusterState>>,
     heads: watch::Sender<u64>,
@@ -197,6 +198,7 @@ impl Ledger {
             recent: RwLock::new(Recent::new(options.blocks_bytes - old_bytes - receipts_bytes)),
             decoding: Default::default(),
             archive: Default::default(),
+            searches: Default::default(),
             head_number: 0.into(),
             old: Mutex::new(OldBlocks::new(old_bytes - old_bytes / THIN_BLOCKS_SHARE)),
             old_thin: Mutex::new(OldBlocks::new(old_bytes / THIN_BLOCKS_SHARE)),
@@ -223,7 +225,7 @@ impl Ledger {
         let mut recent = self.0.recent.write();
         let first = Self::first_to_open(position);
         for number in first..=position.block {
-            let block = self.read_block(number, Block::decode)?;
+            let block = self.read_block(number, Block::decode, usize::MAX)?;
             if number > first {
                 check_parent(recent.head(), &block)?;
             }
@@ -369,6 +371,16 @@ impl Ledger {
 
     /// With `may_be_thin`, it may lack its write set.
     pub(crate) fn committed_block_as(&self, number: u64, may_be_thin: bool) -> Result<Arc<Block>> {
+        self.committed_block_within(number, may_be_thin, usize::MAX)
+    }
+
+    /// It decodes none whose contents take over `bytes_max`.
+    pub(crate) fn committed_block_within(
+        &self,
+        number: u64,
+        may_be_thin: bool,
+        bytes_max: usize,
+    ) -> Result<Arc<Block>> {
         self.check_committed(number)?;
         let (old, decode): (_, Decode) = match may_be_thin {
             true => (&self.0.old_thin, Block::decode_thin),
@@ -378,8 +390,12 @@ impl Ledger {
         if let Some(block) = self.recent_block(number).or_else(kept) {
             return Ok(block);
         }
-        let block =
-            self.read_old_block(number, decode).or_else(|it| self.archived_block(number, it))?;
+        let block = match self.read_old_block(number, decode, bytes_max) {
+            Err(error) if !matches!(error, Error::Large { .. }) => {
+                self.archived_block(number, error, bytes_max)?
+            }
+            read => read?,
+        };
         let evicted = old.lock().insert(&block);
         evicted.into_iter().filter_map(Arc::into_inner).for_each(Block::discard);
         Ok(block)
@@ -408,21 +424,21 @@ impl Ledger {
         if number <= head { Ok(()) } else { Err(Error::Future { number, head }) }
     }
 
-    fn read_block(&self, number: u64, decode: Decode) -> Result<Arc<Block>> {
+    fn read_block(&self, number: u64, decode: Decode, bytes_max: usize) -> Result<Arc<Block>> {
         if number == 0 {
             return Ok(self.0.genesis_block.clone());
         }
-        self.decode_in_turn(number, &self.0.log.block(number)?, decode)
+        self.decode_in_turn(number, &self.0.log.block(number)?, decode, bytes_max)
     }
 
     /// The same as [`Self::read_block`], for one that no later block in memory vouches for.
-    fn read_old_block(&self, number: u64, decode: Decode) -> Result<Arc<Block>> {
+    fn read_old_block(&self, number: u64, decode: Decode, bytes_max: usize) -> Result<Arc<Block>> {
         let is_own = |block: &Block| match self.0.tagger.edge(number, &block.hash) {
             edge if edge.link == self.link_of(number).load(SeqCst) => Ok(true),
             _ if let Some(hash) = self.block_hash(number) => Ok(hash == block.hash),
             edge => self.index().holds(edge),
         };
-        match self.read_block(number, decode) {
+        match self.read_block(number, decode, bytes_max) {
             Ok(block) if number == 0 || is_own(&block)? => Ok(block),
             // Under another genesis, a block does not give its own hash.
             Ok(_) | Err(Error::Block { .. }) => {
@@ -438,8 +454,13 @@ impl Ledger {
         number: u64,
         bytes: &[u8],
         decode: Decode,
+        bytes_max: usize,
     ) -> Result<Arc<Block>> {
-        let is_large = Block::plain_bytes(bytes).is_ok_and(|plain| plain > LARGE_BLOCK_BYTES);
+        let plain = Block::plain_bytes(bytes).unwrap_or(0);
+        if plain > bytes_max {
+            return Err(Error::Large { bytes: plain });
+        }
+        let is_large = plain > LARGE_BLOCK_BYTES;
         let _turn = is_large.then(|| self.0.decoding[number as usize % LARGE_DECODES_MAX].lock());
         numbered(number, decode(self.spec(), bytes)).map(Arc::new)
     }

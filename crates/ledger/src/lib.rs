@@ -20,12 +20,14 @@ mod events;
 mod extracts;
 mod find;
 mod folder;
+mod helpers;
 mod history;
 mod indexing;
 mod ledger;
 mod logs;
 mod old;
 mod overlay;
+mod picking;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod readers;
@@ -50,6 +52,7 @@ pub use folder::{Folders, create, read_genesis};
 pub use forewarn_index::{
     Archive as IndexArchive, Check as IndexCheck, HashSpan, Leave, Order, Pages, Period,
 };
+pub use helpers::on_behalf_of;
 pub use history::View;
 pub use indexing::check_index;
 pub use ledger::{Ledger, Options, check_parent, decode_block};

@@ -5,14 +5,20 @@
 //! each step reads one page of every condition's postings and follows the page that reaches
 //! furthest. The work grows with the rarest condition's blocks, not with the range.
 
+mod known;
 mod wide;
 
+use std::collections::VecDeque;
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::RangeInclusive;
-use std::thread;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256};
 use forewarn_index::Order;
+use parking_lot::Mutex;
 
+pub(crate) use self::known::Searches;
+use crate::helpers::side_by_side;
 use crate::tags::Subject;
 use crate::{Asset, Direction, Leave, Ledger, Result, Selection, TRANSFER, Tagger};
 
@@ -23,6 +29,8 @@ const ARCHIVED_POSTINGS_MAX: usize = 8;
 /// Each tag costs several disk reads in turn, so many tags are shared among threads.
 const THREADS_MAX: usize = 32;
 const TAGS_PER_THREAD_MIN: usize = 4;
+/// How long a reader's next block may wait for a search of those after it.
+const LOOK_AHEAD_TIME: Duration = Duration::from_millis(250);
 /// A range this short is cheaper to look through than to look a log filter's conditions up in.
 const SHORT_RANGE_BLOCKS: u64 = 4;
 
@@ -36,7 +44,9 @@ pub struct Candidates {
     order: Order,
     page_postings: usize,
     unsearched: RangeInclusive<u64>,
-    found: std::vec::IntoIter<u64>,
+    found: VecDeque<u64>,
+    /// For each condition that has many tags, from its first step in an archive on.
+    known: Vec<Option<known::Search>>,
 }
 
 /// All the blocks up to `through` that meet one condition.
@@ -66,7 +76,7 @@ impl Ledger {
     ) -> Result<Candidates> {
         self.check_committed(*range.end())?;
         let tagger = self.0.tagger;
-        let conditions = match *selection {
+        let mut conditions = match *selection {
             Selection::Logs { .. }
                 if range.end().saturating_sub(*range.start()) < SHORT_RANGE_BLOCKS =>
             {
@@ -80,13 +90,15 @@ impl Ledger {
                 vec![accounts.iter().flat_map(tags).collect()]
             }
         };
+        conditions.iter_mut().for_each(|tags| tags.sort_unstable());
         Ok(Candidates {
+            known: conditions.iter().map(|_| None).collect(),
             ledger: self.clone(),
             conditions,
             order,
             page_postings: wanted.clamp(1, PAGE_POSTINGS_MAX),
             unsearched: ranks(order, range),
-            found: Vec::new().into_iter(),
+            found: VecDeque::new(),
         })
     }
 
@@ -130,51 +142,50 @@ fn conditions(tagger: Tagger, addresses: &[Address], topics: &[Vec<B256>]) -> Ve
 }
 
 impl Candidates {
-    fn page(&self, tags: &[u64]) -> Result<Page> {
-        let mut shares = tags.chunks(tags.len().div_ceil(THREADS_MAX).max(TAGS_PER_THREAD_MIN));
-        let own = shares.next().unwrap_or_default();
-        let mut page = thread::scope(|scope| {
-            let leave = Leave::current();
-            let start = |tags| {
-                thread::Builder::new().spawn_scoped(scope, move || leave.during(|| self.read(tags)))
-            };
-            let others: Vec<_> = shares.map(|tags| (tags, start(tags))).collect();
-            let mut page = self.read(own)?;
-            for (tags, thread) in others {
-                let other = match thread {
-                    Ok(thread) => thread.join().expect("reading postings does not panic")?,
-                    Err(_) => self.read(tags)?,
-                };
-                page.blocks.extend(other.blocks);
-                page.through = page.through.min(other.through);
+    /// Up to `most` of the next blocks, as far as they are soon found. They are still to come.
+    pub fn upcoming(&mut self, most: usize) -> Vec<u64> {
+        let end = Instant::now() + LOOK_AHEAD_TIME;
+        let leave = match Leave::current() {
+            Leave::Until(deadline) => Leave::until(end.min(deadline)),
+            leave => leave,
+        };
+        while self.found.len() < most
+            && !self.unsearched.is_empty()
+            && !self.conditions.is_empty()
+            && Instant::now() < end
+            && leave.during(|| self.search()).is_ok()
+        {}
+        let rest = self.unsearched.clone().take_while(|_| self.conditions.is_empty());
+        self.found.iter().copied().chain(rest).take(most).map(|it| rank(self.order, it)).collect()
+    }
+
+    fn page(&mut self, condition: usize) -> Result<Page> {
+        let Self { ref ledger, order, .. } = *self;
+        let tags = &self.conditions[condition];
+        let range =
+            ranks(order, ledger.index().reach(ranks(order, self.unsearched.clone()), order));
+        let find = |tag, range, most| {
+            let blocks = ledger.index().find(tag, ranks(order, range), order, most)?;
+            Ok(blocks.into_iter().map(|number| rank(order, number)).collect())
+        };
+        let mut page = match Leave::current() {
+            Leave::None => read(tags, range, self.page_postings, &find)?,
+            _ if tags.len() < wide::TAGS_MIN => {
+                read(tags, range, self.page_postings.min(ARCHIVED_POSTINGS_MAX), &find)?
             }
-            Result::<_>::Ok(page)
-        })?;
+            _ => {
+                let take = || ledger.0.searches.take(tags, order, *range.start());
+                self.known[condition].get_or_insert_with(take).page(range, &find)?
+            }
+        };
         page.blocks.retain(|&block| block <= page.through);
         page.blocks.sort_unstable();
         page.blocks.dedup();
         Ok(page)
     }
 
-    /// Its blocks are in no order, and may go past its end.
-    fn read(&self, tags: &[u64]) -> Result<Page> {
-        let most = if Leave::current() == Leave::None { usize::MAX } else { ARCHIVED_POSTINGS_MAX };
-        let (order, page_postings) = (self.order, self.page_postings.min(most));
-        let reach = self.ledger.index().reach(ranks(order, self.unsearched.clone()), order);
-        let mut page = Page { blocks: Vec::new(), through: *ranks(order, reach).end() };
-        for &tag in tags {
-            let range = ranks(order, *self.unsearched.start()..=page.through);
-            let blocks = self.ledger.index().find(tag, range, order, page_postings)?;
-            if let Some(&last) = blocks.get(page_postings - 1) {
-                page.through = rank(order, last);
-            }
-            page.blocks.extend(blocks.into_iter().map(|number| rank(order, number)));
-        }
-        Ok(page)
-    }
-
     fn search(&mut self) -> Result<()> {
-        let pages = self.conditions.iter().map(|tags| self.page(tags));
+        let pages = (0..self.conditions.len()).map(|it| self.page(it));
         let mut pages = pages.collect::<Result<Vec<_>>>()?;
         pages.sort_by_key(|page| page.through);
         let Page { mut blocks, through } = pages.pop().expect("there is a condition");
@@ -182,10 +193,40 @@ impl Candidates {
             blocks
                 .retain(|block| *block > page.through || page.blocks.binary_search(block).is_ok());
         }
-        self.found = blocks.into_iter();
+        self.found.extend(blocks);
         self.unsearched = through + 1..=*self.unsearched.end();
         self.page_postings = PAGE_POSTINGS_MAX.min(2 * self.page_postings);
         Ok(())
+    }
+}
+
+/// A page of up to `most` postings of each tag. Its blocks are in no order, and may go past its end.
+fn read(
+    tags: &[u64],
+    range: RangeInclusive<u64>,
+    most: usize,
+    find: &impl known::Find,
+) -> Result<Page> {
+    let page = Mutex::new(Page { blocks: Vec::new(), through: *range.end() });
+    let helpers = THREADS_MAX.min(tags.len().div_ceil(TAGS_PER_THREAD_MIN)).saturating_sub(1);
+    let failure = side_by_side(tags.to_vec(), helpers, |tag| {
+        let through = page.lock().through;
+        match find(tag, *range.start()..=through, most) {
+            Ok(blocks) => {
+                let mut page = page.lock();
+                page.through = page.through.min(*blocks.get(most - 1).unwrap_or(&through));
+                page.blocks.extend(blocks);
+                Continue(())
+            }
+            Err(error) => Break(error),
+        }
+    });
+    failure.map_or(Ok(page.into_inner()), Err)
+}
+
+impl Drop for Candidates {
+    fn drop(&mut self) {
+        self.known.drain(..).flatten().for_each(|it| self.ledger.0.searches.keep(it));
     }
 }
 
@@ -193,7 +234,7 @@ impl Iterator for Candidates {
     type Item = Result<u64>;
 
     fn next(&mut self) -> Option<Result<u64>> {
-        while self.found.len() == 0 && !self.unsearched.is_empty() {
+        while self.found.is_empty() && !self.unsearched.is_empty() {
             if self.conditions.is_empty() {
                 return self.unsearched.next().map(|it| Ok(rank(self.order, it)));
             }
@@ -203,7 +244,7 @@ impl Iterator for Candidates {
                 Err(error) => return Some(Err(error)),
             }
         }
-        self.found.next().map(|it| Ok(rank(self.order, it)))
+        self.found.pop_front().map(|it| Ok(rank(self.order, it)))
     }
 
     /// At least those that it has found already.

@@ -22,6 +22,12 @@ impl OldBlocks {
         self.blocks.get(&number).cloned().inspect(|it| _ = it.sound_head())
     }
 
+    /// How many more that are like the newest would take a quarter of the room.
+    pub fn fitting(&self) -> usize {
+        let newest = self.arrivals.back().map(|number| self.blocks[number].memory_bytes());
+        newest.map_or(0, |bytes| self.bytes_max / 4 / bytes.max(1))
+    }
+
     /// Returns the blocks that no longer fit, for the caller to drop once it has let go of the lock.
     #[must_use]
     pub fn insert(&mut self, block: &Arc<Block>) -> Vec<Arc<Block>> {

@@ -6,25 +6,25 @@
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
 
 use alloy_primitives::B256;
-use forewarn_block::Block;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::accounts::Search;
-use crate::{Candidates, Event, Leave, Ledger, Order, Result, Selection, Stamp};
+use crate::helpers::side_by_side;
+use crate::picking::{Room, event_bytes, pick_within};
+use crate::{Candidates, Error, Event, Ledger, Order, Result, Selection, Stamp};
 
 /// The first wave is short, since one block may hold a busy account's whole page.
 const WAVE_BLOCKS: RangeInclusive<usize> = 2..=64;
 /// A wave ends early once it has read, or found, about this much.
 const WAVE_BYTES_MAX: usize = 1 << 20;
 /// Threads that help one wave to read whole blocks, which may come from an archive, and those for all waves.
-const HELPERS_MAX: usize = 15;
+const HELPERS_MAX: usize = 24;
 static HELPERS: Semaphore = Semaphore::const_new(64);
 
 /// A block's wanted events, of which there may be none.
@@ -42,6 +42,7 @@ pub struct Statement<'a> {
     /// The blocks after the present stretch.
     unread: Range<u64>,
     wanted: usize,
+    room: Room<'a>,
     search: Search<'a>,
     indexed: Option<Indexed<'a>>,
 }
@@ -50,6 +51,9 @@ pub struct Statement<'a> {
 struct Indexed<'a> {
     ledger: &'a Ledger,
     selection: &'a Selection,
+    room: Room<'a>,
+    /// The size of the last block's contents, if it was large. Such blocks are read one at a time.
+    large_bytes: Option<usize>,
     candidates: Peekable<Candidates>,
     /// Those taken from the candidates, of which the first have been read.
     blocks: VecDeque<u64>,
@@ -79,14 +83,29 @@ impl Ledger {
         self.check_committed(*range.end())?;
         let (search, unread) =
             (Search::new(self, selection, order), *range.start()..range.end() + 1);
-        Ok(Statement { ledger: self, selection, order, unread, wanted, search, indexed: None })
+        Ok(Statement {
+            ledger: self,
+            selection,
+            order,
+            unread,
+            wanted,
+            room: &|_| true,
+            search,
+            indexed: None,
+        })
     }
 }
 
-impl Statement<'_> {
+impl<'a> Statement<'a> {
+    /// Has it ask `room` before it holds over a megabyte or so. Without that it fails with [`Error::NoRoom`].
+    pub fn within(mut self, room: Room<'a>) -> Self {
+        self.room = room;
+        self
+    }
+
     /// Takes the next stretch of blocks, which the tables have all of or none of.
     fn begin_stretch(&mut self) -> Result<()> {
-        let Self { ledger, selection, order, wanted, .. } = *self;
+        let Self { ledger, selection, order, wanted, room, .. } = *self;
         let (first, last) = (self.unread.start, self.unread.end - 1);
         let filed = self.search.blocks().map(|it| first.max(*it.start())..=last.min(*it.end()));
         let blocks = match filed.filter(|it| !it.is_empty()) {
@@ -98,7 +117,7 @@ impl Statement<'_> {
                 filed.end() + 1..=last
             }
             Some(filed) => {
-                self.search.read(filed).inspect(|read| self.pass(read));
+                self.search.read(filed, room)?.inspect(|read| self.pass(read));
                 return Ok(());
             }
         };
@@ -108,6 +127,8 @@ impl Statement<'_> {
         self.indexed = Some(Indexed {
             ledger,
             selection,
+            room,
+            large_bytes: None,
             candidates,
             blocks,
             ready,
@@ -131,7 +152,7 @@ impl Iterator for Statement<'_> {
 
     fn next(&mut self) -> Option<Result<Found>> {
         let found = loop {
-            match self.indexed.as_mut().map_or_else(|| self.search.next(), Indexed::next) {
+            match self.indexed.as_mut().map_or_else(|| self.search.next(self.room), Indexed::next) {
                 Some(found) => break found,
                 None if self.unread.is_empty() => return None,
                 None => self.indexed = None,
@@ -151,18 +172,11 @@ impl Iterator for Statement<'_> {
 }
 
 impl Indexed<'_> {
-    fn pick(&self, block: &Block) -> Found {
-        Found {
-            stamp: block.into(),
-            events: self.selection.pick(block, 0..block.transactions.len()),
-        }
-    }
-
     /// Reads at least the first of `self.blocks`.
     fn read_wave(&mut self) {
         let Self { ledger, selection, .. } = *self;
         if let Some(block) = ledger.recent_block(self.blocks[0]) {
-            return self.ready.push_back(Ok(self.pick(&block)));
+            return self.ready.push_back(pick_within(selection, &block, 0, self.room));
         }
         let lacking = self.wanted.saturating_sub(self.events_given);
         let length = lacking.saturating_mul(self.blocks_given).div_ceil(self.events_given.max(1));
@@ -173,37 +187,39 @@ impl Indexed<'_> {
         }
         let kept = ledger.0.extracts.read(selection, self.blocks.make_contiguous(), WAVE_BYTES_MAX);
         let mut wave = Vec::from_iter(kept.into_iter().map(|found| found.map(Ok)));
-        self.decode_missing(&mut wave);
-        self.ready.extend(wave.into_iter().map_while(|found| found));
+        match self.large_bytes {
+            Some(bytes) => _ = wave[0].get_or_insert(Err(Error::Large { bytes })),
+            None => self.decode_missing(&mut wave),
+        }
+        if let Some(Err(Error::Large { bytes })) = wave[0] {
+            let (number, following) =
+                (self.blocks[0], |most| self.blocks.iter().skip(1).take(most).copied().collect());
+            let picked = ledger.pick_large(selection, (number, bytes), following, self.room);
+            self.large_bytes = picked.as_ref().ok().and_then(|it| it.1);
+            wave[0] = Some(picked.map(|it| it.0));
+        }
+        let is_read = |it: &Result<Found>| !matches!(it, Err(Error::Large { .. }));
+        self.ready.extend(wave.into_iter().map_while(|found| found.filter(is_read)));
     }
 
-    /// In order, until one fails or the wave is large enough.
+    /// In order, until one fails or is large, or the wave is large enough.
     fn decode_missing(&self, wave: &mut [Option<Result<Found>>]) {
-        let helpers = wave.iter().filter(|it| it.is_none()).skip(1).take(HELPERS_MAX).count();
-        let missing = Mutex::new(wave.iter_mut().zip(&self.blocks).filter(|(it, _)| it.is_none()));
-        let (bytes, leave) = (AtomicUsize::new(0), Leave::current());
-        let take = || missing.lock().next().filter(|_| bytes.load(Relaxed) < WAVE_BYTES_MAX);
-        let work = || {
-            while let Some((place, &number)) = take() {
-                let size = |it: &Event| size_of::<Event>() + it.log.data.data.len();
-                let found = place.insert(self.decode(number)).as_ref();
-                let more = found.map_or(WAVE_BYTES_MAX, |it| it.events.iter().map(size).sum());
-                bytes.fetch_add(more, Relaxed);
+        let Self { ledger, selection, .. } = *self;
+        let missing =
+            Vec::from_iter(wave.iter_mut().zip(&self.blocks).filter(|(it, _)| it.is_none()));
+        let helpers =
+            (1..missing.len()).take(HELPERS_MAX).map_while(|_| HELPERS.try_acquire().ok());
+        let (helpers, bytes) = (Vec::from_iter(helpers), AtomicUsize::new(0));
+        side_by_side(missing, helpers.len(), |(place, &number)| {
+            let size = |it: &Event| event_bytes(it.log.topics().len(), it.log.data.data.len());
+            let found = place.insert(ledger.pick_small(selection, number)).as_ref();
+            let more = found.map_or(WAVE_BYTES_MAX, |it| it.events.iter().map(size).sum());
+            if bytes.fetch_add(more, Relaxed) + more < WAVE_BYTES_MAX {
+                Continue(())
+            } else {
+                Break(())
             }
-        };
-        thread::scope(|scope| {
-            for permit in (0..helpers).map_while(|_| HELPERS.try_acquire().ok()) {
-                let help = move || (leave.during(work), drop(permit));
-                let _ = thread::Builder::new().spawn_scoped(scope, help);
-            }
-            work();
         });
-    }
-
-    fn decode(&self, number: u64) -> Result<Found> {
-        let block = self.ledger.committed_block(number)?;
-        self.ledger.0.extracts.keep(self.selection, &block);
-        Ok(self.pick(&block))
     }
 }
 

@@ -256,6 +256,18 @@ impl TestChain {
         self.log.append(entries).unwrap();
     }
 
+    /// Moves the log's sealed segments to an archive, which calls `wait` for each block that it gives.
+    pub fn archive(&self, wait: impl Fn() + Send + Sync + 'static) {
+        let (log, numbers) = (&self.ledger.0.log, 1..=self.ledger.head_number());
+        let blocks = Vec::from_iter(numbers.map(|it| log.block(it).unwrap()));
+        log.trim(*log.starts().last().unwrap()).unwrap();
+        self.ledger.read_archive_with(move |number| {
+            crate::Leave::check()?;
+            wait();
+            Ok(blocks[number as usize - 1].clone())
+        });
+    }
+
     /// Closes everything without flushing the store.
     pub fn stop(self) -> StoppedChain {
         self.folder

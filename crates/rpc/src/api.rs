@@ -60,7 +60,7 @@ impl Api {
         limits: Limits,
         filters: Filters,
     ) -> std::io::Result<Arc<Self>> {
-        let (feeds, pools, budget) = (Feeds::start()?, Pools::start()?, Budget::default());
+        let (feeds, pools, budget) = (Feeds::start()?, Pools::start()?, filters.budget.clone());
         Ok(Arc::new_cyclic(|api| Self {
             id: backend.status().id,
             started: Instant::now(),
@@ -102,14 +102,28 @@ impl Api {
 
     /// A block at or below the head.
     pub async fn block(&self, client: &Client, ledger: &Ledger, number: u64) -> Result<Pinned> {
+        self.block_before(client, ledger, number, &[]).await
+    }
+
+    /// The same, for a reader that will want the `following` ones next.
+    pub async fn block_before(
+        &self,
+        client: &Client,
+        ledger: &Ledger,
+        number: u64,
+        following: &[u64],
+    ) -> Result<Pinned> {
         if let Some(block) = ledger.recent_block(number) {
             return Ok(Pinned::recent(block));
         }
         let (ledger, budget) = (ledger.clone(), client.budget.clone());
-        self.pools
-            .lookups
-            .run(client.id, move || Pinned::new(read_block(&ledger, number)?, &budget))
-            .await
+        let mut following = following.to_vec();
+        let read = move || {
+            let block =
+                ledger.block_before(number, |most| following.drain(..).take(most).collect())?;
+            Pinned::new(block, &budget)
+        };
+        self.pools.lookups.run(client.id, read).await
     }
 
     /// Runs a `job` that may need much time and memory. It is given its room and its deadline.

@@ -81,6 +81,13 @@ impl Hold {
         Self { used: self.used.clone(), own: self.own.clone(), bytes: take(&mut self.bytes) }
     }
 
+    /// Counts what has a bound of its own, and so is never refused. It leaves less room for the rest.
+    pub fn add(&mut self, bytes: usize) {
+        self.used.fetch_add(bytes, Relaxed);
+        self.own.iter().for_each(|own| _ = own.fetch_add(bytes, Relaxed));
+        self.bytes += bytes;
+    }
+
     /// False, and no change, if the budget has no room.
     #[must_use]
     pub fn grow(&mut self, bytes: usize, claim: Claim) -> bool {

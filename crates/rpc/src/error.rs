@@ -118,11 +118,12 @@ impl Error {
 
 impl From<forewarn_ledger::Error> for Error {
     fn from(error: forewarn_ledger::Error) -> Self {
-        use forewarn_ledger::Error::{Doubted, Future, OutsideWindow, Thinned};
+        use forewarn_ledger::Error::{Doubted, Future, NoRoom, OutsideWindow, Thinned};
         match error {
             Future { .. } | OutsideWindow { .. } | Doubted { .. } | Thinned { .. } => {
                 Self::failed(error)
             }
+            NoRoom => Self::out_of_memory(),
             _ if error.is_unindexed() => {
                 Self::unavailable(format_args!("{error}; try another node"))
             }

@@ -21,6 +21,8 @@ pub(crate) const SMALL_BYTES_MAX: usize = 64 << 10;
 /// How many running jobs may each hold over so many bytes. The others wait. With a sandbox's own
 /// limit, all of them fit in [`HELD_FOR_LARGE_READS_MAX`].
 pub(crate) const LANES: [(usize, usize); 2] = [(2 << 20, 4), (12 << 20, 1)];
+/// What a future takes besides itself, while it is one of many.
+pub(crate) const TASK_BYTES: usize = 256;
 /// Counted for each call, besides its text: its future, and an envelope with a short answer.
 pub(crate) const CALL_BYTES: usize = 1 << 10;
 pub(crate) const SHORT_ANSWER_BYTES: usize = CALL_BYTES / 2;
@@ -52,9 +54,11 @@ pub(crate) const FEE_HISTORY_PERCENTILES_MAX: usize = 100;
 pub(crate) const FILTER_TERMS_MAX: usize = 1_000;
 /// Filters and subscriptions that a node keeps for one client, and half of what it keeps for all. Each
 /// counts once more for every
-/// [`WATCH_TERMS`] of its terms, which bounds their memory to some tens of megabytes.
+/// [`WATCH_TERMS`] of its terms, or by its size if that is more than so many [`WATCH_BYTES`].
 pub(crate) const WATCHES_MAX: usize = 16_384;
 pub(crate) const WATCH_TERMS: usize = 32;
+/// For the node's own, and for copies. So each kind takes 96 MiB at most, which [`HELD_MAX`] includes.
+pub(crate) const WATCH_BYTES: [usize; 2] = [3 << 10, 1 << 10];
 /// Copies of other nodes' filters that a node keeps for one client, and for all. They count as filters do.
 pub(crate) const COPIES_MAX: [usize; 2] = [4 * WATCHES_MAX, 6 * WATCHES_MAX];
 /// How long a filter that nobody polls is kept.

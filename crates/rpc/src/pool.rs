@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use forewarn_ledger::Leave;
+use forewarn_ledger::{Leave, on_behalf_of};
 use forewarn_types::Niceness;
 use metrics::{Counter, counter};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -59,10 +59,11 @@ impl Pools {
             statements: Pool::start("statements", 64, 8_192, 128)?,
         };
         let archive = Arc::new(Pool::start("archive-reads", 8, 1_024, 16)?);
-        for pool in [&mut pools.lookups, &mut pools.calls, &mut pools.scans, &mut pools.statements]
-        {
+        for pool in [&mut pools.calls, &mut pools.scans, &mut pools.statements] {
             pool.archive = Some(archive.clone());
         }
+        // These take a request or two each, so a client that follows the chain needs many at once.
+        pools.lookups.archive = Some(Pool::start("archive-reads", 24, 1_024, 48)?.into());
         Ok(pools)
     }
 }
@@ -190,7 +191,11 @@ impl Pool {
     ) -> Result<T> {
         match (self.run_here(client, job.clone()).await, &self.archive) {
             (Err(error), Some(archive)) if error.needs_archive() => {
-                let job = || Leave::until(Instant::now() + ARCHIVE_TIMEOUT).during(job);
+                let job = move || {
+                    on_behalf_of(client.0, || {
+                        Leave::until(Instant::now() + ARCHIVE_TIMEOUT).during(job)
+                    })
+                };
                 archive.run_here(client, job).await
             }
             (result, _) => result,

@@ -28,6 +28,8 @@ use crate::Objects;
 /// Under way at once. Those that have outlived their deadline count, so a volume that hangs takes no more
 /// threads or memory than this.
 const CALLS_MAX: usize = 16;
+/// A bucket's calls end at their deadline. This is enough for all of a node's readers, so that none waits for another.
+const BUCKET_CALLS_MAX: usize = 128;
 /// Between two tries. It doubles from the first to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
 /// For how long to try again in a folder, where the kernel has done so already, or in a bucket that has never
@@ -84,7 +86,8 @@ impl<B: Backend> Storage<B> {
     fn start(place: String, backend: B, deadline: Duration) -> io::Result<Arc<dyn Objects>> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
-        let (calls, runtime) = (Arc::new(Semaphore::new(CALLS_MAX)), Some(runtime));
+        let calls_max = if B::IS_FOLDER { CALLS_MAX } else { BUCKET_CALLS_MAX };
+        let (calls, runtime) = (Arc::new(Semaphore::new(calls_max)), Some(runtime));
         let caller = Caller { place, deadline, calls, has_answered: false.into(), runtime };
         Ok(Arc::new(Self { backend, caller: caller.into() }))
     }

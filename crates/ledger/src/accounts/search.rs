@@ -12,7 +12,8 @@ use super::note_page;
 use super::row::{Place, Row, address, place};
 use super::table::{CHUNK_BYTES, Table};
 use crate::extracts::bucket::Filing;
-use crate::{EventRef, Found, Ledger, Order, Result, Selection};
+use crate::picking::{Room, fit};
+use crate::{Error, EventRef, Found, Ledger, Order, Result, Selection};
 
 /// A search gives up once it has passed over so many rows, and so many more for each that it wanted.
 /// The index then finds a shop's few refunds among its sales.
@@ -20,6 +21,8 @@ const UNWANTED_MAX: usize = 1024;
 const UNWANTED_EACH: usize = 64;
 /// The chunks of one read, unless a single block has more.
 const READ_CHUNKS: RangeInclusive<usize> = 2..=16;
+/// What a chunk may take as rows, and then as events.
+const DECODED_CHUNK_BYTES: usize = 16 * CHUNK_BYTES;
 const FIRST_WAVE_TABLES: usize = 4;
 
 pub struct Search<'a> {
@@ -74,21 +77,30 @@ impl<'a> Search<'a> {
 
     /// Reads the first of `blocks`, which it must have, for [`Self::next`] to give. Returns which.
     /// If that fails it has no blocks any more.
-    pub fn read(&mut self, blocks: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+    pub fn read(
+        &mut self,
+        blocks: RangeInclusive<u64>,
+        room: Room,
+    ) -> Result<Option<RangeInclusive<u64>>> {
         let (blocks, reads) = self.plan(blocks);
+        // A read's first and last chunks are mostly other accounts'.
+        let bytes = |it: &Read| {
+            it.chunks.len() * CHUNK_BYTES + it.chunks.len().saturating_sub(2) * DECODED_CHUNK_BYTES
+        };
+        fit(room, reads.iter().map(bytes).sum())?;
         self.wave_tables = self.tables.len().min(2 * self.wave_tables);
         self.read_chunks = (2 * self.read_chunks).min(*READ_CHUNKS.end());
         if self.fetch(reads).is_err() {
             self.ledger.0.accounts.is_spoilt.store(true, Relaxed);
             (self.tables, self.rows) = Default::default();
-            return None;
+            return Ok(None);
         }
         self.rows.sort_by_cached_key(|(_, row)| (row.block, row.offset));
         self.rows.dedup_by_key(|(_, row)| (row.block, row.offset));
         if self.order == Order::Ascending {
             self.rows.reverse();
         }
-        Some(blocks)
+        Ok(Some(blocks))
     }
 
     /// A wave ends within the first table that has more than one read's worth.
@@ -159,7 +171,7 @@ impl<'a> Search<'a> {
     }
 
     /// The next block that was read and may have wanted events, which ascend.
-    pub fn next(&mut self) -> Option<Result<Found>> {
+    pub fn next(&mut self, room: Room) -> Option<Result<Found>> {
         let Self { ledger, selection, .. } = *self;
         loop {
             let &(table, Row { block, .. }) = self.rows.last()?;
@@ -174,8 +186,14 @@ impl<'a> Search<'a> {
             if has_odd && matches!(selection, Selection::Logs { .. }) {
                 // The index knows such logs' contracts, so fewer blocks are read in vain.
                 self.patience = self.patience.saturating_sub(UNWANTED_EACH);
-                match ledger.committed_block(block) {
-                    Ok(block) => events = selection.pick(&block, 0..block.transactions.len()),
+                let found = ledger.pick_small(selection, block).or_else(|error| match error {
+                    Error::Large { bytes } => {
+                        Ok(ledger.pick_large(selection, (block, bytes), |_| Vec::new(), room)?.0)
+                    }
+                    _ => Err(error),
+                });
+                match found {
+                    Ok(found) => events = found.events,
                     Err(error) => return Some(Err(error)),
                 }
             }

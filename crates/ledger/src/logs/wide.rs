@@ -1,7 +1,8 @@
 //! Keeps a search for many tags moving in an archive.
 //!
 //! There each tag costs requests, and a step gives nothing until it has them all. So it gets only half of its
-//! job's time. In the rest, the job reads blocks in turn, and can say how far it got.
+//! job's time. In the rest, the job reads every block, and can say how far it got. The next job
+//! [goes on with the step](super::known).
 
 use std::io::ErrorKind::TimedOut;
 use std::time::Instant;
@@ -9,7 +10,7 @@ use std::time::Instant;
 use crate::{Error, Leave, Result};
 
 /// Fewer take a few round trips, and need all their time only if the archive is failing.
-const TAGS_MIN: usize = 256;
+pub(super) const TAGS_MIN: usize = 256;
 
 /// Runs a `step` that looks up so many `tags`. False if it has had its share of the time.
 pub(super) fn try_step(tags: usize, step: impl FnOnce() -> Result<()>) -> Result<bool> {

@@ -15,9 +15,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use super::cursors::{Cursor, Handle, Order, Outcome, Progress, Topic, first_keeper, not_found};
+use crate::budget::{Budget, Hold};
 use crate::clients::ClientId;
 use crate::error::{Error, Result};
-use crate::limits::{COPIES_MAX, FILTER_LIFETIME, WATCH_TERMS, WATCHES_MAX};
+use crate::limits::{COPIES_MAX, FILTER_LIFETIME, WATCH_BYTES, WATCH_TERMS, WATCHES_MAX};
 
 /// A keeper's right to a filter: a round, and a random number.
 pub(super) type Ballot = (u32, u64);
@@ -64,12 +65,19 @@ pub(super) enum Answer {
 
 /// What a keeper knows, while nobody has outbid it. Its lock orders this node's work on the filter.
 pub(super) type Turn = Arc<tokio::sync::Mutex<Option<Box<super::keeper::Lead>>>>;
-pub(super) type WatchRoom = [OwnedSemaphorePermit; 2];
+pub(super) type WatchRoom = ([OwnedSemaphorePermit; 2], Hold);
+
+/// What a filter takes, with so many `terms`. Their lists may have grown by doubling.
+fn filter_bytes(terms: usize) -> usize {
+    768 + 64 * terms
+}
 
 pub(crate) struct Filters {
     node: NodeId,
     /// Random for each start.
     pub run: u32,
+    /// The node's, in which they all count.
+    pub budget: Budget,
     /// `None` once they have been handed to the node's next run.
     kept: Mutex<Option<HashMap<U128, Box<Kept>>>>,
     /// For those that this node has made, and for its subscriptions.
@@ -111,30 +119,46 @@ pub(super) struct Saved {
 struct Room {
     all: Arc<Semaphore>,
     each_max: usize,
+    /// For each of those.
+    bytes: usize,
     /// Each client's part, while it uses any.
     shares: Mutex<HashMap<ClientId, Weak<Semaphore>>>,
 }
 
 impl Room {
-    fn new([each_max, all_max]: [usize; 2]) -> Self {
-        Self { all: Arc::new(Semaphore::new(all_max)), each_max, shares: Mutex::default() }
+    fn new([each_max, all_max]: [usize; 2], bytes: usize) -> Self {
+        Self {
+            all: Arc::new(Semaphore::new(all_max * bytes)),
+            each_max,
+            bytes,
+            shares: Mutex::default(),
+        }
     }
 
-    fn reserve(&self, client: ClientId, terms: usize) -> Result<WatchRoom> {
+    fn reserve(
+        &self,
+        client: ClientId,
+        terms: usize,
+        bytes: usize,
+        budget: &Budget,
+    ) -> Result<WatchRoom> {
+        let counted = bytes.max(self.bytes * (1 + terms / WATCH_TERMS));
         let take = |room: &Arc<Semaphore>| {
-            room.clone().try_acquire_many_owned((1 + terms / WATCH_TERMS) as u32).map_err(|_| {
+            room.clone().try_acquire_many_owned(counted as u32).map_err(|_| {
                 let limit = self.each_max;
                 Error::limit(format_args!("too many filters and subscriptions: limit {limit}"))
             })
         };
         let mut shares = self.shares.lock();
         let share = shares.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Semaphore::new(self.each_max));
+            let share = Arc::new(Semaphore::new(self.each_max * self.bytes));
             shares.retain(|_, it| it.strong_count() > 0);
             shares.insert(client, Arc::downgrade(&share));
             share
         });
-        Ok([take(&share)?, take(&self.all)?])
+        let (permits, mut hold) = ([take(&share)?, take(&self.all)?], budget.hold());
+        hold.add(bytes);
+        Ok((permits, hold))
     }
 }
 
@@ -143,15 +167,21 @@ impl Filters {
         Self {
             node,
             run: rand::random(),
+            budget: Budget::default(),
             kept: Mutex::new(Some(HashMap::new())),
-            own_room: Room::new([WATCHES_MAX, 2 * WATCHES_MAX]),
-            copies_room: Room::new(COPIES_MAX),
+            own_room: Room::new([WATCHES_MAX, 2 * WATCHES_MAX], WATCH_BYTES[0]),
+            copies_room: Room::new(COPIES_MAX, WATCH_BYTES[1]),
         }
     }
 
-    /// Room for one more filter or subscription: on this node, and in its client's half of that.
-    pub(super) fn reserve(&self, client: ClientId, terms: usize) -> Result<WatchRoom> {
-        self.own_room.reserve(client, terms)
+    /// Room for one more subscription, of so many `bytes`: on this node, and in its client's half of that.
+    pub(super) fn reserve(
+        &self,
+        client: ClientId,
+        terms: usize,
+        bytes: usize,
+    ) -> Result<WatchRoom> {
+        self.own_room.reserve(client, terms, bytes, &self.budget)
     }
 
     fn kept(&self) -> Result<MappedMutexGuard<'_, HashMap<U128, Box<Kept>>>> {
@@ -161,7 +191,8 @@ impl Filters {
 
     fn admit(&self, id: U128, cursor: Cursor, share: Option<Share>) -> Result<Box<Kept>> {
         let room = if first_keeper(id) == self.node { &self.own_room } else { &self.copies_room };
-        let (_room, now) = (room.reserve(cursor.owner, cursor.topic.terms())?, Instant::now());
+        let (terms, now) = (cursor.topic.terms(), Instant::now());
+        let _room = room.reserve(cursor.owner, terms, filter_bytes(terms), &self.budget)?;
         Ok(Box::new(Kept { cursor, share, polled: now, heard: now, is_doubted: false, _room }))
     }
 

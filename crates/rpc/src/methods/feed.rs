@@ -158,6 +158,14 @@ pub(super) struct Feed {
 }
 
 impl Feed {
+    /// What one takes while it runs, with so many `terms`: each in a list, and under two of the matcher's keys.
+    pub fn bytes(terms: usize) -> usize {
+        fn size_of_future<F>(_: fn(Feed, Arc<Api>) -> F) -> usize {
+            size_of::<F>()
+        }
+        size_of_future(Self::run) + 1024 + 96 * terms
+    }
+
     pub async fn run(mut self, api: Arc<Api>) {
         let Err(reason) = self.follow(&api).await;
         let _ = self.outbox.send(Notice::Ended(reason)).await;
@@ -170,7 +178,7 @@ impl Feed {
             self.after = (last + 1, Offset::START);
         }
         let watch = match &self.subject {
-            Subject::Events(selection) => Some(self.matcher.watch(self.id, selection.clone())),
+            Subject::Events(selection) => Some(self.matcher.watch(selection.clone())),
             _ => None,
         };
         // However long its past takes, the subscriber is not too slow.
@@ -199,8 +207,8 @@ impl Feed {
                     }
                     _ => (vec![first], first),
                 };
-                for number in numbers {
-                    self.deliver(api, number, transactions.clone()).await?;
+                for (at, &number) in numbers.iter().enumerate() {
+                    self.deliver(api, number, &numbers[at + 1..], transactions.clone()).await?;
                 }
                 first = through + 1;
                 self.after = (first, Offset::START);
@@ -273,9 +281,15 @@ impl Feed {
         patiently(search).await
     }
 
-    async fn deliver(&mut self, api: &Api, number: u64, mut rest: Range<usize>) -> Fed {
+    async fn deliver(
+        &mut self,
+        api: &Api,
+        number: u64,
+        following: &[u64],
+        mut rest: Range<usize>,
+    ) -> Fed {
         let (ledger, client) = (api.backend.ledger().ok_or(GONE)?, &self.client);
-        let fetch = || patiently(|| api.block(client, &ledger, number));
+        let fetch = || patiently(|| api.block_before(client, &ledger, number, following));
         let mut waiting = fetch().await?.downgrade();
         while !rest.is_empty() {
             // A feed that waits does not keep its block in memory.
@@ -418,6 +432,11 @@ async fn patiently<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Fe
             result => return result.map_err(|_| GONE),
         }
     }
+}
+
+#[test]
+fn a_client_has_room_for_all_its_subscriptions_if_each_has_a_few_terms() {
+    assert!(Feed::bytes(6) <= crate::limits::WATCH_BYTES[0], "{}", Feed::bytes(6));
 }
 
 #[tokio::test]

@@ -15,13 +15,14 @@ use serde_json::json;
 use super::cursors::Place;
 use super::seams::Seam;
 use crate::Limits;
-use crate::api::read_block;
 use crate::args::{Blocks, Filter};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::limits::{POLL_BYTES_MAX, REPLY_BYTES_MAX};
+use crate::limits::{POLL_BYTES_MAX, REPLY_BYTES_MAX, WORK_TIMEOUT};
 use crate::request::{Origin, Request, strictly};
 use crate::room::Room;
+
+const TIMEOUT: &str = "query timeout exceeded";
 
 /// The logs of a range's first blocks.
 pub(super) struct Page {
@@ -123,11 +124,29 @@ fn search(
     let (first, mut count) = (*range.start(), 0);
     // The block that takes the logs past what every library accepts.
     let mut overfilling = None;
-    'blocks: for (opened, number) in ledger.blocks_with_logs(range, addresses, topics)?.enumerate()
-    {
-        let number = number?;
-        let (count_before, bytes_before) = (count, page.logs.len());
-        let block = read_block(ledger, number)?;
+    // The last that was reached in half the time. A second try may be slower than this one.
+    let mut halfway = None::<u64>;
+    let (mut candidates, mut done) = (ledger.blocks_with_logs(range, addresses, topics)?, None);
+    'blocks: for opened in 0.. {
+        let Some(number) = candidates.next() else { break };
+        let block = number.and_then(|it| ledger.block_before(it, |most| candidates.upcoming(most)));
+        let block = match (block, done) {
+            (Err(_), Some(done)) if Instant::now() > deadline => {
+                page.cut = Some((
+                    TIMEOUT.into(),
+                    halfway.unwrap_or(done).min(overfilling.unwrap_or(u64::MAX) - 1),
+                ));
+                page.next = Place::after(done);
+                break;
+            }
+            (block, _) => block?,
+        };
+        let (number, count_before, bytes_before) = (block.number(), count, page.logs.len());
+        done = Some(number);
+        halfway = Some(number)
+            .filter(|_| Instant::now() + WORK_TIMEOUT / 2 < deadline)
+            .or(halfway)
+            .or(done);
         let skipped = portion.filter(|_| number == first).map_or(0, |it| it.given);
         for (at, (index, log_index, log)) in matching(&block, filter).enumerate().skip(skipped) {
             let end = page.logs.len();
@@ -158,10 +177,11 @@ fn search(
             _ if opened >= limits.log_blocks_max => {
                 format!("query needs more than {} blocks to be read", limits.log_blocks_max)
             }
-            _ if Instant::now() > deadline => "query timeout exceeded".into(),
+            _ if Instant::now() > deadline => TIMEOUT.into(),
             _ => continue,
         };
-        page.cut = Some((limit, overfilling.unwrap_or(number) - 1));
+        let in_time = halfway.filter(|_| limit == TIMEOUT).unwrap_or(number);
+        page.cut = Some((limit, in_time.min(overfilling.unwrap_or(number) - 1)));
         page.logs.0.truncate(bytes_before);
         page.next = Place { block: number, given: 0 };
         break;

@@ -4,13 +4,13 @@
 //! A subscription is filed under a hash of the fields that it fixes, and which fields those are is its *shape*. An
 //! event costs one look-up for each shape in use, however many subscriptions there are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{BuildHasher, Hasher};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use alloy_primitives::map::{DefaultHashBuilder, Entry, HashMap};
-use alloy_primitives::{Address, B256, U128};
+use alloy_primitives::map::{DefaultHashBuilder, HashMap};
+use alloy_primitives::{Address, B256};
 use forewarn_block::Block;
 use forewarn_ledger::{Asset, Direction, Selection, TRANSFER, for_each_event};
 use parking_lot::Mutex;
@@ -18,6 +18,9 @@ use tokio::sync::Notify;
 
 /// A subscription that has so many waiting has its last one widened instead.
 const LEADS_MAX: usize = 32;
+/// A key's low bits, which are zero, so that it can be filed with a place.
+const PLACES: u64 = (1 << 16) - 1;
+const _: () = assert!(2 * crate::limits::WATCHES_MAX as u64 <= PLACES);
 pub(super) const WHOLE_BLOCK: Range<usize> = 0..usize::MAX;
 
 /// Where a subscription may have events. It has none between its leads.
@@ -40,7 +43,10 @@ struct State {
     seen: Option<u64>,
     /// How many keys have each shape. Bit 0 is the address, and the topics follow.
     shapes: BTreeMap<u8, usize>,
-    by_key: HashMap<u64, HashMap<U128, Arc<Inbox>>>,
+    /// Each key with the place of an inbox. There may be millions.
+    filed: BTreeSet<u64>,
+    inboxes: Vec<Option<Arc<Inbox>>>,
+    free_places: Vec<usize>,
 }
 
 struct Inbox {
@@ -53,7 +59,7 @@ struct Inbox {
 /// One subscription's place in a [`Matcher`], which it leaves when this is dropped.
 pub(super) struct Watch {
     matcher: Arc<Matcher>,
-    id: U128,
+    place: usize,
     inbox: Arc<Inbox>,
 }
 
@@ -64,23 +70,31 @@ impl Matcher {
     }
 
     /// Its first lead is all the blocks so far.
-    pub fn watch(self: &Arc<Self>, id: U128, selection: Arc<Selection>) -> Watch {
+    pub fn watch(self: &Arc<Self>, selection: Arc<Selection>) -> Watch {
         let inbox = Arc::new(Inbox { selection, leads: Mutex::default(), news: Notify::new() });
         let mut state = self.state.lock();
         match state.seen {
             Some(seen) => inbox.add(0..=seen, WHOLE_BLOCK),
             None => inbox.close(),
         }
+        let place = state.free_places.pop().unwrap_or_else(|| {
+            state.inboxes.push(None);
+            state.inboxes.len() - 1
+        });
+        state.inboxes[place] = Some(inbox.clone());
         for (shape, key) in self.keys(&inbox.selection) {
             *state.shapes.entry(shape).or_default() += 1;
-            state.by_key.entry(key).or_default().insert(id, inbox.clone());
+            state.filed.insert(key | place as u64);
         }
-        Watch { matcher: self.clone(), id, inbox }
+        Watch { matcher: self.clone(), place, inbox }
     }
 
     /// For each block in turn.
     pub fn look(&self, block: &Block) {
-        let State { seen, shapes, by_key } = &mut *self.state.lock();
+        let State { seen, shapes, filed, inboxes, .. } = &mut *self.state.lock();
+        let under = |key: u64| {
+            filed.range(key..=key | PLACES).flat_map(|it| &inboxes[(it & PLACES) as usize])
+        };
         let number = *seen.insert(block.number());
         let count = if shapes.is_empty() { 0 } else { block.transactions.len() };
         // Thousands may be filed under a key that most events have. Each is told once, and picks for itself.
@@ -88,12 +102,12 @@ impl Matcher {
         for_each_event(block, 0..count, true, |event| {
             let (address, at) = (event.log.address.into_word(), event.transaction_index);
             let key = |&shape| self.key(shape, [&address].into_iter().chain(event.log.topics));
-            for key in shapes.keys().map(key).filter(|key| by_key.contains_key(key)) {
+            for key in shapes.keys().map(key).filter(|&key| under(key).next().is_some()) {
                 spans.entry(key).or_insert(at..at).end = at + 1;
             }
         });
         for (key, span) in spans {
-            by_key[&key].values().for_each(|inbox| inbox.add(number..=number, span.clone()));
+            under(key).for_each(|inbox| inbox.add(number..=number, span.clone()));
         }
     }
 
@@ -116,7 +130,7 @@ impl Matcher {
         for (_, field) in fields.enumerate().filter(|(at, _)| shape >> at & 1 == 1) {
             hasher.write(field.as_slice());
         }
-        hasher.finish()
+        hasher.finish() & !PLACES
     }
 
     /// Each wanted event has one of these shapes and keys.
@@ -157,9 +171,8 @@ impl Matcher {
 }
 
 impl State {
-    /// Once for each key.
     fn inboxes(&self) -> impl Iterator<Item = &Arc<Inbox>> {
-        self.by_key.values().flat_map(HashMap::values)
+        self.inboxes.iter().flatten()
     }
 }
 
@@ -208,15 +221,12 @@ impl Watch {
 
 impl Drop for Watch {
     fn drop(&mut self) {
-        let State { shapes, by_key, .. } = &mut *self.matcher.state.lock();
+        let State { shapes, filed, inboxes, free_places, .. } = &mut *self.matcher.state.lock();
+        inboxes[self.place] = None;
+        free_places.push(self.place);
         for (shape, key) in self.matcher.keys(&self.inbox.selection) {
             shapes.entry(shape).and_modify(|keys| *keys -= 1);
-            if let Entry::Occupied(filed) =
-                by_key.entry(key).and_modify(|it| _ = it.remove(&self.id))
-                && filed.get().is_empty()
-            {
-                filed.remove();
-            }
+            filed.remove(&(key | self.place as u64));
         }
         shapes.retain(|_, keys| *keys > 0);
     }
@@ -236,7 +246,7 @@ mod tests {
         let topics =
             vec![vec![wallet.address.into_word()], vec![B256::ZERO, B256::with_last_byte(1)]];
         let logs = Selection::Logs { addresses: vec![Address::ZERO, REGISTER], topics };
-        let watch = matcher.watch(U128::ONE, logs.into());
+        let watch = matcher.watch(logs.into());
         let leads = || {
             let all = std::iter::from_fn(|| watch.next().now_or_never()?);
             Vec::from_iter(all.map(|it| (it.blocks, it.transactions)))
@@ -255,6 +265,6 @@ mod tests {
         assert_eq!(watch.next().now_or_never(), Some(None));
         drop(watch);
         let state = matcher.state.lock();
-        assert!(state.by_key.is_empty() && state.shapes.is_empty());
+        assert!(state.filed.is_empty() && state.shapes.is_empty());
     }
 }

@@ -41,6 +41,7 @@ pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Subscriber, Subscriptions};
 pub(crate) use self::unapplied::Unapplied;
 use crate::args::{LogsQuery, TransfersQuery};
+use crate::budget::Claim;
 use crate::clients::usage;
 use crate::error::{Error, Result};
 use crate::json::Json;
@@ -62,10 +63,12 @@ pub(crate) async fn dispatch(
         "eth_sendRawTransaction" => submit::send(request, params).await,
         // Libraries send these with a payment or after it, and call the payment failed if one fails.
         // So they have the room that a payment has.
-        "eth_getTransactionReceipt" => Box::pin(blocks::receipt(request, params)).await,
+        "eth_getTransactionReceipt" => {
+            beside_payments(request, || blocks::receipt(request, params)).await
+        }
         "eth_blockNumber" => {
             params.at_most(0)?;
-            Box::pin(request.block_number()).await.map(Json::of_quantity)
+            beside_payments(request, || request.block_number()).await.map(Json::of_quantity)
         }
         "eth_chainId" => {
             params.at_most(0)?;
@@ -80,6 +83,18 @@ pub(crate) async fn dispatch(
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,
     }
+}
+
+/// A read that may have the room of a payment's receipt.
+async fn beside_payments<T, F: Future<Output = Result<T>>>(
+    request: &Request<'_>,
+    read: impl FnOnce() -> F,
+) -> Result<T> {
+    let mut room = request.client.budget.hold();
+    if !room.grow(size_of::<F>(), Claim::Receipt) {
+        return Err(Error::out_of_memory());
+    }
+    Box::pin(read()).await
 }
 
 /// A read, within the limits on memory.

@@ -3,6 +3,7 @@
 //! A page may end early at any limit, since its cursor says where. So it never leaves an event out: history
 //! that cannot be read ends the page before it, and fails the next. Recent events never wait for an archive.
 
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
@@ -16,6 +17,9 @@ use crate::limits::{POLL_BYTES_MAX, STATEMENT_EVENTS_MAX};
 use crate::objects::EVENT_BYTES;
 use crate::request::Request;
 use crate::room::Room;
+
+/// The most that one block's reading counts for, so that a client's share always has room for any.
+const READING_BYTES_MAX: usize = 48 << 20;
 
 pub(super) async fn page(request: &Request<'_>, query: PageQuery) -> Result<Json> {
     if let Some(cursor) = query.cursor {
@@ -84,9 +88,17 @@ fn write(
     let (mut end, mut count) = (cursor, 0);
     // One more shows whether there is another page, and the cursor's own is found again.
     let wanted = limit + 1 + usize::from(cursor.is_some());
+    // For what is being read, and for the page.
+    let held = RefCell::new((room, [0; 2]));
+    let fit = |part: usize, bytes| {
+        let (room, parts) = &mut *held.borrow_mut();
+        parts[part] = bytes;
+        room.fit(parts[0].min(READING_BYTES_MAX) + parts[1])
+    };
+    let fit_reading = |bytes| fit(0, bytes).is_ok();
     let has_more = 'page: {
-        for (opened, found) in ledger.statement(selection, first..=last, order, wanted)?.enumerate()
-        {
+        let statement = ledger.statement(selection, first..=last, order, wanted)?;
+        for (opened, found) in statement.within(&fit_reading).enumerate() {
             let Found { stamp, events } = match found {
                 Err(_) if count > 0 => break 'page true,
                 found => found?,
@@ -97,7 +109,7 @@ fn write(
                     break 'page true;
                 }
                 // The buffer grows by doubling, and is copied as it does.
-                room.fit(2 * bytes)?;
+                fit(1, 2 * bytes)?;
                 json.element().event(selection, &stamp, &event.borrowed());
                 (end, count) = (Some(Cursor::new(&stamp, event.offset)), count + 1);
             }

@@ -79,7 +79,8 @@ impl Subscriber {
             .into_iter()
             .for_each(|(seam, last)| _ = seam.last_block.send(last));
         for (feed, ended) in self.new.into_inner() {
-            api.feeds.spawn(ended.run_until_cancelled_owned(feed.run(api.clone())));
+            // Boxed, or the task would have room for it twice.
+            api.feeds.spawn(ended.run_until_cancelled_owned(Box::pin(feed.run(api.clone()))));
         }
     }
 }
@@ -131,8 +132,8 @@ pub(super) async fn subscribe(request: &Request<'_>, params: &Params<'_>) -> Res
             format_args!("too many subscriptions: limit {SUBSCRIPTIONS_MAX} a connection");
         return Err(Error::limit(message));
     }
-    let room =
-        request.api.filters.reserve(request.client.id, selection.map_or(0, Selection::terms))?;
+    let terms = selection.map_or(0, Selection::terms);
+    let room = request.api.filters.reserve(request.client.id, terms, Feed::bytes(terms))?;
     let (id, ended) = (new_id(request.api.id), CancellationToken::new());
     active.insert(id, ended.clone().drop_guard());
     let (heads, matcher) = request.api.feeds.heads(ledger, &request.api.backend);

@@ -44,7 +44,8 @@ pub struct Fuzzed(Arc<Server>);
 impl Fuzzed {
     /// Needs a runtime, as its methods do.
     pub fn start(backend: Arc<dyn Backend>) -> io::Result<Self> {
-        Server::start(Api::start(backend, Limits::default(), Filters::new())?).map(Self)
+        let filters = Filters::new(backend.status().id);
+        Server::start(Api::start(backend, Limits::default(), filters)?).map(Self)
     }
 
     /// The body of each request that it would take from `bytes`, if they came `piece` at a time.

@@ -20,7 +20,7 @@ use super::http::{Broken, Manner};
 use super::outbox::{Outbox, TURN_BYTES, come_back};
 use super::response::Response;
 use crate::budget::{Budget, Claim, Hold};
-use crate::limits::{CALL_BYTES, PIPELINED_MAX};
+use crate::limits::{PIPELINED_MAX, TASK_BYTES};
 
 struct Turn<'a> {
     response: BoxFuture<'a, Response>,
@@ -70,11 +70,11 @@ impl<'a, 'o> Turns<'a, 'o> {
         head_bytes: usize,
         budget: Option<&Budget>,
     ) {
+        let bytes = size_of_val(&response) + head_bytes + 2 * size_of::<Turn>() + TASK_BYTES;
         let (mut response, mut hold) = (response.boxed(), None);
         if !self.queue.is_empty() {
             hold = budget.map(Budget::hold);
-            self.is_uncounted |=
-                !hold.as_mut().is_some_and(|it| it.grow(CALL_BYTES + head_bytes, Claim::Request));
+            self.is_uncounted |= !hold.as_mut().is_some_and(|it| it.grow(bytes, Claim::Request));
             if share.pays() {
                 let (run, result) = response.remote_handle();
                 self.ahead.push(run.boxed());
@@ -153,7 +153,9 @@ impl<'a, 'o> Turns<'a, 'o> {
         }
         if self.queue.is_empty() {
             self.is_uncounted = false;
-            self.queue.shrink_to(4);
+        }
+        if self.queue.len() <= self.queue.capacity() / 4 {
+            self.queue.shrink_to(4.max(2 * self.queue.len()));
         }
         if self.is_over || self.outbox.has_stalled() { Err(Broken::Gone) } else { Ok(()) }
     }

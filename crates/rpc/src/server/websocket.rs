@@ -27,7 +27,7 @@ use super::outbox::{Outbox, come_back};
 use super::socket::Input;
 use crate::budget::Hold;
 use crate::clients::Client;
-use crate::limits::STALL_TIMEOUT;
+use crate::limits::{STALL_TIMEOUT, TASK_BYTES};
 use crate::methods::{Notice, Subscriber, Subscriptions};
 use crate::reply::{Fate, Reply};
 use crate::request::{Origin, Request};
@@ -174,7 +174,10 @@ impl Server {
                             seat,
                             Subscriber::new(subscriptions.clone()),
                         );
-                        requests.push(answer.map(move |answer| (answer, share, is_late)));
+                        // If this fills the budget, the request is refused at its first step.
+                        let mut room = client.budget.hold();
+                        room.add(size_of_val(&answer) + TASK_BYTES);
+                        requests.push(answer.map(move |answer| (answer, share, is_late, room)));
                     }
                     Ok(Incoming::Ping(data)) => frames::send_control(outbox, Control::Pong, data),
                     Ok(Incoming::Pong(number)) => subscriptions.note_pong(number),
@@ -196,7 +199,7 @@ impl Server {
                     _ => has_notices = false,
                 }
             }
-            flight::run(&mut requests, context, |((reply, subscriber), share, is_late)| {
+            flight::run(&mut requests, context, |((reply, subscriber), share, is_late, _)| {
                 awaited -= usize::from(!is_late);
                 reads.remove(share);
                 if !reply.awaiting.is_empty() && outbox.peer_has_closed() {

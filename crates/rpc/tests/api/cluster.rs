@@ -163,6 +163,13 @@ impl Cluster {
         self.shared.commit(transactions.into_iter().collect())
     }
 
+    /// See [`TestChain::archive`]. The cluster must have one node.
+    pub fn archive(&self, wait: impl Fn() + Send + Sync + 'static) {
+        self.shared.chains.lock().nodes[0].0.log.set_segment_bytes(1);
+        (0..2).for_each(|_| drop(self.commit([])));
+        self.shared.chains.lock().nodes[0].0.archive(wait);
+    }
+
     /// Commits an operator's order on every node.
     pub fn order(&self, command: Command) {
         let order = Order { by: Orderer::Operator, at_ms: 0, command }.to_bytes();

@@ -1,6 +1,7 @@
 //! The API as a client sees it, over real sockets and real ledgers, with consensus played by the
 //! test. `tests/clients` runs the client libraries against a real cluster.
 
+mod archived;
 mod arguments;
 mod balancer;
 mod chain;

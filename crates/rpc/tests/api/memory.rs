@@ -1,7 +1,9 @@
 //! What clients can make a node hold, by sending much and reading nothing.
 
 use alloy_primitives::{U256, hex};
-use forewarn_ledger::testing::Wallet;
+use forewarn_ledger::testing::{TestChain, Wallet};
+use forewarn_ledger::{Options, TRANSFER};
+use forewarn_rpc::Limits;
 use futures::SinkExt;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -132,4 +134,66 @@ async fn a_large_receipt_that_does_not_fit_is_never_called_a_refusal() {
             cluster.nodes[0].ask("eth_getTransactionReceipt", json!([error["data"]])).await;
         assert_eq!(receipt["status"], "0x1");
     }
+}
+
+async fn held_bytes(node: &Node) -> usize {
+    let metrics = node.get("/metrics").await.text().await.unwrap();
+    let held = metrics.lines().find_map(|it| it.strip_prefix("forewarn_rpc_held_bytes "));
+    held.unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn subscriptions_and_filters_count_in_the_budget_until_they_end() {
+    let cluster = Cluster::start(1).await;
+    let (node, mut client) = (&cluster.nodes[0], Client::connect(&cluster.nodes[0]).await);
+    let accounts = Vec::from_iter((0..1000).map(|it| format!("0x{it:040x}")));
+    for _ in 0..100 {
+        assert!(
+            client
+                .ask("eth_subscribe", json!(["transfers", {"account": accounts}]))
+                .await
+                .is_string()
+        );
+    }
+    assert!(held_bytes(node).await > 100 * 1000 * 64);
+    drop(client);
+    eventually(async || held_bytes(node).await < 20_000).await;
+    node.ask("eth_newFilter", json!([{"address": accounts}])).await;
+    assert!(held_bytes(node).await > 20_000);
+}
+
+#[tokio::test]
+async fn a_waiting_poll_for_a_receipt_counts_for_its_futures() {
+    const POLLS: usize = 500;
+    let cluster = Cluster::start(2).await;
+    cluster.hold(1, true);
+    cluster.commit([]);
+    let (node, mut client) = (&cluster.nodes[1], Client::connect(&cluster.nodes[1]).await);
+    let poll = call(1, "eth_getTransactionReceipt", json!([hex([7; 32])])).to_string();
+    for _ in 0..POLLS {
+        client.0.feed(Message::text(poll.clone())).await.unwrap();
+    }
+    client.0.flush().await.unwrap();
+    eventually(async || held_bytes(node).await > POLLS * 3000).await;
+}
+
+#[tokio::test]
+async fn a_short_page_of_a_large_block_needs_room_for_the_block() {
+    let options = Options { blocks_bytes: 1, ..TestChain::OPTIONS };
+    let cluster = Cluster::with_options(1, Limits::default(), options).await;
+    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
+    // Each makes 2,000 transfers from its sender.
+    let code =
+        [&hex!("6107d0 5b 80 33 7f")[..], &TRANSFER[..], &hex!("6020 5f a3 6001 90 03 80 6003 57")]
+            .concat();
+    cluster.commit((0..10).map(|_| wallet.sign(None.into(), U256::ZERO, &code)));
+    (0..3).for_each(|_| drop(cluster.commit([])));
+    let query = json!([{"account": wallet.address, "limit": 5}]);
+    let mut stalled = Vec::new();
+    for _ in 0..44 {
+        stalled.push(send_fragment_and_stall(node).await);
+    }
+    assert_error(&node.error("forewarn_getTransfers", query.clone()).await, -32005, "memory");
+    drop(stalled);
+    eventually(async || node.try_ask("forewarn_getTransfers", query.clone()).await.is_ok()).await;
 }
