@@ -172,6 +172,13 @@ impl Node {
             .open(self.cluster_dir.join("operator.log"))?;
         let mut command = Command::new(&self.binary);
         command.args(arguments).arg("--dir").arg(&self.cluster_dir);
+        // A newcomer gets any free seat. 0.5.0 lets it, and lacks the flag.
+        if self.has_site && arguments[0] == "replace-node" {
+            let help = Command::new(&self.binary).args(["replace-node", "--help"]).output()?.stdout;
+            command.args(
+                Some("--ignore-sites").filter(|it| String::from_utf8_lossy(&help).contains(it)),
+            );
+        }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(system::signal_when_we_end(&mut command, libc::SIGKILL).spawn()?)
     }
