@@ -200,7 +200,7 @@ impl TermsArgs {
 }
 
 impl Cluster {
-    /// Gives an order, and waits until it holds at every node that serves. Once it has committed, nothing fails:
+    /// Gives an order, and waits until it holds at every node, or names those that lack it. Once it has committed, nothing fails:
     /// a new key must be printed.
     fn spread(&self, command: &Command) -> Result<()> {
         self.order(command)?;
@@ -210,10 +210,10 @@ impl Cluster {
         let mut found = self.roster.clone();
         loop {
             let mut unsure = self.survey_all(&mut found);
-            // One that has restarted catches up before it serves.
+            // One that is catching up may serve before it has the order, and meanwhile goes by its old access.
             unsure.0.retain(|(_, it)| {
                 !it.as_ref().is_ok_and(|it| {
-                    it.last_order >= index || it.role == Role::Recovering && !it.is_away
+                    it.last_order >= index && (it.role != Role::Recovering || it.is_away)
                 })
             });
             if unsure.reports().next().is_none() || Instant::now() > deadline {

@@ -32,3 +32,15 @@ fn a_websocket_ends_when_its_origin_is_removed() {
     assert!(!page.is_served("eth_chainId", json!([])), "only the handshake checks the origin");
     assert!(other.is_served("eth_chainId", json!([])));
 }
+
+#[test]
+fn remove_client_names_a_node_that_is_catching_up() {
+    let mut devnet = Devnet::start(5, &[]);
+    run(&devnet, "add-client bank --role monitor");
+    let id = devnet.follower();
+    devnet.end_node(id, Signal::TERM);
+    start_cut_off(&mut devnet, id);
+    let output = from(&devnet, CLUSTER, "remove-client bank").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains(&format!("node {id} has not confirmed")), "{said}");
+}
