@@ -6,4 +6,4 @@
 - **Rejected:** To keep all bars. Every save of the store and every head would grow with the list, which may have millions.
 - **Test:** `a_start_is_refused_just_if_it_cannot_give_all_later_bars_again`; `a_forced_start_that_would_lift_bars_needs_the_operators_word`.
 - **Replaced test:** The expected failure demanded all 5,000 bars. The new one demands all of them or a refusal, and says which. Another model checked the change.
-- **Cost:** Up to 40 KB more of saved state. Before `finalize-upgrade`, a start that gives up an `allow` needs the flag too.
+- **Cost:** Up to 40 KB more of saved state.

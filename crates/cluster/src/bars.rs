@@ -37,7 +37,6 @@ impl Bars {
     /// All that a state knows which has only its last call, from the entry `index`.
     pub(crate) fn of_last(call: Option<&SystemCall>, index: u64) -> Self {
         let forgotten = call.map_or(0, |it| it.number - 1);
-        // A forced start before version 6 takes not even that one's rights again.
         let senders = call.is_none().then(BTreeSet::new);
         let mut bars = Self { forgotten, forgotten_at: index, senders, ..Self::default() };
         call.into_iter().for_each(|it| bars.note(it, index));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use forewarn_types::{LogId, NodeId, SystemCall, tagged_wire};
+use forewarn_types::{LogId, NodeId, SystemCall, Version, Versions, tagged_wire};
 
 use crate::replicas::Replicas;
 use crate::{Access, Bars, ClusterState, Command, DisabledPaths, Head, Revision, Sites, Trust};
@@ -43,6 +43,12 @@ pub struct Decrees {
     /// The nodes that have been removed. What shuts them out is an entry of the log, which may be given up.
     #[cbor(n(11), default)]
     pub removed: BTreeSet<NodeId>,
+    /// The cluster's. A finalized upgrade stays so, or the rest could not be heeded.
+    #[n(12)]
+    pub version: Option<Version>,
+    /// The last system call, if it took rights, and the state keeps no bars.
+    #[n(13)]
+    pub(crate) last_bar: Option<SystemCall>,
 }
 
 tagged_wire!(Decrees);
@@ -70,6 +76,12 @@ impl Decrees {
         all.add(&self.disabled_paths);
         let lacks = all.iter().len() > state.disabled_paths().iter().len();
         lacks.then(|| Command::DisablePaths(self.disabled_paths.clone().into()))
+    }
+
+    /// Before version 6 a state owes no bars. So once it has these decrees, that call must be ordered again.
+    pub fn owed_call(&self, state: &ClusterState) -> Option<&SystemCall> {
+        let is_due = state.version() < Versions::SIXTH && state.has_just_reinstated();
+        self.last_bar.as_ref().filter(|it| is_due && it.number > state.rulebook().calls())
     }
 
     pub fn trust(&self) -> &Trust {

@@ -67,7 +67,7 @@ pub struct Rulebook {
     system_call: Option<SystemCall>,
     /// The entry that ordered it.
     #[n(2)]
-    called_at: u64,
+    pub(crate) called_at: u64,
     /// From version 6 on.
     #[n(3)]
     bars: Option<Bars>,

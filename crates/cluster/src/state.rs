@@ -232,6 +232,21 @@ impl ClusterState {
         last.or(oldest).map_or(0, |it| it.stamp.index)
     }
 
+    /// Whether the operators' last order put back those that were given up.
+    pub(crate) fn has_just_reinstated(&self) -> bool {
+        let words = Command::Reinstate(Box::default()).to_string();
+        self.records().any(|it| it.stamp.index == self.last_decree() && it.command == words)
+    }
+
+    /// No entry after this one has taken a right, but for that of the last system call.
+    fn earlier_bars_end(&self) -> u64 {
+        let oldest = self.records.front().filter(|_| self.records.len() == RECORDS_MAX);
+        let mut earlier = self.records().filter(|it| it.stamp.index < self.rulebook.called_at);
+        let last = earlier.rfind(|it| it.command.contains("disallow "));
+        last.or(oldest)
+            .map_or(0, |it| it.stamp.index.min(self.rulebook.called_at.saturating_sub(1)))
+    }
+
     /// `last` is the entry at [`Self::last_decree`].
     pub fn decrees(&self, last: LogId) -> Decrees {
         // Each field is named, so that a new one is not left out unawares.
@@ -253,7 +268,12 @@ impl ClusterState {
             #[cfg(feature = "next-version")]
                 labels: _,
         } = self.clone();
-        let (bars, given_up) = (Some(rulebook.known_bars()), Some(archives.given_up()));
+        let (mut bars, mut last_bar) = (rulebook.known_bars(), None);
+        if rulebook.bars().is_none() {
+            bars.forgotten_at = self.earlier_bars_end();
+            last_bar = self.system_call().filter(|it| it.revoked != 0).cloned();
+        }
+        let (bars, given_up) = (Some(bars), Some(archives.given_up()));
         let (revisions, time_ms, head) = (rulebook.revisions, None, None);
         Decrees {
             last,
@@ -268,10 +288,12 @@ impl ClusterState {
             time_ms,
             head,
             removed: removed.unwrap_or_default().1,
+            version: Some(self.version()),
+            last_bar,
         }
     }
 
-    fn reinstate(&mut self, later: Decrees, now_ms: u64) {
+    fn reinstate(&mut self, later: Decrees, stamp: &Stamp) {
         let Decrees {
             last: _,
             access,
@@ -285,7 +307,10 @@ impl ClusterState {
             time_ms,
             head,
             mut removed,
+            version,
+            last_bar: _,
         } = later;
+        version.into_iter().for_each(|it| self.versioning.raise_again(it, stamp));
         (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
         // These go on from its own, so every block so far still names one of them.
@@ -303,7 +328,7 @@ impl ClusterState {
             self.removed = (!removed.is_empty()).then_some((self.nodes.founded_at, removed));
             given_up.into_iter().for_each(|it| self.archives.give_up(it));
             if let Some((then_ms, head)) = time_ms.zip(head) {
-                self.rulebook.bring_forward(then_ms, now_ms, head);
+                self.rulebook.bring_forward(then_ms, stamp.at_ms, head);
             }
         }
     }
@@ -399,7 +424,7 @@ impl ClusterState {
                 next.access.set_terms(name, |old| change.applied_to(old))?
             }
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
-            Command::Reinstate(later) => next.reinstate((**later).clone(), stamp.at_ms),
+            Command::Reinstate(later) => next.reinstate((**later).clone(), stamp),
             Command::EndForcedStart => {}
             Command::SetAccess(change) => next.access.change(change)?,
         }

@@ -67,9 +67,16 @@ impl Versioning {
         if let Some(id) = nodes.ids().find(|&id| leaves.of(id).is_some()) {
             return Err(format!("node {id} is restarting, perhaps with the old executable"));
         }
-        self.raised = Some((to, stamp.clone()));
-        self.eras.push((UNDATED, to));
+        self.raise_again(to, stamp);
         Ok(())
+    }
+
+    /// To a version that every node has been seen to support, perhaps in entries that were given up.
+    pub fn raise_again(&mut self, to: Version, stamp: &Stamp) {
+        if to > self.current() {
+            self.raised = Some((to, stamp.clone()));
+            self.eras.push((UNDATED, to));
+        }
     }
 
     pub fn forget_all_but(&mut self, nodes: &Nodes) {

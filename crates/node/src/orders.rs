@@ -80,8 +80,15 @@ impl Orders {
         let mut command = Command::from_bytes(encoded).map_err(unknown)?;
         if let (Orderer::Node(_), Command::Reinstate(noted)) = (&by, &command) {
             // It has them from the operator who forced the start. No order may have come since.
-            let is_due = |state: &ClusterState| crate::owed::is_given_up(noted, state, &self.log);
-            self.give_for_operator(|state| is_due(state).then(|| command.clone()));
+            self.give_for_operator(|state| {
+                match crate::owed::is_given_up(noted, state, &self.log) {
+                    true => Some(command.clone()),
+                    false => Some(Command::CallSystem(
+                        noted.owed_call(state)?.clone(),
+                        self.ledger.head_rules(),
+                    )),
+                }
+            });
             return Ok(false);
         }
         // The orders that are put back may take more, since they are many in one.

@@ -122,7 +122,10 @@ impl Owed {
         }
         let waits = |note: &Note| {
             let state = state();
-            note.is_due(&state, log) || note.retirement(&state).is_some() || self.may_owe(&state)
+            note.is_due(&state, log)
+                || note.retirement(&state).is_some()
+                || note.may_owe_call(&state, log)
+                || self.may_owe(&state)
         };
         // In this order, since the note goes only once the other flag stands in for it.
         self.is_noted.load(SeqCst) && self.noted.lock().as_ref().is_some_and(waits)
@@ -151,6 +154,13 @@ impl Owed {
             }
             let mut noted = own.noted.lock();
             let is_over = |note: &mut Note| match &*note {
+                Note::Sound(it)
+                    if note.may_owe_call(state, &log)
+                        && (it.owed_call(state).is_some()
+                            || !matches!(leader.ledger.pending_system_call(), Ok(None))) =>
+                {
+                    false
+                }
                 Note::Sound(it) => {
                     it.last <= last_decree(state, &log) && it.retirement(state).is_none()
                 }
@@ -166,6 +176,9 @@ impl Owed {
             if let Some(note) = noted.as_ref() {
                 match (note, note.is_due(state, &log)) {
                     (Note::Sound(due), true) => return Some(Command::Reinstate(due.clone())),
+                    (Note::Sound(due), _) if due.owed_call(state).is_some() => {
+                        return Some(Command::Reinstate(due.clone()));
+                    }
                     (Note::Unread, true) => return None,
                     _ if let Some(order) = note.retirement(state) => return Some(order),
                     _ => {}
@@ -203,6 +216,12 @@ impl Owed {
 }
 
 impl Note {
+    /// Before version 6, only the note shows that a bar may be in no block yet.
+    fn may_owe_call(&self, state: &ClusterState, log: &LogReader) -> bool {
+        let is_after_start = |it: &Decrees| log.shape().last_forced() > Some(it.last);
+        state.version() < Versions::SIXTH && matches!(self, Self::Sound(it) if is_after_start(it))
+    }
+
     fn retirement(&self, state: &ClusterState) -> Option<Command> {
         let Self::Sound(decrees) = self else { return None };
         decrees.retirement(state)

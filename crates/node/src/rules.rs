@@ -12,7 +12,7 @@ use forewarn_cluster::{Bars, Command};
 use forewarn_ledger::Ledger;
 use forewarn_pipeline::drive::Arrival;
 use forewarn_replication::{Replication, Role};
-use forewarn_types::{ALLOWLIST_ADDRESS, Account, Address, Allowed, Key, Transaction};
+use forewarn_types::{ALLOWLIST_ADDRESS, Account, Address, Allowed, Key, Transaction, Versions};
 use serde_json::{Value, json};
 
 use crate::router::Router;
@@ -32,7 +32,10 @@ pub(crate) fn prepare(ledger: &Ledger, command: &mut Command) -> Result<(), Decl
             head
         }
         Command::CancelRules(head) => head,
-        Command::Reinstate(decrees) => decrees.head.insert(ledger.head_rules()),
+        Command::Reinstate(decrees) => {
+            decrees.version = decrees.version.min(Some(Versions::SUPPORTED.newest));
+            decrees.head.insert(ledger.head_rules())
+        }
         _ => return Ok(()),
     };
     // The operator's command may have been held up since it looked.
