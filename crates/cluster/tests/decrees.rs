@@ -62,13 +62,36 @@ fn a_start_is_refused_just_if_it_cannot_give_all_later_bars_again() {
     assert_eq!([0, 750, 1000].map(|it| barred_again(it, 5000)), [None, None, Some(4000)]);
 }
 
+fn bar(state: &mut ClusterState, byte: u8) {
+    let accounts = vec![Raw(Address::repeat_byte(byte))];
+    call(state, SystemCall { accounts, revoked: Right::Send as u8, ..Default::default() });
+}
+
 #[test]
-fn before_version_6_a_start_that_gives_up_any_bar_is_refused() {
-    let mut state = ClusterState::default();
-    let accounts = vec![Raw(Address::ZERO)];
-    call(&mut state, SystemCall { accounts, revoked: Right::Send as u8, ..Default::default() });
-    let decrees = state.decrees(LogId { term: 1, index: 9 });
+fn before_version_6_the_last_bar_is_given_again_and_a_start_that_gives_up_two_is_refused() {
+    let mut kept = ClusterState::default();
+    bar(&mut kept, 1);
+    let mut later = kept.clone();
+    bar(&mut later, 2);
+    let decrees = later.decrees(LogId { term: 1, index: 9 });
     assert_eq!([0, 1].map(|index| decrees.may_lack_bars(LogId { term: 1, index })), [true, false]);
+
+    assert_eq!(decrees.owed_call(&kept), None);
+    order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.clone().into()));
+    let owed = decrees.owed_call(&kept).unwrap().clone();
+    assert_eq!(owed.accounts, [Raw(Address::repeat_byte(2))]);
+    call(&mut kept, owed);
+    assert_eq!((decrees.owed_call(&kept), kept.version()), (None, Versions::FIRST));
+}
+
+#[test]
+fn an_upgrade_that_was_finalized_stays_so_and_its_bars_are_given_again() {
+    let (mut kept, mut later) = Default::default();
+    order(&mut later, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+    (1..3).for_each(|it| bar(&mut later, it));
+    order(&mut kept, Orderer::Operator, Command::Reinstate(later.decrees(LogId::default()).into()));
+    assert_eq!(kept.version(), Versions::SIXTH);
+    assert_eq!(kept.rulebook().bars().unwrap().next_call().unwrap().accounts.len(), 2);
 }
 
 #[test]
