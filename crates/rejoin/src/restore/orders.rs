@@ -160,3 +160,18 @@ pub fn ordered(command: Command) -> Payload {
 fn order(by: Orderer, command: Command) -> Order {
     Order { by, at_ms: Moment::now().wall_ms, command }
 }
+
+#[test]
+fn a_leave_at_the_restored_block_does_not_keep_the_version_down() {
+    let (mut state, ids) = (ClusterState::default(), Vec::from_iter(0..5));
+    let voters = forewarn_types::Members(
+        ids.iter().map(|id| forewarn_types::Member::new(*id, "h:1".into())).collect(),
+    );
+    state.set_nodes(forewarn_cluster::Nodes { founded_at: 1, voters });
+    state.apply(2, &order(Orderer::Node(3), Command::TakeLeave(7, ids))).unwrap();
+    for (index, payload) in (3..).zip(raising(&state)) {
+        let Payload::Command(bytes) = payload else { panic!("it is no order") };
+        state.apply(index, &Order::from_bytes(&bytes).unwrap()).unwrap();
+    }
+    assert_eq!(state.version(), Versions::SUPPORTED.newest);
+}
