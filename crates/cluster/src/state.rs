@@ -293,7 +293,14 @@ impl ClusterState {
         }
     }
 
-    fn reinstate(&mut self, later: Decrees, stamp: &Stamp) {
+    /// What a new version changes at once.
+    fn follow_raise(&mut self, before: &Self) {
+        if before.version() < Versions::SIXTH && self.version() >= Versions::SIXTH {
+            self.archives.disinherit(|it| before.has_ordered(it));
+        }
+    }
+
+    fn reinstate(&mut self, later: Decrees, now_ms: u64) {
         let Decrees {
             last: _,
             access,
@@ -307,10 +314,9 @@ impl ClusterState {
             time_ms,
             head,
             mut removed,
-            version,
+            version: _,
             last_bar: _,
         } = later;
-        version.into_iter().for_each(|it| self.versioning.raise_again(it, stamp));
         (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
         // These go on from its own, so every block so far still names one of them.
@@ -328,7 +334,7 @@ impl ClusterState {
             self.removed = (!removed.is_empty()).then_some((self.nodes.founded_at, removed));
             given_up.into_iter().for_each(|it| self.archives.give_up(it));
             if let Some((then_ms, head)) = time_ms.zip(head) {
-                self.rulebook.bring_forward(then_ms, stamp.at_ms, head);
+                self.rulebook.bring_forward(then_ms, now_ms, head);
             }
         }
     }
@@ -376,9 +382,7 @@ impl ClusterState {
             Command::Announce(versions) => next.versioning.announce(*versions, stamp, nodes)?,
             Command::RaiseVersion(to) => {
                 next.versioning.raise(*to, stamp, nodes, &self.leaves)?;
-                if self.version() < Versions::SIXTH && *to >= Versions::SIXTH {
-                    next.archives.disinherit(|it| self.has_ordered(it));
-                }
+                next.follow_raise(self);
             }
             Command::DisablePaths(paths) => next.disabled_paths.add(paths),
             Command::NoteSweep(progress) => next.disabled_paths.note_progress(progress),
@@ -424,7 +428,11 @@ impl ClusterState {
                 next.access.set_terms(name, |old| change.applied_to(old))?
             }
             Command::RemoveClient(name) => _ = next.access.clients.remove(name),
-            Command::Reinstate(later) => next.reinstate((**later).clone(), stamp),
+            Command::Reinstate(later) => {
+                later.version.into_iter().for_each(|it| next.versioning.raise_again(it, stamp));
+                next.follow_raise(self);
+                next.reinstate((**later).clone(), stamp.at_ms)
+            }
             Command::EndForcedStart => {}
             Command::SetAccess(change) => next.access.change(change)?,
         }

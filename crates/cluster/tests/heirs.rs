@@ -128,3 +128,17 @@ fn summaries_that_may_leave_periods_out_in_silence_are_made_anew() {
         assert_eq!(heir.summarised(), summarised);
     }
 }
+
+#[test]
+fn an_inherited_order_also_ends_if_a_forced_start_puts_the_upgrade_back() {
+    let mut heir = thinned();
+    heir.found();
+    heir.fill();
+    let mut later = heir.clone();
+    later.raise();
+    heir.order(
+        Orderer::Operator,
+        Command::Reinstate(later.state.decrees(Default::default()).into()),
+    );
+    assert!(heir.state.archives().is_whole() && heir.summarised() == 0);
+}
