@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use forewarn_archive::testing::Chain;
-use forewarn_archive::{Archive, Error, folder};
+use forewarn_archive::{Archive, folder, lack_the_tip, remnant};
 use forewarn_types::tagged::Raw;
 
 use crate::heads::gives_all;
@@ -91,7 +91,6 @@ fn other_users_can_read_only_the_heads_in_a_folder() {
 }
 
 #[test]
-#[should_panic(expected = "known bug archive-from-a-snapshot-has-no-way-out")]
 fn an_archive_that_has_gone_back_past_the_logs_still_gives_the_blocks_that_it_holds() {
     let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(12, 3, 10));
     (world.pins, world.ready_periods) = (true, 4);
@@ -106,8 +105,12 @@ fn an_archive_that_has_gone_back_past_the_logs_still_gives_the_blocks_that_it_ho
     }
     world.run_for(3 * TIMING.scrub);
     assert!(world.has(0, 0));
-    let read = world.nodes[0].block(1);
-    let needs_the_lost_seal = matches!(&read, Err(Error::Damaged(name)) if name.ends_with(".seal"));
-    assert!(!needs_the_lost_seal, "known bug archive-from-a-snapshot-has-no-way-out");
-    assert_eq!(read.unwrap(), world.chain.blocks[0]);
+    let (node, state) = (&world.nodes[0], world.state.archives());
+    assert!(lack_the_tip(state, &node.archives()).unwrap());
+    let find = |is_ours| remnant(state, &node.archives(), 8, |_| Ok(is_ours)).unwrap();
+    assert_eq!([false, true].map(find), [None, Some(world.truth[3].0)]);
+    node.history.set_remnant(find(true));
+    for (number, block) in (1..).zip(&world.chain.blocks) {
+        assert_eq!(node.block(number).ok().as_ref(), Some(block).filter(|_| number <= 12));
+    }
 }
