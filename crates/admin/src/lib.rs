@@ -127,6 +127,9 @@ pub enum Request {
     Backup,
     /// Answered by an [`Oldest`]. Declined for good if the node has, or reaches, the first blocks.
     Oldest,
+    /// Answered by an [`Encoded`] `Bridge` of `forewarn-cluster`, if the node's archives have all lost the newest
+    /// seal, and have an earlier one of its chain.
+    Remnant,
     /// Has the node look for every period in its own volume, once for each such random number. Answered by how many
     /// it has yet to see, or by `None` if no volume holds its history. Declined while one is missing.
     SeeVolume(u64),
@@ -308,6 +311,9 @@ pub struct Held {
     pub archives: usize,
     /// How many of those it has told the log that it reaches. A replica tells nothing.
     pub archives_reached: usize,
+    /// Its annex has the periods before this one.
+    #[serde(default)]
+    pub annexed: u64,
 }
 
 /// Of two logs, the one whose last entry has the later term is the newer, and then the longer.

@@ -40,6 +40,7 @@ pub struct History {
     /// It is asked first, so that one which hangs costs only one read its deadline.
     last_to_answer: Mutex<Option<ArchiveId>>,
     doubts: Mutex<BTreeSet<(ArchiveId, u64)>>,
+    remnant: Mutex<Option<SealId>>,
 }
 
 /// A table of the index.
@@ -102,6 +103,7 @@ impl Holders<'_> {
         // One that was reached before is as good a start as the newest.
         let cached = Vec::from_iter(seals.0.lock().iter().filter_map(id));
         let starts = self.all.iter().filter_map(|it| it.1.tip).chain(cached);
+        let starts = starts.chain(*self.history.remnant.lock());
         let start = starts.filter(&is_late_enough).min_by_key(|it| it.period).ok_or(MISPLACED)?;
         walk(start, is_late_enough, |id| {
             let read = || Ok((beginning, self.ask(id.period, |it| it.seal(id))?.into()));
@@ -136,6 +138,13 @@ impl History {
         match Entry::from_bytes(&thin_or_full(state, seal.period, read, forgive)?)?.payload {
             Payload::Block { number: found, bytes } if found == number => Ok(bytes),
             _ => Err(MISPLACED.into()),
+        }
+    }
+
+    /// Takes what [`remnant`](crate::remnant) gives, so that the periods up to there can be read.
+    pub fn set_remnant(&self, remnant: Option<SealId>) {
+        if std::mem::replace(&mut *self.remnant.lock(), remnant) != remnant {
+            self.seals.0.lock().clear();
         }
     }
 

@@ -12,6 +12,7 @@ mod roll;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Keeping, LANES, Reach, Task};
 use forewarn_cluster::{ClusterState, Command};
@@ -72,6 +73,8 @@ pub struct Retention {
     keeping: Keeping,
     timing: Timing,
     places: Vec<Place>,
+    /// The periods that no archive has, nor this node's log, if the newest seal is lost too.
+    pub missing: Option<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -111,7 +114,8 @@ struct Watch {
 
 impl Retention {
     pub fn new(id: NodeId, places: usize, keeping: Keeping, timing: Timing) -> Self {
-        Self { id, keeping, timing, places: (0..places).map(|_| Place::default()).collect() }
+        let places = (0..places).map(|_| Place::default()).collect();
+        Self { id, keeping, timing, places, missing: None }
     }
 
     /// Whether to do [`Archive::reach`](crate::Archive::reach) now, and tell [`Self::looked`].
@@ -290,7 +294,10 @@ impl Retention {
             // Once or twice, it may only have met the start of an outage.
             let uncalled = place.roll.failure.as_ref().filter(|it| it.1 > 2).map(|it| &it.0);
             let (lack, failure) = (place.roll.lack.as_ref(), failure.or(uncalled));
-            let alarm = match holding.suspects.keys().next().or(lack.map(|it| &it.0)) {
+            let doubted = holding.suspects.keys().next().or(lack.map(|it| &it.0));
+            // The earlier ones are in doubt only for want of a later seal.
+            let missing = self.missing.as_ref().filter(|_| doubted.is_some() || failure.is_some());
+            let alarm = match missing.map(|it| &it.start).or(doubted) {
                 Some(&at) => Some(alarm!(
                     ArchiveDamaged,
                     "archive {} is in doubt from period {}",
@@ -299,7 +306,11 @@ impl Retention {
                 )),
                 None => failure.map(|_| alarm!(ArchiveFailing, "work on archive {} fails", number)),
             };
-            let cause = failure.or(lack.map(|it| &it.1));
+            let missing = missing.map(|it| {
+                let (first, last) = (it.start, it.end - 1);
+                format!("no archive has periods {first} to {last}. Put them back, or give them all up with `forewarn accept-loss --period {first}`")
+            });
+            let cause = missing.as_ref().or(failure).or(lack.map(|it| &it.1));
             all.extend(alarm.map(|it| cause.iter().fold(it, |it, why| it.because(why))));
             // Once or twice, it may only have met another writer.
             let unpinned = place.unpinned.as_ref().filter(|it| it.1 > 2);

@@ -118,6 +118,7 @@ type Outcome = Result<Result<SealId>>;
 impl Visitor<'_> {
     fn add(&self) -> Outcome {
         let Visit { job, source, .. } = *self.visit;
+        let bridge = self.visit.state.bridge_over(job.period);
         let previous = match self.tip(self.target).map(|it| self.target.seal(it)) {
             Some(Err(it))
                 if it.needs_repair() && self.visit.state.lost().contains(&(job.period - 1)) =>
@@ -127,11 +128,12 @@ impl Visitor<'_> {
             Some(Err(damage)) if damage.needs_repair() => return Ok(Err(damage)),
             read => read.transpose()?,
         };
-        let made = self.ensure(|push| {
-            period::make(source, job.period, |name, it| {
+        let made = self.ensure(|push| match bridge {
+            Some(bridge) => Ok(Seal::lost(bridge, job.period)),
+            None => period::make(source, job.period, |name, it| {
                 let is_large = it.len() >= LARGE_BYTES;
                 push((name, Some(it)), is_large)
-            })
+            }),
         });
         let seal = match made {
             Err(Error::Io(_)) if self.later_tips().next().is_some() => {

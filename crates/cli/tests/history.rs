@@ -408,13 +408,17 @@ fn assert_an_earlier_releases_backup_is_not_replaced(cluster: &Cluster) {
 
 /// Returns the old cluster, in whose folder the backup is.
 fn restore_with_gaps(cluster: &mut Cluster, backup: &Path) -> Devnet {
+    restore_as_told(cluster, backup, "is restored with --as-archive")
+}
+
+fn restore_as_told(cluster: &mut Cluster, backup: &Path, advice: &str) -> Devnet {
     cluster.devnet.stop();
     let old = std::mem::replace(&mut cluster.devnet, Devnet::unstarted());
     let hosts = Vec::from_iter((0..NODES).map(|id| cluster.devnet.host(id))).join(",");
     let mut restore =
         cluster.devnet.command(&["restore", "--lose-later-blocks", "--hosts", &hosts]);
     let refusal = fails(restore.arg("--from").arg(backup));
-    assert!(refusal.contains("is restored with --as-archive"), "{refusal}");
+    assert!(refusal.contains(advice), "{refusal}");
     succeeds(restore.arg("--as-archive"));
     (0..NODES).for_each(|id| cluster.devnet.start_node(id));
     succeeds(&mut cluster.devnet.command(&["resume"]));

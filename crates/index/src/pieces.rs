@@ -113,6 +113,24 @@ impl Index {
         Table::open_archived(&self.folder.medium, first, pages).map_err(Error::Archive)
     }
 
+    /// Whether a piece with that first page ends `period` as this chain does. It asks no archive.
+    pub fn ends_period(&self, period: u64, first_page: &[u8]) -> Result<bool> {
+        let (view, mut first) = (self.view(), first_page.to_vec());
+        first.resize(PAGE_BYTES, 0);
+        let first = Arc::new(Bytes::from(first));
+        let Ok(theirs) = Table::open_archived(&self.folder.medium, first.clone(), first) else {
+            return Ok(false);
+        };
+        let (last, priority) = (theirs.span().last, Priority::Background);
+        if period >= view.floor.0 {
+            return Ok(self.piece(&view, period, priority)?.span().last == last);
+        }
+        let table =
+            view.summary(Family::Hashes, period).ok_or(Error::Lacking(theirs.span().blocks()))?;
+        let posting = Posting::of(Kind::Link.exact(last.link), &(period..=period));
+        Ok(self.heed(table, table.first(posting, priority))?.is_some())
+    }
+
     fn unvouched(&self, period: u64, priority: Priority) -> io::Result<Arc<Table>> {
         open_piece(&self.folder, period, priority)
     }

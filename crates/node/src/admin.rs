@@ -124,6 +124,9 @@ impl Node {
             }
             Request::Backup => replica().map(|_| Value::Null),
             Request::SeeVolume(token) => replica()?.archiver.see_volume(*token).map(|it| json!(it)),
+            Request::Remnant => {
+                Ok(json!(replica()?.archiver.bridge()?.map(|it| Encoded(it.to_bytes().into()))))
+            }
             Request::Oldest => replica()?.archiver.oldest().map(|it| json!(it)),
             Request::Resume { members } => {
                 crate::forced::vouch(&replica()?.replication, members).map(Value::from)
@@ -194,6 +197,7 @@ impl Node {
             lacks_through: if holds(base, archiver.cover().stored) { 0 } else { base.block },
             first_period: ledger.index().first_period(),
             archives: self.config.upkeep.archive.len(),
+            annexed: archiver.annexed_periods(),
             archives_reached: ledger.cluster().archives().reach_of(self.config.id).len(),
         })
     }

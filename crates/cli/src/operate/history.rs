@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use forewarn_admin::holders::{Census, Stake};
 use forewarn_admin::{Declined, Encoded, Error, Oldest, Request};
 use forewarn_cluster::Command;
-use forewarn_cluster::archives::Beginning;
+use forewarn_cluster::archives::{Beginning, Bridge};
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 
@@ -24,7 +24,7 @@ pub struct DropArgs {
 pub struct LossArgs {
     #[command(flatten)]
     dir: ClusterDir,
-    /// As the alarm archive-damaged names it
+    /// As the alarm archive-damaged names it, with any later ones that it names too
     #[arg(long, value_name = "NUMBER", required_unless_present = "through")]
     period: Option<u64>,
     /// Instead, give up all history before the nodes' logs, unless it reaches past this block
@@ -61,18 +61,62 @@ pub fn accept_loss(args: &LossArgs) -> Result<()> {
     let (state, survey) = (cluster.state()?, cluster.survey_all(&mut cluster.roster.clone()));
     let archives = Some(state.archives()).filter(|_| !args.unused_are_lost);
     let beginning = Stake::Beginning { unused_are_lost: args.unused_are_lost };
-    let stake = args.period.map_or(beginning, |it| Stake::Period(it, archives));
+    let asked = Vec::from_iter(members.iter().copied().filter(|id| !args.lost.contains(id)));
+    let (bridge, unsure) = find_bridge(&cluster, &asked)?;
+    let last = bridge.map(|it| it.to.period - 1).or(args.period);
+    let stake = args.period.and(last).map_or(beginning, |it| Stake::Period(it, archives));
     if args.period.is_none_or(|it| !state.archives().lost().contains(&it)) {
         let census = Census { members: members.clone(), ..cluster.census(&survey) };
         census.check(stake, &args.lost).context("nothing is given up")?;
     }
+    if let Some(bridge) = bridge {
+        return give_up_a_stretch(&cluster, bridge, args.period);
+    } else if let Some(why) = unsure {
+        bail!("nothing is given up, since an archive may have part of it. Try again later; {why}");
+    }
     let Some(period) = args.period else {
-        let asked = members.into_iter().filter(|id| !args.lost.contains(id));
-        return begin_anew(&cluster, asked, args.through.unwrap_or(0));
+        return begin_anew(&cluster, asked.into_iter(), args.through.unwrap_or(0));
     };
     give(&cluster, &Command::AcceptLoss(period))?;
     print(format_args!(
         "period {period} raises no more alarms. Reads of what it has lost give errors"
+    ));
+    Ok(())
+}
+
+/// From the most that any member finds in an archive which has gone back, to the oldest period that two can make.
+/// Also why one cannot say, if none can.
+fn find_bridge(cluster: &Cluster, members: &[NodeId]) -> Result<(Option<Bridge>, Option<String>)> {
+    let (mut all, mut unsure, mut is_known) = (Vec::new(), None, false);
+    for &id in members {
+        match cluster.ask::<Option<Encoded>>(cluster.host(id)?, &Request::Remnant) {
+            Ok(Some(found)) => all.push(Bridge::from_bytes(&found.0.into())?),
+            Ok(None) => is_known = true,
+            Err(error) => unsure = Some(format!("node {id}: {error}")),
+        }
+    }
+    let to = choose(all.iter().map(|it| (false, it.to)).collect(), false);
+    // One with a shorter log may see later seals, which the others can make again.
+    let from = all.iter().map(|it| it.from).filter(|it| Some(it.period) < to.map(|it| it.period));
+    let bridge = from.max_by_key(|it| it.period).zip(to).map(|(from, to)| Bridge { from, to });
+    Ok((bridge, unsure.filter(|_| !is_known)))
+}
+
+fn give_up_a_stretch(cluster: &Cluster, bridge: Bridge, period: Option<u64>) -> Result<()> {
+    let (first, last) = (bridge.periods().start, bridge.to.period - 1);
+    ensure!(
+        first <= last,
+        "nothing is given up: the archive has lost its newest periods, and the nodes store them again"
+    );
+    let blocks = format!("blocks {} to {}", bridge.from.last_block + 1, bridge.to.after.block);
+    ensure!(
+        period == Some(first),
+        "nothing is given up: an archive has the periods before {first}. Only periods {first} to {last} are \
+         missing, with {blocks}. If no backup has them, run again with --period {first}"
+    );
+    give(cluster, &Command::BridgeHistory(bridge))?;
+    print(format_args!(
+        "periods {first} to {last} are given up, and raise no more alarms. Reads of {blocks} give errors"
     ));
     Ok(())
 }

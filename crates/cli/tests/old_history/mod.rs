@@ -1,4 +1,4 @@
-//! Shared archives that `upkeep.archive` no longer names.
+//! Shared archives that `upkeep.archive` no longer names, or that have lost their end.
 
 use super::*;
 
@@ -7,6 +7,17 @@ impl Cluster {
         self.devnet.stop();
         (0..NODES).for_each(|id| self.configure(id, &change));
         self.devnet.open(&[]);
+    }
+
+    /// A log is trimmed only as its store is saved.
+    fn trim_past(&mut self, block: u64) {
+        while (0..NODES).any(|id| self.metric(id, "forewarn_log_base_block") < block) {
+            assert!(self.periods < 150, "they never trim: {}", self.devnet.problems());
+            self.pay(60);
+            self.fill(2);
+            let ready = self.metric(0, "forewarn_archive_ready_periods");
+            self.await_metric(0, "forewarn_archive_safe_periods", ready);
+        }
     }
 
     /// The operator deletes it as soon as there is no alarm.
@@ -55,4 +66,76 @@ fn a_new_node_copies_thin_history_from_its_peers_annexes() {
     cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
     cluster.await_answers(0);
     cluster.await_calm();
+}
+
+/// The archive is lost, and `put_back` gives its place what is left. That ends before every node's log.
+fn goes_on_from_what_is_left(cluster: &mut Cluster, archive: &Path, put_back: impl FnOnce()) {
+    let (lost, held) = (cluster.sent.len() + 16, cluster.metric(0, "forewarn_index_periods"));
+    cluster.fill(6);
+    let last = number(&cluster.sent.last().unwrap().1["blockNumber"]);
+    cluster.trim_past(last);
+    cluster.devnet.stop();
+    fs::remove_dir_all(archive).unwrap();
+    put_back();
+    cluster.devnet.open(&[]);
+
+    let accept = |flags: &[&str]| {
+        cluster.devnet.command(&[&["accept-loss", "--unused-are-lost"], flags].concat())
+    };
+    let first = eventually("the alarm names the way", || {
+        let problems = cluster.devnet.problems();
+        Some(problems.split_once("accept-loss --period ")?.1.split_once('`')?.0.to_owned())
+    });
+    assert!((held - 2..=held).contains(&first.parse().unwrap()), "{first}");
+    for flags in [["--through", "999999"], ["--period", "0"]] {
+        eventually("it is refused", || {
+            fails(&mut accept(&flags)).find(&format!("--period {first}"))
+        });
+    }
+    succeeds(&mut accept(&["--period", &first]));
+
+    let (base, lost) = (cluster.metric(1, "forewarn_log_base_block"), cluster.questions(lost));
+    cluster.trim_past(base + 300);
+    cluster.await_calm();
+    // A search that spans the lost blocks fails.
+    cluster.answers.retain(|it| {
+        !it.0.1[0].is_object() && it.0.0 != "eth_getBalance" && it.0.0 != "debug_traceTransaction"
+    });
+    cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
+    cluster.await_known_answers(0);
+    cluster.await_calm();
+    cluster.assert_errors(&lost);
+}
+
+#[test]
+fn an_archive_from_a_snapshot_goes_on_once_the_periods_after_it_are_given_up() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let snapshot = archive.with_file_name("snapshot");
+    cluster.await_metric(
+        0,
+        "forewarn_archive_safe_periods",
+        cluster.metric(0, "forewarn_index_periods"),
+    );
+    cluster.devnet.stop();
+    succeeds(std::process::Command::new("cp").arg("-a").args([&archive, &snapshot]));
+    cluster.devnet.open(&[]);
+    goes_on_from_what_is_left(&mut cluster, &archive, || fs::rename(snapshot, &archive).unwrap());
+
+    succeeds(&mut back_up(&cluster, "backup"));
+    let backup = cluster.devnet.scratch().join("backup");
+    succeeds(harness::forewarn(["verify", "--dir"]).arg(&backup));
+    let _old = restore_as_told(&mut cluster, &backup, "With --as-archive");
+    cluster.await_known_answers(0);
+}
+
+#[test]
+fn a_backup_that_ends_before_the_logs_takes_the_place_of_the_only_archive() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    succeeds(&mut back_up(&cluster, "backup"));
+    let backup = cluster.devnet.scratch().join("backup");
+    let home = objects(&backup, 0, "seal")[0].ancestors().nth(4).unwrap().to_owned();
+    goes_on_from_what_is_left(&mut cluster, &archive, || {
+        fs::create_dir(&archive).unwrap();
+        succeeds(std::process::Command::new("cp").arg("-r").arg(home).arg(&archive));
+    });
 }

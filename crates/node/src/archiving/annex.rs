@@ -125,6 +125,12 @@ impl Archiver {
         Ok(true)
     }
 
+    /// The number of the period after its annex's last, or 0.
+    pub fn annexed_periods(&self) -> u64 {
+        let note = self.annex.note(self.own.ledger.cluster().archives());
+        note.and_then(|it| it.2).map_or(0, |it| it.period + 1)
+    }
+
     fn find_annexes(&self) {
         let state = self.own.ledger.cluster();
         let is_lacking =

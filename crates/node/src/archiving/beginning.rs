@@ -1,28 +1,86 @@
-//! Where this node could begin history anew, if all before its log is lost.
+//! Where this node could begin history anew, if all before its log is lost, or join it to what an archive has left.
+
+use std::time::Duration;
 
 use forewarn_admin::{Declined, Encoded, Oldest};
-use forewarn_cluster::archives::Beginning;
+use forewarn_cluster::archives::{Beginning, Bridge};
 use forewarn_rejoin::Archived;
 use forewarn_types::Position;
+use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
 
 use super::Archiver;
 
 /// A restore reads so many before its checkpoint, and the first may be made at once.
 const BLOCKS_MIN: u64 = 256;
+const TOO_NEW: &str = "no period has begun in its log, or only in the newest blocks";
+
+/// Between searches for what is left, while an archive is at fault.
+const SEARCH_PAUSE: Duration = Duration::from_secs(3);
+
+fn for_now(why: &dyn ToString) -> Declined {
+    Declined::ForNow(why.to_string())
+}
 
 impl Archiver {
+    /// See [`forewarn_admin::Request::Remnant`].
+    pub fn bridge(&self) -> Result<Option<Bridge>, Declined> {
+        let (state, index) = (self.own.ledger.cluster(), self.own.ledger.index());
+        let given_up = state.archives().beginning().unwrap_or_default().after.block;
+        if forewarn_recovery::holds(self.own.log.base(), given_up) {
+            return Ok(None);
+        }
+        let all = Vec::from_iter(self.readable(&state).map(|it| it.for_jobs));
+        if !forewarn_archive::lack_the_tip(state.archives(), &all).map_err(|it| for_now(&it))? {
+            return Ok(None);
+        }
+        let (to, false) = self.first_whole_period()? else { return Ok(None) };
+        let own = Vec::from_iter(self.own_archives().into_iter().map(|it| it.for_jobs));
+        let is_ours = |it: &forewarn_archive::Seal| {
+            index.ends_period(it.period, &it.index_header).map_err(std::io::Error::other)
+        };
+        let from = forewarn_archive::remnant(state.archives(), &own, to.period, is_ours);
+        Ok(from.map_err(|it| for_now(&it))?.map(|from| Bridge { from, to }))
+    }
+
+    /// So that what is left can be read, and the alarm names what is not.
+    pub(super) fn watch_remnant(&self) {
+        let is_at_fault = (self.alarms.lock().iter())
+            .any(|it| matches!(it.code(), Code::ArchiveDamaged | Code::ArchiveFailing));
+        let (state, began) = (self.own.ledger.cluster(), std::time::Instant::now());
+        if let Ok(bridge) = if is_at_fault { self.bridge() } else { Ok(None) } {
+            self.history.set_remnant(bridge.map(|it| it.from));
+            let is_open = |it: &std::ops::Range<u64>| {
+                !it.is_empty() && state.archives().bridge_over(it.start).is_none()
+            };
+            self.machine.lock().missing = bridge.map(|it| it.periods()).filter(is_open);
+        }
+        if is_at_fault {
+            std::thread::sleep(SEARCH_PAUSE.max(10 * began.elapsed()));
+        }
+    }
+
     /// See [`forewarn_admin::Request::Oldest`].
     pub fn oldest(&self) -> Result<Oldest, Declined> {
         let (ledger, log) = (&self.own.ledger, &self.own.log);
-        let (index, base) = (ledger.index(), log.base().block);
         let present = ledger.cluster().archives().beginning().unwrap_or_default();
         if forewarn_recovery::holds(log.base(), present.after.block) {
             return Err(Declined::ForGood("it has all history, and the others copy it".into()));
         } else if self.saved().iter().any(|it| it.last_sealed_block() > 0) {
             return Err(Declined::ForGood("it reaches an archive that has old blocks".into()));
         }
-        let for_now = |why: &dyn ToString| Declined::ForNow(why.to_string());
+        let (beginning, is_invented) = self.first_whole_period()?;
+        if beginning.after.block + BLOCKS_MIN >= ledger.head_number() {
+            return Err(for_now(&TOO_NEW));
+        }
+        Ok(Oldest { beginning: Encoded(beginning.to_bytes().into()), is_invented })
+    }
+
+    /// The first that its log has from its start, and whether its bounds are [invented](Oldest::is_invented).
+    fn first_whole_period(&self) -> Result<(Beginning, bool), Declined> {
+        let (ledger, log) = (&self.own.ledger, &self.own.log);
+        let (index, base) = (ledger.index(), log.base().block);
+        let present = ledger.cluster().archives().beginning().unwrap_or_default();
         // A period is made from the entry of the block before its first.
         let (mut period, mut block) = (index.periods(), index.frozen_block());
         while period > index.first_period() {
@@ -37,14 +95,11 @@ impl Archiver {
         if is_invented {
             (period, block) = (period.max(present.period) + 1, base + 1);
         }
-        if block <= base || block + BLOCKS_MIN >= ledger.head_number() {
-            return Err(for_now(&"no period has begun in its log, or only in the newest blocks"));
+        if block <= base || block > ledger.head_number() {
+            return Err(for_now(&TOO_NEW));
         }
         let after =
             Position { index: log.index_of_block(block).map_err(|it| for_now(&it))?, block };
-        Ok(Oldest {
-            beginning: Encoded(Beginning { period, after }.to_bytes().into()),
-            is_invented,
-        })
+        Ok((Beginning { period, after }, is_invented))
     }
 }

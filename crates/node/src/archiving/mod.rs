@@ -161,6 +161,7 @@ impl Archiver {
         leaving::start(&archiver)?;
         if !places.is_empty() {
             archiver.repeat(Self::take_stock)?;
+            archiver.repeat(Self::watch_remnant)?;
         }
         for (number, location) in places.into_iter().enumerate() {
             let mut place = Place::new(location);
