@@ -226,8 +226,10 @@ impl Census {
         let kept = self.of_members().filter_map(|it| Some(it.1.history?.base)).min();
         // A log that keeps all history may be ahead of its index.
         let has_some = |it: Held| {
-            kept.is_none_or(|base| it.base < base)
-                && (it.first_period <= period || it.archives == 0)
+            let is_annexed = it.annexed > if period == u64::MAX { 0 } else { period };
+            is_annexed
+                || kept.is_none_or(|base| it.base < base)
+                    && (it.first_period <= period || it.archives == 0)
         };
         replicas.clear(|id| held(id).is_some_and(has_some)).map_err(|ids| {
             let oldest = ids.into_iter().min_by_key(|id| held(id).map(|it| it.base));

@@ -73,8 +73,14 @@ fn serving(held: Held) -> Report {
     Report { role: Role::Follower, history: Some(held), ..ending_at(10) }
 }
 
-const TRIMMED: Held =
-    Held { base: 900, lacks_through: 0, first_period: 9, archives: 2, archives_reached: 2 };
+const TRIMMED: Held = Held {
+    base: 900,
+    lacks_through: 0,
+    first_period: 9,
+    archives: 2,
+    archives_reached: 2,
+    annexed: 0,
+};
 
 #[test]
 fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
@@ -88,6 +94,7 @@ fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
             Some(Held { base: 200, first_period: 2, ..TRIMMED }),
             Err(Objection::ReplicaHasHistory(5)),
         ),
+        (5, Some(Held { annexed: 4, ..TRIMMED }), Err(Objection::ReplicaHasHistory(5))),
         (5, Some(TRIMMED), Ok(())),
     ];
     for stake in [Stake::Beginning { unused_are_lost: false }, Stake::Period(3, None)] {
