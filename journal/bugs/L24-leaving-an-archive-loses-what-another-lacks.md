@@ -14,6 +14,8 @@ Status: fixed
 - `remove-node` has the other members go round their volumes, and waits until one has seen every period.
 - With no archive, `archive-moving` stayed for good after `accept-loss --through`. It now ends.
 
+The tester of fixes found that a forced start ignored an archive that was being left, and so gave up 262 of 442 archived receipts. The manual's new steps had made that likely. Starts now read it like a former volume, as `a_forced_start_keeps_what_a_shared_archive_holds_that_is_being_left` shows.
+
 | Rejected by reasoning | Why |
 |---|---|
 | Note them in `archive-folders` | After going back, 0.5.0 would take the present archive for a former volume |

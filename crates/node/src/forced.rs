@@ -57,13 +57,17 @@ impl Node {
         let may_be_empty = self.site.volume.is_some();
         let named =
             (1..).zip(opened).map(|(number, opened)| Place { number, opened, may_be_empty });
-        let formers = match PathList(self.folder.archive_folders_file()).read() {
+        let mut formers = match PathList(self.folder.archive_folders_file()).read() {
             Ok(noted) => {
                 let is_former = |dir: &_| !self.site.volume.iter().any(|it| it.is_at(dir));
                 noted.into_iter().filter(is_former).map(|dir| open(&dir.into())).collect()
             }
             Err(error) => vec![Err(error)],
         };
+        match crate::archiving::left_places(self) {
+            Ok(left) => formers.extend(left.iter().map(open)),
+            Err(error) => formers.push(Err(error)),
+        }
         let numbers = (Archives::PER_NODE_MAX + 1..).map(|it| it.min(ARCHIVE_IDS.into()));
         // The node's folder is missing, and not empty, while its volume is away.
         let formers = numbers.zip(formers).map(|(number, opened)| Place {

@@ -396,3 +396,14 @@ fn a_forced_start_that_would_lift_bars_needs_the_operators_word() {
     });
     chain.force(lost, &["--lose-later-orders"]);
 }
+
+#[test]
+fn a_forced_start_keeps_what_a_shared_archive_holds_that_is_being_left() {
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_two_archives);
+    fs::remove_dir_all(chain.data(emptied)).unwrap();
+    for id in [one, other, emptied] {
+        configure(&chain.devnet, id, |it| with_own_volume(it, chain.devnet.scratch()));
+        chain.devnet.start_node(id);
+    }
+    assert!(chain.force(lost, &[]) >= archived);
+}

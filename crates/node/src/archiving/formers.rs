@@ -57,16 +57,26 @@ fn edit<T: Clone + PartialEq>(
     Ok(())
 }
 
+fn noted_places(node: &Node) -> io::Result<BTreeSet<String>> {
+    let file = node.folder.archive_places_file();
+    match fs::read(&file) {
+        Ok(text) => Ok(String::from_utf8_lossy(&text).lines().map(String::from).collect()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+        Err(error) => Err(io::Error::other(format!("cannot read {}: {error}", file.display()))),
+    }
+}
+
+/// The shared archives that the node has left, and may still need.
+pub fn left_places(node: &Node) -> io::Result<Vec<Location>> {
+    let noted = noted_places(node)?.into_iter().flat_map(|it| Location::parse(&it));
+    Ok(noted.filter(|it| !node.config.upkeep.shared_archives().contains(it)).collect())
+}
+
 impl Shared {
     fn of(node: &Node) -> Self {
         let file = node.folder.archive_places_file();
-        let text = fs::read(&file).unwrap_or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::error!("cannot read {}: {error}", file.display());
-            }
-            Vec::new()
-        });
-        let noted = BTreeSet::from_iter(String::from_utf8_lossy(&text).lines().map(String::from));
+        let noted =
+            noted_places(node).inspect_err(|it| tracing::error!("{it}")).unwrap_or_default();
         let present =
             node.config.upkeep.shared_archives().iter().map(Location::to_string).collect();
         Self { file, present, noted: noted.into() }

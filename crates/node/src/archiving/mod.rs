@@ -40,6 +40,7 @@ use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Moment, Niceness, NodeId, Position, alarm, certificate_stamp};
 use formers::Formers;
+pub use formers::left_places;
 use lending::Lenders;
 pub use places::open_place;
 use places::{Place, Reached};
