@@ -22,3 +22,5 @@ Status: fixed, for up to 1,024 lost periods
 **Tests.** `an_archive_that_has_gone_back_past_the_logs_still_gives_the_blocks_that_it_holds`, which was expected to fail, and two in `crates/cli/tests/old_history/`.
 
 **Cost.** While an archive has an alarm, each node reads one more seal every 3 s.
+
+Another model checked the test that replaced the expected failure.
