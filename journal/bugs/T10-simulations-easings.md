@@ -12,7 +12,7 @@ Status: restored, but for the last table
 | A node that could not seal was restarted for free | Only on the product's own sign | [A bug](H5-truncation-into-a-bad-sector.md) |
 | `base` was lost only if a record had been drawn | From any log | Nothing |
 | The search for a planted bug passed over a seed that also fails without it | Such a seed fails the test | Nothing |
-| Withdrawals had no floors | The old ones are back, and the newer fault has 25 in 100 | Nothing |
+| Withdrawals had no floors | The old ones are back, and the newer fault's is 25 in 100 | Nothing. The rarest fault has 7 for a floor of 2 |
 | A running node was left behind in 1 seed of 50 | 1 in 20. A node now stays cut off until the rest have trimmed, so 26 of 100 do | Nothing |
 
 ## Excuses
@@ -27,12 +27,12 @@ Status: restored, but for the last table
 
 ## Seeds beyond CI's hundred
 
-6,000 seeds of `bad_volumes_break_no_promise`, 4,000 of `bases_on_bad_volumes_break_no_promise` and 1,200 of `bases_break_no_promise_in_storms_and_forced_starts` were run. Those that fail wait for a forced start, as the manual says that they do. No excuse was added, since one that goes by the node's own alarm would also pass a wrong alarm.
+6,000 seeds of `bad_volumes_break_no_promise`, 6,100 of `bases_on_bad_volumes_break_no_promise` and 1,200 of `bases_break_no_promise_in_storms_and_forced_starts` were run. Two showed bugs: [one is fixed](H5-truncation-into-a-bad-sector.md), and [one is open](H5-store-vouches-for-an-old-file.md). The other three that fail wait for a forced start, as the manual says that they do. No excuse was added, since one that goes by the node's own alarm would also pass a wrong alarm.
 
 | Seed | The wait |
 |---|---|
 | 704, of the last | In a first start one disk is lost. Another crashes before its vote is stored, and then looks like a folder that was deployed again |
-| 1904, of the second | Two disks are emptied, and a third member had been away |
+| 1904 and 5018, of the second | Two disks are emptied, and a third member had been away |
 
 ## Left as they were
 

@@ -55,7 +55,12 @@ pub async fn start<H: Host>(host: &H, shared: &Shared, setup: Setup) -> Result<O
         let (now_ms, log) = (host.now_ms(), runner.log.as_ref());
         let view = log.map(OpenLog::view).unwrap_or_default();
         machine.step(now_ms, Input { outcome, log: view, order: host.order() });
-        shared.publish(&machine.outlook, log.map(|it| &it.own.log));
+        if log.is_some_and(|it| it.own.log.ends_in_a_bad_sector()) {
+            // Only the opening of a log gets past that.
+            runner.hang_up();
+            (runner.log, machine) = (None, Recovery::new(now_ms, runner.setup.settings.clone()));
+        }
+        shared.publish(&machine.outlook, runner.log.as_ref().map(|it| &it.own.log));
         if members != machine.members {
             members = machine.members.clone();
             host.set_members(members.clone());

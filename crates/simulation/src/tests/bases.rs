@@ -45,6 +45,19 @@ fn emptied_nodes_turn_to_another_donor_when_the_one_that_suits_keeps_failing() {
     assert!(run_on_bad_volumes(5743, |it| with_bases(it, false)).unwrap().was_forced);
 }
 
+/// Node 0's log ends with entry 72 of an old file. Its peers have the entry 72 that its store has applied.
+#[test]
+#[should_panic(expected = "known bug H5-store-vouches-for-an-old-file")]
+fn a_start_replaces_the_entries_of_an_old_file_that_end_before_its_store() {
+    let Err(Violation { detail, .. }) = run_on_bad_volumes(4214, |it| with_bases(it, false)) else {
+        return;
+    };
+    let waits =
+        detail.contains("node 0: RepairingLog") && detail.contains("a sound copy of entry 73");
+    assert!(!waits, "known bug H5-store-vouches-for-an-old-file");
+    panic!("{detail}");
+}
+
 #[test]
 fn bases_break_no_promise_in_storms_and_forced_starts() {
     let reports = check_seeds(|seed, trace| {

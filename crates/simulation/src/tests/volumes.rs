@@ -27,6 +27,11 @@ fn segments_with_false_names_are_set_aside() {
     }
 }
 
+#[test]
+fn a_start_that_cuts_its_log_back_into_a_bad_sector_begins_again() {
+    run_on_bad_volumes(5556, |_| {}).unwrap();
+}
+
 /// The first seed of each kind of storm. They alternate.
 const TOLERATED: u64 = 0;
 const BEYOND: u64 = 1;
