@@ -240,7 +240,9 @@ async fn a_given_type_is_kept_or_refused() {
             (call["from"], call["to"], call["type"]) = (json!(from), json!(to), quantity(kind));
             let filled = node.try_ask(FILL, json!([call])).await;
             let got = filled.map(|it| it["tx"]["type"].clone()).map_err(|it| it["code"].clone());
-            let wanted = fitting.contains(&kind).then(|| quantity(kind)).ok_or(json!(-32602));
+            // No node takes blobs, so viem cannot pay with those by itself.
+            let code = if kind == 3 { -32602 } else { 3 };
+            let wanted = fitting.contains(&kind).then(|| quantity(kind)).ok_or(json!(code));
             assert_eq!(got, wanted, "{call}");
         }
     }
