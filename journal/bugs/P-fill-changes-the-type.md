@@ -10,3 +10,9 @@ Status: fixed
 **Test**, seen to fail first: `a_given_type_is_kept_or_refused`.
 
 **Cost.** None.
+
+## That refusal gave viem false receipts
+**Found by** a fixer, who tried ten mixes of type and fields with viem. After -32602 viem prepares the payment by itself. Given `type: "legacy"` and an access list, it drops the list and signs.
+Four equal payments at once got four receipts, and one was made. The other mixes that do not fit fail in viem too.
+
+**Fix.** The refusal is error 3, `not filled in`, which viem throws. The test now wants that code.

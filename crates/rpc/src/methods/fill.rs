@@ -218,9 +218,11 @@ fn complete(
         .map_err(|_| Error::invalid_params("its fields fit no type of transaction"))?;
     let fitting = u8::from(tx.tx_type());
     if let Some(given) = given_type.filter(|&given| given != fitting) {
-        return Err(Error::invalid_params(format_args!(
+        // After -32602 viem would drop the fields that do not fit, and sign the rest.
+        let refusal = Error::invalid_params(format_args!(
             "invalid argument 0: type: the other fields make it {fitting:#x}, not {given:#x}; change them, or leave it out"
-        )));
+        ));
+        return Err(Error { is_the_calls_own: true, ..not_filled(refusal) });
     }
     // As in geth, the bytes have a signature of zeros.
     let blank = Signature::new(U256::ZERO, U256::ZERO, false);
