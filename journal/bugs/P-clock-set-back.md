@@ -1,5 +1,5 @@
 # P: repeats are `undated` for a minute after a balancer's clock is set back
-Status: open
+Status: fixed, as far as the stamps allow
 
 **Found by** the tester of the clients' fixes. HAProxy's clock was 20 s ahead, and was put right. All 30 repeats in the next 25 s got error 4, `undated`, though none was held up. That answer is true, and first calls get their receipts.
 
@@ -7,7 +7,9 @@ Status: open
 
 **A fix that was undone.** With 4 s in place of the minute, a request that was held up during the step passed for prompt, and equal payments both succeeded.
 
-**What could be done.** The doubt must last until the stamps have passed those from before the step, since until then a prompt request is the same bytes as an old one. The rest of the minute could go.
-That was not tried: it would spare some clients a look-up, and a mistake in it gives two receipts for one payment.
+**Fix.** A stamp is dated by the new clock alone once two things hold. It is later than any that the old clock can have made, since until then a prompt request is the same bytes as an old one.
+And the health checks have lagged evenly for 10 s, since checks that were only held up lag too.
 
-**Test**, expected to fail: `a_balancer_whose_clock_was_set_back_is_believed_once_it_has_passed_its_old_stamps` in `crates/rpc/src/server/clocks.rs`.
+**Tests.** `a_balancer_whose_clock_was_set_back_is_believed_once_it_has_passed_its_old_stamps` was an expected failure, and now names the second. `checks_that_a_pause_has_held_up_…` guards the other side.
+
+**Cost.** A network that delays every check alike is believed after 10 s, where it took 30 to 60.

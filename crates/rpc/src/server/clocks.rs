@@ -3,6 +3,9 @@
 //! It stamps each request as it comes, and each health check as it sends it. So a stamp that lags more than
 //! its recent ones has been held up by the difference, however wrong that clock is. Only a health check is
 //! sure to be prompt. Without one, every stamp may have been held up by as much as the clock is ahead.
+//!
+//! A clock that is set back makes every stamp lag. That ends once its checks have lagged evenly for some seconds,
+//! for the stamps that are later than any from before the step.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -16,6 +19,10 @@ use crate::attempt::{SEARCH_MAX, Stamp};
 /// A stamp counts for one to two of these, so that a clock which is set back is believed again.
 /// With less, a request that was stamped before such a step could still come, and pass for prompt.
 const PERIOD_MS: u64 = SEARCH_MAX.as_millis() as u64;
+/// Checks are even while they lag alike within the first time, and come within the second of each other.
+const EVEN_MS: (u128, u64) = (250, 3_000);
+/// No queue holds them up evenly for so long.
+const EVEN_MS_MIN: u64 = 10_000;
 /// The health checks of further ones are not noted.
 const BALANCERS_MAX: usize = 1024;
 
@@ -29,9 +36,32 @@ struct Clock {
     checked_ms: u64,
     /// The most that its stamps were ahead of the steady clock, in this period and in the last.
     leads_ms: [i128; 2],
+    even: Even,
+}
+
+/// A balancer's last checks, as far back as they are even.
+struct Even {
+    since_ms: u64,
+    /// The most that those, and the requests among them, were ahead.
+    lead_ms: i128,
+    /// The latest stamp that it can have made before them.
+    earlier_ms: i128,
 }
 
 impl Clock {
+    fn new(lead_ms: i128, now_ms: u64) -> Self {
+        let even = Even { since_ms: now_ms, lead_ms, earlier_ms: lead_ms + i128::from(now_ms) };
+        Self { since_ms: now_ms, checked_ms: now_ms, leads_ms: [lead_ms; 2], even }
+    }
+
+    fn note_check(&mut self, lead_ms: i128, now_ms: u64) {
+        if lead_ms.abs_diff(self.even.lead_ms) > EVEN_MS.0 || now_ms > self.checked_ms + EVEN_MS.1 {
+            let earlier_ms = self.leads_ms[0].max(self.leads_ms[1]) + i128::from(now_ms);
+            self.even = Even { since_ms: now_ms, lead_ms, earlier_ms };
+        }
+        (self.checked_ms, self.even.lead_ms) = (now_ms, self.even.lead_ms.max(lead_ms));
+    }
+
     fn is_known(&self, now_ms: u64) -> bool {
         now_ms < self.checked_ms + 2 * PERIOD_MS
     }
@@ -58,18 +88,27 @@ impl Clocks {
                 clocks.retain(|_, clock| clock.is_known(now_ms));
             }
             if clocks.len() < BALANCERS_MAX || clocks.contains_key(&balancer) {
-                let new = Clock { since_ms: now_ms, checked_ms: now_ms, leads_ms: [lead_ms; 2] };
-                clocks.entry(balancer).or_insert(new).checked_ms = now_ms;
+                let clock = clocks.entry(balancer).or_insert(Clock::new(lead_ms, now_ms));
+                clock.note_check(lead_ms, now_ms);
             }
         }
         let known = clocks.get_mut(&balancer).filter(|clock| clock.is_known(now_ms));
-        let Some(Clock { since_ms, leads_ms: [this, last], .. }) = known else { return SEARCH_MAX };
+        let Some(Clock { since_ms, leads_ms: [this, last], even, checked_ms }) = known else {
+            return SEARCH_MAX;
+        };
         // The last period's stay after any silence, since a pause makes every stamp late.
         if now_ms >= *since_ms + PERIOD_MS {
             (*since_ms, *last, *this) = (now_ms, *this, lead_ms);
         }
         *this = lead_ms.max(*this);
-        Duration::from_millis(((*this).max(*last) - lead_ms).min(PERIOD_MS.into()) as u64)
+        let is_even =
+            *checked_ms >= even.since_ms + EVEN_MS_MIN && now_ms <= *checked_ms + EVEN_MS.1;
+        let mut most_ms = (*this).max(*last);
+        if i128::from(time_ms) > even.earlier_ms {
+            even.lead_ms = even.lead_ms.max(lead_ms);
+            most_ms = if is_even { most_ms.min(even.lead_ms) } else { most_ms };
+        }
+        Duration::from_millis((most_ms - lead_ms).min(PERIOD_MS.into()) as u64)
     }
 }
 
@@ -119,12 +158,22 @@ fn a_request_that_is_held_up_while_its_balancers_clock_is_put_right_keeps_its_ag
 }
 
 #[test]
-#[should_panic(expected = "known bug P-clock-set-back")]
 fn a_balancer_whose_clock_was_set_back_is_believed_once_it_has_passed_its_old_stamps() {
     let clocks = Clocks::default();
     let age = |time_ms, now_ms| clocks.age_ms(1, Stamped::Check, time_ms, now_ms);
     assert_eq!(age(20_000, 0), 0);
-    (1..55).for_each(|second| _ = age(second * 1000, second * 1000));
-    // No request from before the step has so late a stamp, or can still be on its way.
-    assert_eq!(age(55_000, 55_000), 0, "known bug P-clock-set-back: a late repeat is undated");
+    for second in 1..=55 {
+        // No request from before the step has a stamp past 21 s.
+        assert_eq!(age(second * 1000, second * 1000), if second > 21 { 0 } else { 20_000 });
+    }
+    assert_eq!(clocks.age_ms(1, Stamped::Request, 52_000, 55_000), 3_000);
+}
+
+#[test]
+fn checks_that_a_pause_has_held_up_do_not_pass_for_a_clock_that_was_set_back() {
+    let clocks = Clocks::default();
+    let age = |time_ms, now_ms| clocks.age_ms(1, Stamped::Check, time_ms, now_ms);
+    assert_eq!(age(0, 0), 0);
+    // Each waits for 4 s, and the node reads only that often.
+    assert!((0..6).all(|turn| age(turn * 4_000, (turn + 1) * 4_000) == 4_000));
 }
