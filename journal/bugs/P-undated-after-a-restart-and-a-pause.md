@@ -19,8 +19,21 @@ So it could not rule out that they had lain there since its first 2 s. [The manu
 | Delete the note, and go by the block's time or the leader's word | A node that was away at the commit would give a second success before *it* has known of that for 2 s, which "Success means committed" forbids |
 | Delete the note, and serve 2 s after catching up | It keeps the promise, but calls that wait through a restart, and a whole cluster after a power cut, would wait 2 s more |
 
-**What is left.** A node cannot tell a block that it never noted from one that it never knew: those of its last 25 ms, of 0.3 s before a power cut, or all if the file is lost. For 2 s those stay `undated`.
-
 **Cost.** Up to 40 writes a second to the page cache. Syncs stay at four.
 
 **Tests,** seen to fail first: `…_that_is_paused_just_after_its_restart` and `…_that_rejoined_past_a_note_of_0_4_0` in `cli/tests/recovery/repeats.rs`. The judge is unchanged.
+
+## Blocks that were never noted
+A node cannot tell a block that it never noted from one that it never knew: those of its last 25 ms, of 0.3 s before a power cut, or all if the file is lost. A pause in its first 2 s could still fail the fault run.
+
+**Fix.** Such a node serves 2 s after catching up, and says `recovering` until then. It waits only if a block past its note has transactions, and not after a restart in place, which misses none that it showed.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Hold only the repeat for 2 s, and let it succeed | Two calls that came together could both succeed |
+| Refuse only the repeat, as a recovering node would | viem fetches the receipt after error 4, and throws after error 5 |
+| Refuse only sends | The node would pass `/health`, and fail payments |
+
+**Test**, seen to fail first: `a_repeat_gets_its_original_answer_from_such_a_node_though_it_has_no_note_of_the_block`.
+
+**Cost.** On a busy chain a node serves 2 s later after a crash or a stop, and so does a cluster after a power cut. It votes and leads as soon as before.

@@ -229,7 +229,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;
         let (path, is_restarting) = (node.folder.settled_file(), node.is_restarting.clone());
         self.replica.note_last_break();
-        crate::settled::resume(path, router.clone(), is_restarting)?;
+        let wait = crate::settled::resume(path, (router.clone(), ledger), is_restarting)?;
         let began_ms = match self.head() {
             0 => Some(self.replica.timekeeper.latest_time_ms()),
             1..SHORT_CHAIN_BLOCKS => ledger.block(1).ok().flatten().map(|it| it.timestamp_ms),
@@ -240,8 +240,16 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         node.site.keep_base(ledger, log, move || auditor.checked().unwrap_or(0))?;
         self.replica.auditor.caught_up();
         self.replica.archiver.caught_up();
-        self.replica.caught_up.store(true, Ordering::Release);
-        tracing::info!(head = self.head(), "caught up");
+        let replica = node.replica.wait().clone();
+        let open = move || {
+            wait.into_iter().for_each(thread::sleep);
+            replica.caught_up.store(true, Ordering::Release);
+            tracing::info!(head = replica.ledger.head_number(), "caught up");
+        };
+        match wait {
+            Some(_) => drop(thread::Builder::new().name("opening".into()).spawn(open)?),
+            None => open(),
+        }
         Ok(())
     }
 }

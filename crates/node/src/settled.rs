@@ -2,8 +2,11 @@
 //!
 //! A repeated call gets the original answer once its node has known of the commit for 2 s. The note's first
 //! line has the newest such block, which needs no clock. Its second has later ones with their times, so their
-//! 2 s run on while the node is down. Both stay true however old the note is, but an old one leaves more
-//! repeats undated. A block's hash shows if it is torn, or from a chain that has since been replaced.
+//! 2 s run on while the node is down. Both stay true however old the note is. A block's hash shows if it is torn,
+//! or from a chain that has since been replaced.
+//!
+//! The last run may have shown clients blocks that it never noted. Their repeats could not be dated for 2 s, so the
+//! node serves only then. A third line says that it is restarting in place, and so misses none.
 
 use std::fs::File;
 use std::io;
@@ -14,6 +17,7 @@ use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use forewarn_ledger::Ledger;
 use forewarn_pipeline::gateway::REPEAT_WINDOW;
 use forewarn_types::{Moment, Niceness};
 
@@ -25,6 +29,11 @@ const INTERVAL: Duration = Duration::from_millis(25);
 /// A machine that loses its power forgets this much. The note has one block for each such span.
 const STRIDE_MS: u64 = 250;
 const WINDOW_MS: u64 = REPEAT_WINDOW.as_millis() as u64;
+/// A call is dated up to about 10 ms early.
+const DATING_DOUBT: Duration = Duration::from_millis(50);
+/// Empty blocks that a start looks past: those of two idle minutes.
+const LOOKS_MAX: usize = 128;
+const RESTARTING: &str = "restarting";
 
 /// A block's number and hash.
 type Name = (u64, B256);
@@ -35,6 +44,7 @@ struct Note {
     settled: Name,
     /// Oldest first, each with when it settles, by the steady clock.
     later: Vec<(Name, u64)>,
+    is_restarting: bool,
 }
 
 impl Note {
@@ -54,7 +64,8 @@ impl Note {
     fn text(&self, boot: &str, now: Moment) -> String {
         let ((number, hash), later) =
             (self.settled, serde_json::json!([boot, now.origin_ms(), self.later]).to_string());
-        format!("{number:020} {hash}\n{} {later}\n", blake3::hash(later.as_bytes()))
+        let state = if self.is_restarting { RESTARTING } else { "running" };
+        format!("{number:020} {hash}\n{} {later}\n{state}\n", blake3::hash(later.as_bytes()))
     }
 
     fn parse(text: &str, boot: &str, now: Moment) -> Self {
@@ -71,19 +82,36 @@ impl Note {
             }
             *settles = (*settles).min(now.steady_ms + 1 + WINDOW_MS);
         }
-        Self { settled: settled.unwrap_or_default(), later }
+        let is_restarting = its_boot == boot && text.lines().nth(2) == Some(RESTARTING);
+        Self { settled: settled.unwrap_or_default(), later, is_restarting }
+    }
+
+    /// Whether the last run may have known of a transaction in the `ledger` that this does not cover.
+    fn may_miss_any(&self, ledger: &Ledger) -> bool {
+        let noted = self.later.last().map_or(self.settled, |it| it.0);
+        let blocks = (1..=ledger.head_number()).rev().map(|number| ledger.block(number).ok()?);
+        for (looked, block) in blocks.enumerate() {
+            match block.filter(|_| looked < LOOKS_MAX) {
+                Some(block) if (block.number(), block.hash) == noted => return false,
+                Some(block) if block.transactions.is_empty() => {}
+                _ => return true,
+            }
+        }
+        false
     }
 }
 
 /// For a node that has just caught up: gives its gateway the last note, and from then on writes new ones.
+/// Returns how long the node must wait before it can date every repeat that it could have before.
 pub(crate) fn resume(
     path: PathBuf,
-    router: Arc<Router>,
+    (router, ledger): (Arc<Router>, &Ledger),
     is_restarting: Arc<AtomicBool>,
-) -> io::Result<()> {
+) -> io::Result<Option<Duration>> {
     let (boot, text) = (machine::boot_id(), note_file::read(&path).unwrap_or_default());
     let mut note = Note::parse(&text, &boot, Moment::now());
     router.gateway().caught_up(note.settled, &note.later);
+    let must_wait = !note.is_restarting && note.may_miss_any(ledger);
     let keep = move || {
         Niceness::Upkeep.set();
         let (mut written, mut synced, mut synced_ms) = (note.clone(), note.clone(), None);
@@ -92,7 +120,8 @@ pub(crate) fn resume(
             thread::sleep(INTERVAL);
             // In this order, so that neither the block nor the restart is taken for later than it was.
             let (newest, now) = (router.gateway().newest(), Moment::now());
-            if !is_restarting.load(Ordering::Relaxed) {
+            note.is_restarting = is_restarting.load(Ordering::Relaxed);
+            if !note.is_restarting {
                 note.settle(now.steady_ms);
             }
             if newest.0 > 0 {
@@ -116,7 +145,8 @@ pub(crate) fn resume(
             }
         }
     };
-    thread::Builder::new().name("settled".into()).spawn(keep).map(drop)
+    thread::Builder::new().name("settled".into()).spawn(keep)?;
+    Ok(must_wait.then_some(REPEAT_WINDOW + DATING_DOUBT))
 }
 
 /// A run's first note may have made the file.

@@ -117,12 +117,24 @@ fn repeat_after_a_rejoin(while_down: fn(&Cluster, u8, &Value)) {
 
 #[test]
 fn a_repeat_gets_its_original_answer_from_a_node_that_is_paused_just_after_its_restart() {
+    repeat_in_a_pause_after_a_restart(false);
+}
+
+#[test]
+fn a_repeat_gets_its_original_answer_from_such_a_node_though_it_has_no_note_of_the_block() {
+    repeat_in_a_pause_after_a_restart(true);
+}
+
+fn repeat_in_a_pause_after_a_restart(loses_note: bool) {
     let mut cluster = Cluster::start(5);
     let (id, raw) = (cluster.nodes.follower(), cluster.wallet.pay(Address::ZERO, 1));
     let receipt = cluster.nodes.client(id).send(&raw);
     // The 2 s end while it is down.
     std::thread::sleep(Duration::from_millis(1500));
     cluster.kill([id]);
+    if loses_note {
+        let _ = fs::remove_file(cluster.nodes.node_dir(id).join("settled"));
+    }
     std::thread::sleep(Duration::from_secs(2));
     cluster.run([id]);
     eventually("it serves", || {
