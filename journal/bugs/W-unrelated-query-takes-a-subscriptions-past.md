@@ -11,3 +11,8 @@ Joining only calls whose ids look like web3.js's was rejected by reasoning: the 
 A subscription with a cursor is never joined, and the manual names that way and a socket of its own.
 
 **Test**, expected to fail: `a_subscription_has_its_past_though_another_user_of_its_socket_queries_the_same`.
+
+## Looked at again
+web3.js queries only after it has read the subscription's reply, so a query that comes sooner is not its own. Leaving those unjoined would pass the test, and was rejected by reasoning.
+A program written for geth, whose subscriptions have no past, subscribes and then fetches the past, and need not wait between. It sends the test's very bytes, and the manual of 0.5.0 promises it each event once.
+An unrelated query a millisecond later would still take the past. Two clients send the same and need different answers, so only a cursor or a socket for each can help.

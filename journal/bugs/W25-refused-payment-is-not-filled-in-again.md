@@ -16,3 +16,15 @@ So the change turns a refusal into a false success, and was dropped. A claim is 
 Refusing to fill in what the payer cannot yet afford was rejected by reasoning: it breaks programs that sign first and fund afterwards.
 
 **Test**, expected to fail: `a_payment_that_was_refused_is_filled_in_again`.
+
+## No answer to the second fill is safe
+A node gets the same requests from one caller who tries again as from two callers, of whom the first will resend. So each answer has to suit both.
+
+| Answer | Why not |
+|---|---|
+| The same bytes | Two successes for one payment, as above |
+| The next nonce | It waits for ever behind the refused one |
+| An id in the access list | viem takes only the nonce, the gas and the fees from a fill |
+| A gas limit or a fee cap that differs a little from the caller's | viem would sign it, but the caller gave those terms, and is not told. Nor has a payer with exact funds at the base fee any room |
+
+The last three were reasoned, from viem's source.

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { JsonRpcProvider } from "ethers";
-import { createPublicClient, http, toHex } from "viem";
+import { createPublicClient, http, toHex, webSocket } from "viem";
 import { Web3 } from "web3";
 
 import { rpc, until } from "./support/rpc.mjs";
@@ -101,3 +101,25 @@ for (const busyMs of [0, 3_000]) {
     Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, busyMs);
   });
 }
+
+test("known bug: viem's own reconnection sends a subscription's first cursor again", async (context) => {
+  const [token, to, heard] = [await deployToken(client, 1n << 60n), newAccount().address, []];
+  const pay = (amount) => client.writeContractSync({ ...token, functionName: "transfer", args: [to, amount] });
+  const [{ blockNumber, blockHash, logIndex }] = (await pay(1n)).logs;
+  const cursor = { blockNumber: toHex(blockNumber), blockHash, logIndex: toHex(logIndex) };
+  const { transport } = createPublicClient({ transport: webSocket(socket, { reconnect: { delay: 10 } }) });
+  const onData = ({ result }) => heard.push(Number(result.data));
+  await transport.subscribe({ params: ["logs", { address: token.address, cursor }], onData, onError() {} });
+  const connection = await transport.getRpcClient();
+  context.after(() => connection.close());
+  await pay(2n);
+  await until("its event", () => heard.length);
+  const first = connection.socket;
+  first.close();
+  await until("another socket", () => connection.socket !== first);
+  await pay(3n);
+  await until("the next", () => heard.includes(3));
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.deepEqual(heard, [2, 3], "known bug W-viem-reconnects"), /known bug W-viem-reconnects/);
+  assert.deepEqual(heard, [2, 2, 3]);
+});

@@ -26,6 +26,8 @@ struct Shelf {
     /// Each with its last block.
     pieces: Mutex<Vec<(u64, Bytes)>>,
     summaries: Mutex<Summaries>,
+    /// Given once in their place.
+    stale: Mutex<Option<Vec<Shards>>>,
     shards: Mutex<BTreeMap<ShardName, Bytes>>,
     lost: Mutex<Vec<u64>>,
     thinned: AtomicU64,
@@ -85,7 +87,7 @@ impl Archive for Shelf {
     }
 
     fn summaries(&self) -> Vec<Shards> {
-        self.summaries.lock().all.clone()
+        self.stale.lock().take().unwrap_or_else(|| self.summaries.lock().all.clone())
     }
 
     fn shard(&self, summary: &Summary, number: u64) -> Arc<dyn Pages> {
@@ -220,6 +222,18 @@ fn ten_times_the_history_takes_no_more_room_and_few_requests() {
     }
     assert!(most_bytes[1] * 10 <= most_bytes[0] * 12, "{most_bytes:?}");
     assert_eq!(shelf.summaries().len(), 4);
+}
+
+#[test]
+fn a_search_by_time_goes_on_if_its_summary_has_just_been_merged_away() {
+    let (mut model, mut node, shelf) = grown(2, 100);
+    let before = shelf.summaries();
+    shelf.grow(&mut model, &mut node, 1100);
+    assert!(shelf.shards.lock().keys().all(|it| it.0 != before[0].summary.periods));
+    *shelf.stale.lock() = Some(before);
+    let time_ms = model.blocks[5].time_ms;
+    let first = model.blocks.partition_point(|it| it.time_ms < time_ms) as u64 + 1;
+    assert!(node.index.around(time_ms).unwrap().contains(&first));
 }
 
 #[test]

@@ -281,6 +281,19 @@ fn a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile() {
     assert!(cluster.fates[1].receipt().is_some());
 }
 
+/// Its copy has been applied, so no refusal is true, and the node has no block to give a receipt from.
+#[test]
+#[should_panic(expected = "known bug P17-calls-time-out-at-a-stalled-follower")]
+fn a_call_that_a_gateway_takes_as_it_stops_learning_of_blocks_gets_a_verdict() {
+    let mut cluster = Cluster::new(&[0], 1);
+    cluster.lagging = Some(0);
+    let payment = pay(&mut cluster.wallets[0]);
+    let id = cluster.submit(0, payment);
+    cluster.run_for(ms(10_000));
+    assert!(cluster.head() > 0 && cluster.gateways[0].is_behind());
+    assert!(cluster.fates[id].end.is_some(), "known bug P17-calls-time-out-at-a-stalled-follower");
+}
+
 #[test]
 fn a_gateway_that_is_far_behind_turns_calls_away_at_once_until_it_has_caught_up() {
     let mut cluster = Cluster::new(&[0], 1000);
