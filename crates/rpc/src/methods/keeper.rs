@@ -26,6 +26,8 @@ const WORK_WAIT: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_millis(900);
 /// The longest pause of a keeper that has been outbid.
 const PAUSE_MAX: Duration = Duration::from_millis(40);
+/// As long as it takes to notice that a silent member is back.
+const UNANSWERED_PAUSE: Duration = Duration::from_millis(250);
 /// So many blocks with no changes may be passed unknown to the holders. The next keeper searches them again.
 const UNWRITTEN_BLOCKS_MAX: u64 = 1_024;
 
@@ -100,7 +102,7 @@ async fn work(api: &Api, id: Handle, work: Work) -> Result<Outcome> {
                 }
                 Err(Failure::Gone) => return Err(not_found()),
                 Err(Failure::Outbid(ballot)) => highest = highest.max(ballot),
-                Err(Failure::Unanswered) => {}
+                Err(Failure::Unanswered) => sleep(UNANSWERED_PAUSE).await,
             }
             sleep(PAUSE_MAX.mul_f64(rand::random())).await;
         }
@@ -220,20 +222,14 @@ impl Keeper<'_> {
         let (members, holders) = (self.api.backend.members(), &self.api.holders);
         lead.record.stamp.1 += 1;
         let record = &lead.record;
-        let is_whole =
-            |it: &Tally| it.decides(record) && it.silent.iter().all(|&it| holders.is_silent(it));
         let nodes = [&members[..], &nodes(record)].concat();
         let tally =
-            self.ask(nodes, Ask::Spread(record.clone(), lead.topic.clone()), is_whole).await?;
+            self.ask(nodes, Ask::Spread(record.clone(), lead.topic.clone()), |_| false).await?;
         lead.note_write(&tally)?;
         let Tally { mut agreed, silent, is_lacked, .. } = tally;
         // One lost answer costs no copy.
         let is_late = |it: &&Holder| silent.contains(&it.node) && holders.is_live(it.node);
         agreed.extend(lead.record.holders.iter().filter(is_late));
-        silent
-            .into_iter()
-            .filter(|&it| !holders.is_live(it))
-            .for_each(|it| holders.note_silence(it));
         agreed.retain(|it| members.contains(&it.node));
         if agreed.is_empty() {
             return Err(Failure::Unanswered);
@@ -248,7 +244,7 @@ impl Keeper<'_> {
         Ok(if is_lacked { Outcome::Overtaken } else { Outcome::Done })
     }
 
-    /// Asks this node first, and then the other `nodes`, until the answers are `enough` or no more come.
+    /// Asks this node first, and then the other `nodes`, until the answers are `enough`, or no more are to be expected.
     async fn ask(
         &self,
         mut nodes: Vec<NodeId>,
@@ -284,8 +280,12 @@ impl Keeper<'_> {
         });
         let mut answers = FuturesUnordered::from_iter(others);
         while !enough(&tally)
+            && !tally.silent.iter().all(|&node| api.holders.is_silent(node))
             && let Some((node, answer)) = answers.next().await
         {
+            if answer.is_none() && !api.holders.is_live(node) {
+                api.holders.note_silence(node);
+            }
             count(&mut tally, node, answer)?;
         }
         Ok(tally)

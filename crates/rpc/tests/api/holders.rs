@@ -1,6 +1,6 @@
 //! Filters that outlast their node, since the members share them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
@@ -125,6 +125,20 @@ async fn a_filter_that_is_uninstalled_or_was_never_made_is_not_found_at_any_node
     for (node, id) in [(0, &id), (1, &id), (0, &json!([format!("0x8{:031x}", 1)]))] {
         assert_error(&poll(&cluster.nodes[node], id).await.unwrap_err(), -32000, "not found");
     }
+}
+
+/// ethers polls an ended filter for ever.
+#[tokio::test]
+async fn polls_of_ended_filters_do_not_wait_for_a_member_that_is_known_to_be_away() {
+    let (cluster, _live) = start(5, 0).await;
+    cluster.script().cut_off = vec![4];
+    let ended = |number: usize| call(number, CHANGES, json!([format!("0x8{number:027x}0000")]));
+    let began = Instant::now();
+    for number in 0..40 {
+        let reply = cluster.nodes[0].exchange(ended(number)).await;
+        assert_error(&reply["error"], -32000, "filter not found");
+    }
+    assert!(began.elapsed() < Duration::from_millis(40 * 900), "each has waited");
 }
 
 #[tokio::test]
