@@ -5,7 +5,7 @@ Status: fixed
 
 **Cause.** A keeper that found no copy waited 0.9 s for the dead member each time, and held its places among the questions in flight.
 
-**Fix.** No question waits for members that are known to be silent. A keeper that lacks a majority then pauses before it asks again, and holds no place meanwhile.
+**Fix.** No question waits for members that are known to be silent.
 
 **Test**, seen to fail first: `polls_of_ended_filters_do_not_wait_for_a_member_that_is_known_to_be_away`.
 

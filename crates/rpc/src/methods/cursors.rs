@@ -86,6 +86,8 @@ pub(super) enum Order {
         is_sent: bool,
     },
     Remove,
+    /// From a keeper to the node that was polled: whether it may yet settle.
+    Inquire(Poll),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,9 @@ pub(super) struct Poll {
     pub ticket: u64,
     pub from: Place,
     pub attempt: Attempt,
+    /// The node that was polled. One of 0.5.0 does not say.
+    #[serde(default)]
+    pub node: Option<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +111,8 @@ pub(super) enum Outcome {
     Done,
     /// Another poll was first.
     Overtaken,
+    /// The poll is open, and needs no [`Order::Hold`]: a shared filter's keeper inquires.
+    Watched,
 }
 
 /// A filter's id, and the client that gives it. Only its owner finds a filter.
@@ -188,7 +195,7 @@ impl Cursor {
             Order::Pass { from, next, head } if !is_doubted && progress.is_free_at(from) => {
                 (progress.next, progress.head) = (next, head);
             }
-            Order::Take { poll, .. } | Order::Hold(poll) if progress.last == Some(poll) => {
+            Order::Take { poll, .. } | Order::Hold(poll) if progress.is_last(poll) => {
                 *heard = now;
             }
             Order::Take { poll, next, head } if !is_doubted && progress.may_take(poll) => {
@@ -197,12 +204,12 @@ impl Cursor {
                 remember(poll.attempt, &mut progress.takers, &mut progress.forgotten_takers);
                 *heard = now;
             }
-            Order::Settle { poll, is_sent: true } if progress.last == Some(poll) => {
+            Order::Settle { poll, is_sent: true } if progress.is_last(poll) => {
                 progress.is_unsettled = false;
             }
             Order::Settle { poll, is_sent: false } => {
                 progress.abandoned = Some(poll.ticket);
-                if progress.last == Some(poll) {
+                if progress.is_last(poll) {
                     progress.give_back(poll);
                 }
             }
@@ -221,12 +228,20 @@ impl Order {
 }
 
 impl Progress {
+    pub fn unsettled(&self) -> Option<Poll> {
+        self.last.filter(|_| self.is_unsettled)
+    }
+
+    fn is_last(&self, poll: Poll) -> bool {
+        self.last.is_some_and(|last| last.ticket == poll.ticket)
+    }
+
     fn is_free_at(&self, from: Place) -> bool {
         !self.is_unsettled && self.next == from
     }
 
     /// A try may come after a later one, from a node that was frozen. Nobody reads its reply.
-    fn may_take(&self, Poll { ticket, from, attempt }: Poll) -> bool {
+    fn may_take(&self, Poll { ticket, from, attempt, .. }: Poll) -> bool {
         self.is_free_at(from)
             && self.abandoned != Some(ticket)
             && match try_of(&self.seconds, attempt) {

@@ -45,7 +45,10 @@ const KEEPER_WAIT: Duration = Duration::from_secs(5);
 const SILENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a poll waits for another of the same filter.
 const TURN_WAIT: Duration = Duration::from_secs(3);
+/// For how long a poll's last word is repeated to keepers that are busy.
+const SETTLE_WAIT: Duration = Duration::from_secs(60);
 const TURN_PAUSE: Duration = Duration::from_millis(10);
+const TURN_PAUSE_MAX: Duration = Duration::from_millis(320);
 const NO_CHANGES: &[u8] = b"[]";
 /// A poll returns about this much of blocks or transactions, and leaves the rest for the next.
 const LIST_BYTES: usize = 1 << 20;
@@ -95,7 +98,10 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
     request.api.filters.install(id, Cursor::new(request.client.id, topic, head))?;
     let api = request.api;
     // A replica has its filters alone.
-    if holders::are_shared(api) && api.backend.members().contains(&api.id) {
+    if holders::are_shared(api)
+        && is_member(api)
+        && let Ok(_place) = api.holders.traffic.place(Some(request.client)).await
+    {
         keeper::spread(api, Handle(id, request.client.id)).await;
     }
     Ok(Json::of(id))
@@ -115,26 +121,33 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
     if !id.0.bit(127) {
         return Err(not_found());
     }
-    let (first, began) = (first_keeper(id.0), Instant::now());
+    let (first, mut spent) = (first_keeper(id.0), Duration::ZERO);
     let has_answered = |node, within| api.relay.has_answered(node, within);
     let mut tried = Vec::new();
     while holders::are_shared(api) {
-        if began.elapsed() > KEEPER_WAIT {
+        if spent >= KEEPER_WAIT {
             return Err(keeper::unanswered());
         }
         let mut keepers = holders::keepers(api, id.0).into_iter();
         let Some(keeper) = keepers.find(|it| !tried.contains(it) && !api.holders.is_silent(*it))
         else {
             tried.clear();
-            sleep(SILENCE_WAIT / 4).await;
+            sleep(SILENCE_WAIT / 2).await;
+            spent += SILENCE_WAIT / 2;
             continue;
         };
-        match send_to(api, keeper, (id, order, true), waiter, SILENCE_WAIT).await? {
+        // A replica's orders are paced by their postage.
+        let _place =
+            if is_member(api) { Some(api.holders.traffic.place(waiter).await?) } else { None };
+        let began = Instant::now();
+        let answer = send_to(api, keeper, (id, order, true), waiter, SILENCE_WAIT).await?;
+        spent += began.elapsed();
+        match answer {
             Some(Err(error)) if error.is_limit() => tried.push(keeper),
             // The first keeper may have it alone.
             Some(Err(error)) if error == not_found() && keeper != first => break,
             Some(outcome) => return outcome,
-            None if has_answered(keeper, SILENCE_WAIT) => {}
+            None if has_answered(keeper, SILENCE_WAIT) => tried.push(keeper),
             None => api.holders.note_silence(keeper),
         }
     }
@@ -151,6 +164,10 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
     }
 }
 
+fn is_member(api: &Api) -> bool {
+    api.backend.members().contains(&api.id)
+}
+
 /// The keeper's answer, if it gives one in time. It `may_seek` the filter on other members.
 async fn send_to(
     api: &Api,
@@ -163,7 +180,7 @@ async fn send_to(
         return Ok(Some(keeper::obey(api, id, order, may_seek).await));
     }
     match waiter {
-        _ if api.backend.members().contains(&api.id) => {}
+        _ if is_member(api) => {}
         Some(client) => api.relay.postage.await_turn(client).await?,
         None => _ = api.relay.postage.charge(),
     }
@@ -173,6 +190,9 @@ async fn send_to(
 
 pub(super) async fn obey(api: &Api, params: &Params<'_>) -> Result<Json> {
     let (Plain(id), Plain(order)) = (params.required(0)?, params.required(1)?);
+    if let Order::Inquire(poll) = order {
+        return Ok(Json::of(api.holders.traffic.answer(poll)));
+    }
     keeper::obey(api, id, order, params.optional(2)?.unwrap_or(false)).await.map(Json::of)
 }
 
@@ -201,7 +221,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (api, id) = (request.api, handle(request, params)?);
     let head = request.identify(request.current().await?).await?;
-    let deadline = Instant::now() + TURN_WAIT;
+    let (deadline, mut pause) = (Instant::now() + TURN_WAIT, TURN_PAUSE);
     loop {
         let found = begin(request, id, Order::Look(request.attempt)).await?;
         if let Outcome::Found { topic, next: Some(from), head: followed } = found {
@@ -217,7 +237,8 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
         if Instant::now() > deadline {
             return Err(Error::limit("server busy: another poll has the filter; poll again"));
         }
-        sleep(TURN_PAUSE).await;
+        sleep(pause).await;
+        pause = TURN_PAUSE_MAX.min(2 * pause);
     }
 }
 
@@ -264,10 +285,13 @@ async fn take_changes(
     next: Place,
     head: BlockNumHash,
 ) -> Result<bool> {
-    let (api, poll) =
-        (request.api, Poll { ticket: rand::random(), from, attempt: request.attempt });
+    let (api, poll) = (
+        request.api,
+        Poll { ticket: rand::random(), from, attempt: request.attempt, node: Some(request.api.id) },
+    );
     // Begun first, since an order whose answer is lost may have been carried out.
     let (teller, fate) = oneshot::channel();
+    api.holders.traffic.open(poll);
     api.tasks.spawn(settle(api.clone(), id, poll, fate));
     let Outcome::Done = give(api, id, Order::Take { poll, next, head }).await? else {
         return Ok(false);
@@ -299,13 +323,25 @@ async fn settle(api: Arc<Api>, id: Handle, poll: Poll, mut fate: oneshot::Receiv
     let fate = loop {
         match timeout(SILENCE_MAX / 5, &mut fate).await {
             Ok(fate) => break fate.unwrap_or(Fate::Lost),
-            Err(_) => _ = give(&api, id, Order::Hold(poll)).await,
+            Err(_) => {
+                if let Ok(Outcome::Watched) = give(&api, id, Order::Hold(poll)).await {
+                    break fate.await.unwrap_or(Fate::Lost);
+                }
+            }
         }
     };
     // Silence ends the filter, unless a balancer's second try has taken this poll's place.
     if fate != Fate::Unknown {
-        let _ = give(&api, id, Order::Settle { poll, is_sent: fate == Fate::Received }).await;
+        let (order, began) =
+            (Order::Settle { poll, is_sent: fate == Fate::Received }, Instant::now());
+        while give(&api, id, order).await.is_err_and(|it| it.is_limit())
+            && began.elapsed() < SETTLE_WAIT
+            && !api.closing.is_cancelled()
+        {
+            sleep(SILENCE_WAIT).await;
+        }
     }
+    api.holders.traffic.close(poll);
 }
 
 /// The first blocks of `range`, or their transactions, and the place after them.

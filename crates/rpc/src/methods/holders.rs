@@ -3,6 +3,8 @@
 //! Members that have filters greet each other, and so learn who has restarted, joined or gone. The first of a
 //! filter's [`keepers`] that still has its copy then [spreads](super::keeper::spread) it again.
 
+pub(super) mod traffic;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,12 +50,13 @@ pub(crate) struct Holders {
     silent: Mutex<HashMap<NodeId, Instant>>,
     /// Questions in flight.
     pub asking: Semaphore,
+    pub(super) traffic: traffic::Traffic,
 }
 
 impl Default for Holders {
     fn default() -> Self {
-        let (greeted, silent) = Default::default();
-        Self { greeted, silent, asking: Semaphore::new(HOLDER_CALLS_MAX) }
+        let (greeted, silent, traffic) = Default::default();
+        Self { greeted, silent, traffic, asking: Semaphore::new(HOLDER_CALLS_MAX) }
     }
 }
 

@@ -11,7 +11,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copies::{Answer, Ask, Ballot, Holder, Record};
-use super::cursors::{Cursor, Handle, Order, Outcome, Topic, not_found};
+use super::cursors::{Cursor, Handle, Order, Outcome, SILENCE_MAX, Topic, not_found};
+use super::holders::traffic;
 use crate::api::Api;
 use crate::args::Plain;
 use crate::error::{Error, Result};
@@ -26,8 +27,6 @@ const WORK_WAIT: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_millis(900);
 /// The longest pause of a keeper that has been outbid.
 const PAUSE_MAX: Duration = Duration::from_millis(40);
-/// As long as it takes to notice that a silent member is back.
-const UNANSWERED_PAUSE: Duration = Duration::from_millis(250);
 /// So many blocks with no changes may be passed unknown to the holders. The next keeper searches them again.
 const UNWRITTEN_BLOCKS_MAX: u64 = 1_024;
 
@@ -73,7 +72,10 @@ pub(super) async fn obey(api: &Api, id: Handle, order: Order, may_seek: bool) ->
     if !seeks && api.filters.copy(id).is_none() {
         return Err(not_found());
     }
-    work(api, id, Work::Obey(order)).await
+    match order {
+        Order::Hold(_) if seeks => Ok(Outcome::Watched),
+        _ => work(api, id, Work::Obey(order)).await,
+    }
 }
 
 /// Makes holders of the members that answer, and of no others. False if one of them has no room, or it fails.
@@ -102,7 +104,7 @@ async fn work(api: &Api, id: Handle, work: Work) -> Result<Outcome> {
                 }
                 Err(Failure::Gone) => return Err(not_found()),
                 Err(Failure::Outbid(ballot)) => highest = highest.max(ballot),
-                Err(Failure::Unanswered) => sleep(UNANSWERED_PAUSE).await,
+                Err(Failure::Unanswered) => return Err(unanswered()),
             }
             sleep(PAUSE_MAX.mul_f64(rand::random())).await;
         }
@@ -151,6 +153,12 @@ impl Keeper<'_> {
         let Work::Obey(order) = work else {
             return Ok((self.spread(&mut lead).await?, Some(lead)));
         };
+        if let Some(poll) = lead.record.progress.unsettled().filter(|_| order.is_look())
+            && lead.heard.elapsed() > SILENCE_MAX / 2
+            && traffic::is_open(self.api, self.id, poll).await
+        {
+            lead.heard = Instant::now();
+        }
         let (topic, progress) = (lead.topic.clone(), lead.record.progress.clone());
         let mut cursor = Cursor { owner: self.id.1, topic, progress };
         let outcome = cursor.obey(order, &mut lead.heard, false);

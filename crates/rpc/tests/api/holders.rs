@@ -1,5 +1,6 @@
 //! Filters that outlast their node, since the members share them.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use forewarn_ledger::testing::Wallet;
@@ -7,10 +8,12 @@ use forewarn_rpc::Limits;
 use forewarn_types::{NodeId, Versions};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::sync::Barrier;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::balancer::balanced;
-use crate::cluster::{Cluster, assert_error, call, eventually};
+use crate::cluster::{Cluster, assert_error, call, eventually, hex};
 use crate::logs::values;
 use crate::polls::{CHANGES, poll};
 
@@ -187,4 +190,46 @@ async fn filters_give_each_change_once_while_messages_are_lost_or_late_and_keepe
     };
     let (whole, ()) = tokio::join!(join_all(ids.into_iter().map(follow)), trouble);
     assert!(whole.contains(&true));
+}
+
+/// Polls through node 1, in a batch that then waits at the returned gate. Returns once it has the changes.
+async fn poll_slowly(cluster: &Cluster, id: &Value) -> (JoinHandle<Value>, Arc<Barrier>) {
+    let (mut wallet, mut payer) = (Wallet::new(0), Wallet::new(1));
+    loop {
+        let gate = Arc::new(Barrier::new(2));
+        cluster.commit([wallet.register(0, 1)]);
+        cluster.script().barrier = Some(gate.clone());
+        let raw = json!([hex(payer.pay(wallet.address, 1))]);
+        let body = json!([call(1, CHANGES, id.clone()), call(2, "eth_sendRawTransaction", raw)]);
+        let reply = cluster.nodes[1].http.post(cluster.nodes[1].url("/")).json(&body).send();
+        let reply = tokio::spawn(async { reply.await.unwrap().json().await.unwrap() });
+        sleep(Duration::from_millis(200)).await;
+        // Another poll must wait, unless it was first.
+        if cluster.nodes[0].try_ask(CHANGES, id.clone()).await.is_err() {
+            return (reply, gate);
+        }
+        gate.wait().await;
+        reply.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_poll_whose_last_word_is_held_up_ends_no_filter_while_its_node_answers() {
+    let (cluster, id) = start(3, 0).await;
+    let (reply, gate) = poll_slowly(&cluster, &id).await;
+    // As in overload: neither that word nor a hold gets through, for longer than a silence may last.
+    cluster.script().partitioned = true;
+    gate.wait().await;
+    assert_eq!(values(&reply.await.unwrap()[0]["result"]), [1]);
+    sleep(Duration::from_secs(7)).await;
+    cluster.script().partitioned = false;
+    assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+}
+
+#[tokio::test]
+async fn a_filter_ends_if_a_node_is_cut_off_while_it_has_changes_to_write() {
+    let (cluster, id) = start(3, 0).await;
+    let _waiting = poll_slowly(&cluster, &id).await;
+    cluster.script().cut_off = vec![1];
+    assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
 }
