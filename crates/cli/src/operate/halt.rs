@@ -64,6 +64,10 @@ pub fn clear(args: &Args) -> Result<()> {
     }
     let expected: Vec<_> = leader.members.ids().filter(|id| !args.emptied.contains(id)).collect();
     cluster.await_one_head(&expected)?;
+    let replicas =
+        Vec::from_iter(cluster.survey().reports().filter(|it| it.1.is_replica).map(|it| it.0.id));
+    // One that stays behind is named later.
+    let _ = cluster.await_one_head(&replicas);
     let (scan, holders) = cluster.agreed_scan(leader.members.majority(), &expected)?;
     if !scan.matches_root {
         cluster.correct_root(&scan, &holders)?;
