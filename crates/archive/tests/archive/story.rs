@@ -8,6 +8,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use forewarn_archive::Saved;
 use forewarn_archive::testing::{Chain, Memory, Mishap, Verb};
 use forewarn_cluster::Command;
+use forewarn_types::alarm::Code;
 use rand::RngExt;
 
 use crate::backup_faults::Trimmed;
@@ -98,6 +99,13 @@ fn story(seed: u64) -> (usize, bool) {
             }
         }
     }
+    // Write sets that another history in the place needs have an alarm, until that is deleted.
+    world.run_until(|it| it.alarms().iter().all(|it| *it == Code::ArchiveBehind));
+    let histories = Saved::find_in(&world.stores[0], [CLUSTER]).unwrap().into_iter().flatten();
+    let ended = Vec::from_iter(histories.filter(|it| it.to_string() == name));
+    let is_of =
+        |name: &str| ended.iter().any(|it| name.starts_with(&format!("{}.", it.head_files())));
+    store.shelf().objects.retain(|name, _| !name.starts_with("backup/") && !is_of(name));
     world.run_until(World::is_settled);
     (runs, world.state.archives().thinned().is_some())
 }
