@@ -63,6 +63,10 @@ fn a_new_node_copies_thin_history_from_its_peers_annexes() {
     cluster.answers.retain(|it| !["eth_getBalance", "debug_traceTransaction"].contains(&it.0.0));
     cluster.reopen_with(|it| (it.archive, it.archive_is_durable) = Default::default());
     cluster.delete_when_calm(&archive);
+    for (id, (_, receipt)) in (0..NODES).cycle().zip(cluster.sent.iter().step_by(5)) {
+        let question = ("eth_getTransactionReceipt", json!([receipt["transactionHash"]]));
+        assert_eq!(&eventually(question.0, || cluster.ask(id, &question).ok()), receipt);
+    }
     cluster.restart(|_, data| fs::remove_dir_all(data).unwrap());
     cluster.await_answers(0);
     cluster.await_calm();
@@ -138,4 +142,16 @@ fn a_backup_that_ends_before_the_logs_takes_the_place_of_the_only_archive() {
         fs::create_dir(&archive).unwrap();
         succeeds(std::process::Command::new("cp").arg("-r").arg(home).arg(&archive));
     });
+}
+
+#[test]
+fn an_archive_gets_a_key_by_a_move_to_a_new_place() {
+    let (mut cluster, plain) = Cluster::with_folder();
+    let [new, key] = ["new", "key"].map(|it| plain.with_file_name(it));
+    fs::create_dir(&new).and_then(|()| fs::write(&key, "5A".repeat(32))).unwrap();
+    cluster.reopen_with(|it| {
+        (it.archive, it.archive_key_file) = (vec![new.clone().into()], Some(key.clone()))
+    });
+    cluster.delete_when_calm(&plain);
+    assert!(fs::read(&objects(&new, 0, "blocks")[0]).unwrap().starts_with(b"FWCRYPT"));
 }

@@ -30,14 +30,22 @@ pub struct Formers {
     linked: BTreeMap<PathBuf, Position>,
     shared: Shared,
     pub reached: Mutex<Vec<Reached>>,
+    /// Why one is not among those.
+    pub failure: Mutex<Option<String>>,
 }
 
 /// Shared archives have a note of their own, since 0.5.0 would take each line of the other for a former volume.
+/// It also has a line for each key's file that the node has used, since a former archive may have another.
 struct Shared {
     file: PathBuf,
     present: BTreeSet<String>,
+    /// The present key's line.
+    key: String,
     noted: Mutex<BTreeSet<String>>,
 }
+
+/// With nothing after it, it stands for no key.
+const KEY: &str = "key:";
 
 /// Alarms must not wait for the disk, so writers take turns by this lock.
 static WRITING: Mutex<()> = Mutex::new(());
@@ -79,7 +87,9 @@ impl Shared {
             noted_places(node).inspect_err(|it| tracing::error!("{it}")).unwrap_or_default();
         let present =
             node.config.upkeep.shared_archives().iter().map(Location::to_string).collect();
-        Self { file, present, noted: noted.into() }
+        let key = node.config.upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it));
+        let key = format!("{KEY}{}", key.unwrap_or_default().display());
+        Self { file, present, key, noted: noted.into() }
     }
 
     fn edit(&self, disk: &Disk, change: impl FnOnce(&mut BTreeSet<String>)) -> io::Result<()> {
@@ -98,8 +108,8 @@ impl Formers {
         let links =
             log.starts().into_iter().filter_map(|it| Some((linked_folder(log, it.index + 1)?, it)));
         let (disk, linked) = (node.disk.clone(), links.collect());
-        let (shared, reached) = (Shared::of(node), Mutex::default());
-        Self { disk, present, note, noted: noted.into(), linked, shared, reached }
+        let (shared, (reached, failure)) = (Shared::of(node), Default::default());
+        Self { disk, present, note, noted: noted.into(), linked, shared, reached, failure }
     }
 
     pub fn volumes(&self) -> Vec<Location> {
@@ -119,8 +129,16 @@ impl Formers {
             .collect()
     }
 
-    pub fn note_shared(&self, place: &Location) -> io::Result<()> {
-        self.shared.edit(&self.disk, |noted| _ = noted.insert(place.to_string()))
+    /// Notes the key with which a place was reached, and the place if it is `shared`.
+    pub fn note_use(&self, shared: Option<&Location>) -> io::Result<()> {
+        let lines = shared.map(Location::to_string).into_iter().chain([self.shared.key.clone()]);
+        self.shared.edit(&self.disk, |noted| noted.extend(lines))
+    }
+
+    pub fn keys(&self) -> Vec<Option<PathBuf>> {
+        let noted = self.shared.noted.lock();
+        let paths = noted.iter().filter_map(|it| it.strip_prefix(KEY));
+        paths.map(|it| (!it.is_empty()).then(|| it.into())).collect()
     }
 
     pub fn note_present(&self) -> io::Result<()> {
@@ -129,7 +147,8 @@ impl Formers {
 
     pub fn forget(&self) -> io::Result<()> {
         self.edit(|noted| noted.retain(|it| self.present.iter().any(|own| own.dir == *it)))?;
-        self.shared.edit(&self.disk, |noted| noted.retain(|it| self.shared.present.contains(it)))
+        let Shared { present, key, .. } = &self.shared;
+        self.shared.edit(&self.disk, |noted| noted.retain(|it| present.contains(it) || it == key))
     }
 
     /// The last block that any of those in reach holds, or 0.
@@ -144,11 +163,10 @@ impl Formers {
         let old = BTreeSet::from_iter(old.map(|it| it.to_string()));
         let old = old.into_iter().reduce(|all, it| all + " and " + &it)?;
         let alarm = alarm!(ArchiveMoving, "a place that upkeep.archive no longer names is needed");
-        Some(
-            alarm.because(format!(
-                "some history may still have to be copied from {old}, so keep it"
-            )),
-        )
+        let failure = self.failure.lock().as_ref().map_or(String::new(), |it| format!(" ({it})"));
+        Some(alarm.because(format!(
+            "some history may still have to be copied from {old}, so keep it{failure}"
+        )))
     }
 
     fn is_present(&self, dir: &PathBuf) -> bool {

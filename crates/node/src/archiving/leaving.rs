@@ -22,9 +22,16 @@ use super::{Archiver, Place, Reached, Volume};
 
 const RETRY: Duration = Duration::from_secs(2);
 
+/// One place, under each key that the node has used.
+type Keyed = Vec<(Option<PathBuf>, Place)>;
+
 pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
     let all = archiver.formers.all().into_iter();
-    let mut places = Vec::from_iter(all.map(|it| (it.clone(), Place::new(it))));
+    let earlier = archiver.formers.keys().into_iter().filter(|it| *it != archiver.key_file);
+    let keys = Vec::from_iter([archiver.key_file.clone()].into_iter().chain(earlier));
+    let under_each =
+        |at: &Location| keys.iter().map(|it| (it.clone(), Place::new(at.clone()))).collect();
+    let mut places = Vec::from_iter(all.map(|it| (it.clone(), under_each(&it))));
     if !places.is_empty() {
         let mut wants_shared = false;
         archiver.repeat(move |own| {
@@ -61,15 +68,22 @@ impl Archiver {
             || self.alarms.lock().iter().any(is_a_fault)
     }
 
-    fn find_formers(&self, places: &mut Vec<(Location, Place)>, wants_shared: bool) {
+    fn find_formers(&self, places: &mut Vec<(Location, Keyed)>, wants_shared: bool) {
         let (state, needed, volumes) =
             (self.own.ledger.cluster(), self.formers.all(), self.formers.volumes());
         places.retain(|it| needed.contains(&it.0));
         let find = |objects| Archive::find(objects, &self.cluster, state.archives());
         let wanted = places.iter_mut().filter(|it| wants_shared || volumes.contains(&it.0));
-        let found =
-            Vec::from_iter(wanted.flat_map(|it| it.1.reach(self.key_file.as_deref(), find)));
-        *self.formers.reached.lock() = found;
+        let (mut found, mut failure) = (Vec::new(), None);
+        for (_, keyed) in wanted {
+            let mut tries = keyed.iter_mut().map(|(key, place)| place.reach(key.as_deref(), find));
+            let first = tries.next().expect("there is the present key");
+            match first.or_else(|why| tries.find_map(Result::ok).ok_or(why)) {
+                Ok(reached) => found.push(reached),
+                Err(why) => failure = Some(why.to_string()),
+            }
+        }
+        (*self.formers.reached.lock(), *self.formers.failure.lock()) = (found, failure);
         if wants_shared && needed.iter().any(|it| matches!(it, Location::Bucket { .. })) {
             std::thread::sleep(RETRY);
         }
@@ -82,6 +96,13 @@ impl Archiver {
         let given_up = state.archives().beginning().unwrap_or_default().after.block;
         let base = self.safe_base(&state, given_up).filter(|_| !self.formers.all().is_empty());
         let Some(base) = base else { return };
+        // The index follows a log that has grown backwards by fetching each piece, perhaps from a former archive.
+        let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
+        let first = state.archives().beginning().unwrap_or_default().period;
+        let held = own.map(|it| it.1.periods()).fold(self.annexed_periods().max(first), u64::max);
+        if base.block > 0 && self.own.ledger.index().first_period() > held {
+            return;
+        }
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
         let mut own = own.filter(|it| it.1.counts(state.nodes()));

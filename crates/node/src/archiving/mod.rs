@@ -307,8 +307,8 @@ impl Archiver {
             Archive::reach_as_heir(objects, &self.cluster, state.archives(), Raw(rand::random()))
         });
         // A replica never learns when it could do without one. A full disk is no reason not to archive.
-        if found.is_ok() && self.volume.is_none() && state.nodes().get(self.id).is_some() {
-            let _ = self.formers.note_shared(&self.upkeep.archive[number]);
+        if found.is_ok() && state.nodes().get(self.id).is_some() {
+            let _ = self.formers.note_use(self.upkeep.shared_archives().get(number));
         }
         self.reached.lock()[number] = found.as_ref().ok().cloned();
         let found = found.map(|it| it.for_jobs.id());
