@@ -13,3 +13,5 @@ Refusing the place would not help backups that are there already.
 **Test.** Both `thinning_spares_…` in `crates/archive/tests/archive/deletions.rs`.
 
 **Cost.** Those periods take a third more room than before, until the other history is deleted. The scrub then frees them.
+
+Another model checked the seeded story's ending, which that alarm changed.
