@@ -17,6 +17,7 @@ mod filters;
 mod forced;
 mod gauges;
 mod gossip;
+mod hearsay;
 mod keys;
 mod machine;
 mod memory;
@@ -117,6 +118,7 @@ struct Node {
     replica: OnceLock<Arc<Replica>>,
     alarms: alarms::Alarms,
     looks: operators::Looks,
+    hearsay: hearsay::Hearsay,
 }
 
 /// What a run of a node is given, besides its folder.
@@ -239,6 +241,7 @@ impl Node {
             replica: OnceLock::new(),
             alarms: Default::default(),
             looks: Default::default(),
+            hearsay: Default::default(),
         })
     }
 
@@ -266,6 +269,7 @@ async fn serve(
 ) -> anyhow::Result<Exit> {
     admin::start(&node)?;
     canvass::serve(&node)?;
+    hearsay::serve(&node.peers);
     alarms::watch(node.clone())?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;

@@ -72,6 +72,15 @@ impl Node {
             Some(role) if who.role < needed => {
                 Some(format!("that takes the role {role}, which {operator} lacks"))
             }
+            Some(role)
+                if role > OperatorRole::Read
+                    && self.may_be_behind()
+                    && self.hearsay.is_against(who, &self.peers) =>
+            {
+                Some(format!(
+                    "another node says that the certificate of {operator} has been replaced or revoked"
+                ))
+            }
             _ => None,
         };
         let is_look = needed.is_some_and(|it| it < OperatorRole::Admin)
@@ -80,6 +89,10 @@ impl Node {
             tracing::info!(%operator, ?request, refusal, "an operator asks");
         }
         refusal.map_or(Ok(()), |why| Err(Declined::ForGood(why)))
+    }
+
+    fn may_be_behind(&self) -> bool {
+        self.status().problem(false).is_some()
     }
 
     /// How this node knows that the certificate has expired, if it does. On its own clock's word alone it still gives

@@ -115,6 +115,9 @@ pub enum Service {
     /// Whether large packets pass between two members.
     #[n(13)]
     Sounding,
+    /// A question whom the node refuses, from one that may be behind.
+    #[n(14)]
+    Trust,
 }
 
 impl Service {
@@ -123,7 +126,7 @@ impl Service {
     pub fn is_for_replicas(self) -> bool {
         match self {
             Self::Copies | Self::Renewal | Self::Downlink | Self::Uplink | Self::Volume => true,
-            Self::News => true,
+            Self::Trust | Self::News => true,
             Self::Orders | Self::Sounding => false,
         }
     }

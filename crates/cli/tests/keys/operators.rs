@@ -204,3 +204,46 @@ fn a_revocation_by_a_fast_clock_does_not_lengthen_the_next_certificate() {
     let is_refused = || error_of(&bob, "orders").filter(|it| it.contains("of bob has expired"));
     eventually("the new one expires", is_refused);
 }
+
+/// Node 2 was down while alice was revoked, and only the `others` run beside it. Returns its refusal of her.
+fn refusal_by_a_node_that_missed_it(others: &[u8]) -> Option<String> {
+    use forewarn_admin::Request;
+
+    let mut devnet = Devnet::start(5, &[]);
+    let alice = add(&devnet, "alice", "admin");
+    devnet.end_node(2, Signal::TERM);
+    run(&devnet, "revoke alice");
+    [0, 1, 3, 4]
+        .into_iter()
+        .filter(|it| !others.contains(it))
+        .for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.start_node(2);
+    let dir = alice.join("operator");
+    let operator =
+        forewarn_peers::Operator::load(&dir, &forewarn_peers::Roots::load(&dir).unwrap());
+    let hosts = forewarn_config::OperatorFolder::new(&alice).load_roster().unwrap().nodes;
+    let ask = |request| {
+        forewarn_admin::ask::<serde_json::Value>(
+            operator.as_ref().unwrap(),
+            2,
+            &hosts[2].admin,
+            &request,
+        )
+    };
+    eventually("node 2 runs", || ask(Request::Status).ok());
+    let refusal = || ask(Request::MakeKey).err().map(|it| it.to_string());
+    // A busy peer may answer too late the first time.
+    if others.is_empty() { refusal() } else { Some(eventually("node 2 refuses her", refusal)) }
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_learns_of_it_from_any_peer() {
+    let refusal = refusal_by_a_node_that_missed_it(&[3]).unwrap();
+    assert!(refusal.contains("replaced or revoked"), "{refusal}");
+}
+
+#[test]
+#[should_panic(expected = "known bug X2")]
+fn a_node_that_missed_a_revocation_and_reaches_nobody_refuses_that_operator() {
+    assert!(refusal_by_a_node_that_missed_it(&[]).is_some(), "known bug X2: it obeys her");
+}

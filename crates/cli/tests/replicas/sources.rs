@@ -8,6 +8,7 @@ use std::{fs, thread};
 use forewarn_peers::Service;
 use forewarn_replica::{Message, Outcome, Payment};
 use forewarn_types::wire::{Reader, Wire};
+use forewarn_types::{Entry, LogId, Payload};
 
 use crate::harness::Signal;
 use crate::tree::{join, mock};
@@ -124,8 +125,8 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
     assert!(matches!(outcome, Some(Outcome::First(_) | Outcome::Repeat(_))), "{outcome:?}");
 }
 
-#[test]
-fn a_replica_leaves_a_removed_source_that_keeps_its_removal_to_itself() {
+/// Replica 6 follows a mock with the keys of 5, which sends it only an entry of the `forged` term.
+fn beside_a_stolen_source(forged: Option<u64>) -> (Devnet, forewarn_peers::Peers) {
     let mut devnet = cluster(5, 2, &[]);
     [5, 6].into_iter().for_each(|id| devnet.end_node(id, Signal::TERM));
     drain_every_member(&devnet);
@@ -139,17 +140,39 @@ fn a_replica_leaves_a_removed_source_that_keeps_its_removal_to_itself() {
     });
     source.serve_for(Service::Downlink, move |_, call| {
         let Ok(Message::Join(_, index)) = Message::from_bytes(&call.receive()?) else { panic!() };
-        call.send(&[
-            Message::Entries(forewarn_types::LogId { term, index }, Vec::new()).to_bytes()
-        ])?;
+        call.send(&[Message::Entries(LogId { term, index }, Vec::new()).to_bytes()])?;
         let _ = feeding.send(());
+        if let Some(later) = forged {
+            let entry =
+                Entry { id: LogId { term: later, index: index + 1 }, payload: Payload::NoOp };
+            call.send(&[Message::Entries(LogId { term, index }, vec![entry]).to_bytes()])?;
+        }
         loop {
             thread::sleep(Duration::from_millis(100));
             call.send(&[b""])?;
         }
     });
     devnet.start_node(6);
-    assert_eq!((fed.recv_timeout(Duration::from_secs(90)), source_of(&devnet, 6)), (Ok(()), 5));
+    fed.recv_timeout(Duration::from_secs(90)).unwrap();
+    (devnet, source)
+}
+
+#[test]
+#[should_panic(expected = "known bug X3")]
+fn a_replica_takes_no_entry_that_its_source_has_made_up() {
+    let (devnet, _source) = beside_a_stolen_source(Some(999));
+    let is_taken = eventually("it takes the entry, or leaves", || {
+        let status = devnet.client(6).try_call("forewarn_status", json!([])).ok()?;
+        let log = fs::read_to_string(devnet.node_dir(6).join("node.log")).unwrap();
+        (status["term"] == 999 || log.contains("lost the source")).then(|| status["term"] == 999)
+    });
+    assert!(!is_taken, "known bug X3: a replica believes its source");
+}
+
+#[test]
+fn a_replica_leaves_a_removed_source_that_keeps_its_removal_to_itself() {
+    let (devnet, _source) = beside_a_stolen_source(None);
+    assert_eq!(source_of(&devnet, 6), 5);
     run(&devnet, "remove-node 5 --drain 0s");
     let log = || fs::read_to_string(devnet.node_dir(6).join("node.log")).unwrap();
     eventually("it has left", || log().find("lost the source"));
