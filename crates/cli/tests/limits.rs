@@ -3,12 +3,13 @@
 mod harness;
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
 use alloy_primitives::{Address, U256, hex};
 use serde_json::json;
+use socket2::{Domain, Socket, Type};
 
 use crate::harness::{Devnet, Signal, Wallet, eventually, executable};
 
@@ -65,8 +66,14 @@ fn connections_leave_a_node_with_a_low_limit_most_of_its_files() {
     let (client, mut wallet) = (devnet.client(id), Wallet::new(0));
     client.send(&wallet.pay(Address::ZERO, 1));
 
-    let address = devnet.url(id).replace("http://", "");
-    let _idle: Vec<_> = (0..600).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    let address: SocketAddr = devnet.url(id).replace("http://", "").parse().unwrap();
+    // One address cannot fill it.
+    let connect = |n: u32| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((Ipv4Addr::from_bits(0x7f01_0001 + n), 0)).into()).unwrap();
+        socket.connect(&address.into()).map(|()| socket).unwrap()
+    };
+    let _idle: Vec<_> = (0..600).map(connect).collect();
     eventually("it is full", || (client.metric("forewarn_rpc_connections") >= 112.0).then_some(()));
     let files = fs::read_dir(format!("/proc/{}/fd", devnet.pid(id).as_raw_pid())).unwrap().count();
     assert!(files < 256, "{files} files are open");
