@@ -26,3 +26,5 @@ Ending the largest holder's connections was rejected by reasoning: a newcomer ha
 **Cost.** One client gets 15,360 connections, not 16,384. One more lock for each connection.
 
 **Limit.** About fifty addresses can still fill an open cluster's node, and 66 the balancer. Nothing tells them from as many honest callers.
+
+**A replaced test.** `connections_leave_a_node_with_a_low_limit_most_of_its_files` filled a node from one address, and so failed for half an hour after this fix, which had not been run against it. Each of its connections now has its own address. Another model checked that the assertions are unchanged.
