@@ -7,8 +7,10 @@ Status: fixed
 
 **Fix.** Past 4 MiB, runs with no time limit share 64 MiB, and wait for more. One may pass that, so they cannot all wait. Checks and rehearsals have a room each, so that no payment waits for a thread of low priority.
 
+That alone left the leader 153 MiB past the bound: each warmer also read all of a call's cold code at once. So a reader now has 128 codes under way at most, and a check drops those that it does not keep as they come.
+
 Dropping the code from revm's journal was rejected: a warm call costs 100 gas, and would then cost a disk read.
 
-**Test.** `checks_and_rehearsals_of_much_code_take_turns_and_all_end`.
+**Test.** `checks_and_rehearsals_of_much_code_take_turns_and_all_end`, and `much_code_arrives_a_little_at_a_time`.
 
 **Cost.** A branch for each read on a payment's path. Such calls run one at a time, so more of a flood of them time out.

@@ -1,5 +1,6 @@
 //! Gets many values at once for one worker, which keeps them.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +15,9 @@ use crate::errands::{Errand, Errands, WANTS_EACH};
 use crate::sums::prints::DELETED;
 use crate::witnesses::{Drafts, Hearing, Tokens, Verdict, bare, mark};
 use crate::{Backing, Result, State, Usage, Use};
+
+/// One call can want 170 MB of code. So only 3 MiB of the largest are read at a time, and the rest wait.
+const CODES_UNDER_WAY_MAX: usize = 128;
 
 #[derive(Clone, Copy)]
 pub struct Want<'a> {
@@ -71,11 +75,18 @@ pub struct Reader<B: Backing = Store> {
     arrived: Vec<Arrival>,
     drafts: Drafts,
     errands: Option<Errands>,
+    /// Those among the pending, and the ones that wait for them.
+    codes_under_way: usize,
+    later_codes: VecDeque<Want<'static>>,
     // The rest is only room to work in.
     names: Vec<Name>,
     misses: Vec<Miss>,
     asks: Vec<Ask>,
     tokens: Tokens,
+}
+
+fn is_code(key: &Key) -> bool {
+    matches!(key, Key::Code(_))
 }
 
 struct Miss {
@@ -123,6 +134,8 @@ impl<B: Backing> State<B> {
             arrived,
             drafts,
             errands: None,
+            codes_under_way: 0,
+            later_codes: VecDeque::new(),
             names,
             misses,
             asks,
@@ -154,11 +167,31 @@ impl<B: Backing> Reader<B> {
     ) {
         let mut tally = Usage::default();
         self.look_in_cache(wants, &mut tally, &mut done);
+        let mut room = CODES_UNDER_WAY_MAX - self.codes_under_way;
+        self.misses.retain(|miss| match wants[miss.at] {
+            Want { key: key @ Key::Code(_), token, priority, usage, testify, .. } if room == 0 => {
+                let witnesses = Witnesses::NONE;
+                self.later_codes.push_back(Want {
+                    key,
+                    token,
+                    priority,
+                    usage,
+                    witnesses,
+                    testify,
+                });
+                false
+            }
+            Want { key, .. } => {
+                room -= usize::from(is_code(&key));
+                true
+            }
+        });
         if let Some(errands) = &mut self.errands
             && self.misses.len() > 2 * WANTS_EACH
             && wants.iter().all(|want| want.witnesses.is_empty())
         {
-            errands.hand_out(self.misses.drain(WANTS_EACH..).map(|miss| wants[miss.at]));
+            let others = self.misses.extract_if(WANTS_EACH.., |it| !is_code(&wants[it.at].key));
+            errands.hand_out(others.map(|miss| wants[miss.at]));
         }
         if !self.misses.is_empty() {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
@@ -308,7 +341,7 @@ impl<B: Backing> Reader<B> {
         tally: &mut Usage,
         done: &mut impl FnMut(Loaded),
     ) {
-        let Self { lookups, state, pending, misses, asks, .. } = self;
+        let Self { lookups, state, pending, misses, asks, codes_under_way, .. } = self;
         let left = misses.drain(..).zip(places).filter(|(miss, _)| !miss.answered);
         asks.clear();
         asks.extend(left.map(|(Miss { at, lease, doubted, is_printed, .. }, &place)| {
@@ -328,9 +361,11 @@ impl<B: Backing> Reader<B> {
             }) as u32;
             Ask { key, place, priority, bucket_bits, tag }
         }));
+        *codes_under_way += asks.iter().filter(|it| is_code(&it.key)).count();
         state.store().start(lookups, asks, |tag, value| {
             let Pending { key, token, usage, lease, doubted, printed_at, .. } =
                 pending.remove(tag as usize);
+            *codes_under_way -= usize::from(is_code(&key));
             if state.fill(lease, &value, usage, Source::Memory, tally) {
                 state.0.shelf.put(&key, &value);
             }
@@ -342,7 +377,17 @@ impl<B: Backing> Reader<B> {
     /// Never blocks. Call it every 100-300 µs while wants are in flight.
     pub fn poll(&mut self, mut done: impl FnMut(Loaded)) {
         self.errands.iter_mut().for_each(|errands| errands.poll(&mut done));
-        let Self { lookups, state, salt, pending, arrived, drafts, names, .. } = self;
+        self.take_arrivals(&mut done);
+        if !self.later_codes.is_empty() {
+            let count = self.later_codes.len().min(CODES_UNDER_WAY_MAX - self.codes_under_way);
+            let next = Vec::from_iter(self.later_codes.drain(..count));
+            self.read(&next, done);
+        }
+    }
+
+    fn take_arrivals(&mut self, done: &mut impl FnMut(Loaded)) {
+        let Self { lookups, state, salt, pending, arrived, drafts, names, codes_under_way, .. } =
+            self;
         if pending.is_empty() {
             return;
         }
@@ -362,6 +407,7 @@ impl<B: Backing> Reader<B> {
             for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
                 let Pending { key, token, usage, lease, doubted, testifies, printed_at, unmatched } =
                     pending.remove(tag);
+                *codes_under_way -= usize::from(is_code(&key));
                 let witness = witness.or_else(|| bare(&key, printed_at?, value.as_ref().ok()?));
                 if let Ok(value) = &value
                     && state.fill(lease, value, usage, Source::Disk, &mut tally)
@@ -378,6 +424,8 @@ impl<B: Backing> Reader<B> {
 
     /// The wants not yet answered.
     pub fn in_flight(&self) -> usize {
-        self.pending.len() + self.errands.as_ref().map_or(0, |errands| errands.in_flight)
+        self.pending.len()
+            + self.later_codes.len()
+            + self.errands.as_ref().map_or(0, |errands| errands.in_flight)
     }
 }

@@ -96,14 +96,19 @@ impl<'a> Before<'a> {
         let (wants, mut loaded) =
             (Vec::from_iter((0..).zip(self.misses.drain()).map(want)), Vec::new());
         reader.read(&wants, |it| loaded.push(it));
-        while reader.in_flight() > 0 {
+        let mut outcome = Ok(());
+        loop {
+            // At once, so that the code which is not kept is dropped. The reader must end empty all the same.
+            for Loaded { token, value, .. } in loaded.drain(..) {
+                outcome =
+                    outcome.and_then(|()| self.keep(&wants[token as usize].key, value?).map(drop));
+            }
+            if reader.in_flight() == 0 {
+                return outcome;
+            }
             thread::sleep(NAP);
             reader.poll(|it| loaded.push(it));
         }
-        for Loaded { token, value, .. } in loaded {
-            self.keep(&wants[token as usize].key, value?)?;
-        }
-        Ok(())
     }
 
     /// `newest` has just been read. Returns the value to use.

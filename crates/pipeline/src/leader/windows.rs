@@ -74,6 +74,9 @@ pub(super) struct Place {
     pub parked: Option<Box<Parked>>,
 }
 
+/// A window keeps room for four times so many, or four times what it holds.
+const PLACES_KEPT: usize = 16;
+
 pub(super) struct Window {
     sender: Address,
     /// As of its last job's turn.
@@ -532,6 +535,9 @@ impl Windows {
         let window = self.windows.get_mut(seat.window)?;
         let at = window.find(seat)?;
         let place = window.places.remove(at)?;
+        if 4 * window.places.len().max(PLACES_KEPT) < window.places.capacity() {
+            window.places.shrink_to(window.places.capacity() / 2);
+        }
         let cost = u64::from(place.cost.0);
         let queued = window.queued - cost * u64::from(place.is_queued);
         window.cost -= cost;
