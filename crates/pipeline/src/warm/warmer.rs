@@ -241,7 +241,10 @@ impl<T, B: Backing> Warmer<T, B> {
             if ran == Err(forewarn_evm::Failure::Unavailable) {
                 return Some(Warmth::OutOfTime);
             }
-            if draft.keys.len() <= TEACHING_KEYS_MAX {
+            // It will pay no fee, so it must not spend the budget for traces.
+            let is_expired =
+                || transaction.check_deadline(env.timestamp.saturating_mul(1000)).is_err();
+            if draft.keys.len() <= TEACHING_KEYS_MAX && !is_expired() {
                 pass.budget = Budget::new(LESSON_TIME_MIN.max(self.tier.time()));
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
@@ -326,5 +329,51 @@ fn supply<T>(drafts: &mut Slab<Box<Draft<T>>>, due: &mut Vec<usize>, loaded: Loa
     if draft.awaited == 0 {
         draft.level.clear();
         due.push(slot);
+    }
+}
+
+#[test]
+fn an_expired_call_teaches_nothing() {
+    use alloy_primitives::{Address, B256, U256, hex};
+    use forewarn_ledger::testing::{SPEC, Wallet, contract};
+
+    struct Late;
+
+    impl Surroundings for Late {
+        fn env(&self) -> BlockEnv {
+            BlockEnv { timestamp: 1000, ..BlockEnv::default() }
+        }
+
+        fn block_hash(&self, _: u64) -> Option<B256> {
+            None
+        }
+
+        fn cpu_time(&self) -> Duration {
+            Duration::ZERO
+        }
+    }
+
+    for (deadline_ms, teaches) in [(999_000, false), (1_001_000, true)] {
+        let (to, mut wallet) = (Address::repeat_byte(7), Wallet::new(0));
+        let state = State::simulated(contract(to, &hex!("6001 5f 55")), 1 << 20, 8, 0);
+        let lessons = Lessons::new(forewarn_evm::Programs::new(&SPEC));
+        let mut warmer = Warmer::new(Tier::Ordinary, &SPEC, &lessons, state.clone());
+        let raw = wallet.set_deadline(deadline_ms).sign(to.into(), U256::ZERO, &[0; 4]);
+        let transaction = std::sync::Arc::new(forewarn_types::Transaction::decode(raw).unwrap());
+        warmer.start(Order {
+            tag: (),
+            transaction: transaction.clone(),
+            sender: wallet.address,
+            hint: Hint::default(),
+            heeds_funds: false,
+            reads_much_code: false,
+            testify: None,
+        });
+        while warmer.in_hand() > 0 {
+            warmer.turn(&Late, drop);
+            state.store().end_reads(|| true);
+        }
+        let run = Runner::new(&lessons.programs).start(&transaction, wallet.address, &Late.env());
+        assert_eq!(run.is_some(), teaches);
     }
 }
