@@ -98,7 +98,7 @@ pub(crate) fn start(
         if is_applied(&ledger, &transaction) == Ok(true) {
             applied = Some(call.number);
         } else {
-            let arrival = Arrival { earliest: Instant::now(), is_relayed: false };
+            let arrival = Arrival { earliest: Instant::now(), is_relayed: false, client: 0 };
             // The call is queued at once, and the state will show how it ended.
             drop(router.gateway().submit(transaction.raw, None, arrival, TICK));
         }

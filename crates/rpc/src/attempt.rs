@@ -72,7 +72,7 @@ impl Attempt {
             }
             None => arrived,
         };
-        Arrival { earliest, is_relayed: self.is_second || stamp.is_some() }
+        Arrival { earliest, is_relayed: self.is_second || stamp.is_some(), client: 0 }
     }
 
     /// Whether this is the first try of the same request.

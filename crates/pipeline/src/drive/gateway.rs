@@ -63,6 +63,8 @@ pub struct Arrival {
     /// A balancer may have had it while this node's last run still answered. Any other call that is older
     /// than this run has lain in the node's socket, and only since that run stopped reading.
     pub is_relayed: bool,
+    /// Whose it is, so that clients can take turns: a client's id, or a replica's for all of its own.
+    pub client: u64,
 }
 
 /// What the driver shares with its threads.
@@ -102,7 +104,7 @@ impl Shared {
     /// See [`Call::earliest`].
     fn earliest(
         &self,
-        Arrival { earliest, is_relayed }: Arrival,
+        Arrival { earliest, is_relayed, .. }: Arrival,
         at: Duration,
     ) -> Option<Duration> {
         let is_dated = !is_relayed || earliest >= self.started;
@@ -177,12 +179,12 @@ impl Shared {
     /// Answers a call whose nonce was used. `None` if the search itself failed, which proves nothing.
     async fn search(
         &self,
-        searches: &Searches,
+        (searches, client): (&Searches, u64),
         search: Search,
         standing: &Standing,
     ) -> Option<Answer> {
         self.join_history().await?;
-        let (search, found) = searches.find(&self.ledger, search).await?;
+        let (search, found) = searches.find(&self.ledger, client, search).await?;
         let (client, verdict) = standing.wait();
         self.with_gateway(|gateway, now, out| gateway.searched(client, (search, found), now, out));
         match verdict.await.ok()?.0 {
@@ -374,7 +376,8 @@ impl GatewayDriver {
                 match verdict {
                     Verdict::Answer(answer) => Some(answer),
                     Verdict::Search(search) => {
-                        Box::pin(shared.search(&searches, search, &standing)).await
+                        Box::pin(shared.search((&searches, arrival.client), search, &standing))
+                            .await
                     }
                 }
             };
@@ -407,7 +410,7 @@ impl GatewayDriver {
         let at = at.saturating_duration_since(shared.started);
         let search =
             shared.gateway.lock().repeat((hash, slot), through, (shared.earliest(arrival, at), at));
-        let (search, found) = self.searches.find(ledger, search).await?;
+        let (search, found) = self.searches.find(ledger, arrival.client, search).await?;
         let is_named = |(block, index): &Committed| tags::is_tagged((block, *index), tag);
         found.map(|it| if is_first || is_named(&it) { Ok(it) } else { search.answer(Some(it)) })
     }

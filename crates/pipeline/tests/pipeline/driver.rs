@@ -25,7 +25,7 @@ async fn a_leaders_block_numbers_count_only_once_an_entry_of_its_term_is_applied
     gateway.applied(1);
     gateway.hear(3, Downward { term: 7, ..Downward::default() });
 
-    let arrival = Arrival { earliest: Instant::now(), is_relayed: false };
+    let arrival = Arrival { earliest: Instant::now(), is_relayed: false, client: 0 };
     let mut answer = pin!(gateway.submit(wallet.register(0, 2), None, arrival, PATIENT));
     let mut head = pin!(gateway.leader_head());
     let mut unanswered = 2;

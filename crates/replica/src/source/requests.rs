@@ -108,7 +108,8 @@ impl<'a> Requests<'a> {
             if earliest_us < 0 { began.checked_sub(distance) } else { began.checked_add(distance) };
         let earliest = earliest.ok_or_else(out_of_place)?.min(Instant::now());
         // Only the credit lets it succeed for a later block, however old that is by now.
-        let (arrival, settled) = (Arrival { earliest, is_relayed: true }, host.settled(earliest));
+        let (client, settled) = (!u64::from(self.session.replica), host.settled(earliest));
+        let arrival = Arrival { earliest, is_relayed: true, client };
         let mut calls = self.calls.lock();
         if calls.open.contains_key(&call) {
             return Err(out_of_place());

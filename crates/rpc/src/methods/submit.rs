@@ -129,7 +129,7 @@ async fn submit(
             let answer = request.api.backend.submit(
                 raw.clone(),
                 request.batch.clone(),
-                request.arrived,
+                crate::Arrival { client: request.client.id.0, ..request.arrived },
                 timeout,
             );
             match timeout > SUBMIT_TIMEOUT {

@@ -105,7 +105,7 @@ impl<'a> Request<'a> {
             api,
             client,
             origin,
-            arrived: Arrival { earliest: arrived, is_relayed: false },
+            arrived: Arrival { earliest: arrived, is_relayed: false, client: 0 },
             attempt: Attempt::default(),
             reads_any_size: false,
             refuses_stale: false,
