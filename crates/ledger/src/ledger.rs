@@ -364,6 +364,11 @@ impl Ledger {
         (number <= self.head_number()).then(|| self.committed_block(number)).transpose()
     }
 
+    /// An old block, if it was read lately.
+    pub fn kept_block(&self, number: u64) -> Option<Arc<Block>> {
+        self.0.old.lock().get(number)
+    }
+
     /// An error past the head.
     pub fn committed_block(&self, number: u64) -> Result<Arc<Block>> {
         self.committed_block_as(number, false)

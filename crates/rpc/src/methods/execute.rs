@@ -12,6 +12,7 @@ use forewarn_evm::{CallError, Sandbox};
 use forewarn_types::BlockEnv;
 
 use super::prefetch::prefetch;
+use super::scout::scout;
 use crate::args::{TraceCallOptions, TraceOptions};
 use crate::budget::Pinned;
 use crate::error::{Error, Result};
@@ -223,12 +224,9 @@ async fn run<T: Send + 'static>(
     let budget = request.client.budget.clone();
     let work = request.api.work(request.client, pool, move |room, deadline| {
         let (mut view, mut room) = (ledger.at(height)?, |bytes| room.fit(bytes).is_ok());
-        let mut sandbox =
-            Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
-        let run = || {
-            if let Some(Replay { block, before, through }) = replay {
-                sandbox.preload(prefetch(&ledger, &block, through, deadline, budget.hold()));
-                for earlier in block.sound_transactions().take(before) {
+        let run = |sandbox: &mut Sandbox| {
+            if let Some(Replay { block, before, .. }) = &replay {
+                for earlier in block.sound_transactions().take(*before) {
                     sandbox.replay(&decode(earlier), earlier.sender)?;
                 }
             }
@@ -238,9 +236,24 @@ async fn run<T: Send + 'static>(
             }
             sandbox.override_block(block);
             sandbox.override_state(state.unwrap_or_default())?;
-            job(&mut sandbox)
+            job(sandbox)
         };
-        run().map_err(|error| view.take_error().map_or(error.into(), Error::from))
+        let scouted = scout(&ledger, height, deadline, |view, end| {
+            let mut sandbox =
+                Sandbox::new(ledger.spec(), env, height, view, gas_max, end, &mut room);
+            sandbox.preload(replay.iter().flat_map(|it| ledger.old_values(&it.block)));
+            let _ = run.clone()(&mut sandbox);
+        });
+        let known = match &replay {
+            Some(Replay { block, through, .. }) => {
+                prefetch(&ledger, block, *through, scouted, deadline, budget.hold())
+            }
+            None => scouted,
+        };
+        let mut sandbox =
+            Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
+        sandbox.preload(known);
+        run(&mut sandbox).map_err(|error| view.take_error().map_or(error.into(), Error::from))
     });
     work.await
 }

@@ -41,6 +41,7 @@ const QUERY_WAIT: Duration = Duration::from_millis(250);
 /// The most old blocks that one search of the index finds.
 const PAST_BLOCKS_MAX: usize = 64;
 const ARCHIVED_BLOCKS_MAX: usize = 512;
+const ARCHIVE_SEARCH_TIME: Duration = Duration::from_secs(1);
 const ARCHIVE_STEP_MAX: Duration = Duration::from_secs(120);
 /// A feed that is this near the head has delivered its past.
 const LIVE_LAG_MAX: u64 = 256;
@@ -290,7 +291,11 @@ impl Feed {
     ) -> Fed {
         let (ledger, client) = (api.backend.ledger().ok_or(GONE)?, &self.client);
         let fetch = || patiently(|| api.block_before(client, &ledger, number, following));
-        let mut waiting = fetch().await?.downgrade();
+        // One that was read ahead is not worth a trip to another thread.
+        let mut waiting = match ledger.kept_block(number) {
+            Some(block) => Arc::downgrade(&block),
+            None => fetch().await?.downgrade(),
+        };
         while !rest.is_empty() {
             // A feed that waits does not keep its block in memory.
             let room = self.outbox.reserve().await.map_err(|_| GONE)?;
@@ -375,7 +380,7 @@ fn candidates(
     range: RangeInclusive<u64>,
     deadline: Instant,
 ) -> Result<(Vec<u64>, u64)> {
-    let (last, mut found) = (*range.end(), Vec::new());
+    let (last, began, mut found) = (*range.end(), Instant::now(), Vec::new());
     let mut all = ledger.candidates(selection, range, Order::Ascending, PAST_BLOCKS_MAX)?;
     while let Some(number) = all.next() {
         let number = match (number, found.last()) {
@@ -383,10 +388,12 @@ fn candidates(
             (number, _) => *found.push_mut(number?),
         };
         // What an archive has given is too dear to look up again.
-        let has_more = Leave::current() != Leave::None && all.size_hint().0 > 0;
-        let has_enough = match has_more {
-            true => found.len() >= ARCHIVED_BLOCKS_MAX,
-            false => found.len() >= PAST_BLOCKS_MAX || Instant::now() > deadline,
+        let has_enough = match Leave::current() {
+            Leave::None => found.len() >= PAST_BLOCKS_MAX || Instant::now() > deadline,
+            _ => {
+                found.len() >= ARCHIVED_BLOCKS_MAX
+                    || all.size_hint().0 == 0 && began.elapsed() > ARCHIVE_SEARCH_TIME
+            }
         };
         if has_enough {
             return Ok((found, number));

@@ -18,6 +18,7 @@ mod marks;
 mod matcher;
 mod node;
 mod prefetch;
+mod scout;
 mod seams;
 mod simulate;
 mod state;

@@ -31,15 +31,18 @@ const RUN_BYTES_MAX: usize = 1 << 20;
 const FOUND_BYTES_MAX: usize = 1 << 20;
 const VALUE_BYTES: usize = 256;
 
-/// Values from just before `block` that its first `count` transactions are likely to read.
+/// Values from just before `block` that its first `count` transactions are likely to read, with those
+/// that are `known` already.
 pub(super) fn prefetch(
     ledger: &Ledger,
     block: &Block,
     count: usize,
+    mut known: HashMap<Key, Value>,
     deadline: Instant,
     mut spare: Hold,
 ) -> HashMap<Key, Value> {
-    let (known, next) = (Mutex::new(ledger.old_values(block).collect()), AtomicUsize::new(0));
+    known.extend(ledger.old_values(block));
+    let (known, next) = (Mutex::new(known), AtomicUsize::new(0));
     let (spec, height) = (ledger.spec(), block.number() - 1);
     let work = || {
         let Ok(view) = ledger.at(height) else { return };

@@ -69,3 +69,13 @@ async fn a_client_that_asks_for_many_archived_blocks_has_them_read_at_once() {
     futures::future::join_all((1..=BLOCKS).map(ask)).await;
     assert!(reads.0.lock()[1] >= AT_ONCE);
 }
+
+#[tokio::test]
+async fn a_call_reads_many_archived_slots_at_once_and_gets_no_guess() {
+    let (cluster, reads) = archived().await;
+    // Returns the sum of the slots 30 down to 1. Block N sets slot N to 1.
+    let code = "0x5f601e5b8054820191506001900380600357505f5260205ff3";
+    let call = json!([{"to": REGISTER}, "0x3", {REGISTER.to_string(): {"code": code}}]);
+    assert_eq!(cluster.nodes[0].ask("eth_call", call).await, format!("0x{:064x}", 3));
+    assert!(reads.0.lock()[1] >= AT_ONCE);
+}
