@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** Summaries of hashes end at a lost period whose hashes the node has never had. That period is asked once a minute, and is merged like any other if its piece is sound or has been put back. It does not count as being indexed. Unknown hashes stay errors while the span has it. A lost seal no longer keeps a node from finding where its span begins.
 
+The tester of fixes found that this held only while the older pieces were cached. The lost period's error came first, and hid that the search needed only leave to wait for the archive. That want now counts for more.
+
 **Rejected.** One summary with a mark for the lost period. After going back, 0.5.0 would take it for complete, and say `null`.
 
 **Test.** `a_new_node_finds_every_hash_but_those_of_lost_periods` in `crates/index/src/tests/archived.rs`.

@@ -89,7 +89,10 @@ impl Index {
         self.walk(tag, None, Order::Descending, usize::MAX, |found| {
             // A candidate's failure counts for more, since the caller may be able to read it after all.
             let found = found.unwrap_or_else(|error| {
-                if outcome.is_ok() {
+                // So does the want of leave, with which the caller tries again.
+                let needs_leave =
+                    matches!(&error, Error::Archive(it) if it.kind() == std::io::ErrorKind::WouldBlock);
+                if outcome.is_ok() || needs_leave {
                     outcome = Err(error.into());
                 }
                 Vec::new()

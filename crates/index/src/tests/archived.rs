@@ -40,6 +40,7 @@ struct Shelf {
 struct Line {
     requests: AtomicU64,
     is_away: AtomicBool,
+    needs_leave: AtomicBool,
 }
 
 /// With its versions.
@@ -47,6 +48,7 @@ struct Object(Arc<Line>, Vec<Bytes>);
 
 impl Line {
     fn reach(&self) -> io::Result<()> {
+        self.needs_leave.load(Relaxed).then(crate::Leave::check).transpose()?;
         if self.is_away.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 }
@@ -406,6 +408,12 @@ fn a_new_node_finds_every_hash_but_those_of_lost_periods() {
         }
         node = shelf.open(node.memory, &model);
     }
+    // Past a lost period, a search must still say that it could go on with leave.
+    shelf.line.needs_leave.store(true, Relaxed);
+    let old = model.blocks[sound[101].0 as usize..].iter().find(|it| !it.tags.is_empty()).unwrap();
+    let refusal = node.block_with(old.tags[0]).unwrap_err();
+    assert!(matches!(refusal, Error::Archive(it) if it.kind() == io::ErrorKind::WouldBlock));
+    shelf.line.needs_leave.store(false, Relaxed);
     *shelf.pieces.lock() = sound;
     node.settle(&model).unwrap();
     assert_eq!((node.unknown_hashes_refused(), node.refusals(&model, 300)), (0, 0));
