@@ -19,11 +19,10 @@ fn a_payment_does_not_wait_for_an_oversized_one_in_its_batch() {
 }
 
 #[test]
-#[should_panic(expected = "known bug P16")]
 fn nor_does_it_at_a_replica() {
     let mut devnet = Devnet::start(5, &[]);
     devnet.add_replica(5);
-    assert_eq!(second_code(&devnet, 5), NOT_TAKEN, "known bug P16: its source is not told");
+    assert_eq!(second_code(&devnet, 5), NOT_TAKEN, "its source is not told");
 }
 
 fn second_code(devnet: &Devnet, id: u8) -> i64 {

@@ -170,7 +170,15 @@ impl Backend for Node {
     }
 
     fn strand(&self, batch: &Batch, place: (Address, u64), refusal: &Refusal) {
-        self.serving().inspect(|it| it.router.gateway().strand(batch, place, refusal));
+        match (self.serving(), self.tree.uplink.get()) {
+            (Some(replica), None) => replica.router.gateway().strand(batch, place, refusal),
+            (Some(_), Some(uplink))
+                if self.cluster_version() >= forewarn_types::Versions::SIXTH =>
+            {
+                uplink.strand(batch, place)
+            }
+            _ => {}
+        }
     }
 
     fn answered(&self) -> u64 {

@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use forewarn_peers::Connection;
 use forewarn_types::wire::{Reader, Wire};
-use forewarn_types::{Entry, LogId, NodeId, Refusal, tagged, tagged_wire};
+use forewarn_types::{Address, Entry, LogId, NodeId, Refusal, tagged, tagged_wire};
 use minicbor::{Decode, Encode};
 
 use crate::credits::Credit;
@@ -42,6 +42,9 @@ pub enum Message {
     /// The call with this [`Payment::tag`] has ended with no outcome, so an equal one may succeed in its place.
     #[n(11)]
     Release(#[n(0)] u64),
+    /// The replica itself has refused this sender's nonce in that [`Payment::batch`]. From cluster version 6.
+    #[n(12)]
+    Strand(#[n(0)] u64, #[n(1)] tagged::Raw<Address>, #[n(2)] u64),
 }
 
 /// What a member knows from its links, and a replica cannot read in the log.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_peers::Connection;
 use forewarn_rpc::{Arrival, Batch, MAIL_PER_SECOND_MAX, SubmitError};
+use forewarn_types::Refusal;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
@@ -84,7 +85,13 @@ impl<'a> Requests<'a> {
                     Message::Audit(it) if asked.takes(it.len(), INQUIRIES_PER_SECOND_MAX) => {
                         host.hear_replica(replica, &it)
                     }
-                    Message::Mail(_) | Message::Audit(_) => {}
+                    Message::Strand(id, sender, nonce)
+                        if asked.takes(1, INQUIRIES_PER_SECOND_MAX) =>
+                    {
+                        let batch = self.calls.lock().batches.get(&id).map(|it| it.0.clone());
+                        batch.inspect(|it| host.strand(it, (sender.0, nonce), &Refusal::Stranded));
+                    }
+                    Message::Mail(_) | Message::Audit(_) | Message::Strand(..) => {}
                     _ => return Err(out_of_place()),
                 }
                 Ok(())

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forewarn_rpc::{Arrival, Batch, SubmitError};
-use forewarn_types::NodeId;
+use forewarn_types::tagged::Raw;
+use forewarn_types::{Address, NodeId};
 use futures::StreamExt;
 use futures::future::select_all;
 use futures::stream::FuturesUnordered;
@@ -58,6 +59,12 @@ impl Uplink {
             return Ok((block, Some(true)));
         }
         judge(outcome, has_copy)
+    }
+
+    /// See [`Message::Strand`].
+    pub fn strand(&self, batch: &Batch, (sender, nonce): (Address, u64)) {
+        let message = Message::Strand(batch.id(), Raw(sender), nonce);
+        self.current.borrow().iter().for_each(|it| _ = it.outbox.push(&message));
     }
 
     /// See [`Message::Release`].

@@ -170,6 +170,8 @@ async fn submit(
 /// The sender and nonce of a refused payment. The gateway has seen neither if it was too large, too dear, or
 /// for another chain.
 async fn place_of(request: &Request<'_>, raw: Bytes) -> Option<(Address, u64)> {
+    // The batch's other calls go first, since a replica's source knows a batch only by those.
+    tokio::task::yield_now().await;
     let recover = move || {
         Ok(Transaction::decode(raw)
             .ok()
