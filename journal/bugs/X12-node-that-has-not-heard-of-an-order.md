@@ -9,4 +9,4 @@
 
 **A fix to try** for the second: a donor could send the access at the start of a copy. That leaves only the time in which the node reaches no peer.
 
-**Test:** `a_folder_from_before_the_closing_shows_no_status_without_a_key`, which is expected to fail.
+**Tests:** `a_node_that_missed_a_removal_refuses_the_key` and `a_folder_from_before_the_closing_shows_no_status_without_a_key`, which are expected to fail.

@@ -77,3 +77,25 @@ fn block_time_follows_the_clocks_again_after_all_were_briefly_ahead() {
         "known bug block-time-ahead: every near deadline has passed"
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug absent-node-takes-a-removed-key")]
+fn a_node_that_missed_a_removal_refuses_the_key() {
+    let mut devnet = Devnet::start(5, &[]);
+    let key = run(&devnet, "add-client bank --role monitor");
+    run(&devnet, "set-access --closed");
+    let saved = devnet.node_dir(4).join("access");
+    let knows_it = || std::fs::read(&saved).ok().filter(|it| it.windows(4).any(|it| it == b"bank"));
+    eventually("it has saved the client", knows_it);
+    devnet.end_node(4, harness::Signal::KILL);
+    run(&devnet, "remove-client bank");
+    devnet.stop();
+    devnet.start_node(4);
+    let client = harness::Client::new(format!("{}/{}", devnet.url(4), key.trim()));
+    let is_served =
+        eventually("it answers", || match client.try_call("forewarn_status", json!([])) {
+            Ok(_) => Some(true),
+            Err(error) => error["code"].as_i64().map(|_| false),
+        });
+    assert!(!is_served, "known bug absent-node-takes-a-removed-key");
+}
