@@ -12,6 +12,10 @@ impl Cluster {
     /// Waits until one of the `others` has just seen every period in its volume. If none of them has such a volume,
     /// or can say, the leader's count of those that hold history decides.
     pub(super) fn see_a_volume_without(&self, id: NodeId, others: &[NodeId]) -> Result<()> {
+        // A member that cannot answer yet must not hold up a cluster that has none.
+        if self.state().is_ok_and(|it| it.archives().iter().all(|it| !it.1.is_volume)) {
+            return Ok(());
+        }
         let (request, doing) = (Request::SeeVolume(rand::random()), "checking the other volumes");
         let ask = |other: NodeId| match self.host(other).map(|it| self.ask(it, &request)) {
             Ok(Ok(left @ Some(_))) => Ok(left),
