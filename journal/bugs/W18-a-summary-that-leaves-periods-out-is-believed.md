@@ -31,7 +31,7 @@ Status: fixed. A cluster that 0.5.0 restored must finalize its upgrade
 - A hole that 0.5.0 merged into the middle of a summary of over 256 periods, if it is under about 1% of the summary.
 - A lost period that 0.5.0 left out of a later shard, and not out of shard 0.
 
-No check is cheap enough: in a year's summary one period in twenty is absent from a shard by chance. So such summaries are not kept. A restore inherits none from a head that 0.5.0 wrote, or if a period whose loss was accepted has been put back. `finalize-upgrade` gives up all those of a cluster that 0.5.0 restored with old blocks left in place. Until then that cluster can still meet these two cases.
+No check is cheap enough: in a year's summary one period in twenty is absent from a shard by chance. So such summaries are not kept. A restore inherits none from a head that 0.5.0 wrote, or if a period whose loss was accepted has been put back. `finalize-upgrade` gives up all those of a cluster that 0.5.0 restored with old blocks left in place. Until then that cluster can still meet these two cases, for which a test is expected to fail. Not reading them from the upgrade on was rejected: none could be made again before the finalizing.
 
 Their tests are in `crates/cluster/tests/heirs.rs`. `going_back/spoilt.rs` restores places that 0.5.0 has spoilt. Those are too small to have either case.
 

@@ -142,3 +142,12 @@ fn an_inherited_order_also_ends_if_a_forced_start_puts_the_upgrade_back() {
     );
     assert!(heir.state.archives().is_whole() && heir.summarised() == 0);
 }
+
+#[test]
+#[should_panic(expected = "known bug W18-before-finalizing")]
+fn a_cluster_that_the_earlier_release_restored_reads_no_inherited_summary_before_version_6() {
+    let mut heir = thinned();
+    heir.bequeath(None, false);
+    let is_read = heir.holding().summaries.whole().any(|it| it.maker.is_some());
+    assert!(!is_read, "known bug W18-before-finalizing: they may leave periods out in silence");
+}
