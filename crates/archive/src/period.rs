@@ -42,6 +42,11 @@ pub trait Source {
         Versions::FIRST
     }
 
+    /// Of an encoded block, if it can tell.
+    fn hash_of(&self, _block: &[u8]) -> Option<[u8; 32]> {
+        None
+    }
+
     /// Only a running node has one.
     fn summariser(&self) -> Option<&dyn Summariser> {
         None

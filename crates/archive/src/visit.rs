@@ -173,7 +173,17 @@ impl Visitor<'_> {
             Err(error) if error.needs_repair() => {
                 note(&id.into());
                 let found = from_any(self.visit.archives, Name::from(id), |it| it.seal(id));
-                let bytes = found.map(|it| it.encode()).or_else(|_| self.remake(id))?;
+                let from_objects = |why| match self
+                    .target
+                    .seal_from_objects(id.into(), &|it| source.hash_of(it))
+                {
+                    Ok(Some(seal)) => Ok(seal.encode()),
+                    _ => Err(why),
+                };
+                let bytes = found
+                    .map(|it| it.encode())
+                    .or_else(|_| self.remake(id))
+                    .or_else(from_objects)?;
                 self.write(&id.into(), bytes.clone())?;
                 Seal::decode(&bytes)
             }

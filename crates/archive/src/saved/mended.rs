@@ -58,7 +58,25 @@ impl Mended {
         {
             return Ok(Some(spare));
         }
-        let (archive, period) = (&self.archive, name.number);
+        let made = self.archive.seal_from_objects(name, &self.hash)?;
+        let Some(made) = made.map(|it| it.encode()) else { return Ok(None) };
+        let mut kept = self.made.lock();
+        if kept.len() == MADE_MAX {
+            kept.clear();
+        }
+        kept.insert(name.digest, made.clone());
+        Ok(Some(made))
+    }
+}
+
+impl Archive {
+    /// `None` unless its period's objects are whole, and the seal before is there. `hash` gives a block's.
+    pub(crate) fn seal_from_objects(
+        &self,
+        name: Name,
+        hash: &dyn Fn(&[u8]) -> Option<[u8; 32]>,
+    ) -> Result<Option<Seal>> {
+        let (archive, period) = (self, name.number);
         let (mut parts, mut index) = (Vec::new(), Vec::new());
         for file in archive.objects.list(&archive.folder_of(period))? {
             let read =
@@ -66,7 +84,7 @@ impl Mended {
             if let Some(bytes) = read(Kind::Blocks)? {
                 let Loose { part, after, last, .. } = Loose::of(&bytes)?;
                 let hash = match &last.payload {
-                    Payload::Block { bytes, .. } => (self.hash)(bytes),
+                    Payload::Block { bytes, .. } => hash(bytes),
                     _ => None,
                 };
                 parts.push((after, part, last.id, hash));
@@ -107,13 +125,7 @@ impl Mended {
                 Some(seal.after(previous)).filter(|it| it.id().digest == name.digest)
             })
         });
-        let Some(made) = made.map(|it| it.encode()) else { return Ok(None) };
-        let mut kept = self.made.lock();
-        if kept.len() == MADE_MAX {
-            kept.clear();
-        }
-        kept.insert(name.digest, made.clone());
-        Ok(Some(made))
+        Ok(made)
     }
 }
 

@@ -155,3 +155,36 @@ fn an_archive_gets_a_key_by_a_move_to_a_new_place() {
     cluster.delete_when_calm(&plain);
     assert!(fs::read(&objects(&new, 0, "blocks")[0]).unwrap().starts_with(b"FWCRYPT"));
 }
+
+#[test]
+fn a_seal_that_is_lost_with_its_copy_is_made_again_from_its_periods_objects() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let seal = objects(&archive, 1, "seal").remove(0);
+    let mut copies = harness::objects(&archive, "seal");
+    copies.retain(|it| it.file_name() == seal.file_name());
+    assert_eq!(copies.len(), 2);
+    cluster.restart(|_, _| copies.iter().for_each(|it| fs::remove_file(it).unwrap()));
+    eventually("both are back", || copies.iter().all(|it| it.exists()).then_some(()));
+    cluster.await_answers(0);
+    succeeds(&mut back_up(&cluster, "backup"));
+}
+
+#[test]
+#[should_panic(expected = "known bug L29-seal-of-a-lost-period")]
+fn a_backup_is_made_once_the_loss_of_a_period_and_both_its_seals_is_accepted() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    let seal = objects(&archive, 1, "seal").remove(0);
+    let mut lost = harness::objects(&archive, "seal");
+    lost.retain(|it| it.file_name() == seal.file_name());
+    lost.extend(objects(&archive, 1, "blocks"));
+    cluster.restart(|_, _| lost.iter().for_each(|it| fs::remove_file(it).unwrap()));
+    eventually("the loss is accepted", || {
+        let output = cluster.devnet.command(&["accept-loss", "--period", "1"]).output().unwrap();
+        output.status.success().then_some(())
+    });
+    let output = back_up(&cluster, "backup").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let needs_the_seal = said.contains(seal.file_name().unwrap().to_str().unwrap());
+    assert!(!needs_the_seal, "known bug L29-seal-of-a-lost-period: {said}");
+    assert!(output.status.success(), "{said}");
+}

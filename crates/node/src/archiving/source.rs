@@ -53,6 +53,10 @@ impl Source for Own {
         })
     }
 
+    fn hash_of(&self, block: &[u8]) -> Option<[u8; 32]> {
+        Some(forewarn_block::Block::decode(&self.ledger.genesis().spec, block).ok()?.hash.0)
+    }
+
     fn version_at(&self, block: u64) -> Version {
         self.ledger.cluster().version_at(block)
     }
