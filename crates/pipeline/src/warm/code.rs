@@ -147,6 +147,39 @@ mod tests {
     }
 
     #[test]
+    fn no_pass_holds_the_code_of_a_call_that_touches_very_much() {
+        for (count, warmth) in [(300u16, Warmth::Whole), (700, Warmth::OutOfTime)] {
+            // Asks for the size of the code of the accounts 1000 + `count` down to 1001.
+            let asks = alloy_primitives::hex!("5b 80 6103e8 01 3b 50 6001 90 03 80 6003 57");
+            let (to, survey) =
+                (Address::repeat_byte(7), [&[0x61][..], &count.to_be_bytes(), &asks].concat());
+            let large = |at: u16| {
+                let code = [&at.to_be_bytes()[..], &[0; 24_000]].concat();
+                contract(Address::from_word(U256::from(1000 + at).into()), &code)
+            };
+            let entries = (1..=count).flat_map(large).chain(contract(to, &survey));
+            let state = State::simulated(entries, 1 << 20, 8, 0);
+            let lessons = Lessons::new(Programs::new(&SPEC));
+            let mut warmer = Warmer::new(Tier::Large, &SPEC, &lessons, state.clone());
+            let mut wallet = Wallet::new(0);
+            let raw = wallet.sign(to.into(), U256::ZERO, &[]);
+            warmer.start(Order {
+                tag: (),
+                transaction: Arc::new(Transaction::decode(raw).unwrap()),
+                sender: wallet.address,
+                hint: Hint::default(),
+                heeds_funds: false,
+                reads_much_code: true,
+                testify: None,
+            });
+            while warmer.in_hand() > 0 {
+                warmer.turn(&Still, |it| assert_eq!(it.warmth, warmth));
+                state.store().end_reads(|| true);
+            }
+        }
+    }
+
+    #[test]
     fn cold_code_is_read_a_little_at_a_time_and_kept_by_the_state_alone() {
         const CALLS: usize = 3 * UNDER_WAY_MAX;
         let address = |number: usize| Address::from_word(U256::from(1000 + number).into());

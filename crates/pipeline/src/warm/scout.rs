@@ -13,6 +13,9 @@ use forewarn_types::{Account, Key, Value};
 use super::code::{is_code, note};
 use super::{Budget, Surroundings};
 
+/// A pass holds its code until it ends, on each of many threads. A call with more is left to a rehearsal.
+const CODE_BYTES_MAX: usize = 12 << 20;
+
 pub(super) struct Pass<'a> {
     pub values: &'a mut HashMap<Key, Value>,
     pub digests: &'a mut Digests,
@@ -25,6 +28,7 @@ pub(super) struct Pass<'a> {
     /// revm stops at an account whose code is absent. With this, an account whose code is cold is
     /// taken to have none, so the pass goes on, at the price of a look-up for each contract.
     pub passes_cold_code: bool,
+    pub code_bytes: usize,
 }
 
 impl Pass<'_> {
@@ -45,6 +49,10 @@ impl Pass<'_> {
 impl StateView for Pass<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         let value = self.look(key);
+        if let Value::Code(code) = &value {
+            self.code_bytes += code.len();
+            return (self.code_bytes <= CODE_BYTES_MAX).then_some(value).ok_or(Unavailable);
+        }
         if let Value::Account(account) = value
             && self.passes_cold_code
             && account.has_code()

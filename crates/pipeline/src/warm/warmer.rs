@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Digests, Executed, Machine, Runner, Stage, TOGETHER};
 use forewarn_state::{Backing, Loaded, Reader, Source, State, Use, Want};
-use forewarn_types::{BlockEnv, ChainSpec, Key, briefly, prefetch};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Value, briefly, prefetch};
 use slab::Slab;
 
 use super::code::{self, Gate, is_code, note};
@@ -227,6 +227,7 @@ impl<T, B: Backing> Warmer<T, B> {
             reads: Vec::new(),
             misses: HashSet::default(),
             passes_cold_code: draft.has_met_cold_code,
+            code_bytes: 0,
         };
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
         draft.took[0] = pass.budget.spent(around.cpu_time());
@@ -246,6 +247,7 @@ impl<T, B: Backing> Warmer<T, B> {
                 || transaction.check_deadline(env.timestamp.saturating_mul(1000)).is_err();
             if draft.keys.len() <= TEACHING_KEYS_MAX && !is_expired() {
                 pass.budget = Budget::new(LESSON_TIME_MIN.max(self.tier.time()));
+                pass.code_bytes = 0;
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
             return Some(if draft.has_outgrown(self.tier) {
@@ -308,7 +310,15 @@ impl<T, B: Backing> Warmer<T, B> {
         loaded.reserve(wants.len());
         let maker = |token: u64| self.drafts[(token >> 32) as usize].order.hint.maker;
         let tries = |token| maker(token).map(|node| self.tries.of(node));
-        self.reader.read_within(&wants, tries, |value| loaded.push(value));
+        self.reader.read_within(&wants, tries, |mut it| {
+            // Only a program keeps its code, and a level may have 100 MB of it.
+            if let Ok(code @ Value::Code(_)) = &mut it.value
+                && !matches!(self.drafts[(it.token >> 32) as usize].phase, Phase::Program(_))
+            {
+                *code = Value::Absent;
+            }
+            loaded.push(it)
+        });
         loaded.into_iter().for_each(|loaded| supply(&mut self.drafts, &mut self.due, loaded));
     }
 }
