@@ -19,7 +19,7 @@ A filter's cursor lived on one node. A clean restart got a file, and a removal g
 | `holders/traffic.rs` | Bounds the orders that a polled node has under way |
 
 **Nothing is on disk, so an acceptor can forget.** The acceptor is therefore the copy, named by a random number, and the record lists its holders. A copy that is made again is a stranger until a joint majority adds it.
-That one rule covers a crash, a removal, an expiry and a lack of room. Members that are silent for 3 s are dropped from the list, while a majority answers, so faults that come in turn do not add up.
+That one rule covers a crash, a removal, an expiry and a lack of room. Members that are silent for 3 s are dropped from the list, while a majority answers, so faults that come in turn do not add up, [unless they outrun the copying](bugs/P-crashes-in-turn-outrun-the-copies.md).
 
 **Each look is confirmed by a majority**, or a keeper that had been cut off could answer `[]` from an old cursor. Only the passing of blocks with no changes is not, for up to 1,024 of them.
 

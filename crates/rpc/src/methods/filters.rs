@@ -125,12 +125,12 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
     let has_answered = |node, within| api.relay.has_answered(node, within);
     let mut tried = Vec::new();
     while holders::are_shared(api) {
-        if spent >= KEEPER_WAIT {
-            return Err(keeper::unanswered());
-        }
         let mut keepers = holders::keepers(api, id.0).into_iter();
         let Some(keeper) = keepers.find(|it| !tried.contains(it) && !api.holders.is_silent(*it))
         else {
+            if spent >= KEEPER_WAIT {
+                return Err(keeper::unanswered());
+            }
             tried.clear();
             sleep(SILENCE_WAIT / 2).await;
             spent += SILENCE_WAIT / 2;
@@ -142,12 +142,13 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
         let began = Instant::now();
         let answer = send_to(api, keeper, (id, order, true), waiter, SILENCE_WAIT).await?;
         spent += began.elapsed();
+        tried.push(keeper);
         match answer {
-            Some(Err(error)) if error.is_limit() => tried.push(keeper),
+            Some(Err(error)) if error.is_limit() => {}
             // The first keeper may have it alone.
             Some(Err(error)) if error == not_found() && keeper != first => break,
             Some(outcome) => return outcome,
-            None if has_answered(keeper, SILENCE_WAIT) => tried.push(keeper),
+            None if has_answered(keeper, SILENCE_WAIT) => {}
             None => api.holders.note_silence(keeper),
         }
     }

@@ -73,6 +73,8 @@ pub struct Script {
     pub version: u32,
     /// Nothing passes between these and the others, unknown to both.
     pub cut_off: Vec<NodeId>,
+    /// The same for each of these pairs.
+    pub broken: Vec<[NodeId; 2]>,
     /// The share of messages that are lost, and again that of those which come late.
     pub loss: f64,
     /// What this node sends to others is lost on the way, unknown to it.
@@ -310,7 +312,8 @@ impl Backend for Member {
 
     fn send_to_peer(&self, to: NodeId, message: Bytes) -> bool {
         let mut script = self.shared.script.lock();
-        let is_cut = script.cut_off.contains(&self.id) != script.cut_off.contains(&to);
+        let is_cut = script.cut_off.contains(&self.id) != script.cut_off.contains(&to)
+            || script.broken.iter().any(|it| it.contains(&self.id) && it.contains(&to));
         if script.muted == Some(self.id) || is_cut || rand::random_bool(script.loss) {
             return true;
         }

@@ -233,3 +233,38 @@ async fn a_filter_ends_if_a_node_is_cut_off_while_it_has_changes_to_write() {
     cluster.script().cut_off = vec![1];
     assert_error(&poll(&cluster.nodes[0], &id).await.unwrap_err(), -32000, "filter not found");
 }
+
+#[tokio::test]
+async fn a_keeper_that_reaches_only_the_polled_node_is_passed_over() {
+    let (cluster, id) = start(5, 4).await;
+    cluster.script().broken = vec![[4, 1], [4, 2], [4, 3]];
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(values(&cluster.nodes[0].ask(CHANGES, id).await), [1]);
+}
+
+#[tokio::test]
+async fn a_replica_gets_past_any_minority_of_keepers_that_it_cannot_reach() {
+    let cluster = Cluster::start(10).await;
+    // It is no member, and so greets none.
+    cluster.script().removed = vec![9];
+    cluster.script().version = Versions::SIXTH;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let random = (u128::from_str_radix(&id[0].as_str().unwrap()[2..], 16).unwrap() >> 16) as u64;
+    let mut others = Vec::from_iter(1..9u16);
+    others.sort_by_key(|&node| random.wrapping_mul(2 * u64::from(node) + 1));
+    cluster.script().cut_off = [&[0], &others[..3]].concat();
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(values(&cluster.nodes[9].ask(CHANGES, id).await), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug P-crashes-in-turn-outrun-the-copies")]
+async fn a_member_that_has_crashed_is_healthy_only_once_it_has_its_copies() {
+    let (mut cluster, _) = start(3, 0).await;
+    // A copy does not fit, and so stands for one that waits behind thousands.
+    cluster.script().message_bytes_max = Some(256);
+    crash(&mut cluster, 1).await;
+    let is_healthy = cluster.nodes[1].get("/health").await.status().is_success();
+    assert!(!cluster.script().spread_to.contains(&1));
+    assert!(!is_healthy, "known bug P-crashes-in-turn-outrun-the-copies");
+}
