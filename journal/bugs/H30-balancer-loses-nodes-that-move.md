@@ -11,3 +11,6 @@ Status: fixed
 
 **Cost.** HAProxy's own resolver reads neither `/etc/hosts` nor search domains. So a name must be whole, and in DNS, or its node is dropped 30 s after the start.
 A longer time would only have put that off to a worse moment. Addresses work as before.
+
+**Open: the file needs `/etc/resolv.conf`.** The tester of this fix found that HAProxy does not start without one, even for a list of addresses, and says so. The file and the manual name the line to delete.
+HAProxy's `.if` cannot test for a file, and a fixed `nameserver` beside that line does not help. Its built-in resolver was rejected by reasoning, since 30 s without DNS would then drop every node. No test shows this, since hiding that file takes root.
