@@ -14,4 +14,4 @@ A precompile that fails is run again for its cause, which revm drops. The words 
 
 A simulated call that named no gas and aborted used up `call_gas_max`, so the next failed the request. By its source geth fails it too. Here the gas that an abort forfeits no longer counts against that limit, which is for work. `calls_that_name_no_gas_and_abort_…` failed first.
 
-**Left.** A BN254 point outside its subgroup gets the words for one off its curve, and a KZG proof's lack their second half. web3j reads a filter's whole past in one call, and by its source ends at any error.
+**Left.** A BN254 point outside its subgroup gets the words for one off its curve, and a KZG proof's lack their second half. Both have expected-to-fail tests, in `crates/rpc/tests/api/precompiles.rs`. web3j reads a filter's whole past in one call, and by its source ends at any error.

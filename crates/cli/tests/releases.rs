@@ -18,6 +18,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
 use forewarn_ledger::testing::SPEC;
@@ -250,6 +251,29 @@ fn a_releases_own_volumes_give_way_to_a_shared_archive() {
     }
     fs::remove_dir_all(cluster.scratch().join("archive")).unwrap();
     check_going_on(&mut cluster, &answers);
+}
+
+#[test]
+#[should_panic(expected = "known bug links-stay-without-an-archive")]
+fn a_node_with_links_and_no_archive_copies_them_onto_its_own_disk() {
+    let mut cluster = unpack(&samples_dir().join("0.4.0-archive.tar.gz"));
+    relocate(&cluster);
+    for id in MEMBERS {
+        let folder = forewarn_config::NodeFolder::new(cluster.node_dir(id));
+        let mut config = folder.load_config().unwrap();
+        config.upkeep.archive.clear();
+        folder.save_config(&config).unwrap();
+    }
+    let before = links(&cluster, 1).len();
+    MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
+    cluster.wait_until_serving(1);
+    check_history(&cluster.client(1), &answers(&cluster));
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while links(&cluster, 1).len() == before && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let (left, problems) = (links(&cluster, 1).len(), cluster.problems());
+    assert!(left < before, "known bug links-stay-without-an-archive: {problems}");
 }
 
 #[test]

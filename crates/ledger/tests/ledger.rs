@@ -278,6 +278,23 @@ fn old_values_before_a_correction_are_not_served_even_after_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "known bug correction-needs-a-dropped-genesis")]
+fn a_genesis_value_is_served_before_a_correction_though_the_genesis_was_dropped() {
+    let mut chain = chain_with_wrong_old_values(TestChain::OPTIONS);
+    // As the first trim of the log does.
+    forewarn_store::Checkpoint::hollow(&chain.data_dir().join("genesis")).unwrap();
+    chain.ledger.close_genesis();
+    let bytes = seal_correction(chain.ledger.spec(), &chain.ledger.head(), Lattice::default());
+    let id = LogId { term: 1, index: chain.ledger.position().index + 1 };
+    chain.commit_entries(&[Entry { id, payload: Payload::Block { number: 4, bytes } }]);
+    let read = |key| chain.ledger.at(2).unwrap().value(&register_slot(key));
+    assert_eq!(read(2).unwrap(), slot(6));
+    let is_dropped = matches!(read(1), Err(Error::Store(forewarn_store::Error::Hollow(_))));
+    assert!(!is_dropped, "known bug correction-needs-a-dropped-genesis");
+    assert_eq!(read(1).unwrap(), slot(5));
+}
+
+#[test]
 fn a_doubted_value_last_written_before_the_history_window_is_refused() {
     let chain = chain_with_wrong_old_values(Options { history_blocks: Some(1), ..FORGETFUL });
     chain.ledger.doubt_through(3);

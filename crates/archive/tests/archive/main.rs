@@ -1,5 +1,6 @@
 mod backup_faults;
 mod backups;
+mod broken_lines;
 mod checkpoints;
 mod deletions;
 mod formats;

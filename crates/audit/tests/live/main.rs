@@ -3,6 +3,7 @@
 mod halts;
 mod makers;
 mod messages;
+mod misses;
 mod position;
 mod replicas;
 mod retirements;

@@ -4,6 +4,9 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod limits;
+#[path = "../harness/read_faults.rs"]
+mod read_faults;
+mod repairs;
 
 use std::process::Command;
 

@@ -24,6 +24,7 @@ mod logs;
 mod memory;
 mod pages;
 mod polls;
+mod precompiles;
 mod resumption;
 mod server;
 mod simulate;
