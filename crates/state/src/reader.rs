@@ -18,6 +18,8 @@ use crate::{Backing, Result, State, Usage, Use};
 
 /// One call can want 170 MB of code. So only 3 MiB of the largest are read at a time, and the rest wait.
 const CODES_UNDER_WAY_MAX: usize = 128;
+/// The same for reads of low priority, each of whose pages may be as large as a code.
+const GUESSES_UNDER_WAY_MAX: usize = 256;
 
 #[derive(Clone, Copy)]
 pub struct Want<'a> {
@@ -78,6 +80,7 @@ pub struct Reader<B: Backing = Store> {
     /// Those among the pending, and the ones that wait for them.
     codes_under_way: usize,
     later_codes: VecDeque<Want<'static>>,
+    later_guesses: VecDeque<Want<'static>>,
     // The rest is only room to work in.
     names: Vec<Name>,
     misses: Vec<Miss>,
@@ -136,6 +139,7 @@ impl<B: Backing> State<B> {
             errands: None,
             codes_under_way: 0,
             later_codes: VecDeque::new(),
+            later_guesses: VecDeque::new(),
             names,
             misses,
             asks,
@@ -197,6 +201,23 @@ impl<B: Backing> Reader<B> {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
             self.hear_witnesses(wants, &places, tries, &mut tally, &mut done);
             self.find_printed(wants, &places, &mut tally, &mut done);
+            let mut room = GUESSES_UNDER_WAY_MAX.saturating_sub(self.pending.len());
+            for miss in self.misses.iter_mut().filter(|it| !it.answered) {
+                let Want { key, token, priority, usage, testify, .. } = wants[miss.at];
+                if room == 0 && priority == Priority::Guess && !is_code(&key) && !miss.doubted {
+                    let witnesses = Witnesses::NONE;
+                    self.later_guesses.push_back(Want {
+                        key,
+                        token,
+                        priority,
+                        usage,
+                        witnesses,
+                        testify,
+                    });
+                    miss.answered = true;
+                }
+                room = room.saturating_sub(1);
+            }
             self.ask_store(wants, &places, &mut tally, &mut done);
         }
         self.state.0.totals.add(tally);
@@ -381,6 +402,12 @@ impl<B: Backing> Reader<B> {
         if !self.later_codes.is_empty() {
             let count = self.later_codes.len().min(CODES_UNDER_WAY_MAX - self.codes_under_way);
             let next = Vec::from_iter(self.later_codes.drain(..count));
+            self.read(&next, &mut done);
+        }
+        if !self.later_guesses.is_empty() {
+            let room = GUESSES_UNDER_WAY_MAX.saturating_sub(self.pending.len());
+            let next =
+                Vec::from_iter(self.later_guesses.drain(..room.min(self.later_guesses.len())));
             self.read(&next, done);
         }
     }
@@ -426,6 +453,7 @@ impl<B: Backing> Reader<B> {
     pub fn in_flight(&self) -> usize {
         self.pending.len()
             + self.later_codes.len()
+            + self.later_guesses.len()
             + self.errands.as_ref().map_or(0, |errands| errands.in_flight)
     }
 }
