@@ -164,11 +164,21 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [break-test-of-0.5.0](break-test-of-0.5.0.md) | An independent break test: six finds, and what held |
 | [closing-check-of-0.5.0](closing-check-of-0.5.0.md) | The promises against a record of clients under faults, and the changed tests |
 
+| The fixes of 0.6.0 | Decision |
+|---|---|
+| [storage-answers](storage-answers.md) | Storage answers has, lacks or unknown |
+| [holders](holders.md) | Who may hold what a command gives up |
+| [shared-filters](shared-filters.md) | The members share each filter |
+| [seeded-story](seeded-story.md) | A place's life, drawn from a seed |
+| [cost-of-0.6.0](cost-of-0.6.0.md) | What the fixes of 0.6.0 cost |
+
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
 **X**, one client or node can stop or exhaust the cluster; **H**, a crash, a hang or a lasting refusal; **P**, another broken promise; **S**, a fault of size or age; **V**, a result that only the leader computed; **T**, a weakened test or figure.
 The testers were models, and their scripts are not in this repository. [What 0.4.0's fixes cost](cost-of-0.4.0.md) was timed for all together.
+
+The table is as of 0.5.0. Later bugs are in [the same folder](bugs), with names that begin with their class. [The known issues](../docs/known-issues.md) say which are open now.
 
 | Class | Bug | State |
 |---|---|---|

@@ -44,7 +44,7 @@ enum Command {
     Status(status::StatusArgs),
     /// Hand leadership to another node.
     MoveLeader(status::MoveLeaderArgs),
-    /// Resume commits after the audit has halted them, accepting the state as a majority holds it,
+    /// Resume commits after the audit has halted them, accepting the state that every member holds,
     /// and end the alarm about a retired program.
     ClearHalt(halt::Args),
     /// Let a stopped cluster go on, by confirming its members, and naming any that are lost.
