@@ -128,8 +128,10 @@ pub enum Request {
     /// Answered by an [`Oldest`]. Declined for good if the node has, or reaches, the first blocks.
     Oldest,
     /// Answered by an [`Encoded`] `Bridge` of `forewarn-cluster`, if the node's archives have all lost the newest
-    /// seal, and have an earlier one of its chain.
-    Remnant,
+    /// seal, and have an earlier one of its chain, from before that period and before its log.
+    Remnant {
+        before: u64,
+    },
     /// Has the node look for every period in its own volume, once for each such random number. Answered by how many
     /// it has yet to see, or by `None` if no volume holds its history. Declined while one is missing.
     SeeVolume(u64),

@@ -124,8 +124,9 @@ impl Node {
             }
             Request::Backup => replica().map(|_| Value::Null),
             Request::SeeVolume(token) => replica()?.archiver.see_volume(*token).map(|it| json!(it)),
-            Request::Remnant => {
-                Ok(json!(replica()?.archiver.bridge()?.map(|it| Encoded(it.to_bytes().into()))))
+            Request::Remnant { before } => {
+                let bridge = replica()?.archiver.bridge(*before)?;
+                Ok(json!(bridge.map(|it| Encoded(it.to_bytes().into()))))
             }
             Request::Oldest => replica()?.archiver.oldest().map(|it| json!(it)),
             Request::Resume { members } => {

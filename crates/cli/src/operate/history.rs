@@ -8,6 +8,7 @@ use forewarn_cluster::archives::{Beginning, Bridge};
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 
+use super::gap::{self, Answer};
 use super::{Cluster, ClusterDir};
 use crate::process::print;
 
@@ -62,17 +63,15 @@ pub fn accept_loss(args: &LossArgs) -> Result<()> {
     let archives = Some(state.archives()).filter(|_| !args.unused_are_lost);
     let beginning = Stake::Beginning { unused_are_lost: args.unused_are_lost };
     let asked = Vec::from_iter(members.iter().copied().filter(|id| !args.lost.contains(id)));
-    let (bridge, unsure) = find_bridge(&cluster, &asked)?;
-    let last = bridge.map(|it| it.to.period - 1).or(args.period);
+    let answers = ask_for_remnants(&cluster, &asked)?;
+    let last = gap::end(&answers).map(|it| it.period - 1).or(args.period);
     let stake = args.period.and(last).map_or(beginning, |it| Stake::Period(it, archives));
     if args.period.is_none_or(|it| !state.archives().lost().contains(&it)) {
         let census = Census { members: members.clone(), ..cluster.census(&survey) };
         census.check(stake, &args.lost).context("nothing is given up")?;
     }
-    if let Some(bridge) = bridge {
+    if let Some(bridge) = gap::agree(&answers).context("nothing is given up")? {
         return give_up_a_stretch(&cluster, bridge, args.period);
-    } else if let Some(why) = unsure {
-        bail!("nothing is given up, since an archive may have part of it. Try again later; {why}");
     }
     let Some(period) = args.period else {
         return begin_anew(&cluster, asked.into_iter(), args.through.unwrap_or(0));
@@ -84,22 +83,19 @@ pub fn accept_loss(args: &LossArgs) -> Result<()> {
     Ok(())
 }
 
-/// From the most that any member finds in an archive which has gone back, to the oldest period that two can make.
-/// Also why one cannot say, if none can.
-fn find_bridge(cluster: &Cluster, members: &[NodeId]) -> Result<(Option<Bridge>, Option<String>)> {
-    let (mut all, mut unsure, mut is_known) = (Vec::new(), None, false);
-    for &id in members {
-        match cluster.ask::<Option<Encoded>>(cluster.host(id)?, &Request::Remnant) {
-            Ok(Some(found)) => all.push(Bridge::from_bytes(&found.0.into())?),
-            Ok(None) => is_known = true,
-            Err(error) => unsure = Some(format!("node {id}: {error}")),
-        }
-    }
-    let to = choose(all.iter().map(|it| (false, it.to)).collect(), false);
-    // One with a shorter log may see later seals, which the others can make again.
-    let from = all.iter().map(|it| it.from).filter(|it| Some(it.period) < to.map(|it| it.period));
-    let bridge = from.max_by_key(|it| it.period).zip(to).map(|(from, to)| Bridge { from, to });
-    Ok((bridge, unsure.filter(|_| !is_known)))
+/// Twice, since a member with a short log may see a later seal, which says nothing of the periods before it.
+fn ask_for_remnants(cluster: &Cluster, members: &[NodeId]) -> Result<Vec<(NodeId, Answer)>> {
+    let ask = |id, before| -> Result<_> {
+        let request = Request::Remnant { before };
+        let answer = match cluster.ask::<Option<Encoded>>(cluster.host(id)?, &request) {
+            Ok(found) => Ok(found.map(|it| Bridge::from_bytes(&it.0.into())).transpose()?),
+            Err(error) => Err(error.to_string()),
+        };
+        Ok((id, answer))
+    };
+    let ask_all = |before| members.iter().map(|&id| ask(id, before)).collect::<Result<Vec<_>>>();
+    let answers = ask_all(u64::MAX)?;
+    gap::end(&answers).map_or(Ok(answers), |it| ask_all(it.period))
 }
 
 fn give_up_a_stretch(cluster: &Cluster, bridge: Bridge, period: Option<u64>) -> Result<()> {

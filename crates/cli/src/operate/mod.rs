@@ -4,6 +4,7 @@
 pub mod backup;
 mod census;
 pub mod clients;
+mod gap;
 pub mod halt;
 pub mod history;
 pub mod init;

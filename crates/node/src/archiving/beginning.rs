@@ -24,7 +24,7 @@ fn for_now(why: &dyn ToString) -> Declined {
 
 impl Archiver {
     /// See [`forewarn_admin::Request::Remnant`].
-    pub fn bridge(&self) -> Result<Option<Bridge>, Declined> {
+    pub fn bridge(&self, before: u64) -> Result<Option<Bridge>, Declined> {
         let (state, index) = (self.own.ledger.cluster(), self.own.ledger.index());
         let given_up = state.archives().beginning().unwrap_or_default().after.block;
         if forewarn_recovery::holds(self.own.log.base(), given_up) {
@@ -39,7 +39,8 @@ impl Archiver {
         let is_ours = |it: &forewarn_archive::Seal| {
             index.ends_period(it.period, &it.index_header).map_err(std::io::Error::other)
         };
-        let from = forewarn_archive::remnant(state.archives(), &own, to.period, is_ours);
+        let from =
+            forewarn_archive::remnant(state.archives(), &own, to.period.min(before), is_ours);
         Ok(from.map_err(|it| for_now(&it))?.map(|from| Bridge { from, to }))
     }
 
@@ -48,7 +49,7 @@ impl Archiver {
         let is_at_fault = (self.alarms.lock().iter())
             .any(|it| matches!(it.code(), Code::ArchiveDamaged | Code::ArchiveFailing));
         let (state, began) = (self.own.ledger.cluster(), std::time::Instant::now());
-        if let Ok(bridge) = if is_at_fault { self.bridge() } else { Ok(None) } {
+        if let Ok(bridge) = if is_at_fault { self.bridge(u64::MAX) } else { Ok(None) } {
             self.history.set_remnant(bridge.map(|it| it.from));
             let is_open = |it: &std::ops::Range<u64>| {
                 !it.is_empty() && state.archives().bridge_over(it.start).is_none()
