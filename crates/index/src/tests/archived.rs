@@ -419,3 +419,17 @@ fn a_new_node_finds_every_hash_but_those_of_lost_periods() {
     assert_eq!((node.unknown_hashes_refused(), node.refusals(&model, 300)), (0, 0));
     assert!(node.index.view().summaries[0].len() <= 3);
 }
+
+#[test]
+#[should_panic(expected = "known bug copied-log-is-not-indexed")]
+fn a_piece_that_the_archive_has_lost_is_made_from_a_log_that_was_copied_back() {
+    let (mut model, node, shelf) = grown(4, 150);
+    let period = node.index.first_period() - 1;
+    let bytes = shelf.pieces.lock()[period as usize].1.len();
+    shelf.pieces.lock()[period as usize].1 = vec![0; bytes].into();
+    model.base = shelf.pieces.lock()[period as usize - 2].0;
+    let mut node = shelf.open(node.memory, &model);
+    let outcome = node.settle(&model);
+    let made = node.index.period(period).unwrap();
+    assert!(made.is_some(), "known bug copied-log-is-not-indexed: {outcome:?}");
+}
