@@ -53,11 +53,14 @@ fn restrictions_outlast_a_restore_from_an_archive_though_a_backup_lies_beside_it
     old.admit();
     old.grow_until("forewarn_archive_safe_periods", 2);
     old.await_head();
+    let own = old.archive.join(old.tag());
     succeeds(old.devnet.command(&["backup"]).arg("--to").arg(&old.archive));
     old.restrict();
     NODES.for_each(|id| old.devnet.end_node(id, Signal::KILL));
     assert_restricted(restored(&old.archive, ""));
-    fs::remove_dir_all(old.archive.join("backup")).unwrap();
+    // The backup, and whatever the restored cluster has written.
+    let others = files(&old.archive, Path::is_dir).into_iter().filter(|it| *it != own);
+    others.for_each(|it| fs::remove_dir_all(it).unwrap());
     assert_restricted(restored(&old.archive, ""));
 }
 
