@@ -373,7 +373,13 @@ fn an_operator_gives_up_write_sets_and_a_lost_period_and_all_else_stays() {
     assert!(fails(&mut accept()).contains("no damage is known"));
     objects(&archive, 7, "blocks").iter().for_each(|it| fs::remove_file(it).unwrap());
     eventually("it is missed", || cluster.devnet.problems().find("in doubt from period 7"));
-    succeeds(&mut accept());
+    // A node raises the alarm before the log has its finding.
+    eventually("the loss is accepted", || {
+        let output = accept().output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || said.contains("no damage is known"), "{said}");
+        output.status.success().then_some(())
+    });
     cluster.await_calm();
     let base = cluster.metric(1, "forewarn_log_base_block");
     cluster.pay(300);
