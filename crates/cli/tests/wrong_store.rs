@@ -199,7 +199,8 @@ fn a_minority_without_sums_reads_unwritten_keys_once_its_store_has_matched_the_r
 
 fn assert_is_repaired(choose: fn(&[u8], U256) -> (usize, u8), words: &str) {
     let mut devnet = Devnet::start(5, &[]);
-    let wallets = Vec::from_iter((0..10).map(|it| Wallet::new(it).address));
+    let wallets =
+        Vec::from_iter((0..forewarn_ledger::testing::WALLETS).map(|it| Wallet::new(it).address));
     let funds = first_balance(&devnet, wallets[0]);
     devnet.end_node(FAULTY, Signal::TERM);
     forge(&devnet, |bytes| choose(bytes, funds));

@@ -89,9 +89,6 @@ fn a_deleted_and_a_damaged_piece_are_made_again_from_their_own_blocks_while_the_
 fn while_a_piece_cannot_be_made_its_payments_get_an_error_and_never_null_or_nonce_too_low() {
     let (mut cluster, sent) = with_periods();
     let (id, faults) = (cluster.stop_follower(), ReadFaults::new(&mut cluster.devnet));
-    fs::remove_file(piece(&cluster, id, 2)).unwrap();
-    // A folder cannot be replaced by a file.
-    fs::create_dir(piece(&cluster, id, 2)).unwrap();
     cluster.devnet.start_node(id);
     cluster.devnet.wait_until_serving(id);
     let client = cluster.devnet.client(id);
@@ -99,7 +96,7 @@ fn while_a_piece_cannot_be_made_its_payments_get_an_error_and_never_null_or_nonc
     let mut backup = cluster.devnet.command(&["backup", "--node", &id.to_string()]);
     succeeds(backup.arg("--to").arg(cluster.devnet.scratch().join("backup")));
     cluster.devnet.end_node(id, Signal::KILL);
-    fs::remove_dir(piece(&cluster, id, 2)).unwrap();
+    fs::remove_file(piece(&cluster, id, 2)).unwrap();
     faults.forbid_writes(&cluster.data(id).join("index"));
     cluster.devnet.start_node(id);
     cluster.devnet.wait_until_serving(id);
