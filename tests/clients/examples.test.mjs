@@ -117,7 +117,10 @@ test("the listener starts at a block that is given as a number", LIMIT, async ()
 
 test("the listener keeps no event that it has given, and few that nobody has asked for", LIMIT, async (context) => {
   setFlagsFromString("--expose-gc");
-  const heap = () => (runInNewContext("gc")(), process.memoryUsage().heapUsed);
+  function heap() {
+    runInNewContext("gc")();
+    return process.memoryUsage().heapUsed;
+  }
   const [count, padding] = [20_000, "0".repeat(4000)];
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", (socket) =>
     socket.on("message", async (request) => {

@@ -61,7 +61,7 @@ test("it follows a node's name to a new address", async (t) => {
   };
   const moved = createServer(forward);
   await once(moved.listen(node.port, "127.0.0.77"), "listening");
-  t.after(() => [dns, moved].forEach((server) => server.close()));
+  t.after(() => [dns, moved].map((server) => server.close()));
 
   const named = { id: 0, rpc: `http://localhost:${node.port}` };
   const balancer = await cluster.balance([named], undefined, `127.0.0.1:${dns.address().port}`);
