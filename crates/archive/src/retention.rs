@@ -450,7 +450,12 @@ fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Tas
     };
     let size = newest.bytes.div_ceil(view.state.periods().bytes_at(newest.block));
     let wanted = if kept.periods == 0 { 1 } else { size * PERIODS_PER_CHECKPOINT };
-    if holding.periods() - kept.periods >= wanted
+    // One that was made while the archive filled has no tail, and on a quiet chain no period may come to reach it.
+    let most =
+        view.state.archives().iter().map(|it| it.1.periods()).fold(view.ready_periods, u64::max);
+    let needs_a_tail = !holding.has_checkpoint() && holding.periods() >= most;
+    if needs_a_tail
+        || holding.periods() - kept.periods >= wanted
         || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
     {
         return Some(Task::Make);
