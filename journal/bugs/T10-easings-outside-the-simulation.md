@@ -22,3 +22,13 @@
 | L18's expected failure saw only a start | It asserts that the receipted nonces are gone |
 | HAProxy's large request; ethers' batch; silent listeners | They assert HTTP 502, `nonce too high`, and that a new listener hears |
 | H18's two accepted any figure | The bank's has an upper bound. In the other a cheap call never ends, so nothing is worse |
+
+## Set-ups that failed in CI
+
+| Test | Cause | Now |
+|---|---|---|
+| `restrictions_outlast_a_restore_from_an_archive_though_a_backup_lies_beside_it` | The first restored cluster sometimes wrote a head, and the second restore rightly would not choose | That cluster's folder is removed with the backup |
+| `while_a_piece_cannot_be_made_…` | A folder in the piece's place failed a read, and a node with that alarm gives no backup | The piece goes after the store is saved |
+| `a_value_that_cannot_be_decoded_is_repaired` | It forged the first balance in the file, which the salt chooses, and read only ten wallets of 64 | It reads them all |
+
+A model that wrote none of these found each as strict as before.
