@@ -9,4 +9,7 @@ A first guess was that the node waited for its index. Printing what it waited fo
 
 **Tests:** `an_archive_gets_a_key_by_a_move_to_a_new_place`, which then passed 10 of 10, and `volume_crashes.rs`. Neither fails every time without the fix.
 
-**Cost.** At most one more checkpoint after an archive is filled.
+**Cost.** One more checkpoint after an archive is filled.
+
+**Open, and caused by this fix.** Its checker found by reading that a checkpoint also gets no tail if that would pass 8 GiB. So if such an archive's periods stand still while the chain grows that much, checkpoints follow each other with no rest.
+Asking for a new period since the last would bring the bug back, for a checkpoint that is confirmed late. The fix stays, since the old bug needed no fault.
