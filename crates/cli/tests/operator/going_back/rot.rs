@@ -42,7 +42,10 @@ fn a_damaged_backup_fails_each_run_and_still_follows_the_chain() {
     }));
     follower.kill().and_then(|()| follower.wait()).unwrap();
     followed.unwrap();
-    assert!(fs::read_to_string(&log).unwrap().contains(&format!("reaches block {last}")));
+    let said = fs::read_to_string(&log).unwrap();
+    let first_report = said.split_once("reaches block ").and_then(|it| it.1.split_once(','));
+    // An idle block may have followed.
+    assert!(first_report.expect(&said).0.parse::<u64>().unwrap() >= last, "{said}");
     assert!(old.devnet.client(0).metric("forewarn_backup_block") < last as f64);
 
     flip(&rotten, |length| length / 2);
