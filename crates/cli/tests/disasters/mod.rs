@@ -91,10 +91,14 @@ impl Cluster {
             self.await_safe();
         }
         let wanted = metric(self, "last_block").max(metric(self, "checkpoint_block"));
+        let mut has_had_one = false;
         eventually("its head is current", || {
             let mut ask =
                 self.tool(&["restore", "--hosts=a,b,c,d", "--dir=unused", "--from"], place);
-            (number_after(&fails(ask.args(flags)), "ends at block ") >= wanted).then_some(())
+            let said = fails(ask.args(flags));
+            // The first may be yet to come. Once there is one, there must always be.
+            has_had_one |= !said.contains("heads is empty");
+            (has_had_one && number_after(&said, "ends at block ") >= wanted).then_some(())
         });
     }
 
