@@ -20,5 +20,5 @@ That first fix left out nodes with `audit_share` under 1, on the ground that the
 |---|---|
 | The stores go wrong alike between two scans, or after a halt | Sums are the only record that follows each write, and these nodes have none. After a halt the root is known to be doubtful, and refusing would end the reads that a halt must leave. No test can show the first: it takes a wrong merge in running processes |
 | A bit flips in work under way | It can flip after the last check, as the reply is written. No software can exclude that. Checksums on the tables of recent blocks would narrow it, and were not built |
-| With `audit_share` under 1, wrong blocks before the one that was found are served | That setting says to serve blocks unchecked. Going on with the audit below a halt would narrow it, and was not built |
+| With `audit_share` under 1, wrong blocks before the one that was found are served | That setting says to serve blocks unchecked. [The audit now goes on below a halt](halt-leaves-earlier-blocks-unchecked.md), so this lasts until it reaches them |
 | The halt's file is deleted on every node | No record of it is then left anywhere |

@@ -79,6 +79,11 @@ impl Ledger {
         self.0.doubt.audited.load(SeqCst)
     }
 
+    /// The audit can check only the blocks after this: its own log has them, and no correction has covered them.
+    pub fn audit_floor(&self) -> u64 {
+        self.oldest_state().max(self.0.log.base().block).max(self.0.doubt.corrected())
+    }
+
     /// What the keys that `block` wrote held just before it: none, if its word is in doubt.
     pub fn old_values<'a>(&self, block: &'a Block) -> impl Iterator<Item = (Key, Value)> + use<'a> {
         let writes = (!self.0.doubt.covers(block.number())).then(|| block.sound_writes());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use forewarn_types::NodeId;
 
-use super::alarm::Record;
+use super::alarm::{Halt, Record};
 use super::message::{Message, Question};
 use crate::Difference;
 
@@ -49,7 +49,7 @@ pub(super) struct Dispute {
     record: Record,
     /// Whose record is merged into that.
     heard: BTreeSet<NodeId>,
-    /// One at a time: either outcome stops the audit on this node.
+    /// One at a time: either outcome leaves only earlier blocks to ask about.
     open: Option<Open>,
 }
 
@@ -112,8 +112,8 @@ impl Dispute {
             Event::Tick => (ask, announce) = (true, true),
         }
         let halt = &self.record.halt;
-        let halted = halt.cause().is_some();
-        self.open.take_if(|open| halted || open.question.block <= halt.accepted_through());
+        let is_settled = |block| block <= halt.accepted_through() || !is_served(halt, block);
+        self.open.take_if(|open| is_settled(open.question.block));
         let others = || members.iter().filter(|&&id| id != self.id);
         if announce || *halt != before {
             outputs.extend(others().map(|&to| self.tell_halt(to)));
@@ -131,7 +131,9 @@ impl Dispute {
                 Some(self.tell_halt(from))
             }
             Message::Ask(question) => {
-                self.record.alarm().is_none().then_some(Output::Examine { asker: from, question })
+                let may_judge =
+                    self.record.damage.is_none() && is_served(&self.record.halt, question.block);
+                may_judge.then_some(Output::Examine { asker: from, question })
             }
             Message::Sound { block } => {
                 let refuted = self.open.take_if(|open| open.question.block == block)?;
@@ -165,6 +167,10 @@ impl Dispute {
         open.asks = open.asks.saturating_add(1);
         Some(Output::Send { to: open.last_asked, message: Message::Ask(open.question) })
     }
+}
+
+fn is_served(halt: &Halt, block: u64) -> bool {
+    halt.cause().is_none_or(|cause| block < cause.block)
 }
 
 #[test]

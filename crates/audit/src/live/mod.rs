@@ -12,6 +12,7 @@
 //! In an applied block, a difference that a second follower also finds halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
 //! restart. Every node also compares each block's old values with those in its cache (`lookout`).
+//! In a halt, the followers check the earlier blocks that nobody has (`lookback`).
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
@@ -26,6 +27,7 @@ mod examiner;
 mod file;
 mod findings;
 mod inquiries;
+mod lookback;
 mod lookout;
 mod makers;
 mod message;
@@ -69,6 +71,7 @@ use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Errand, Examiner};
 use self::inquiries::Asker;
+use self::lookback::Lookback;
 use self::makers::Makers;
 use self::message::Inquiry;
 use self::recall::Recall;
@@ -187,6 +190,15 @@ impl Auditor {
             alarm: alarm.clone(),
             events: events.clone(),
         };
+        let lookback = Lookback {
+            id,
+            ledger: ledger.clone(),
+            desk: desk.clone(),
+            cluster: cluster.clone(),
+            alarm: alarm.clone(),
+            halt: halt.clone(),
+            events: events.clone(),
+        };
         let (dispute, peers) = (Dispute::new(id, record), cluster.clone());
         let is_informed = Arc::<AtomicBool>::default();
         let driver = Driver {
@@ -220,6 +232,8 @@ impl Auditor {
             let (courier_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
             threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
             threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
+            let ended = stopped.clone();
+            threads.push(named("audit-lookback").spawn(move || lookback.run(&ended))?);
             ledger.note_scan(forewarn_ledger::Scan::Awaited);
             let (own, ended) = (ledger.clone(), stopped.clone());
             let scan = move || scanner::run(&own, share >= 1.0, &ended);

@@ -33,6 +33,14 @@ pub(super) fn last_accepted(ledger: &Ledger) -> Option<u64> {
 
 /// All but its old values.
 pub(super) fn examine(ledger: &Ledger, block: &Arc<Block>) -> Result<()> {
+    examine_with(ledger, block, &mut StateRoots::default())
+}
+
+pub(super) fn examine_with(
+    ledger: &Ledger,
+    block: &Arc<Block>,
+    roots: &mut StateRoots,
+) -> Result<()> {
     check_header(block)?;
     if block.correction().is_some() {
         // One that an operator asked for lies within what `clear-halt` accepts.
@@ -40,7 +48,7 @@ pub(super) fn examine(ledger: &Ledger, block: &Arc<Block>) -> Result<()> {
     }
     // A machine keeps the memory of its largest transaction, so none outlives a block.
     execute_again(ledger, &mut Machine::new(ledger.spec()), block)?;
-    StateRoots::default().check(ledger, &Lineage::alone(block.clone()))
+    roots.check(ledger, &Lineage::alone(block.clone()))
 }
 
 /// `doubted` gets the key that differs.

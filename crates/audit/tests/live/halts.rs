@@ -180,3 +180,17 @@ fn a_halt_outlasts_absences_and_restarts_until_an_operator_clears_it() {
     replicas.commit(mistake);
     replicas.await_halt(0, 2, words);
 }
+
+#[test]
+fn a_halt_finds_an_earlier_wrong_block_that_was_not_drawn() {
+    for (words, mistake) in MISTAKES {
+        let mut replicas = Replicas::auditing(f64::MIN_POSITIVE);
+        replicas.commit(SOUND);
+        replicas.commit(mistake);
+        // A follower's memory then contradicts block 5, which halts the cluster with no draw.
+        let state = replicas.chains[4].ledger.state();
+        state.load_blocking(register_slot(1), Priority::Background).unwrap();
+        [SOUND, SOUND, MISTAKES[6].1].into_iter().for_each(|mistake| replicas.commit(mistake));
+        (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
+    }
+}

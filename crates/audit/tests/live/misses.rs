@@ -1,33 +1,9 @@
 //! What the audit gets wrong. Each test asserts what should hold, and is expected to fail there.
 
-use std::thread;
-use std::time::{Duration, Instant};
-
-use forewarn_disk::Priority;
-use forewarn_ledger::testing::{REGISTER, contract, register_slot};
+use forewarn_ledger::testing::{REGISTER, contract};
 use forewarn_types::{Key, Payload, Value, Write};
 
-use crate::replicas::{Replicas, SOUND, await_that};
-use crate::support::MISTAKES;
-
-#[test]
-#[should_panic(expected = "known bug halt-leaves-earlier-blocks-unchecked")]
-fn a_halt_finds_an_earlier_wrong_block_that_was_not_drawn() {
-    let mut replicas = Replicas::auditing(f64::MIN_POSITIVE);
-    replicas.commit(MISTAKES[0].1);
-    // A follower's memory then contradicts block 4, which halts the cluster with no draw.
-    let state = replicas.chains[4].ledger.state();
-    state.load_blocking(register_slot(1), Priority::Background).unwrap();
-    [SOUND, SOUND, MISTAKES[6].1].into_iter().for_each(|mistake| replicas.commit(mistake));
-    let first_hidden = || replicas.auditors[4].read().as_ref().unwrap().wrong_block();
-    await_that("it halts", || first_hidden().is_some());
-    let deadline = Instant::now() + Duration::from_secs(5);
-    while first_hidden() == Some(4) && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(2));
-    }
-    assert_ne!(first_hidden(), Some(4), "known bug halt-leaves-earlier-blocks-unchecked");
-    assert_eq!(first_hidden(), Some(1));
-}
+use crate::replicas::{Replicas, SOUND};
 
 #[test]
 #[should_panic(expected = "known bug two-wrong-followers-withdraw-a-right-block")]
