@@ -94,6 +94,15 @@ test("a cut-off by time divides the payments, and a nonce finds one", async () =
   assert.equal((await ask("eth_getTransactionBySenderAndNonce", client.account.address, "0x1")).hash, paid[0]);
 });
 
+test("a statement goes on from a saved cursor", async () => {
+  await pay(3);
+  const { value: newest } = await statement(client, shop).next();
+  const rest = statement(client, shop, { cursor: newest.cursor });
+  assert.equal((await rest.next()).value.transactionHash, paid.at(-2));
+  const later = statement(client, shop, { cursor: newest.cursor, order: "asc" });
+  assert.deepEqual(await collect(later), []);
+});
+
 test("every kind of feed gives each event once", { timeout: 600_000 }, async (context) => {
   const [{ listen }, { poll }] = [await example("feeds.md", "listen.mjs"), await example("feeds.md", "poll.mjs")];
   const [first, earlier] = [(await client.getBlockNumber({ cacheTime: 0 })) + 1n, paid.length];
