@@ -100,6 +100,14 @@ impl From<Joint> for Piece {
 }
 
 impl Route {
+    /// All the way to the log that ended with `end`, if that has the `committed` entries.
+    fn to(end: LogId, log: &LogShape, committed: &[LogId], pieces: &[Piece]) -> Option<Self> {
+        let lineage = Lineage::of(end, pieces);
+        let route = lineage.route(log, pieces);
+        let reached = route.runs.last().is_some_and(|run| run.holds(end));
+        (reached && committed.iter().all(|id| lineage.holds(*id))).then_some(route)
+    }
+
     /// As much as can be had of the log that ended with `end`. It replaces nothing.
     pub fn towards(end: LogId, log: &LogShape, pieces: &[Piece]) -> Self {
         let Self { kept, runs } = Lineage::of(end, pieces).route(log, pieces);
@@ -135,17 +143,17 @@ impl Claim {
             log.id_at(applied.min(log.last_index)),
             own.first_reaching(applied).unwrap_or_default(),
         ];
-        let arrives = |end: LogId| {
-            let lineage = Lineage::of(end, pieces);
-            let route = lineage.route(log, pieces);
-            let reached = route.runs.last().is_some_and(|run| run.holds(end));
-            (reached && committed.iter().all(|id| lineage.holds(*id))).then_some(route)
-        };
         [self.best()]
             .into_iter()
             .chain(better)
-            .find_map(arrives)
+            .find_map(|end| Route::to(end, log, &committed, pieces))
             .unwrap_or_else(|| Route::towards(self.best(), log, pieces))
+    }
+
+    /// The last resort, where no [route](Self::route) meets the claim: back to the log as it was, whatever the store
+    /// has applied. A store knows only an index, so it also vouches for an old file that was copied over the true one.
+    pub fn way_back(&self, log: &LogShape, base: u64, pieces: &[Piece]) -> Option<Route> {
+        Route::to(self.best(), log, &[self.committed, log.id_at(base)], pieces)
     }
 
     /// How much of `log` the commit mark shows to be committed, though it may not reach the mark.
@@ -311,6 +319,18 @@ mod tests {
         std::thread::spawn(move || sender.send(claim.route(&log, 0, &pieces)));
         let route = routes.recv_timeout(std::time::Duration::from_secs(30)).unwrap();
         assert_eq!((route.kept, route.runs.len()), (TERMS - 6, 6));
+    }
+
+    #[test]
+    fn an_old_file_gives_way_to_the_log_as_it_was_unless_its_end_is_marked_or_archived() {
+        let (id, mut log) = (|term, index| LogId { term, index }, LogShape::default());
+        ids("111").for_each(|id| log.push(&Entry { id, payload: Payload::NoOp }));
+        let pieces = ["111", "....33", "112233"].map(|it| ids(it).collect::<Piece>());
+        let claim = Claim { last: id(3, 6), committed: id(1, 2) };
+        assert!(claim.route(&log, 4, &pieces).runs.is_empty());
+        assert_eq!(claim.way_back(&log, 0, &pieces).map(|it| it.kept), Some(2));
+        assert_eq!(claim.way_back(&log, 3, &pieces), None);
+        assert_eq!(Claim { committed: id(1, 3), ..claim }.way_back(&log, 0, &pieces), None);
     }
 
     #[test]

@@ -65,8 +65,12 @@ impl OpenLog {
         self.is_repaired = true;
         let mut pieces = self.pieces(holders);
         let joined = self.join(claim, holders, &mut pieces).await;
-        let applied = applied.max(self.own.log.base().index);
-        self.take(host, claim.route(&self.own.log.shape(), applied, &pieces), holders).await?;
+        let (shape, base) = (self.own.log.shape(), self.own.log.base().index);
+        let route = claim.route(&shape, applied.max(base), &pieces);
+        // A peer's better log must have had its turn.
+        let is_stuck = route.runs.is_empty() && !holders.is_empty();
+        let way_back = is_stuck.then(|| claim.way_back(&shape, base, &pieces)).flatten();
+        self.take(host, way_back.unwrap_or(route), holders).await?;
         if claim.is_met(&self.own.log.shape()) { Ok(()) } else { joined }
     }
 

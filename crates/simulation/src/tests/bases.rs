@@ -47,15 +47,8 @@ fn emptied_nodes_turn_to_another_donor_when_the_one_that_suits_keeps_failing() {
 
 /// Node 0's log ends with entry 72 of an old file. Its peers have the entry 72 that its store has applied.
 #[test]
-#[should_panic(expected = "known bug H5-store-vouches-for-an-old-file")]
 fn a_start_replaces_the_entries_of_an_old_file_that_end_before_its_store() {
-    let Err(Violation { detail, .. }) = run_on_bad_volumes(4214, |it| with_bases(it, false)) else {
-        return;
-    };
-    let waits =
-        detail.contains("node 0: RepairingLog") && detail.contains("a sound copy of entry 73");
-    assert!(!waits, "known bug H5-store-vouches-for-an-old-file");
-    panic!("{detail}");
+    run_on_bad_volumes(4214, |it| with_bases(it, false)).unwrap();
 }
 
 #[test]
