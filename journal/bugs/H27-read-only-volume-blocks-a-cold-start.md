@@ -1,5 +1,5 @@
 # One read-only volume keeps the cluster down after a power cut
-Status: fixed, but for a disk that hangs
+Status: fixed
 
 **Found by** the tester who records clients' requests, a model. One node came back with its volume read-only, or with every sync failing. The other four waited for it without end.
 
@@ -9,4 +9,4 @@ Status: fixed, but for a disk that hangs
 
 **Tests.** `a_node_whose_volume_is_read_only_does_not_hold_up_a_cold_start` and `a_node_that_can_never_sync_its_folder_does_not_hold_up_a_cold_start`. **Cost:** none.
 
-**Not done.** A disk that hangs gives no error. Only time could show it, and the first sync of a folder that was just copied takes minutes on a sound disk, on every node at once. They would all pass for emptied, with an alarm that advises a forced start. So such a node counts as down, and the manual says so. `a_node_whose_disk_hangs_in_a_cold_start_has_an_alarm` is expected to fail: after 30 s the node is `recovering`, with no alarm.
+A disk that hangs gives no error, and [is still waited for](H27-hung-disk-has-no-alarm.md).

@@ -113,7 +113,7 @@ impl ReadFile {
 
     pub(crate) fn read_exact(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let read = || self.read_untimed(offset, length);
-        self.watch().map_or_else(read, |watch| watch.time(read))
+        self.watch().map_or_else(read, |watch| watch.reads.time(read))
     }
 
     fn read_untimed(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -188,7 +188,7 @@ impl WriteFile {
         priority: Priority,
         access: Access,
     ) -> io::Result<Self> {
-        let file = disk.volume().open(path, access)?;
+        let file = disk.time_write(path, || disk.volume().open(path, access))?;
         let cursor = file.stat().map_err(naming(path))?.bytes;
         Ok(Self { disk, file, path: path.into(), priority, cursor })
     }
@@ -237,7 +237,8 @@ impl WriteFile {
         bytes: usize,
         work: impl FnOnce(&dyn Handle) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.disk.pay(self.priority, bytes, || work(&*self.file)).map_err(naming(&self.path))
+        let work = || self.disk.time_write(&self.path, || work(&*self.file));
+        self.disk.pay(self.priority, bytes, work).map_err(naming(&self.path))
     }
 }
 

@@ -186,7 +186,16 @@ impl Disk {
 
     /// Whether the device has held some read for [`HUNG`]. Files behind links are left out.
     pub fn has_hung_read(&self) -> bool {
-        self.0.watch.is_hung()
+        self.0.watch.has_hung_read()
+    }
+
+    /// Likewise for a write, a sync, or the opening of a file for those.
+    pub fn has_hung_write(&self) -> bool {
+        self.0.watch.writes.is_hung()
+    }
+
+    fn time_write<T>(&self, path: &Path, write: impl FnOnce() -> T) -> T {
+        if self.0.watch.covers(path) { self.0.watch.writes.time(write) } else { write() }
     }
 
     /// Reads exactly `length` bytes, without blocking. `done` runs on a disk thread, where it
@@ -277,7 +286,7 @@ impl Disk {
         let path = path.as_ref();
         #[cfg(feature = "power-cuts")]
         power::syncing(path)?;
-        self.pay(Priority::Log, 0, || self.volume().sync_dir(path))
+        self.pay(Priority::Log, 0, || self.time_write(path, || self.volume().sync_dir(path)))
     }
 
     /// The share of the device's capacity used over the last 100 ms or so, from 0 to 1.

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use forewarn_disk::HUNG;
+use forewarn_recovery::Phase;
 use forewarn_types::alarm::{Alarm, Audience, Board, Code, Conditions, Effect};
 use forewarn_types::{Moment, Niceness, alarm};
 use parking_lot::Mutex;
@@ -18,11 +20,17 @@ use crate::removal::REMOVED;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
 pub(crate) struct Alarms {
     /// Held through a look, so that an older one cannot undo a newer.
     board: Mutex<Board>,
     refuse_payments: AtomicBool,
+    began: Instant,
+}
+
+impl Default for Alarms {
+    fn default() -> Self {
+        Self { board: Mutex::default(), refuse_payments: false.into(), began: Instant::now() }
+    }
 }
 
 impl Alarms {
@@ -65,7 +73,7 @@ impl Node {
         all.extend(self.is_removed().then(|| alarm!(Removed, "{}", REMOVED)));
         all.extend(self.certificate_alarm());
         let Some(replica) = self.replica.get() else {
-            all.extend(self.site.waiting());
+            all.extend(self.site.waiting().or_else(|| self.hung_start()));
             return all;
         };
         all.extend(replica.auditor.conditions());
@@ -80,5 +88,20 @@ impl Node {
         all.extend(replica.archiver.alarms());
         all.extend(self.site.lack_of_history(&replica.log));
         all
+    }
+
+    /// Such a node gives no vote, since a sound disk can be as slow, and may have the only copy of a block.
+    fn hung_start(&self) -> Option<Alarm> {
+        // Until then a start needs only the disk, but not always through `Disk`.
+        let is_unread = self.site.recovery.phase() == Phase::Inspecting
+            && !self.is_removed()
+            && self.alarms.began.elapsed() >= HUNG;
+        (is_unread || self.disk.has_hung_read() || self.disk.has_hung_write()).then(|| {
+            alarm!(
+                DiskHung,
+                "the disk is hung, or very slow, and this node's start waits for it. If the cluster waits for \
+                 this node, and the disk does not come back, stop the node and name it in `forewarn resume --lost`"
+            )
+        })
     }
 }

@@ -1,41 +1,16 @@
 //! Faults of one machine that no alarm shows, or whose repair is refused.
 
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::fs;
 
 use serde_json::Value;
 
 use crate::harness::Signal;
-use crate::read_faults::ReadFaults;
 use crate::*;
 
 /// `None` while the node does not answer.
 fn alarms(devnet: &Devnet, id: u8) -> Option<Vec<Value>> {
     let status = devnet.client(id).try_call("forewarn_status", json!([])).ok()?;
     status["alarms"].as_array().cloned()
-}
-
-#[test]
-#[should_panic(expected = "known bug H27-hung-disk")]
-fn a_node_whose_disk_hangs_in_a_cold_start_has_an_alarm() {
-    let mut devnet = Devnet::start(5, &[]);
-    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
-    let faults = ReadFaults::new(&mut devnet);
-    faults.freeze(&devnet.node_dir(1).join("data"));
-    (0..5).for_each(|id| devnet.start_node(id));
-    eventually("it has started", || alarms(&devnet, 1));
-    let is_of_disk = |it: &Value| it["code"] == "disk-hung" || it["code"] == "storage-failing";
-    let has_alarm = || alarms(&devnet, 1).is_some_and(|all| all.iter().any(is_of_disk));
-    // Three times what a start gives a folder that fails.
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !has_alarm() && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(100));
-    }
-    let (had_alarm, problems) = (has_alarm(), devnet.problems());
-    assert_eq!(eventually("it answers", || devnet.client(1).role()), "recovering");
-    faults.end();
-    devnet.wait_until_serving(1);
-    assert!(had_alarm, "known bug H27-hung-disk: {problems}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod fills;
 mod forced;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod hung;
 mod members;
 #[path = "../harness/read_faults.rs"]
 mod read_faults;
