@@ -25,7 +25,7 @@ use forewarn_types::tagged::{self, Raw};
 use forewarn_types::{Position, alarm};
 use parking_lot::Mutex;
 
-use super::{Archiver, Place, Reached};
+use super::{Archiver, InReach, Place, Reached};
 
 const MAGIC: &[u8; 8] = b"FWANNEX\x01";
 const NOTE_FILE: &str = "tip";

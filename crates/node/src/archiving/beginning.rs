@@ -9,7 +9,7 @@ use forewarn_types::Position;
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
 
-use super::Archiver;
+use super::{Archiver, InReach};
 
 /// A restore reads so many before its checkpoint, and the first may be made at once.
 const BLOCKS_MIN: u64 = 256;

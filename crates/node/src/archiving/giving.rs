@@ -9,18 +9,20 @@ use forewarn_archive::backup::{Description, Donor, give};
 use forewarn_archive::{Result, Saved, Source, Stored};
 use forewarn_ledger::Folders;
 use forewarn_peers::Connection;
-use forewarn_rejoin::Archived;
+use forewarn_rejoin::Pins;
 use forewarn_store::Scratch;
 use forewarn_types::{Key, Niceness, Value};
 
-use super::Archiver;
+use super::{Archiver, InReach, Own};
 
 /// For the asker to take one object, at its rate and onto its volume.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-struct Giver<'a> {
-    archiver: &'a Archiver,
-    data: PathBuf,
+pub struct Giver<'a> {
+    pub own: &'a Own,
+    pub archives: &'a dyn InReach,
+    pub log_pins: &'a Pins,
+    pub data: PathBuf,
 }
 
 impl Archiver {
@@ -28,29 +30,30 @@ impl Archiver {
         Niceness::LargeMerge.set();
         let question = call.receive()?;
         call.set_timeout(PATIENCE)?;
-        give(&Giver { archiver: self, data }, &question, |gift| call.send(&[gift]))
+        let giver = Giver { own: &self.own, archives: self, log_pins: &self.log_pins, data };
+        give(&giver, &question, |gift| call.send(&[gift]))
     }
 }
 
 impl Donor for Giver<'_> {
     fn source(&self) -> &dyn Source {
-        &self.archiver.own
+        self.own
     }
 
     fn archives(&self) -> Vec<Saved> {
-        self.archiver.saved()
+        self.archives.sound_periods()
     }
 
     fn is_lost(&self, period: u64) -> bool {
-        self.archiver.own.ledger.cluster().archives().lost().contains(&period)
+        self.own.ledger.cluster().archives().lost().contains(&period)
     }
 
     fn pin_log(&self) -> Box<dyn Any> {
-        Box::new(self.archiver.log_pins.add(self.archiver.own.log.base()))
+        Box::new(self.log_pins.add(self.own.log.base()))
     }
 
     fn describe(&self, is_leaderless: bool) -> io::Result<Description> {
-        let (ledger, log) = (&self.archiver.own.ledger, &self.archiver.own.log);
+        let (ledger, log) = (&self.own.ledger, &self.own.log);
         let archived = self.archives().iter().map(Saved::periods).max().unwrap_or(0);
         let (periods, applied) = (archived.max(ledger.index().periods()), ledger.position().index);
         // A node that is still starting has applied less than it knows to be committed. But if others
@@ -69,8 +72,8 @@ impl Donor for Giver<'_> {
     }
 
     fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>> {
-        let (own, Some(before)) = (&self.archiver.own, block.checked_sub(1)) else {
-            return Ok(Some(self.archiver.own.ledger.genesis().block().hash.0));
+        let (own, Some(before)) = (self.own, block.checked_sub(1)) else {
+            return Ok(Some(self.own.ledger.genesis().block().hash.0));
         };
         let archived = |saved: &Saved| {
             let mut entries = saved.entries_after(before).map_while(Result::ok).flatten();
@@ -90,8 +93,7 @@ impl Donor for Giver<'_> {
 
     fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
         let links = self.data.join(format!("offers/genesis-{:08x}", rand::random::<u32>()));
-        let copy =
-            Scratch::small(&Folders::new(&self.data).genesis, links, &self.archiver.own.disk);
+        let copy = Scratch::small(&Folders::new(&self.data).genesis, links, &self.own.disk);
         let scanned = copy.and_then(|it| it.store.snapshot()?.try_for_each(take));
         scanned.map_err(Error::other)?.map(|()| Stored::default())
     }

@@ -18,7 +18,7 @@ use forewarn_rejoin::{Archived, Pace};
 use forewarn_types::Position;
 use forewarn_types::alarm::{Alarm, Code};
 
-use super::{Archiver, Place, Reached, Volume};
+use super::{Archiver, InReach, Place, Reached, Volume};
 
 const RETRY: Duration = Duration::from_secs(2);
 

@@ -15,6 +15,7 @@ mod places;
 mod reads;
 mod source;
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -28,7 +29,7 @@ use annex::Annex;
 use forewarn_admin::Declined;
 use forewarn_archive::{Archive, Error, History, Retention, Saved, Timing, View, Visit};
 use forewarn_audit::Auditor;
-use forewarn_cluster::archives::{Cover, Job, Keeping, LANES, Task};
+use forewarn_cluster::archives::{Archives, Cover, Job, Keeping, LANES, Task};
 use forewarn_cluster::{ClusterState, Periods};
 use forewarn_config::{Location, Upkeep};
 use forewarn_disk::Priority;
@@ -47,6 +48,7 @@ use places::{Place, Reached};
 
 use metrics::gauge;
 use parking_lot::Mutex;
+use reads::InReach;
 use source::Own;
 
 use crate::Node;
@@ -158,7 +160,7 @@ impl Archiver {
         });
         annex::start(&archiver)?;
         node.site.archived.get_or_init(|| archiver.clone());
-        reads::serve(&archiver);
+        reads::serve(ledger, archiver.clone());
         leaving::start(&archiver)?;
         if !places.is_empty() {
             archiver.repeat(Self::take_stock)?;
@@ -195,27 +197,6 @@ impl Archiver {
         );
         self.far.check()?;
         Ok(self.own.log.check_links()?)
-    }
-
-    /// Those in its places, those that it had before, and its annex.
-    fn own_archives(&self) -> Vec<Reached> {
-        let annex = self.annex.reached();
-        let present = self.reached.lock().clone();
-        present
-            .into_iter()
-            .flatten()
-            .chain(self.formers.reached.lock().clone())
-            .chain(annex)
-            .collect()
-    }
-
-    /// Its own, and then other nodes'.
-    fn readable(&self, state: &ClusterState) -> impl Iterator<Item = Reached> {
-        self.own_archives().into_iter().chain(self.lent(state))
-    }
-
-    fn lent(&self, state: &ClusterState) -> Vec<Reached> {
-        [self.lenders.volumes(&self.cluster, state.archives()), self.annex.lent()].concat()
     }
 
     fn repeat(self: &Arc<Self>, mut round: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
@@ -411,13 +392,35 @@ impl Archived for Archiver {
     }
 
     fn saved(&self) -> Vec<Saved> {
-        let state = self.own.ledger.cluster();
-        let known = self.annex.beside(state.archives());
-        let held = |Reached { for_jobs, .. }| {
-            let holding = known.get(&for_jobs.id())?;
-            // It may have sealed damage in, which a backup or a log would then have too.
-            (!state.archives().is_outvoted(holding)).then(|| Saved::periods_of(&for_jobs, holding))
-        };
-        self.readable(&state).filter_map(held).collect()
+        self.sound_periods()
+    }
+}
+
+impl InReach for Archiver {
+    fn cluster(&self) -> Arc<ClusterState> {
+        self.own.ledger.cluster()
+    }
+
+    fn known<'a>(&self, state: &'a Archives) -> Cow<'a, Archives> {
+        self.annex.beside(state)
+    }
+
+    fn own_archives(&self) -> Vec<Reached> {
+        let annex = self.annex.reached();
+        let present = self.reached.lock().clone();
+        present
+            .into_iter()
+            .flatten()
+            .chain(self.formers.reached.lock().clone())
+            .chain(annex)
+            .collect()
+    }
+
+    fn history(&self) -> &History {
+        &self.history
+    }
+
+    fn lent(&self, state: &ClusterState) -> Vec<Reached> {
+        [self.lenders.volumes(&self.cluster, state.archives()), self.annex.lent()].concat()
     }
 }
