@@ -36,7 +36,8 @@ impl Periods {
     }
 
     pub(crate) fn set(&mut self, bytes: u64) -> Outcome {
-        if !(BYTES_MIN..=BYTES_MAX).contains(&bytes) {
+        let least = if cfg!(feature = "testing") { 4 << 10 } else { BYTES_MIN };
+        if !(least..=BYTES_MAX).contains(&bytes) {
             return Err(format!("a period must have from {BYTES_MIN} to {BYTES_MAX} bytes"));
         } else if self.would_take(bytes) {
             self.0.push((UNDATED, bytes));

@@ -100,6 +100,8 @@ pub struct Shared {
     pub(crate) changes: Mutex<u64>,
     pub(crate) changed: Condvar,
     pub(crate) closed: AtomicBool,
+    /// A failed request to an archive is made again at once.
+    pub(crate) is_hurried: AtomicBool,
 }
 
 pub(crate) struct Head {
@@ -138,6 +140,7 @@ impl Index {
             changes: Mutex::default(),
             changed: Condvar::new(),
             closed: false.into(),
+            is_hurried: false.into(),
         }))
     }
 
@@ -330,6 +333,13 @@ impl Index {
     pub(crate) fn announce(&self) {
         *self.changes.lock() += 1;
         self.changed.notify_all();
+    }
+
+    /// For a test that has no real time to lose: the upkeep looks for work now, and retries without a pause.
+    #[cfg(feature = "testing")]
+    pub fn hurry(&self) {
+        self.is_hurried.store(true, Relaxed);
+        self.announce();
     }
 
     /// From now on blocks are ignored, and work under way gives up.

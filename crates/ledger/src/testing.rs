@@ -12,7 +12,7 @@ use bytes::Bytes;
 use forewarn_block::{Block, Body, Genesis, GenesisHeader, Lattice, Tip, Unsealed};
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_evm::{Checks, Executed, Machine};
-use forewarn_log::{Log, LogWriter};
+use forewarn_log::{Log, LogReader, LogWriter};
 use forewarn_store::{Importer, Salt};
 use forewarn_types::{
     Account, BlockEnv, BlockSpec, ChainSpec, Entry, Fork, Key, LogId, Member, Members, Payload,
@@ -125,15 +125,36 @@ pub fn contract(address: Address, code: &[u8]) -> [(Key, Value); 2] {
     ]
 }
 
+/// The wallets and [`REGISTER`].
+pub fn genesis_state() -> impl Iterator<Item = (Key, Value)> {
+    let funded = Value::Account(Account { balance: U256::from(BALANCE), ..Account::default() });
+    let wallets =
+        (0..WALLETS).map(move |index| (Key::Account(Wallet::new(index).address), funded.clone()));
+    wallets.chain(contract(REGISTER, &REGISTER_CODE))
+}
+
 /// A [`TestChain`]'s node folder, with nothing open in it. It is deleted when dropped.
 pub struct StoppedChain(TempDir);
 
 impl StoppedChain {
+    /// With no data yet.
+    pub fn empty() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
     pub fn new(spec: ChainSpec, state: impl IntoIterator<Item = (Key, Value)>) -> Self {
-        let stopped = Self(tempfile::tempdir().unwrap());
+        Self::salted(spec, Salt::random(), state)
+    }
+
+    pub fn salted(
+        spec: ChainSpec,
+        salt: Salt,
+        state: impl IntoIterator<Item = (Key, Value)>,
+    ) -> Self {
+        let stopped = Self::empty();
         let genesis_dir = Folders::new(&stopped.data_dir()).genesis;
         std::fs::create_dir_all(&genesis_dir).unwrap();
-        let importer = Importer::new(&genesis_dir, Salt::random(), 64 << 20).unwrap();
+        let importer = Importer::new(&genesis_dir, salt, 64 << 20).unwrap();
         let mut lattice = Lattice::default();
         let mut writer = importer.writer();
         for (key, value) in state {
@@ -192,13 +213,9 @@ impl TestChain {
         hash_span: std::time::Duration::MAX,
     };
 
-    /// A chain of [`SPEC`] whose genesis holds the wallets, [`REGISTER`] and `state`.
+    /// A chain of [`SPEC`] whose genesis holds [`genesis_state`] and `state`.
     pub fn new(state: impl IntoIterator<Item = (Key, Value)>, options: Options) -> Self {
-        let funded = Value::Account(Account { balance: U256::from(BALANCE), ..Account::default() });
-        let wallets =
-            (0..WALLETS).map(|index| (Key::Account(Wallet::new(index).address), funded.clone()));
-        let state = wallets.chain(contract(REGISTER, &REGISTER_CODE)).chain(state);
-        StoppedChain::new(SPEC, state).start(options)
+        StoppedChain::new(SPEC, genesis_state().chain(state)).start(options)
     }
 
     /// Executes signed transactions as the next block, and commits it.
@@ -266,6 +283,10 @@ impl TestChain {
             wait();
             Ok(blocks[number as usize - 1].clone())
         });
+    }
+
+    pub fn reader(&self) -> LogReader {
+        self.ledger.0.log.clone()
     }
 
     /// Closes everything without flushing the store.

@@ -10,6 +10,7 @@ mod watch;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -208,6 +209,7 @@ impl Index {
     pub(crate) fn persist<T>(&self, mut step: impl FnMut() -> Result<T>) -> Result<T> {
         for _ in 0..RETRIES_MAX {
             match step() {
+                Err(Error::Archive(_)) if self.is_hurried.load(Relaxed) => {}
                 Err(Error::Archive(_)) if !self.is_closed() => self.pause(None),
                 outcome => return outcome,
             }
