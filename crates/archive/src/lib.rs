@@ -85,6 +85,10 @@ pub enum Error {
     WrongState(u64),
     #[error("another run is writing to {0}")]
     Contended(String),
+    #[error(
+        "its checkpoints were replaced faster than they could be read. That shows no damage: run the command again"
+    )]
+    Outrun,
     #[error("it has no checkpoint yet")]
     NoCheckpoint,
     #[error("{0} is a backup of another cluster; choose a new folder")]

@@ -2,6 +2,7 @@
 
 mod check;
 mod find;
+mod later;
 mod mended;
 mod salvage;
 
@@ -15,7 +16,7 @@ use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Position};
 
 use crate::archive::{BACKUP_HOME, Kind, Name};
-use crate::head::{self, Head};
+use crate::head::Head;
 use crate::seal::{Part, walk};
 use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
 
@@ -208,12 +209,14 @@ impl Saved {
     fn entries_around(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
         let last = self.head.marks.last().map_or(u64::MAX, |it| it.at.index);
         let (mut saved, mut parts) = (self.clone(), self.parts_from(block));
-        let (mut at, mut failure, mut is_over) = (Position { index: 0, block }, None, false);
+        let (mut at, mut failure, mut is_over) =
+            (Position { index: 0, block }, None::<Error>, false);
         iter::from_fn(move || {
             if is_over || at.index == last {
                 return None;
             } else if let Some(error) = failure.take() {
-                let Some(newer) = saved.newer() else {
+                let Some(newer) = error.needs_repair().then(|| saved.with_another_tail()).flatten()
+                else {
                     is_over = true;
                     return Some(Err(error));
                 };
@@ -230,15 +233,6 @@ impl Saved {
             at.block = entries.iter().rev().find_map(Recorded::block).unwrap_or(at.block);
             Some(Ok(entries))
         })
-    }
-
-    /// A run of `backup` may replace the tail while it is being read. Its head has the same entries.
-    fn newer(&self) -> Option<Self> {
-        let objects = self.is_backup().then_some(&self.archive.objects)?;
-        let head = head::list(&**objects, BACKUP_HOME).ok()?.pop_last()?.1.head?;
-        let is_newer = !self.head.marks.is_empty() && head.end().index >= self.end().index;
-        (is_newer && head.id == self.head.id && head.tail != self.head.tail)
-            .then(|| Self::new(objects.clone(), BACKUP_HOME, head))
     }
 
     fn parts_from(&self, block: u64) -> Box<dyn Iterator<Item = Result<(Name, Part)>> + Send> {

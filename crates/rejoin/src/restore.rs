@@ -56,8 +56,20 @@ impl Restore<'_> {
                 tracing::warn!("{error:#}; making the state again from block {}", start.block);
             }
             folder::remove_all(&Disk::plain(), first)?;
-            let (writer, log) = self.copy_log(&to.log, start)?;
-            let found = self.found(first, start, writer, &log);
+            let base = self.staying().map(|it| self.base(&it.saved, start)).transpose()?;
+            let copy_log = || self.copy_log(&to.log, base.clone().unwrap_or_default());
+            // A writer may replace a checkpoint while the log is copied. One that is undone needs the log anyway.
+            let is_undone = !self.record.states().contains(&start.block);
+            let copied = is_undone.then(copy_log).transpose()?;
+            tracing::info!("reading the state at block {}", start.block);
+            fs::create_dir_all(first)?;
+            let found = match self.record.copy_start(start, &to.store, &Progress::default()) {
+                Ok(()) => {
+                    let (writer, log) = copied.map_or_else(copy_log, Ok)?;
+                    self.found(first, writer, &log)
+                }
+                Err(error) => Err(self.unless_outrun(error).into()),
+            };
             let checked = found.and_then(|it| {
                 if self.verifies || nth > 0 { (self.check)().map(|()| it) } else { Ok(it) }
             });
@@ -67,6 +79,18 @@ impl Restore<'_> {
             made = if nth == 0 { checked } else { checked.or(made) };
         }
         made
+    }
+
+    fn unless_outrun(&self, error: forewarn_audit::Error) -> forewarn_audit::Error {
+        let later = || self.archived?.saved.successor().ok()?;
+        match &error {
+            forewarn_audit::Error::Archive(it)
+                if later().is_some_and(|later| later.has_dropped(it)) =>
+            {
+                forewarn_archive::Error::Outrun.into()
+            }
+            _ => error,
+        }
     }
 
     /// Where the new log begins, if old blocks stay in `saved`: at the start of a period, so that the nodes hold
@@ -87,10 +111,8 @@ impl Restore<'_> {
     }
 
     /// Makes a log of the entries before block `head + 1`.
-    fn copy_log(&self, to: &Path, start: Start) -> Result<(LogWriter, LogReader)> {
-        let base = self.staying().map(|it| self.base(&it.saved, start)).transpose()?;
-        let (disk, Base { after: base, shape }, head) =
-            (Disk::cached()?, base.unwrap_or_default(), self.head);
+    fn copy_log(&self, to: &Path, base: Base) -> Result<(LogWriter, LogReader)> {
+        let (disk, Base { after: base, shape }, head) = (Disk::cached()?, base, self.head);
         Log::create_after(to, &disk, shape, base.block)?;
         let (mut writer, log) = Log::open(to, disk)?;
         writer.set_segment_bytes(Upkeep::default().segment.as_u64());
@@ -158,17 +180,9 @@ impl Restore<'_> {
         })
     }
 
-    /// Makes the state, and ends the log with the entry that names the new members.
-    fn found(
-        &self,
-        data: &Path,
-        start: Start,
-        mut writer: LogWriter,
-        log: &LogReader,
-    ) -> Result<Access> {
+    /// Brings the state up to date, and ends the log with the entry that names the new members.
+    fn found(&self, data: &Path, mut writer: LogWriter, log: &LogReader) -> Result<Access> {
         let (record, to, progress) = (self.record, Folders::new(data), &Progress::default());
-        tracing::info!("reading the state at block {}", start.block);
-        record.copy_start(start, &to.store, progress)?;
         let has_genesis = log.base().index == 0 && record.states().first() == Some(&0);
         let is_copied = match has_genesis.then(|| record.copy_state(0, &to.genesis, progress)) {
             Some(Err(error)) if is_outage(&error) => return Err(error.into()),

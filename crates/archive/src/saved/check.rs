@@ -42,7 +42,14 @@ impl Saved {
         if !has(&first)? && has(&spare)? {
             return Err(self.damage(&first));
         }
-        self.head.tail.iter().try_for_each(|it| self.archive.read(&it.name()).map(drop))
+        self.head.tail.iter().try_for_each(|piece| {
+            let is_replaced =
+                || self.with_another_tail().is_some_and(|it| !it.head.tail.contains(piece));
+            match self.archive.read(&piece.name()) {
+                Err(error) if error.needs_repair() && is_replaced() => Ok(()),
+                read => read.map(drop),
+            }
+        })
     }
 
     /// A digest shows only that an object is as it was stored, so the index's pages are checked too.

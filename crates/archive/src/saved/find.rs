@@ -104,15 +104,4 @@ impl Saved {
         }
         failure
     }
-
-    /// The head that a writer has since put in this one's place. What only this one names may be gone.
-    pub fn successor(&self) -> Result<Option<Self>> {
-        for it in Self::find_in(&self.archive.objects, [&*self.archive.home])?.into_iter().flatten()
-        {
-            if it.number > self.number && it.head.id == self.head.id && it.has(&self.head.marks)? {
-                return Ok(Some(it));
-            }
-        }
-        Ok(None)
-    }
 }

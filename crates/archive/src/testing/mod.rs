@@ -3,12 +3,14 @@
 mod chain;
 mod memory;
 mod server;
+mod watched;
 
 use std::sync::Arc;
 
 pub use chain::Chain;
 pub use memory::{Memory, Mishap, Shelf, Verb};
 pub use server::S3Server;
+pub use watched::Watched;
 
 use crate::backup::protocol::{Gift, Question};
 use crate::head::Head;

@@ -83,3 +83,19 @@ fn the_only_archive_keeps_its_id_when_that_is_lost_or_damaged() {
         objects.extend(harmed.map(|it| (marker, it)));
     }
 }
+
+#[test]
+fn a_reader_gets_every_entry_though_the_nodes_have_replaced_its_tail() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(40, 3, 10));
+    world.pins = true;
+    world.run_until(|it| gives_all(it, 0));
+    let begun = histories(&world, 0).remove(0).unwrap();
+    let is_tail = |name: &&String| name.ends_with(".tail");
+    let tail = stores[0].shelf().objects.keys().find(is_tail).unwrap().clone();
+    world.run_until(|_| !stores[0].shelf().objects.contains_key(&tail));
+    let entries = begun.entries_after(0).flat_map(Result::unwrap);
+    assert!(entries.filter_map(|it| it.block()).eq(1..=120));
+    begun.check_head().unwrap();
+    let gone = Checkpoint::open(begun.archive(), begun.checkpoints()[0]).unwrap_err();
+    assert!(begun.successor().unwrap().unwrap().has_dropped(&gone) && !begun.has_dropped(&gone));
+}

@@ -8,7 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use forewarn_archive::{Checkpoint, Logged, Objects, Presence, Saved, Stored};
+use forewarn_archive::{
+    Checkpoint, Error as ArchiveError, Logged, Objects, Presence, Saved, Stored,
+};
 use forewarn_block::{Block, Genesis, Lattice};
 use forewarn_cluster::archives::CheckpointId;
 use forewarn_disk::Disk;
@@ -30,6 +32,8 @@ const SCRATCH_PREFIX: &str = "scratch-forewarn-";
 
 /// Heads that a writer may outdate during a check, one after another.
 const HEADS_MAX: usize = 20;
+/// After so many, it reads only the checkpoints that the writer has left in place.
+const WHOLE_HEADS_MAX: usize = 2;
 
 pub struct Archived {
     pub saved: Saved,
@@ -39,7 +43,7 @@ pub struct Archived {
 
 impl Archived {
     pub fn new(saved: Saved) -> Result<Self> {
-        let mut opened = Err(forewarn_archive::Error::NoCheckpoint);
+        let mut opened = Err(ArchiveError::NoCheckpoint);
         for &id in saved.checkpoints() {
             opened = opened.or_else(|first| {
                 let next = Checkpoint::open(saved.archive(), id);
@@ -47,7 +51,7 @@ impl Archived {
             });
         }
         let Logged { genesis, salt, .. } = opened?.logged;
-        let genesis = Genesis::from_bytes(&genesis).map_err(forewarn_archive::Error::from)?;
+        let genesis = Genesis::from_bytes(&genesis).map_err(ArchiveError::from)?;
         Ok(Self { saved, genesis, tagger: Tagger(Salt(salt)) })
     }
 
@@ -69,19 +73,29 @@ impl Archived {
         room: &Path,
         progress: &Progress,
     ) -> Result<Report> {
-        let mut newer = None;
-        for _ in 0..HEADS_MAX {
-            let own: &Self = newer.as_ref().unwrap_or(self);
-            let error = match own.check_once(from, executes, room, progress) {
-                Err(error @ Error::Archive(forewarn_archive::Error::Damaged(_))) => error,
+        let (mut newer, mut is_whole) = (None::<Self>, true);
+        for nth in 1..=HEADS_MAX {
+            let own = newer.as_ref().unwrap_or(self);
+            let damage = match own.check_once(from, executes, room, progress) {
+                Err(Error::Archive(damage @ ArchiveError::Damaged(_))) => Some(damage),
+                Err(Error::NoCheckpointAfter(_)) if !is_whole => None,
                 checked => return checked,
             };
-            // A writer deletes only what its new head does not name, and never a period.
-            let is_of_a_period = error.to_string().contains("/periods/");
-            let successor = own.saved.successor()?.filter(|_| !is_of_a_period);
-            newer = Some(Self::new(successor.ok_or(error)?)?);
+            // The nodes merge summaries, and then write a head.
+            let is_explained = |later: &Saved, damage: &ArchiveError| {
+                later.has_dropped(damage) || nth == 1 && damage.to_string().contains("/summaries")
+            };
+            let later = match (own.saved.successor()?, &damage) {
+                (Some(later), None) => later,
+                (Some(later), Some(damage)) if is_explained(&later, damage) => later,
+                _ => return Err(damage.unwrap_or(ArchiveError::Outrun).into()),
+            };
+            let lasting = later.clone().with_checkpoints_of(&own.saved);
+            let lasting = lasting.filter(|_| nth >= WHOLE_HEADS_MAX && damage.is_some());
+            is_whole = lasting.is_none();
+            newer = Some(Self::new(lasting.unwrap_or(later))?);
         }
-        newer.as_ref().unwrap_or(self).check_once(from, executes, room, progress)
+        Err(ArchiveError::Outrun.into())
     }
 
     fn check_once(

@@ -68,3 +68,43 @@ fn a_check_goes_on_when_a_later_run_has_replaced_what_its_head_named() {
     let report = begun.check(1, false, old.devnet.scratch(), &Default::default()).unwrap();
     assert!(report.blocks > begun.saved.end().block);
 }
+
+#[test]
+fn a_check_ends_though_each_recent_checkpoint_is_replaced_before_it_is_read() {
+    use std::sync::{Arc, mpsc};
+
+    use forewarn_archive::Saved;
+    use forewarn_archive::testing::Watched;
+
+    let mut old = Old::start();
+    let run = |old: &mut Old| {
+        old.fill(1);
+        old.back_up()
+    };
+    let (place, room) = (run(&mut old), old.devnet.scratch().to_owned());
+    let lasting = harness::objects(&place, "state");
+    run(&mut old);
+    let objects =
+        forewarn_node::open_place(&place.clone().into(), None, std::time::Duration::from_secs(60));
+    let (sender, asked) = mpsc::channel();
+    let slow = Watched(objects.unwrap(), move |_, name: &str| {
+        let (path, (done, is_done)) = (place.join(name), mpsc::channel::<()>());
+        if name.ends_with(".state") && !lasting.contains(&path) {
+            sender.send((path, done)).unwrap();
+            is_done.recv().unwrap_err();
+        }
+    });
+    let check = std::thread::spawn(move || {
+        let found = Saved::find(&(Arc::new(slow) as _)).unwrap().remove(0).unwrap();
+        forewarn_audit::Archived::new(found)?.check(1, false, &room, &Default::default())
+    });
+    let mut replaced = 0;
+    for (path, _done) in asked {
+        while path.exists() {
+            run(&mut old);
+        }
+        replaced += 1;
+    }
+    let report = check.join().unwrap().unwrap();
+    assert!(replaced >= 2 && report.transactions > 16, "{replaced}: {report}");
+}
