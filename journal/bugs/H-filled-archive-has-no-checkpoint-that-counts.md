@@ -11,5 +11,4 @@ A first guess was that the node waited for its index. Printing what it waited fo
 
 **Cost.** One more checkpoint after an archive is filled.
 
-**Open, and caused by this fix.** Its checker found by reading that a checkpoint also gets no tail if that would pass 8 GiB. So if such an archive's periods stand still while the chain grows that much, checkpoints follow each other with no rest.
-Asking for a new period since the last would bring the bug back, for a checkpoint that is confirmed late. The fix stays, since the old bug needed no fault.
+**It caused** [checkpoints with no rest](H-checkpoints-with-no-rest.md).

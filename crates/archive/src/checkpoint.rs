@@ -27,8 +27,8 @@ const MAGIC: &[u8; 8] = b"FWCHKPT\x01";
 const PART_MAGIC: &[u8; 8] = b"FWSTATE\x02";
 /// Keys are hashes, so a higher one gains little.
 const ZSTD_LEVEL: i32 = 1;
-/// Two of the largest periods. An archive that lacks more is given no tail: its periods will get there.
-const TAIL_BYTES_MAX: u64 = 8 << 30;
+/// Two of the largest periods. An archive that lacks more is given no tail, if periods are waiting for it.
+pub(crate) const TAIL_BYTES_MAX: u64 = 8 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Checkpoint {
@@ -85,6 +85,9 @@ impl From<CheckpointId> for Name {
 }
 
 impl Checkpoint {
+    /// A restore reads so many blocks before its checkpoint, at least.
+    pub const BLOCKS_BEFORE: u64 = 512;
+
     /// Reads no entry.
     pub fn open(archive: &Archive, id: CheckpointId) -> Result<Self> {
         Ok(tagged::unseal(MAGIC, &archive.read(&id.into())?)?)
@@ -183,7 +186,12 @@ pub(crate) fn cut(scan: Scan, mut take: impl FnMut(Bytes) -> Result<()>) -> Resu
 
 /// First deletes what earlier jobs made and nothing names. The log takes no report of an earlier step, so
 /// that is safe however late it happens.
-pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Result<CheckpointId> {
+pub(crate) fn make(
+    visit: &Visit,
+    archive: &Archive,
+    holding: &Holding,
+    tail_bytes_max: u64,
+) -> Result<CheckpointId> {
     let Visit { job, source, pace, .. } = *visit;
     // An archive has a head from its first period or checkpoint on.
     let is_new = holding.tip.is_none() && holding.checkpoints.newest.is_none();
@@ -212,8 +220,10 @@ pub(crate) fn make(visit: &Visit, archive: &Archive, holding: &Holding) -> Resul
     let (after, mut bytes) = (tip.as_ref().map(Seal::end).unwrap_or_default(), 0);
     // The node may have dropped what another archive holds.
     let is_behind = visit.state.iter().any(|it| it.1.periods() > holding.periods());
+    // Otherwise only a tail can make it count, and another would be due at once.
+    let will_grow = is_behind || source.bounds(holding.periods()).is_ok();
     for piece in tail::cut(source, after, at.index, job.step) {
-        if bytes > TAIL_BYTES_MAX || piece.is_err() && is_behind {
+        if bytes > tail_bytes_max && will_grow || piece.is_err() && is_behind {
             checkpoint.tail.clear();
             return checkpoint.write(archive, job.step, at.block + 1);
         }
@@ -277,4 +287,20 @@ fn sound_objects_that_do_not_add_up_to_the_root_are_refused() {
     };
     assert!(read(Lattice::default().digest().0).is_ok());
     assert!(matches!(read([7; 32]), Err(Error::WrongState(0))));
+}
+
+#[test]
+fn one_has_a_tail_of_any_length_unless_periods_are_waiting_to_reach_it() {
+    use forewarn_cluster::archives::{Job, Task};
+
+    let chain = crate::testing::Chain::new(1, 5000, 10);
+    let counts = |source: &crate::testing::Chain| {
+        let objects = std::sync::Arc::<crate::testing::Memory>::default();
+        let archive = Archive::reach(objects, "cluster", Raw([1; 16])).unwrap();
+        let job = Job { archive: archive.id(), task: Task::Make, period: 0, step: 0 };
+        let (state, pace) = (&Default::default(), &|_| Ok(()));
+        let visit = Visit { job, state, archives: &[], source, pace };
+        make(&visit, &archive, &Holding::default(), 1).unwrap().needs_block == 0
+    };
+    assert!(!counts(&chain) && counts(&chain.without_periods()));
 }

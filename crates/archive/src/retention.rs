@@ -149,7 +149,8 @@ impl Retention {
             let (period, step) = (kept.periods, holding.lanes[lane].step);
             return Some(Job { archive, task: Task::Review, period, step });
         }
-        let job = next_job(archive, holding, lane, view, self.timing)?;
+        let first = roll.first_restorable(archive, view.state.archives().lost());
+        let job = next_job((archive, holding, first), lane, view, self.timing)?;
         let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
         (self.places[place].lanes[lane].due?.1 + wait_ms <= view.now_ms).then_some(job)
     }
@@ -164,7 +165,7 @@ impl Retention {
     pub fn roll_call(&mut self, place: usize, view: &View) -> Option<RollCall> {
         let is_first = self.first_with(self.places[place].id()) == Some(place);
         let held = self.places[place].holding(view).filter(|_| is_first)?;
-        self.places[place].roll.next(held, self.timing, view.now_ms)
+        self.places[place].roll.next(held, view.state.archives().lost(), self.timing, view.now_ms)
     }
 
     pub fn called(&mut self, place: usize, call: &RollCall, outcome: Result<Absent>, now_ms: u64) {
@@ -263,7 +264,8 @@ impl Retention {
         for (number, place) in (1usize..).zip(&self.places) {
             let unreachable = alarm!(ArchiveFailing, "archive {} cannot be reached", number);
             all.extend(place.unreachable.as_ref().map(|why| unreachable.because(why)));
-            let Some(((_, holding), (_, found_ms))) = place.holding(view).zip(place.archive) else {
+            let Some(((archive, holding), (_, found_ms))) = place.holding(view).zip(place.archive)
+            else {
                 continue;
             };
             let first = self.first_with(place.id()).map_or(number, |it| it + 1);
@@ -326,6 +328,15 @@ impl Retention {
                 unthinned
                     .because(format!("another history there needs them. Move or delete {head}"))
             }));
+            let first = place.roll.first_restorable(archive, view.state.archives().lost());
+            if first > 0 && holding.counts(nodes) && !holding.has_checkpoint_from(first) {
+                let useless =
+                    alarm!(ArchiveBehind, "archive {} cannot be restored from yet", number);
+                all.push(useless.because(format!(
+                    "after its lost period it needs a checkpoint of block {first} or later, which the nodes make \
+                     once the chain is that long"
+                )));
+            }
             // Every node that may be down has had its turn.
             let turns = nodes.voters.majority() as u64;
             let is_stuck = place.lanes.iter().enumerate().any(|(lane, watch)| {
@@ -367,9 +378,10 @@ impl Retention {
                 place.lost_head.1 = view.now_ms + self.timing.patience;
             }
             let Some((archive, holding)) = place.holding(view) else { continue };
+            let first = place.roll.first_restorable(archive, view.state.archives().lost());
             for (lane, watch) in place.lanes.iter_mut().enumerate() {
                 let step = holding.lanes[lane].step;
-                let job = next_job(archive, holding, lane, view, self.timing);
+                let job = next_job((archive, holding, first), lane, view, self.timing);
                 let date = |old: Option<(u64, u64)>, at| {
                     old.filter(|it| it.0 == at).unwrap_or((at, view.now_ms))
                 };
@@ -400,9 +412,9 @@ impl Place {
     }
 }
 
+/// A restore could use only a checkpoint of the `first` block or a later one.
 fn next_job(
-    archive: ArchiveId,
-    holding: &Holding,
+    (archive, holding, first): (ArchiveId, &Holding, u64),
     lane: usize,
     view: &View,
     timing: Timing,
@@ -424,7 +436,7 @@ fn next_job(
         // A node trims without one, and each would carry some of the backlog as its tail.
         let waits =
             holding.owner().is_some() && view.ready_periods > holding.periods() + BEHIND_MAX;
-        return checkpoint_task(holding, view, timing)
+        return checkpoint_task(holding, first, view, timing)
             .filter(|_| !waits)
             .map(|it| job(it, holding.checkpoints.periods));
     }
@@ -439,7 +451,7 @@ fn next_job(
     repairs.chain(scrub).nth(usize::from(lot).checked_rem(count)?)
 }
 
-fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Task> {
+fn checkpoint_task(holding: &Holding, first: u64, view: &View, timing: Timing) -> Option<Task> {
     let kept = &holding.checkpoints;
     if let Some((offer, _)) = kept.offer {
         // A wrong block's state adds up to its root as well.
@@ -453,8 +465,8 @@ fn checkpoint_task(holding: &Holding, view: &View, timing: Timing) -> Option<Tas
     // One that was made while the archive filled has no tail, and on a quiet chain no period may come to reach it.
     let most =
         view.state.archives().iter().map(|it| it.1.periods()).fold(view.ready_periods, u64::max);
-    let needs_a_tail = !holding.has_checkpoint() && holding.periods() >= most;
-    if needs_a_tail
+    let would_be_of_use = holding.periods() >= most && view.checked_block >= first;
+    if !holding.has_checkpoint_from(first) && would_be_of_use
         || holding.periods() - kept.periods >= wanted
         || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
     {

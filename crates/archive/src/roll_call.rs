@@ -21,6 +21,8 @@ pub struct RollCall {
     pub(crate) held: Range<u64>,
     /// A period that thinning had to spare at the last call.
     pub(crate) spared: Option<u64>,
+    /// The last of those whose loss is accepted.
+    pub(crate) lost: Option<u64>,
 }
 
 pub struct Absent {
@@ -29,6 +31,8 @@ pub struct Absent {
     pub(crate) checkpoint: Option<CheckpointId>,
     /// A period that thinning has had to spare, and for which head.
     pub(crate) spared: Option<(u64, String)>,
+    /// The seal of the last period whose loss is accepted, if the way to it can be read.
+    pub(crate) gap: Option<SealId>,
 }
 
 impl RollCall {
@@ -36,8 +40,9 @@ impl RollCall {
     pub fn run(&self, state: &Archives, archive: &Archive) -> Result<Absent> {
         let holding = state.get(&self.archive).filter(|_| archive.id() == self.archive);
         let (holding, tip) = holding.and_then(|it| Some((it, it.tip?))).ok_or(Error::Overtaken)?;
-        let periods = Seals::new(archive, holding.first_period(), tip)
-            .absent(state, self.periods.iter().copied())?;
+        let mut seals = Seals::new(archive, holding.first_period(), tip);
+        let periods = seals.absent(state, self.periods.iter().copied())?;
+        let gap = self.lost.and_then(|period| seals.first(|it| it.period >= period).ok());
         let mut checkpoint = holding.checkpoints.newest;
         if let Some(id) = checkpoint {
             match archive.get(&archive.path(&id.into()), 0..1) {
@@ -51,7 +56,7 @@ impl RollCall {
             Some((period, crate::thin::spared_for((state, holding), archive, period).ok()??))
         });
         // An archive that is not mounted has lost nothing.
-        archive.confirm().map(|()| Absent { periods, checkpoint, spared })
+        archive.confirm().map(|()| Absent { periods, checkpoint, spared, gap })
     }
 }
 

@@ -25,7 +25,7 @@ use crate::{Archive, Error, Result, Saved, Seal, Visit, cipher, head};
 
 const HASH_BYTES: usize = 32;
 /// A cluster that is restored from a checkpoint reads so many blocks before it, and so many pieces.
-const WHOLE_BLOCKS: u64 = 512;
+const WHOLE_BLOCKS: u64 = crate::Checkpoint::BLOCKS_BEFORE;
 const WHOLE_PERIODS: u64 = 17;
 
 impl Name {

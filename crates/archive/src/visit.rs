@@ -69,7 +69,8 @@ impl Visit<'_> {
             }
             (Task::Review, _) => Ok(checkpoint::review(self, target, holding)?),
             // A failure is reported too. That ends the step, so the next job deletes what this one left.
-            (_, None) => checkpoint::make(self, target, holding).map(Finding::Made),
+            (_, None) => checkpoint::make(self, target, holding, checkpoint::TAIL_BYTES_MAX)
+                .map(Finding::Made),
             (_, Some((id, _))) => match checkpoint::check(self, target, id) {
                 Err(unsure @ Error::Io(_)) => return Err(unsure),
                 checked => checked.map(|()| Finding::Sound),

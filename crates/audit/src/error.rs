@@ -24,8 +24,8 @@ pub enum Error {
     Range { from: u64, first: u64, last: u64 },
     #[error(
         "it cannot be restored yet: it has gaps up to block {0}, and no checkpoint {lead} blocks after \
-         those. Once the chain is that long, wait for the archive's next, or begin a new backup",
-        lead = crate::Archived::BLOCKS_BEFORE
+         those. Once the chain is that long, the nodes give an archive one, and the next run gives a backup one",
+        lead = forewarn_archive::Checkpoint::BLOCKS_BEFORE
     )]
     NoCheckpointAfter(u64),
     #[error("this node has yet to apply the orders before it")]

@@ -298,8 +298,12 @@ impl Holding {
 
     /// Whether a cluster could be restored from it alone.
     pub fn has_checkpoint(&self) -> bool {
-        let last_block = self.tip.map_or(0, |it| it.last_block);
-        self.checkpoints.kept().any(|it| it.needs_block <= last_block)
+        self.has_checkpoint_from(0)
+    }
+
+    /// The same by one of that block, or a later one.
+    pub fn has_checkpoint_from(&self, block: u64) -> bool {
+        self.checkpoints.kept().any(|it| it.needs_block <= self.last_block() && it.block >= block)
     }
 
     pub fn may_scrub(&self) -> bool {

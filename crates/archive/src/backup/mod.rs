@@ -83,6 +83,8 @@ pub struct Findings {
     pub damage: Option<Error>,
     /// The folder of the first period that has such damage, from this run or an earlier one.
     pub spoilt: Option<String>,
+    /// It cannot be restored until it has a checkpoint of this block or a later one, because of a gap.
+    pub awaits_block: Option<u64>,
     pub has_unread_objects: bool,
     /// The scrub's time ran out before its share did.
     pub is_behind: bool,
@@ -164,6 +166,14 @@ impl Update<'_> {
         self.saved.head.gaps.as_ref().map_or(0, |it| it.1).max(self.saved.beginning().after.block)
     }
 
+    /// The first block whose checkpoint a restore could begin with.
+    fn first_restorable(&self) -> u64 {
+        match self.saved.head.gaps {
+            Some((_, last @ 1..)) => last + Checkpoint::BLOCKS_BEFORE,
+            _ => 0,
+        }
+    }
+
     /// The block after which no check has been, and the checkpoints that none has seen.
     pub fn unchecked(&self) -> (u64, Vec<CheckpointId>) {
         let Head { checkpoints, checked: (block, step), .. } = &self.saved.head;
@@ -188,12 +198,16 @@ impl Update<'_> {
         self.scrub_periods(added)?;
         self.sum_up_the_scrub();
         let Head { checkpoints, grown, notes, .. } = &self.saved.head;
+        let last_piece = self.saved.head.tail.last().map(|it| it.end().block);
+        let reached = last_piece.unwrap_or(0).max(self.saved.last_sealed_block());
         // A halted cluster's state may not match its root.
         let is_outgrown = |it: &CheckpointId| {
             let is_before_a_gap = it.block.saturating_sub(RECENT_BLOCKS) < self.gaps_through();
             let is_spoilt =
                 self.findings.damage.is_some() && (checkpoints.len() == 1 || is_before_a_gap);
-            (*grown > GROWTH_PER_CHECKPOINT * it.bytes || is_spoilt) && notes.wrong_block.is_none()
+            let is_too_early = (it.block + 1..=reached).contains(&self.first_restorable());
+            (*grown > GROWTH_PER_CHECKPOINT * it.bytes || is_spoilt || is_too_early)
+                && notes.wrong_block.is_none()
         };
         let replaces = checkpoints.len() < old.checkpoints.len();
         let is_due = replaces || checkpoints.last().is_none_or(is_outgrown);
@@ -215,6 +229,8 @@ impl Update<'_> {
         if replaces {
             self.read_new_checkpoints()?;
         }
+        let newest = self.saved.head.checkpoints.last().map(|it| it.block);
+        self.findings.awaits_block = Some(self.first_restorable()).filter(|it| Some(*it) > newest);
         self.read_what_replaces(&old.tail)?;
         self.saved.mark_end()
     }

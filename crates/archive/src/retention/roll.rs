@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use forewarn_cluster::archives::{ArchiveId, CheckpointId, Holding};
+use forewarn_cluster::archives::{ArchiveId, CheckpointId, Holding, SealId};
 
 use super::Timing;
-use crate::{Absent, Result, RollCall};
+use crate::{Absent, Checkpoint, Result, RollCall};
 
 /// Of the round, in each call.
 const SHARE: u64 = 32;
@@ -41,6 +41,9 @@ pub(super) struct Roll {
     pub absent_checkpoint: Option<CheckpointId>,
     /// See [`Absent`].
     pub spared: Option<(u64, String)>,
+    /// The last lost period that a call has asked about.
+    lost: Option<u64>,
+    gap: Option<SealId>,
     /// Why the last call failed, and how many have running.
     pub failure: Option<(String, u32)>,
 }
@@ -68,9 +71,16 @@ impl Roll {
         }
     }
 
+    /// The first block whose checkpoint a restore could begin with, or 0.
+    pub fn first_restorable(&self, archive: ArchiveId, lost: &[u64]) -> u64 {
+        let gap = self.gap.filter(|it| self.archive == Some(archive) && lost.contains(&it.period));
+        gap.map_or(0, |it| it.last_block + Checkpoint::BLOCKS_BEFORE)
+    }
+
     pub fn next(
         &mut self,
         (archive, holding): (ArchiveId, &Holding),
+        lost: &[u64],
         timing: Timing,
         now_ms: u64,
     ) -> Option<RollCall> {
@@ -85,7 +95,9 @@ impl Roll {
         }
         let is_hurried = self.owed > 0 || now_ms < self.wary_until_ms;
         self.is_awaited &= self.owed > 0;
+        let lost = lost.iter().copied().rfind(|it| held.contains(it));
         let wait_ms = match is_hurried {
+            _ if lost != self.lost => 0,
             true if self.is_awaited && self.failure.is_none() && self.lack.is_none() => 0,
             true => timing.retry,
             false => timing.look,
@@ -93,7 +105,7 @@ impl Roll {
         if count == 0 || self.called_ms.is_some_and(|it| now_ms < it + wait_ms) {
             return None;
         }
-        self.is_stale = false;
+        (self.is_stale, self.lost) = (false, lost);
         let cursor = self.cursor.clamp(held.start, held.end);
         let round = (held.start..cursor).rev().chain((cursor..held.end).rev());
         let share = Vec::from_iter(round.take(SHARE as usize));
@@ -103,7 +115,7 @@ impl Roll {
         // They have their alarm, and count again only when they have been read.
         periods.retain(|it| !holding.suspects.contains_key(it));
         let spared = self.spared.as_ref().map(|it| it.0);
-        Some(RollCall { archive, periods, cursor: *share.last()?, held, spared })
+        Some(RollCall { archive, periods, cursor: *share.last()?, held, spared, lost })
     }
 
     pub fn called(
@@ -121,6 +133,7 @@ impl Roll {
         };
         (self.cursor, self.periods) = (call.cursor, call.held.end);
         (self.absent_checkpoint, self.spared) = (absent.checkpoint, absent.spared.clone());
+        self.gap = absent.gap.or(self.gap);
         self.owed = self.owed.saturating_sub(if self.is_stale { 0 } else { SHARE });
         if let Some(oldest) = absent.periods.first() {
             self.lack = self.lack.take().into_iter().chain([oldest.clone()]).min();

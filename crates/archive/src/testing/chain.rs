@@ -57,6 +57,11 @@ impl Chain {
         chain
     }
 
+    /// As while indexing fails.
+    pub fn without_periods(self) -> Self {
+        Self { periods: Vec::new(), ..self }
+    }
+
     pub fn spoil_index(&mut self, period: u64) {
         let index = &mut self.periods[period as usize].1;
         *index = index.iter().map(|it| it ^ 1).collect();

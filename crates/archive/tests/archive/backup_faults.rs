@@ -258,6 +258,17 @@ fn a_new_backup_is_checked_from_soon_after_its_last_gap() {
 }
 
 #[test]
+fn a_backup_that_ends_soon_after_a_gap_says_so_and_takes_a_checkpoint_once_one_is_of_use() {
+    let (chain, place, first) = (Chain::new(40, PERIOD, 30), Place::new(), 2 * PERIOD + 512);
+    for (head, awaits) in [(first - 2, Some(first)), (first - 1, Some(first)), (first, None)] {
+        let donor = Trimmed::at(&chain, head).without_blocks_of(1);
+        let (saved, findings) = place.scrub(&donor, Scrub::untimed(u64::MAX), || ()).unwrap();
+        assert_eq!(findings.awaits_block, awaits);
+        assert_eq!(saved.checkpoints().len(), if awaits.is_some() { 1 } else { 2 });
+    }
+}
+
+#[test]
 fn a_gap_hides_no_earlier_loss_and_ends_when_its_object_is_put_back() {
     let (chain, place) = (chain(), Place::new());
     place.run(&at(&chain, 65)).unwrap();

@@ -203,3 +203,31 @@ fn seals_that_were_read_before_a_loss_was_accepted_lead_no_read_astray() {
         );
     }
 }
+
+#[test]
+fn an_accepted_loss_brings_the_checkpoint_that_a_restore_needs_and_an_alarm_until_then() {
+    const LOST: u64 = 20;
+    let first = (LOST + 1) * BLOCKS + 512;
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(PERIODS, BLOCKS, 10));
+    let holding = |it: &World| it.state.archives().iter().next().map(|it| it.1.clone());
+    let newest = |it: &World| holding(it)?.checkpoints.newest.map(|it| it.block);
+    world.stop_scrub();
+    // The last that falls due by itself is just too early.
+    for periods in [LOST + 2, first / BLOCKS] {
+        world.ready_periods = periods;
+        world.run_until(|it| it.is_settled() && newest(it) == Some(it.head()));
+        world.run_for(TIMING.patience);
+    }
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = LOST + 1);
+    lose(&stores[0], |it| it.contains(&format!("/0000/{LOST:03}/")) && it.ends_with(".blocks"));
+    world.run_until(|it| order(it, Command::AcceptLoss(LOST)).is_ok());
+    world.run_for(10 * TIMING.patience);
+    let before = holding(&world).unwrap().lane(Task::Make).step;
+    world.run_for(10 * TIMING.patience);
+    assert!(world.alarms().into_iter().eq([Code::ArchiveBehind]));
+    assert_eq!(holding(&world).unwrap().lane(Task::Make).step, before);
+
+    world.ready_periods += 1;
+    world.run_for(2 * TIMING.patience);
+    assert!(newest(&world) >= Some(first) && world.is_settled());
+}

@@ -24,9 +24,6 @@ pub(super) struct Recorded {
 }
 
 impl Archived {
-    /// A restore begins this many blocks before its checkpoint, at least.
-    pub const BLOCKS_BEFORE: u64 = 512;
-
     /// Among `periods`. It lists each. One that lacks objects is no gap, but damage, until its loss is accepted.
     pub fn gaps(&self, periods: Range<u64>, progress: &Progress) -> Result<Gaps> {
         let mut lost = Vec::new();
@@ -51,7 +48,7 @@ impl Archived {
         let last = gaps.thinned.map(|it| it.period).max(gaps.lost.last().copied());
         let end = self.saved.start_of(last.map_or(0, |it| it + 1))?.block;
         let is_restorable =
-            last.is_none() || self.states().last() >= Some(&(end + Self::BLOCKS_BEFORE));
+            last.is_none() || self.states().last() >= Some(&(end + Checkpoint::BLOCKS_BEFORE));
         let mut all = [asked].into_iter().chain(self.states());
         let first = all.find(|it| *it >= asked && it.saturating_sub(LEAD_BLOCKS) >= end);
         first.filter(|_| is_restorable).ok_or(Error::NoCheckpointAfter(end))

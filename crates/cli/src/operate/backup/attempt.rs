@@ -51,9 +51,10 @@ impl Kept {
         }
     }
 
-    /// Fails if the backup is damaged, or has been unread for so long that it may be.
+    /// Fails if the backup cannot be restored, or has been unread for so long that it may be damaged.
     pub fn vouch(&self) -> Result<()> {
-        let (Findings { damage, spoilt, overdue_days, .. }, end) = (&self.findings, self.end);
+        let (Findings { damage, spoilt, overdue_days, awaits_block, .. }, end) =
+            (&self.findings, self.end);
         let old = spoilt
             .as_ref()
             .map(|it| format!("an object in {it} is missing, damaged or unreadable"));
@@ -62,6 +63,11 @@ impl Kept {
                 "{damage}, and the cluster cannot give it again. The backup now reaches block {end}, but not all \
                  its earlier blocks can be restored. Put the object back from a copy, or keep this backup and \
                  choose a new folder"
+            );
+        } else if let Some(block) = awaits_block {
+            bail!(
+                "the backup now reaches block {end}, but cannot be restored yet, since the cluster has lost blocks \
+                 shortly before that. Run it again once the chain has reached block {block}"
             );
         } else if let Some(days) = overdue_days {
             bail!(
