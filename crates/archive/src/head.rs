@@ -9,6 +9,9 @@
 //!
 //! A head is written after all that it names, and before any that it replaces is deleted. So a power cut
 //! leaves the old one or the new one. Of two writers of one number, only the first succeeds.
+//!
+//! A slow writer may take a number that has been used and deleted, and a slow deleter then deletes that too. So a head
+//! counts only once it has been seen to be the highest, and replaces only lower ones. The highest is never deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -232,7 +235,7 @@ pub fn pin(
         |it: &Found| it.damaged.is_none() && it.head.as_ref().map(gist) == Some(gist(own));
     let files = archive.objects.list(&format!("{}/heads", archive.home))?;
     let has_both = |number| COPIES.iter().all(|copy| files.contains(&format!("{number}.{copy}")));
-    let current = found.iter().rfind(|it| is_current(it.1) && has_both(it.0));
+    let current = found.last_key_value().filter(|it| is_current(it.1) && has_both(it.0));
     let (number, own) = match current.and_then(|(number, it)| Some((*number, it.head.clone()?))) {
         Some(current) => current,
         None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(false),
@@ -244,13 +247,14 @@ pub fn pin(
             (number, saved.head.clone())
         }
     };
+    if numbers(&*archive.objects, &archive.home)?.last() != Some(&number) {
+        return Err(Error::Contended(archive.objects.to_string()));
+    }
     let newest = |it: &Head| it.checkpoints.last().map(|it| it.block);
     let mut outcome = Ok(found.values().any(|it| it.head.is_none()));
-    for (&other, Found { head, .. }) in found.iter().filter(|it| *it.0 != number) {
-        // Two nodes must not each delete the other's, so equals are ranked by number.
+    for (&other, Found { head, .. }) in found.range(..number) {
         let is_behind = |it: &Head| {
-            (it.end().index, newest(it), ordered(it), other)
-                < (own.end().index, newest(&own), ordered(&own), number)
+            (it.end().index, newest(it), ordered(it)) <= (own.end().index, newest(&own), ordered(&own))
                 // A lost archive may turn up again, with blocks that were given up.
                 && (it.beginning == own.beginning || it.tip.is_none())
                 && (newest(it).is_none() || newest(&own).is_some())

@@ -4,6 +4,7 @@ mod broken_lines;
 mod checkpoints;
 mod deletions;
 mod formats;
+mod head_races;
 mod heads;
 mod losses;
 mod moves;
