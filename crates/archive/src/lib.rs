@@ -89,6 +89,12 @@ pub enum Error {
         "its checkpoints were replaced faster than they could be read. That shows no damage: run the command again"
     )]
     Outrun,
+    #[error(
+        "it holds no history of this cluster. It may not be mounted, and a node's own archive is the folder node-ID"
+    )]
+    NoHistory,
+    #[error("its history {0} is another than the one that is being read, as after a forced start")]
+    Rival(String),
     #[error("it has no checkpoint yet")]
     NoCheckpoint,
     #[error("{0} is a backup of another cluster; choose a new folder")]

@@ -73,15 +73,17 @@ impl Saved {
     /// Takes over the halt and the orders that `other` knows of, unless that is shown to lie on another chain.
     /// Returns whether it is shown to lie on the same.
     pub fn heed(&mut self, other: &Self) -> Result<bool> {
-        if (other.cluster(), other.beginning()) != (self.cluster(), self.beginning()) {
+        if other.cluster() != self.cluster() {
             return Ok(false);
         }
         let (long, short) =
             if other.end().index > self.end().index { (other, &*self) } else { (&*self, other) };
-        let is_shown = match long.has(&short.head.marks) {
-            Ok(false) => return Ok(false),
-            Err(error @ Error::Io(_)) => return Err(error),
-            has => has.is_ok(),
+        // One that begins later may have none of the other's entries.
+        let is_comparable = other.beginning() == self.beginning();
+        let is_shown = match is_comparable.then(|| long.has(&short.head.marks)) {
+            Some(Ok(false)) => return Ok(false),
+            Some(Err(error @ Error::Io(_))) => return Err(error),
+            has => matches!(has, Some(Ok(_))),
         };
         // A halt ends the chain, so one that goes on has had it cleared.
         let halt = other.notes().wrong_block.filter(|_| other.end().block >= self.end().block);
@@ -92,16 +94,57 @@ impl Saved {
         Ok(is_shown)
     }
 
-    /// The same for each of this cluster's heads in another place. One that cannot be read is an error, once the
-    /// rest have been heeded.
+    /// The same for each of this cluster's heads in another place. Once all have been heeded, it fails if that place
+    /// may know of a later order: one cannot be read, or there is none, or it lies on another chain.
     pub fn heed_place(&mut self, objects: &Arc<dyn Objects>) -> Result<()> {
-        let (mut homes, mut failure) = (Self::homes(objects)?, Ok(()));
+        let (mut homes, mut failure, mut others) = (Self::homes(objects)?, Ok(()), Vec::new());
         homes.retain(|it| it == self.cluster() || it == BACKUP_HOME);
         for home in homes {
+            if Self::is_headless(objects, &home).unwrap_or(false) {
+                failure = Err(Error::Damaged(format!("{objects}/{home}/heads")));
+            }
             for other in Self::find_in(objects, [&*home]).unwrap_or_else(|error| vec![Err(error)]) {
-                failure = failure.and(other.and_then(|it| self.heed(&it)).map(drop));
+                failure = failure.and(other.and_then(|it| self.heed(&it).map(|_| others.push(it))));
             }
         }
-        failure
+        others.retain(|it| it.cluster() == self.cluster());
+        let last = |it: &Self| it.notes().decrees.as_ref().map(|it| it.last);
+        failure.and(match others.iter().find(|it| last(it) > last(self)) {
+            Some(rival) => Err(Error::Rival(rival.to_string())),
+            None if others.is_empty() => Err(Error::NoHistory),
+            None => Ok(()),
+        })
     }
+}
+
+#[test]
+fn a_second_place_gives_its_orders_whatever_it_has_given_up_or_fails() {
+    use forewarn_cluster::archives::{Beginning, Holding};
+    use forewarn_types::LogId;
+
+    use crate::testing::{Chain, Memory};
+    use crate::{Archive, Notes};
+
+    const TAG: &str = "00000000000000ab";
+    let place = |chain: Chain, index, beginning| {
+        let (memory, periods) = (Arc::<Memory>::default(), chain.objects(TAG));
+        let holding = Holding { tip: Some(periods[2].0), beginning, ..Holding::default() };
+        memory.shelf().objects.extend(periods.into_iter().flat_map(|it| it.1));
+        let mut decrees = Decrees::default();
+        decrees.last = LogId { term: 1, index };
+        let notes = Notes { decrees: Some(decrees), ..Notes::default() };
+        let archive = Archive::reach(memory.clone(), TAG, Default::default()).unwrap();
+        crate::pin(&archive, &holding, &chain, notes).unwrap();
+        memory as Arc<dyn Objects>
+    };
+    let (own, rival) = (Chain::new(3, 2, 10), Chain::new(3, 2, 11));
+    let last_order = |other| {
+        let mut saved = Saved::find(&place(own.clone(), 5, None)).unwrap().remove(0).unwrap();
+        saved.heed_place(&other).map(|()| saved.notes().decrees.as_ref().unwrap().last.index)
+    };
+    let later = Some(Beginning { period: 1, after: own.position(2) });
+    assert_eq!(last_order(place(own.clone(), 9, later)).unwrap(), 9);
+    assert_eq!(last_order(place(rival.clone(), 4, None)).unwrap(), 5);
+    assert!(matches!(last_order(place(rival, 9, None)), Err(Error::Rival(_))));
+    assert!(matches!(last_order(Arc::<Memory>::default()), Err(Error::NoHistory)));
 }

@@ -145,6 +145,10 @@ fn a_restore_takes_later_orders_from_its_second_place() {
     heads.iter().for_each(|it| flip(it, |_| 20));
     assert!(refusal(&place, &second).contains("may have later orders"));
     restored(&place, &format!("{second} --lose-later-orders"));
+    heads.iter().for_each(|it| fs::remove_file(it).unwrap());
+    assert!(refusal(&place, &second).contains("heads is missing"));
+    fs::remove_dir_all(old.archive.join(old.tag())).unwrap();
+    assert!(refusal(&place, &second).contains("holds no history of this cluster"));
 }
 
 #[test]
