@@ -11,6 +11,7 @@
 //! | Move | Before that step | After it |
 //! |---|---|---|
 //! | Up: [`LogReader::trim`] | | The segments before it are removed |
+//! | Up, into a segment: [`LogReader::raise_base_into`] | Its rest is copied to a draft | It is renamed, if need be by the next start |
 //! | Down: [`Earlier`] | A segment before it is written | |
 //! | Down: [`Disowned`] | An ignored segment is checked | |
 //! | Past the log's end: [`crate::LogWriter::rebase`] | An empty segment's draft is written | It is renamed, if need be by the next start |
@@ -163,19 +164,30 @@ impl LogReader {
     }
 
     fn raise(&self, after: Position) -> Result<()> {
-        let Shared { dir, disk, catalog, handles, damage, .. } = &*self.shared;
+        let Shared { dir, disk, .. } = &*self.shared;
         if !self.starts().contains(&after) {
             return Err(Error::BeforeBase(self.base()));
         }
         // Even if it is the base already: a write that failed may have left a lower one.
         self.base_at(after).write(disk, dir)?;
-        catalog.write().sealed.retain(|it| it.index >= after.index);
+        self.forget_before(after);
+        Ok(())
+    }
+
+    /// A segment's file must begin at `after`.
+    fn forget_before(&self, after: Position) {
+        let Shared { catalog, handles, damage, .. } = &*self.shared;
+        let mut catalog = catalog.write();
+        catalog.sealed.retain(|it| it.index >= after.index);
+        if catalog.base() != after {
+            catalog.sealed.insert(0, after);
+        }
+        drop(catalog);
         damage.lock().retain(|first| *first > after.index);
         // Closing a file may wait, and the writer needs this lock.
         let open = handles.lock().clone();
         handles.lock().retain(|it| it.span.0.index >= after.index);
         drop(open);
-        Ok(())
     }
 }
 

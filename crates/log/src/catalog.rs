@@ -175,15 +175,25 @@ impl Catalog {
     /// Reads the newest sound footer, and walks the segments after it: normally just the open one.
     /// The log's terms come from that footer, so only the next segment can show it to be an old copy's.
     pub fn find(dir: &Path, disk: &Disk) -> Result<Found> {
-        Self::find_with(dir, disk, |_| false)
+        Self::find_from(dir, disk, u64::MAX)
+    }
+
+    /// The same, but no footer stands in for the entries from `index` on.
+    pub fn find_from(dir: &Path, disk: &Disk, index: u64) -> Result<Found> {
+        Self::find_with(dir, disk, index, |_| false)
     }
 
     /// The same, but a read that the device fails counts as damage.
     pub fn find_readable(dir: &Path, disk: &Disk) -> Result<Found> {
-        Self::find_with(dir, disk, Error::is_failed_read)
+        Self::find_with(dir, disk, u64::MAX, Error::is_failed_read)
     }
 
-    fn find_with(dir: &Path, disk: &Disk, is_damage: fn(&Error) -> bool) -> Result<Found> {
+    fn find_with(
+        dir: &Path,
+        disk: &Disk,
+        from: u64,
+        is_damage: fn(&Error) -> bool,
+    ) -> Result<Found> {
         let (mark, mut segments) = (mark::read(disk, dir), segment::list(disk, dir)?);
         let (mut at, Base { after: base, mut shape }) = (0, Base::read(disk, dir)?);
         segments.retain(|after| after.index > base.index);
@@ -197,7 +207,7 @@ impl Catalog {
                 follows => follows.map(|it| it != Some(false)),
             }
         };
-        for next in (1..segments.len()).rev() {
+        for next in (1..segments.len()).rev().filter(|it| segments[*it].index < from) {
             let span = (segments[next - 1], segments[next]);
             match Segment::open_sealed(disk, dir, span, Priority::Needed) {
                 Ok((_, sealed_shape)) if follows(span.1, &sealed_shape)? => {

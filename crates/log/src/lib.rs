@@ -5,6 +5,7 @@
 //! log/base                                    where the log begins, if not at entry 1; see `base.rs`
 //! log/term                                    the highest term seen; absent until there is one
 //! log/committed                               a recent committed entry; see `mark.rs`
+//! log/hole                                    an entry from whose segment on the next start checks the log
 //! log/record                                  that entries may have been lost; see `record.rs`
 //! log/remains/                                damaged segments, until they are rebuilt; see `remains.rs`
 //! ```
@@ -48,6 +49,7 @@ pub use remains::{BadSectors, Remains};
 pub use writer::LogWriter;
 
 const TERM_FILE: (&str, &[u8; 8]) = ("term", format::TERM_MAGIC);
+const HOLE_FILE: (&str, &[u8; 8]) = ("hole", b"FWHOLE\0\x01");
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -108,8 +110,10 @@ impl Log {
     /// recorded before anything is cut.
     pub fn salvage(dir: &Path, disk: Disk) -> Result<(LogWriter, LogReader)> {
         Base::name_draft(&disk, dir)?;
+        // One that cannot be read is written again, by whoever meets the hole.
+        let hole = read_number(&disk, dir, HOLE_FILE).ok().filter(|it| *it > 0);
         let found = loop {
-            match Catalog::find(dir, &disk) {
+            match Catalog::find_from(dir, &disk, hole.unwrap_or(u64::MAX)) {
                 // Only a file that is missing, or a link that leads nowhere, stops the search. As an
                 // empty file it can be set aside.
                 Err(Error::Damaged { path, .. }) => disk.replace(path, b"")?,
@@ -129,6 +133,8 @@ impl Log {
             disk.volume().remove_file(&dir.join(TERM_FILE.0))?;
         }
         let term = read_number(&disk, dir, TERM_FILE)?;
+        // One that stays costs only that check.
+        hole.inspect(|_| drop(disk.volume().remove_file(&dir.join(HOLE_FILE.0))));
         Self::start(dir, disk, found, term)
     }
 
@@ -195,6 +201,14 @@ impl Log {
         let term = term.max(found.catalog.shape.last().term);
         let shared = Shared::new(dir, disk, found.catalog);
         Ok((LogWriter::new(shared.clone(), term)?, LogReader::new(shared)))
+    }
+}
+
+impl LogReader {
+    /// Has the next [`Log::salvage`] take damage in the segment that holds `index` for damage to the log's end.
+    pub fn note_hole(&self, index: u64) -> Result<()> {
+        let (Shared { dir, disk, .. }, (name, magic)) = (&*self.shared, HOLE_FILE);
+        Ok(disk.replace(dir.join(name), &format::encode_number(magic, index))?)
     }
 }
 

@@ -91,6 +91,33 @@ fn nor_does_one_while_the_links_of_an_earlier_release_are_dropped() {
     }
 }
 
+#[test]
+fn nor_does_one_while_the_base_rises_into_a_segment() {
+    for (seed, tearing) in (0..20).zip([Tearing::Ordered, Tearing::Unordered].into_iter().cycle()) {
+        for changes in 0.. {
+            let (memory, dir) = (Memory::new(seed), Path::new(DIR));
+            Log::create_on(dir, &memory.disk(), None).unwrap();
+            let (mut writer, log) = Log::open(dir, memory.disk()).unwrap();
+            writer.set_segment_bytes(1500);
+            (1..=12).for_each(|index| writer.append(&[block(index)]).unwrap());
+            let end = log.starts()[2];
+            let after = at(end.index - 2);
+            memory.kill_after(changes);
+            let has_ended = log.raise_base_into(after, end).is_ok();
+            assert!(!has_ended || log.base() == after && log.verify().is_ok());
+            memory.cut_power(tearing);
+
+            let (_, log) = Log::salvage(dir, memory.disk()).unwrap();
+            log.verify().unwrap();
+            assert_eq!((Log::loss(dir, &memory.disk()).unwrap(), log.end()), (None, at(12)));
+            assert!(log.base() == after || log.base() == at(0) && !has_ended);
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
 /// It had entries 1 to 12, and has copied all after `copied` since its base rose.
 fn rebased(memory: &Memory, copied: u64) -> LogReader {
     Log::create_on(Path::new(DIR), &memory.disk(), None).unwrap();

@@ -114,45 +114,84 @@ pub async fn skip_damage(peers: &mut [impl Peer], log: &LogReader, index: u64) -
     Ok(false)
 }
 
-/// In a start that is forced without the `lost`, for a log with damage that could not be repaired. If so many `peers` need a damaged entry that
-/// no majority can commit, it begins after that segment from now on, and they copy the `store` instead. Returns
-/// whether it does. As above, no file is removed.
-pub async fn pass_hole(
+/// What a forced start has done about damage that could not be repaired.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Hole {
+    Stays,
+    /// The log begins after it, so the peers copy the store instead. As above, no file is removed.
+    Passed,
+    /// The store can never get past it. The node must start again, and the log then ends there, as if its last
+    /// segment were damaged. That start decides what is given up.
+    Noted,
+}
+
+/// In a start that is forced without the `lost`. A hole that the saved `store` has passed is left behind only if so
+/// many `peers` need it that no majority can commit.
+pub async fn leave_hole(
     (peers, lost): (&mut [impl Peer], &[NodeId]),
     log: &LogReader,
     store: Position,
     blocks_before: u64,
-) -> Result<bool> {
+) -> Result<Hole> {
     let (starts, damage, shape) = (log.starts(), log.all_damage(), log.shape());
     let has_answered = |id| peers.iter().any(|it| it.id() == id);
     // This node is one. Any other may have a sound copy.
     if shape.voters().ids().filter(|id| !lost.contains(id) && !has_answered(*id)).count() > 1 {
-        return Ok(false);
+        return Ok(Hole::Stays);
+    }
+    let damaged = || starts.windows(2).filter(|it| damage.contains(&(it[0].index + 1)));
+    let is_ahead = |it: &&[Position]| !is_sound(log, it[0].index.max(store.index) + 1, it[1].index);
+    // Members may have elected a leader, though none can apply the entry.
+    let running = peers.iter().map(|it| it.description()).filter(|it| it.standing.is_running());
+    let applied = running.map(|it| it.position.index).max();
+    if let Some(span) = damaged().filter(|it| applied < Some(it[1].index)).find(is_ahead) {
+        log.note_hole(span[0].index + 1)?;
+        tracing::warn!(
+            "the store cannot get past damage that no member repairs; the node restarts"
+        );
+        return Ok(Hole::Noted);
     }
     let mut ends = Vec::new();
     for peer in peers.iter_mut().filter(|it| shape.voters().contains(it.id())) {
         if peer.description().standing.is_running() {
-            return Ok(false);
+            return Ok(Hole::Stays);
         }
         ends.push(peer.pieces().await?.first().map_or(0, |it| it.last().index));
     }
-    let sealed = starts.windows(2).rev().filter(|it| damage.contains(&(it[0].index + 1)));
-    for span in sealed.filter(|it| supports(it[1], store, blocks_before)) {
+    for span in damaged().rev() {
+        let Some(base) = last_base_in(log, span, store, blocks_before) else { continue };
         // An empty log may yet begin after the hole.
-        let is_blocked = |last: &&u64| {
-            **last > 1 && !is_sound(log, span[0].index.max(**last) + 1, span[1].index)
-        };
+        let is_blocked =
+            |last: &&u64| **last > 1 && !is_sound(log, span[0].index.max(**last) + 1, base.index);
         let blocked = ends.iter().filter(is_blocked).count();
         if blocked > 0 && 1 + ends.len() - blocked < shape.voters().majority() {
-            log.raise_base(span[1])?;
+            match base == span[1] {
+                true => log.raise_base(base)?,
+                false => log.raise_base_into(base, span[1])?,
+            }
             tracing::warn!(
-                block = span[1].block,
+                block = base.block,
                 "the log now begins after damage that no member can repair"
             );
-            return Ok(true);
+            return Ok(Hole::Passed);
         }
     }
-    Ok(false)
+    Ok(Hole::Stays)
+}
+
+/// The last place in a segment's `span` from which the log still opens the `store`.
+fn last_base_in(
+    log: &LogReader,
+    span: &[Position],
+    store: Position,
+    blocks_before: u64,
+) -> Option<Position> {
+    if supports(span[1], store, blocks_before) {
+        return Some(span[1]);
+    }
+    let block = store.block.checked_sub(blocks_before)?.checked_sub(1)?;
+    let index = log.index_of_block(block + 1).ok()? - 1;
+    (span[0].index < index && index < span[1].index).then_some(Position { index, block })
 }
 
 fn is_sound(log: &LogReader, mut first: u64, last: u64) -> bool {

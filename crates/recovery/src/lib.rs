@@ -36,7 +36,7 @@ pub use failure::{Cause, Context, Failure, Result, disk_alarm};
 pub use floor::{Headway, Needs, holds, supports};
 pub use forewarn_consensus::Order;
 pub use forewarn_log::Loss;
-pub use history::{BackWriter, Fetched, copy_back, fetch_back, pass_hole, skip_damage};
+pub use history::{BackWriter, Fetched, Hole, copy_back, fetch_back, leave_hole, skip_damage};
 pub use host::{Description, Distance, Host, Peer, Reach, Standing};
 pub use machine::{PATIENCE_MS, Phase, RETRY_MS, Recovery, Settings, UNREADABLE_MS};
 pub use record::{NodeRecord, Note, Place};

@@ -8,8 +8,9 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_consensus::{Force, Piece};
 use forewarn_log::LogReader;
-use forewarn_recovery::{Reach, pass_hole, skip_damage};
-use forewarn_types::{Entry, LogId, NodeId, Position};
+use forewarn_recovery::{Hole, Reach, leave_hole, skip_damage};
+use forewarn_store::Store;
+use forewarn_types::{Entry, LogId, NodeId};
 use metrics::counter;
 use rand::seq::IteratorRandom;
 
@@ -24,13 +25,15 @@ impl Site {
         *self.forced.lock() = Some((Instant::now(), lost.into()));
     }
 
-    /// See [`pass_hole`]. `store` is the saved one.
-    pub(crate) fn pass_hole_if_forced(&self, log: &LogReader, store: Position) -> Result<bool> {
+    /// See [`leave_hole`].
+    pub(crate) fn leave_hole_if_forced(&self, log: &LogReader, store: &Store) -> Result<Hole> {
         let lapse = Duration::from_millis(Force::LAPSE_MS);
         let forced = self.forced.lock().clone().filter(|it| it.0.elapsed() < lapse);
-        let Some((_, lost)) = forced else { return Ok(false) };
+        let Some((_, lost)) = forced else { return Ok(Hole::Stays) };
+        // It may have applied the entry while that was sound.
+        store.flush()?;
         let mut peers = donor::find_logs(self, Reach::All);
-        Ok(blocking(pass_hole((&mut peers, &lost), log, store, blocks_before()))?)
+        Ok(blocking(leave_hole((&mut peers, &lost), log, store.saved(), blocks_before()))?)
     }
 
     /// Some of the entries that follow `last` in the log of node `id`, committed or not.

@@ -13,6 +13,7 @@ use anyhow::Result;
 use forewarn_disk::Priority;
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
+use forewarn_recovery::Hole;
 use forewarn_recovery::{Standing, supports};
 use forewarn_store::Checkpoint;
 use forewarn_types::alarm::{Alarm, Code};
@@ -106,8 +107,14 @@ impl Site {
                     tracing::error!("the log no longer leads to the store, which will be copied");
                     replace();
                 }
-                if repaired.is_ok() || !site.pass_hole_if_forced(&reader, store.saved())? {
-                    repaired?;
+                let Err(error) = repaired else { continue };
+                match site.leave_hole_if_forced(&reader, &store)? {
+                    Hole::Stays => return Err(error),
+                    Hole::Passed => {}
+                    Hole::Noted => {
+                        replace();
+                        return Err(error);
+                    }
                 }
             }
             Ok(())

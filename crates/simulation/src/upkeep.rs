@@ -4,7 +4,7 @@
 use std::io;
 
 use forewarn_log::LogReader;
-use forewarn_recovery::{Source, holds, pass_hole, skip_damage, supports};
+use forewarn_recovery::{Hole, Source, holds, leave_hole, skip_damage, supports};
 use forewarn_types::{Entry, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -31,12 +31,16 @@ impl World {
             let (is_repaired, store) = (self.repair(id, &log, index), self.files(id).stored());
             self.repaired += u64::from(is_repaired);
             // The operator's command goes on until a leader serves.
-            if !is_repaired && self.setup.has_bases && self.overridden {
+            if !is_repaired && self.overridden {
                 let store = store.unwrap_or_default().position();
                 let lost = Vec::from_iter(self.ids().filter(|it| !self.runs(*it)));
-                let _ = self.with_peers(id, async |mut it| {
-                    pass_hole((&mut it, &lost), &log, store, BLOCKS_BEFORE).await
+                let blocks_before = if self.setup.has_bases { BLOCKS_BEFORE } else { u64::MAX };
+                let hole = self.with_peers(id, async |mut it| {
+                    leave_hole((&mut it, &lost), &log, store, blocks_before).await
                 });
+                if hole == Ok(Hole::Noted) {
+                    return self.restart(id, Crash::Kill);
+                }
             }
             if store.is_some_and(|it| !supports(log.base(), it.position(), BLOCKS_BEFORE)) {
                 return self.restart(id, Crash::Kill);

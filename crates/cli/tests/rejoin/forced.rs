@@ -29,12 +29,12 @@ fn left_behind_after(
 }
 
 impl Chain {
-    fn resume(&self, lost: [u8; 2]) -> std::process::Command {
+    pub fn resume(&self, lost: [u8; 2]) -> std::process::Command {
         self.devnet.command(&["resume", "--lost", &format!("{},{}", lost[0], lost[1])])
     }
 
     /// Returns the last block that is kept.
-    fn force(&mut self, lost: [u8; 2], flags: &[&str]) -> u64 {
+    pub fn force(&mut self, lost: [u8; 2], flags: &[&str]) -> u64 {
         let done = || {
             let output = self.resume(lost).args(flags).output().unwrap();
             let said = String::from_utf8_lossy(&output.stderr);

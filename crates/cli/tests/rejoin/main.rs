@@ -11,6 +11,7 @@ mod grafts;
 mod harness;
 mod history;
 mod holders;
+mod holes;
 mod last_copies;
 mod links;
 mod members;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! log/earlier.new   the segment, until it is whole. The next one overwrites it
+//! log/rest.new      the same for the rest of a segment into which the base rises
 //! ```
 
 use std::io;
@@ -15,6 +16,8 @@ use crate::format::{self, Link, SEGMENT_MAGIC, Table};
 use crate::{Error, LogReader, Result, segment};
 
 const DRAFT_FILE: &str = "earlier.new";
+const REST_FILE: &str = "rest.new";
+const COPY_BYTES: usize = 1 << 20;
 
 /// A segment that is to end where the log begins. There is one at a time.
 pub struct Earlier {
@@ -29,12 +32,45 @@ pub struct Earlier {
 impl LogReader {
     /// Begins a segment of the entries between `after` and the base.
     pub fn begin_earlier(&self, after: Position) -> Result<Earlier> {
+        self.begin_segment(DRAFT_FILE, after, self.base())
+    }
+
+    /// Like [`Self::raise_base`], for a place in the sealed segment that goes on to `end`. Its entries after that
+    /// place must be sound.
+    pub fn raise_base_into(&self, after: Position, end: Position) -> Result<()> {
+        let Shared { dir, disk, moving_base, .. } = &*self.shared;
+        let mut rest = self.begin_segment(REST_FILE, after, end)?;
+        while !rest.lacking().is_empty() {
+            let entries = self.entries(*rest.lacking().start(), COPY_BYTES)?;
+            if entries.is_empty() {
+                return Err(io::Error::other("the log has just been cut").into());
+            }
+            rest.append(&entries)?;
+        }
+        rest.seal()?;
+        let (_moving, draft) = (moving_base.lock(), segment::draft_path(dir, after));
+        let is_around = |it: &[Position]| it[0].index < after.index && it[1] == rest.end;
+        if after.index >= end.index || !self.starts().windows(2).any(is_around) {
+            return Err(io::Error::other("the log's segments have changed").into());
+        }
+        // Only for the next start, since the writer may remove any draft.
+        disk.volume().remove_file(&draft)?;
+        disk.volume().hard_link(&dir.join(REST_FILE), &draft)?;
+        disk.sync_dir(dir)?;
+        self.base_at(after).write(disk, dir)?;
+        disk.volume().rename(&dir.join(REST_FILE), &segment::path(dir, after))?;
+        self.forget_before(after);
+        disk.sync_dir(dir)?;
+        Ok(disk.volume().remove_file(&draft)?)
+    }
+
+    fn begin_segment(&self, draft: &str, after: Position, end: Position) -> Result<Earlier> {
         let Shared { dir, disk, .. } = &*self.shared;
         // After a power cut it may be one file with the segment that it became.
-        disk.volume().remove_file(&dir.join(DRAFT_FILE))?;
-        let file = disk.create(dir.join(DRAFT_FILE), self.priority)?;
+        disk.volume().remove_file(&dir.join(draft))?;
+        let file = disk.create(dir.join(draft), self.priority)?;
         file.write_all_at(SEGMENT_MAGIC, 0)?;
-        let (table, goal) = (Table::default(), self.base_at(self.base()));
+        let (table, goal) = (Table::default(), self.base_at(end));
         Ok(Earlier { log: self.clone(), file, table, after, end: after, goal })
     }
 }
@@ -64,12 +100,17 @@ impl Earlier {
         Ok(())
     }
 
+    fn seal(&self) -> Result<()> {
+        let Self { file, table, goal, .. } = self;
+        file.write_all_at(&format::encode_footer(table, &goal.shape), table.end())?;
+        Ok(file.sync()?)
+    }
+
     /// Durably makes it the log's first segment.
     pub fn finish(self) -> Result<()> {
-        let Self { log, file, table, after, end, goal } = self;
+        self.seal()?;
+        let Self { log, table, after, end, goal, .. } = self;
         let shared @ Shared { dir, disk, .. } = &*log.shared;
-        file.write_all_at(&format::encode_footer(&table, &goal.shape), table.end())?;
-        file.sync()?;
         let _moving = shared.moving_base.lock();
         if (end, end) != (goal.after, log.base()) || table.records() == 0 {
             return Err(io::Error::other("the copy does not end where the log begins").into());

@@ -30,6 +30,16 @@ impl Recovery {
                     Action::Fail(failure)
                 }
             }
+            (Action::RepairEntry(index), Err(failure)) if failure.fault().is_none() => {
+                let advice = alarm!(
+                    DataIncomplete,
+                    "the store opens only with entry {}. Start a member that has a sound copy. If none has, stop \
+                     this node, move `data/store` aside, and start it again. `forewarn resume --lost` then gives \
+                     up the blocks from there on",
+                    index
+                );
+                self.fail_attempt(Some(Failure::from(advice).after(&failure)))
+            }
             (Action::RepairEntry(_), Err(failure)) => self.fail_attempt(Some(failure)),
             (Action::RepairEntry(_) | Action::Discard(..), Ok(_)) => self.succeed(),
             (done, outcome) => self.unexpected(done, outcome),

@@ -30,16 +30,7 @@ fn forced_starts_lose_only_what_the_lost_members_held() {
 #[test]
 fn lost_nodes_that_return_with_entries_that_were_given_up_change_nothing() {
     let reports = check_seeds(|seed, trace| {
-        let run =
-            run_with_loss(seed, |setup| (setup.trace, setup.remembers) = (trace, seed % 2 == 1));
-        if seed != 90 {
-            return run;
-        }
-        // This one is expected to fail, for that cause alone.
-        let Violation { promise, detail } = run.expect_err("known bug H27-hole is gone");
-        assert!(promise == crate::checkers::Promise::Live, "{detail}");
-        assert!(detail.ends_with("; node 0 has no sound copy of entry 329"), "{detail}");
-        Ok(Report { stayed_stopped: true, ..Report::default() })
+        run_with_loss(seed, |setup| (setup.trace, setup.remembers) = (trace, seed % 2 == 1))
     });
     assert_often(&reports, 5, "stopped a node", |it| it.given_up > 0 && it.alarms > 0);
     assert_often(&reports, 10, "had a node rejoin", |it| it.rejoined > 0);
