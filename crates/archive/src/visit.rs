@@ -111,6 +111,24 @@ fn held_bytes(archive: &Archive, name: &Name) -> Result<Option<usize>> {
     }
 }
 
+/// [`from_any`], unless the object's period `is_lost`. One archive's word that it lacks it then outweighs another's
+/// silence, which may last: a leader takes no replica's call. The scrub asks again.
+fn from_any_unless<'a, T>(
+    is_lost: bool,
+    archives: impl IntoIterator<Item = &'a Archive>,
+    name: Name,
+    mut read: impl FnMut(&Archive) -> Result<T>,
+) -> Result<T> {
+    let mut is_lacked = false;
+    let note = |it: &Archive| read(it).inspect_err(|error| is_lacked |= error.needs_repair());
+    from_any(archives, name, note).map_err(|error| {
+        match is_lost && is_lacked && !error.needs_repair() {
+            true => Error::Damaged(name.to_string()),
+            false => error,
+        }
+    })
+}
+
 type Push<'a> = &'a mut dyn FnMut((Name, Option<Bytes>), bool) -> Result<()>;
 
 /// The inner error is why damage stays.
@@ -274,7 +292,10 @@ impl Visitor<'_> {
                 |it| it.period >= period,
                 |id| {
                     last = id;
-                    from_any(self.others().chain([self.target]), Name::from(id), |it| it.seal(id))
+                    let is_lost = self.visit.state.lost().contains(&id.period);
+                    from_any_unless(is_lost, self.others().chain([self.target]), id.into(), |it| {
+                        it.seal(id)
+                    })
                 },
             );
             match seal {
@@ -331,7 +352,9 @@ impl Visitor<'_> {
             if let Some(length) = held_bytes(target, &name)? {
                 return Ok((length, false));
             }
-            let borrow = || from_any(others.iter().copied(), name, |it| it.read_either(&name));
+            let borrow = || {
+                from_any_unless(is_lost, others.iter().copied(), name, |it| it.read_either(&name))
+            };
             let (name, bytes) = match bytes.map_or_else(borrow, |it| Ok((name, it))) {
                 Err(error) if is_lost && error.needs_repair() => return Ok((0, false)),
                 found => found?,

@@ -162,6 +162,37 @@ fn a_replica_keeps_the_blocks_that_have_lost_their_write_sets() {
     (0..5).for_each(|id| chain.await_history(id));
 }
 
+/// The leader takes no replica's call, and is the first that this one asks.
+#[test]
+fn a_replica_keeps_the_blocks_around_a_period_whose_loss_was_accepted() {
+    let mut chain = Chain::start(4, with_own_volume);
+    chain.outgrow(&[0, 1, 2, 3]);
+    (0..4).for_each(|id| chain.devnet.end_node(id, Signal::TERM));
+    let mut lost = harness::objects(&chain.devnet.scratch().join("own"), "blocks");
+    lost.retain(|it| it.parent().unwrap().ends_with("periods/0000/002"));
+    lost.into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    (0..4).for_each(|id| chain.devnet.start_node(id));
+    succeeds(&mut chain.devnet.command(&["resume"]));
+    let is_read = |id, receipt: &serde_json::Value| {
+        let block = json!([receipt["blockNumber"], false]);
+        chain.devnet.client(id).try_call("eth_getBlockByNumber", block).is_ok()
+    };
+    eventually("the loss is accepted", || {
+        for (id, receipt) in (0..4).cycle().zip(&chain.receipts[..200]) {
+            is_read(id, receipt);
+        }
+        let accepted = chain.devnet.command(&["accept-loss", "--period", "2"]).output().unwrap();
+        accepted.status.success().then_some(())
+    });
+    // A period has some thirty of these blocks.
+    chain.receipts.drain(50..110);
+    succeeds(&mut chain.devnet.command(&["move-leader", "--to", "0"]));
+    chain.devnet.add_replica(4);
+    chain.await_calm();
+    (0..4).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.await_history(4);
+}
+
 #[test]
 fn a_node_that_loses_its_base_while_it_copies_history_says_what_it_lacks() {
     let mut chain = Chain::start(4, |_, _| {});
