@@ -32,16 +32,14 @@ fn changes_of_members_among_other_faults_break_no_promise() {
 
 #[test]
 #[ignore = "needs libfaketime"]
-fn wrong_clocks_among_every_other_kind_break_no_promise() {
-    let kinds = "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,\
-                 amnesia,clock,boot-clock,resize,replace";
-    breaks_no_promise(&format!("--faults 17 --seed 1 --fault-kinds {kinds}"), 17);
+fn one_fault_of_every_kind_breaks_no_promise() {
+    breaks_no_promise("--faults 27 --replicas 1 --seed 1", 27);
 }
 
 #[test]
 fn changes_of_rules_among_other_faults_break_no_promise() {
     breaks_no_promise(
-        "--faults 14 --seed 1 --fault-kinds rules,rules,rules,kill,partition,roll-back,blackout",
+        "--faults 21 --seed 1 --fault-kinds rules,rules,rules,kill,partition,roll-back,blackout",
         5,
     );
 }
@@ -83,13 +81,27 @@ fn promotions_by_command_and_by_a_forced_start_break_no_promise() {
     breaks_no_promise(&format!("--faults 4 --replicas 2 --seed 1 --fault-kinds {kinds}"), 6);
 }
 
-fn breaks_no_promise(flags: &str, kinds: usize) {
+#[test]
+fn ended_keys_and_new_rules_hold_on_nodes_that_trim_and_after_a_restore() {
+    let archives = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [first, second] = archives.each_ref().map(|it| it.path().display());
+    let kinds = "remove-client,remove-client,rules,rules,pause,partition";
+    let flags =
+        format!("--faults 6 --seed 1 --archive {first} --archive {second} --fault-kinds {kinds}");
+    let promises = &breaks_no_promise(&flags, 6)["promises"];
+    assert!(
+        promises["ended-keys-stay-ended"].is_object() && promises["archives-restore"].is_object()
+    );
+}
+
+fn breaks_no_promise(flags: &str, kinds: usize) -> Value {
     let ports = Ports::take();
     let verdict = last_line(&succeeds(&mut faults(&ports, flags)));
     assert_eq!(verdict["faults"].as_object().unwrap().len(), kinds);
     for (promise, finding) in verdict["promises"].as_object().unwrap() {
         assert!(finding["checks"].as_u64() > Some(0), "{promise} was not checked");
     }
+    verdict
 }
 
 #[test]

@@ -77,6 +77,7 @@ fn faults_of_nodes_that_trim_and_of_their_archives_break_no_promise() {
     let is_kept = run.wait().unwrap().success();
     assert!(is_kept, "{}\nThe evidence is in {}", said(), scratch.keep().display());
     println!("{}", said());
+    assert!(said().contains("archives-restore"), "no cluster was restored");
 
     let files = files_under(&runs);
     let trimmed = files.iter().filter(|it| it.ends_with(Log::base_file("data/log".as_ref())));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{U64, U256};
+use alloy_primitives::{B256, U64, U256};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::clients::Clients;
-use super::corner::{HURRIED, Header, LOCKERS, header_call};
+use super::corner::{Header, LOCKERS, WALLETS, header_call};
 use super::ports::RETRY;
 use super::record::{Block, Event, Item, Read};
 
@@ -18,8 +18,8 @@ const BATCH: usize = 32;
 const FETCHES: usize = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Each node gets `patience` to serve, and as long again to read its state.
-pub(super) async fn record(clients: &Clients, patience: Duration) -> Result<()> {
+/// Each node gets `patience` to serve, and as long again to read its state. Returns the last block's number and hash.
+pub(super) async fn record(clients: &Clients, patience: Duration) -> Result<(u64, B256)> {
     let Clients { ports, corner, .. } = clients;
     // Only a node that has a leader answers at `pending`, and its head then covers every receipt.
     let calls = [
@@ -60,7 +60,9 @@ pub(super) async fn record(clients: &Clients, patience: Duration) -> Result<()> 
         }
     }))
     .await;
-    Ok(())
+    let call = [header_call(U64::from(last))];
+    let header = timeout(FETCH_TIMEOUT, ports.insist::<Header>(serving.into_iter(), &call)).await;
+    Ok((last, header.context("no node gives the last block again")?.1[0].hash))
 }
 
 /// Records these blocks, and the receipts in them that no client has seen.
@@ -97,8 +99,8 @@ async fn fetch(clients: &Clients, nodes: &[usize], numbers: &[u64]) {
     }
 }
 
-async fn whole_state(clients: &Clients, node: usize, block: u64) -> Read {
-    let wallets = (0..HURRIED.end).flat_map(|at| [Item::Balance(at), Item::Nonce(at)]);
+pub(super) async fn whole_state(clients: &Clients, node: usize, block: u64) -> Read {
+    let wallets = (0..WALLETS).flat_map(|at| [Item::Balance(at), Item::Nonce(at)]);
     let items = wallets.chain((0..LOCKERS).map(Item::Locker)).collect::<Vec<_>>();
     let read = async |items: &[Item]| loop {
         match clients.corner.read(&clients.ports, node, json!(U64::from(block)), items).await {

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::ports::{Call, Ports};
-use super::record::{self, Action, Event, Item, Opening, Read, Span};
+use super::record::{self, Action, Asked, Event, Item, Opening, Read, Span, Wanted};
 use crate::client::Receipt;
 use crate::wallets::deadline_list;
 
@@ -21,6 +21,9 @@ use crate::wallets::deadline_list;
 pub(super) const CLIENTS: usize = 256;
 /// The wallets of further clients, whose payments have deadlines.
 pub(super) const HURRIED: Range<usize> = 2 * CLIENTS..2 * CLIENTS + 16;
+/// The wallet of one more, whom changes of rules bar from sending for a while.
+pub(super) const OUTSIDER: usize = HURRIED.end;
+pub(super) const WALLETS: usize = OUTSIDER + 1;
 pub(super) const LOCKERS: u64 = 2_048;
 pub(super) const SEND_SYNC: &str = "eth_sendRawTransactionSync";
 
@@ -89,7 +92,7 @@ impl Corner {
         let (_, head) = ports.insist::<Header>(nodes.clone(), &[header_call("latest")]).await;
         let (nonce, gas_price) = (facts[1].saturating_to(), head[0].base_fee_per_gas.to::<u128>());
         let wealth = gas_price * 10u128.pow(10) + 10u128.pow(15);
-        let total = wealth * (CLIENTS + HURRIED.len() + 1) as u128;
+        let total = wealth * (WALLETS - CLIENTS + 1) as u128;
         ensure!(facts[2] > U256::from(total), "the funder {from} needs over {total} wei");
 
         // The funder's nonce makes the wallets new, even if the seed has been used on this chain.
@@ -97,10 +100,10 @@ impl Corner {
             let secret = keccak256(format!("forewarn faults {seed} {from} {nonce} {index}"));
             SecretKey::from_secret_bytes(secret.0).expect("a hash is within the order")
         };
-        let (keys, bank): (Vec<_>, _) = ((0..HURRIED.end).map(key).collect(), key(HURRIED.end));
+        let (keys, bank): (Vec<_>, _) = ((0..WALLETS).map(key).collect(), key(WALLETS));
         let wallets = keys.iter().enumerate();
         let wallets = wallets.map(|(at, key)| {
-            (address_of(key), wealth * u128::from(at < CLIENTS || HURRIED.contains(&at)))
+            (address_of(key), wealth * u128::from(!(CLIENTS..2 * CLIENTS).contains(&at)))
         });
         let opening = Opening {
             version: record::VERSION,
@@ -201,6 +204,18 @@ impl Corner {
         json!({"address": self.opening.lockers, "topics": topics})
     }
 
+    /// The parameters of `eth_subscribe`. The second is a filter for pages too.
+    pub fn subscription(&self, wanted: &Wanted) -> Value {
+        match wanted {
+            Wanted::Blocks => json!(["newHeads"]),
+            Wanted::Logs(lockers) => json!(["logs", self.log_filter(lockers)]),
+            Wanted::Transfers { account, is_inward } => {
+                let direction = is_inward.map(|it| if it { "in" } else { "out" });
+                json!(["transfers", {"account": account, "direction": direction}])
+            }
+        }
+    }
+
     /// One batch that reads `items` at `block`, a tag or a number, and says which block that was.
     pub async fn read(
         &self,
@@ -212,7 +227,8 @@ impl Corner {
         let call = |&item: &Item| self.item_call(item, &block);
         let header = (block != "pending").then(|| header_call(&block));
         let calls: Vec<_> = items.iter().map(call).chain(header).collect();
-        let (span, results): (Span, Vec<Value>) = ports.results(node, &calls).await?;
+        let asked = U64::deserialize(&block).map_or(Asked::Head, |it| Asked::Block(it.to()));
+        let (span, results): (Span, Vec<Value>) = ports.read(node, &calls, asked).await?;
         let header = results.get(items.len()).map(Header::deserialize).transpose().ok()?;
         Some(Read {
             span,
@@ -256,6 +272,16 @@ impl From<Value> for record::Shown {
                 data: Bytes,
                 removed: bool,
             },
+            Transfer {
+                block_number: U64,
+                block_hash: B256,
+                transaction_index: U64,
+                transaction_hash: B256,
+                token: Option<Address>,
+                from: Address,
+                to: Address,
+                value: U256,
+            },
         }
         match Known::deserialize(&value) {
             Ok(Known::Hash(hash)) => Self::Hash(hash),
@@ -275,6 +301,24 @@ impl From<Value> for record::Shown {
                 hash: transaction_hash,
                 locker: topics[0].saturating_to(),
                 logged: words(&data),
+            }),
+            Ok(Known::Transfer {
+                block_number,
+                block_hash,
+                transaction_index,
+                transaction_hash,
+                token: None,
+                from,
+                to,
+                value,
+            }) => Self::Transfer(record::Transfer {
+                block: block_number.to(),
+                block_hash,
+                index: transaction_index.to(),
+                hash: transaction_hash,
+                from,
+                to,
+                value: value.saturating_to(),
             }),
             _ => Self::Other(value.to_string()),
         }

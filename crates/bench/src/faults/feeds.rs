@@ -5,19 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alloy_primitives::U64;
-use futures::{SinkExt, StreamExt};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{WebSocketStream, client_async};
 
 use super::clients::{Clients, locker};
 use super::corner::header_call;
-use super::ports::{PATIENCE, RETRY};
-use super::record::{Event, Feed, Span, Wanted};
+use super::ports::RETRY;
+use super::record::{Asked, End, Event, Feed, Span, Wanted};
+use super::sockets::Subscription;
 
 /// Long enough to span several faults.
 const LIFE_MAX: Duration = Duration::from_secs(20);
@@ -67,49 +64,45 @@ impl Watcher<'_> {
 
     async fn subscribe(self, wanted: Wanted) -> Option<Feed> {
         let Clients { ports, corner, .. } = self.all;
-        let params = match &wanted {
-            Wanted::Blocks => json!(["newHeads"]),
-            Wanted::Logs(lockers) => json!(["logs", corner.log_filter(lockers)]),
-        };
-        let (endpoint, start) = (ports.endpoint(self.node), ports.recorder.now());
-        let open = async {
-            let stream = TcpStream::connect(endpoint.address).await.ok()?;
-            let url = endpoint.to_string().replacen("http", "ws", 1);
-            let (mut socket, _) = client_async(url, stream).await.ok()?;
-            let call =
-                json!({"jsonrpc": "2.0", "id": 0, "method": "eth_subscribe", "params": params});
-            socket.send(Message::text(call.to_string())).await.ok()?;
-            let reply = receive(&mut socket).await?;
-            reply["error"].is_null().then_some((socket, reply))
-        };
-        let (mut socket, reply) = timeout(PATIENCE, open).await.ok()??;
-        let mut feed =
-            Feed { opened: self.since(start), is_filter: false, wanted, deliveries: Vec::new() };
-        while self.goes_on() {
-            let start = ports.recorder.now();
-            let Ok(message) = timeout(RETRY, receive(&mut socket)).await else { continue };
-            let Some(mut message) = message else { break };
-            let is_ours = message["params"]["subscription"] == reply["result"];
-            let shown = if is_ours { message["params"]["result"].take() } else { message };
-            feed.deliveries.push((self.since(start), vec![shown.into()]));
-            if self.random.random_ratio(1, 2_000) {
-                sleep(NAP).await;
+        let (params, start) = (corner.subscription(&wanted), ports.recorder.now());
+        let mut subscription = Subscription::open(ports, self.node, params, Asked::Head).await?;
+        let (opened, mut deliveries) = (self.since(start), Vec::new());
+        // When it last found that nothing had come.
+        let mut heard_all = opened.end;
+        let end = loop {
+            if !self.goes_on() {
+                break End::Left(heard_all);
             }
-        }
-        Some(feed)
+            let start = ports.recorder.now();
+            match timeout(RETRY, subscription.next()).await {
+                Err(_) => heard_all = start,
+                Ok(None) => break End::Cut,
+                Ok(Some(shown)) => {
+                    deliveries.push((self.since(start), vec![shown.into()]));
+                    if self.random.random_ratio(1, 2_000) {
+                        sleep(NAP).await;
+                    }
+                }
+            }
+        };
+        Some(Feed { opened, is_filter: false, wanted, deliveries, end })
     }
 
     /// Polls through every node, as a client behind a load balancer does.
     async fn poll(self, wanted: Wanted) -> Option<Feed> {
         let Clients { ports, corner, .. } = self.all;
         let call = match &wanted {
-            Wanted::Blocks => ("eth_newBlockFilter", json!([])),
             Wanted::Logs(lockers) => ("eth_newFilter", json!([corner.log_filter(lockers)])),
+            _ => ("eth_newBlockFilter", json!([])),
         };
-        let (opened, id) = ports.results::<Value>(self.node, &[call]).await?;
-        let mut feed = Feed { opened, is_filter: true, wanted, deliveries: Vec::new() };
+        let (opened, id) = ports.read::<Value>(self.node, &[call], Asked::Head).await?;
+        let mut feed =
+            Feed { opened, is_filter: true, wanted, deliveries: Vec::new(), end: End::Cut };
         let changes = [("eth_getFilterChanges", json!(id))];
-        while self.goes_on() {
+        feed.end = loop {
+            if !self.goes_on() {
+                break End::Left(ports.recorder.now());
+            }
             let naps = self.random.random_ratio(1, 100);
             sleep(if naps { NAP } else { POLL_GAP_MAX.mul_f64(self.random.random()) }).await;
             let node = ports.pick(self.random);
@@ -119,26 +112,17 @@ impl Watcher<'_> {
             }
             let (span, replies) = ports.ask::<Vec<Value>>(node, &changes).await;
             // A reply that is lost takes its changes with it. No error does, so it polls on.
-            let Some(reply) = replies.and_then(|mut replies| replies.pop()) else { break };
+            let Some(reply) = replies.and_then(|mut replies| replies.pop()) else { break End::Cut };
             if let Some(shown) = reply.result {
                 feed.deliveries.push((span, shown.into_iter().map(Into::into).collect()));
             } else if node == self.node
                 && reply.error.is_some_and(|error| error.message == "filter not found")
             {
                 // Any other node says the same when it cannot reach this one.
-                break;
+                break End::NotFound(span);
             }
-        }
+        };
         ports.ask::<bool>(self.node, &[("eth_uninstallFilter", json!(id))]).await;
         Some(feed)
-    }
-}
-
-/// The next message, unless the connection has ended.
-async fn receive(socket: &mut WebSocketStream<TcpStream>) -> Option<Value> {
-    loop {
-        if let Message::Text(text) = socket.next().await?.ok()? {
-            return Some(serde_json::from_str(&text).unwrap_or_else(|_| json!(text.as_str())));
-        }
     }
 }

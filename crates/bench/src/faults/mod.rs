@@ -4,7 +4,10 @@
 //! injector -> nodes, network      does the faults, unless someone else does
 //! clients  -> ports               send and read, in a corner of the chain that is theirs alone
 //! feeds, queries -> ports         subscribe, poll filters, and ask for logs, calls and traces
+//! walks, guests -> ports          go by cursors, and knock with keys that are ended
 //! closing                         fetches the chain as it stands at the end
+//! restoring                       examines a cluster that is restored from the archives
+//! logs                            reads our nodes' logs
 //! restarts -> ports               watches nodes that are not ours
 //!          => record => judge     a file, and a pure function of it
 //! ```
@@ -14,13 +17,18 @@ mod clock;
 mod closing;
 mod corner;
 mod feeds;
+mod guests;
 mod injector;
 mod judge;
+mod logs;
 mod nodes;
 mod ports;
 mod queries;
 mod record;
 mod restarts;
+mod restoring;
+mod sockets;
+mod walks;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,7 +44,7 @@ pub use self::clock::FakeClock;
 use self::corner::Corner;
 use self::injector::{Injector, Kind};
 use self::ports::Ports;
-use self::record::Recorder;
+use self::record::{Event, Recorder};
 use crate::args::Options;
 use crate::network::Network;
 use crate::scratch::Scratch;
@@ -69,6 +77,7 @@ pub(crate) struct Flags {
     )]
     replicas: u8,
     /// Give the nodes this archive, which may be repeated, and periods of about a second. They trim all they may.
+    /// At the end a cluster is restored from it.
     #[arg(long, requires = "faults", value_name = "PLACE", help_heading = "Faults")]
     archive: Vec<String>,
     /// Have the paying clients do nothing but provoke one race.
@@ -144,13 +153,18 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
         let ports = Ports::new(endpoints.clone(), recorder.clone());
         injector = Some(Injector::start(nodes, ports, network, seed).await?);
     }
-    let ports = Ports::new(endpoints, recorder.clone());
+    let (ports, guests) = match &mut injector {
+        Some(injector) if options.faults.kinds().contains(&Kind::RemoveClient) => {
+            injector.close().await?
+        }
+        _ => (Ports::new(endpoints, recorder.clone()), Vec::new()),
+    };
     let corner = timeout(COMEBACK, Corner::open(&ports, options.faults.funder, seed)).await;
     let corner = corner.context("no node would fund the clients")??;
     injector.iter_mut().for_each(|injector| injector.plan_rule_changes(&corner.opening));
     eprintln!("The clients are funded, and begin");
 
-    let clients = Arc::new(Clients::new(ports, corner));
+    let clients = Arc::new(Clients::new(ports, corner, guests));
     let running = tokio::spawn(clients.clone().run(options.rate, options.faults.aim));
     let mut patience = COMEBACK;
     match (&mut injector, options.faults.faults) {
@@ -160,7 +174,11 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
                     injector.run(count, options.faults.kinds()).await?;
                     injector.finalize_upgrade().await?;
                 }
-                injector.run(count, options.faults.kinds()).await
+                injector.run(count, options.faults.kinds()).await?;
+                let (ended, paid) = (recorder.now(), &clients.paid);
+                injector
+                    .calm_down(|at| paid.lock().expect("no panics").get(&at) > Some(&ended))
+                    .await
             };
             if let Err(error) = faults.await {
                 recorder.outage(format!("{error:#}"));
@@ -172,6 +190,7 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
             injector.record_restarts_until(|| began.elapsed().as_secs() >= options.seconds).await?;
         }
         (None, _) => {
+            recorder.put(Event::Unwatched);
             let stop = async {
                 sleep(Duration::from_secs(options.seconds)).await;
                 clients.stop.store(true, Relaxed);
@@ -185,11 +204,17 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
     }
     running.await?;
     eprintln!("The clients have stopped");
-    closing::record(&clients, patience).await?;
-    match injector {
-        Some(injector) => injector.stop_and_audit().await,
-        None => Ok(()),
+    let last = closing::record(&clients, patience).await?;
+    let Some(mut injector) = injector else { return Ok(()) };
+    let trimmed_to = restoring::trimmed_to(&clients.ports).await?;
+    injector.stop_and_audit().await?;
+    if !options.faults.archive.is_empty()
+        && patience == COMEBACK
+        && let Err(error) = restoring::record(&mut injector, &clients, trimmed_to, last).await
+    {
+        recorder.outage(format!("after the restore, {error:#}"));
     }
+    Ok(())
 }
 
 fn judge_file(path: &Path) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A devnet whose nodes are our own children, and the things that can be done to one of them.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 
 use super::clock::FakeClock;
 use super::injector::{Kind, first_sites, spare_seats, write_oldest_genesis};
+use super::logs::{Log, STARTED, Subject};
 use super::record::{Event, Recorder};
 use crate::args::Options;
 use crate::client::Endpoint;
@@ -24,8 +25,8 @@ use crate::{cluster, system};
 
 /// How long a running node may take to see that its clock has been shifted.
 const CLOCK_LAG: Duration = Duration::from_secs(2);
-/// What each run of a node logs as it begins to answer.
-const CAUGHT_UP: &str = "caught up head=";
+/// The nodes inherit it.
+const PLANTED_BUG: &str = "FOREWARN_PLANTED_BUG";
 
 /// A seat, which is a set of ports, and the member that has it. The record names nodes by seat.
 pub(super) struct Node {
@@ -44,14 +45,14 @@ pub(super) struct Node {
     binary: PathBuf,
     /// During an upgrade: the old executable and the next, of which each start takes the other.
     executables: Option<[PathBuf; 2]>,
-    archives: Vec<String>,
+    pub archives: Vec<String>,
     cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
-    /// How much of its log has been read, and when.
-    log_read: (u64, u64),
-    /// Whether its files, or its old copy, may hold damage that it has had no cause to find.
+    log: Log,
+    /// Whether its files may hold damage that it has had no cause to find, and whether its old copy may.
     pub flipped: bool,
+    has_flipped_copy: bool,
     network: Arc<Network>,
     recorder: Arc<Recorder>,
 }
@@ -110,8 +111,9 @@ pub(super) async fn create(
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
             process: None,
-            log_read: (0, 0),
+            log: Log::default(),
             flipped: false,
+            has_flipped_copy: false,
             network: network.clone(),
             recorder: recorder.clone(),
         };
@@ -126,14 +128,24 @@ pub(super) async fn create(
 impl Node {
     /// Gives the seat to the member `id`, whose folder exists, and puts it behind the proxy.
     fn take_seat(&mut self, id: usize) -> Result<()> {
-        (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
-        self.log_read.0 = 0;
-        network::move_behind_proxy(&self.dir, self.endpoint.address.port())?;
+        self.occupy(id)?;
         if !self.archives.is_empty() {
             self.set_archives()?;
         }
-        self.vacant.store(false, Relaxed);
         self.keep_old_copy()
+    }
+
+    fn occupy(&mut self, id: usize) -> Result<()> {
+        (self.id, self.dir, self.flipped) = (id, self.cluster_dir.join(format!("node{id}")), false);
+        self.log.length = 0;
+        self.vacant.store(false, Relaxed);
+        network::move_behind_proxy(&self.dir, self.endpoint.address.port())
+    }
+
+    /// Gives the seat to a founder of another cluster, with the settings that it has.
+    pub fn move_to(&mut self, cluster_dir: &Path) -> Result<()> {
+        (self.cluster_dir, self.is_replica) = (cluster_dir.into(), false);
+        self.occupy(self.seat)
     }
 
     fn set_archives(&self) -> Result<()> {
@@ -162,6 +174,10 @@ impl Node {
 
     pub fn cluster_dir(&self) -> &Path {
         &self.cluster_dir
+    }
+
+    pub fn binary(&self) -> &Path {
+        &self.binary
     }
 
     /// Starts an operator's command on the cluster.
@@ -217,7 +233,7 @@ impl Node {
         }
         writeln!(
             log,
-            "--- started at {:.1} s of the fault run, as {}",
+            "{STARTED} {:.1} s of the fault run, as {}",
             at as f64 / 1e6,
             self.binary.display()
         )?;
@@ -260,34 +276,33 @@ impl Node {
         Some(status)
     }
 
-    /// Records the runs that have caught up since the last call.
+    /// Records what its log has gained since the last call.
     pub fn read_log(&mut self) -> Result<()> {
-        let Ok(mut log) = File::open(self.dir.join("node.log")) else { return Ok(()) };
-        let after = std::mem::replace(&mut self.log_read.1, self.recorder.now());
-        log.seek(SeekFrom::Start(self.log_read.0))?;
-        let (mut log, mut line) = (BufReader::new(log), Vec::new());
-        while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            self.log_read.0 += line.len() as u64;
-            if String::from_utf8_lossy(&std::mem::take(&mut line)).contains(CAUGHT_UP) {
-                let by = self.recorder.now();
-                self.recorder.put(Event::CaughtUp { after, by, node: self.seat });
-            }
-        }
-        Ok(())
+        let is_damaged = self.flipped || std::env::var_os(PLANTED_BUG).is_some();
+        let subject =
+            Subject { node: self.seat, is_damaged, has_archives: !self.archives.is_empty() };
+        Ok(self.log.read(&self.dir.join("node.log"), subject, &self.recorder)?)
     }
 
     pub fn last_words(&self) -> String {
-        let log = fs::read_to_string(self.dir.join("node.log")).unwrap_or_default();
-        log.lines().next_back().unwrap_or_default().to_owned()
+        last_line(&self.dir.join("node.log"))
+    }
+
+    pub fn operators_last_words(&self) -> String {
+        last_line(&self.cluster_dir.join("operator.log"))
     }
 
     /// Saves the stopped node's data for [`Self::roll_back`].
-    pub fn keep_old_copy(&self) -> Result<()> {
+    pub fn keep_old_copy(&mut self) -> Result<()> {
+        self.has_flipped_copy = self.flipped;
         mirror(&self.dir.join("data"), &self.dir.join("old-data"))
     }
 
     pub fn roll_back(&mut self) -> Result<()> {
         self.kill();
+        // What it logged must be read while its damage still explains that.
+        self.read_log()?;
+        self.flipped = self.has_flipped_copy;
         // Otherwise the node could tell that its data is old.
         fs::write(self.dir.join("remembered"), "")?;
         mirror(&self.dir.join("old-data"), &self.dir.join("data"))
@@ -295,6 +310,8 @@ impl Node {
 
     pub fn empty(&mut self) -> Result<()> {
         self.kill();
+        self.read_log()?;
+        self.flipped = false;
         remove(&self.dir.join("data"))
     }
 
@@ -339,6 +356,10 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+fn last_line(path: &Path) -> String {
+    fs::read_to_string(path).unwrap_or_default().lines().next_back().unwrap_or_default().to_owned()
 }
 
 fn files_under(dir: &Path) -> Vec<PathBuf> {

@@ -17,8 +17,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::record::{Recorder, Span};
-use crate::client::{Endpoint, Reply, Response, batch_body, replies};
+use super::record::{Asked, Event, Failed, Lack, Recorder, Span};
+use crate::client::{Endpoint, Reply, Response, RpcError, batch_body, replies};
 
 /// Longer than most pauses, so that what a node answers on waking is recorded.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,6 +50,15 @@ impl Ports {
             waiting: 0.into(),
         };
         Self { ports: endpoints.into_iter().map(port).collect(), recorder }
+    }
+
+    /// The same nodes, on connections of their own, for a client with that key or none.
+    pub fn with_key(&self, key: Option<&str>) -> Result<Self> {
+        let keyed = |port: &Port| {
+            let url = format!("http://{}/{}", port.endpoint.address, key.unwrap_or_default());
+            Ok((url.parse()?, port.vacant.clone()))
+        };
+        Ok(Self::new(self.ports.iter().map(keyed).collect::<Result<_>>()?, self.recorder.clone()))
     }
 
     pub fn seated(&self) -> Vec<usize> {
@@ -94,6 +103,29 @@ impl Ports {
         Some((span, replies?.into_iter().map(|reply| reply.result).collect::<Option<_>>()?))
     }
 
+    /// The same for a client's reads, whose failure is recorded. A connection that ends says nothing.
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        node: usize,
+        calls: &[Call],
+        asked: Asked,
+    ) -> Option<(Span, Vec<T>)> {
+        let (span, replies) = self.ask(node, calls).await;
+        let fail = |method: &str, lack| {
+            self.recorder.put(Event::Failed(Failed { span, method: method.into(), asked, lack }));
+        };
+        if replies.is_none() && Duration::from_micros(span.end - span.start) >= PATIENCE {
+            fail(calls[0].0, Lack::Silence);
+        }
+        let results = replies?.into_iter().zip(calls).map(|(reply, (method, _))| {
+            if reply.result.is_none() {
+                fail(method, reply.error.map_or(Lack::Null, Into::into));
+            }
+            reply.result
+        });
+        Some((span, results.collect::<Option<_>>()?))
+    }
+
     /// Tries `nodes` in turn, over and over, until one gives every result. The caller bounds it.
     pub async fn insist<T: DeserializeOwned>(
         &self,
@@ -108,6 +140,12 @@ impl Ports {
             }
             sleep(RETRY).await;
         }
+    }
+}
+
+impl From<RpcError> for Lack {
+    fn from(RpcError { code, message, .. }: RpcError) -> Self {
+        Self::Error { code, message }
     }
 }
 
@@ -128,6 +166,12 @@ impl Port {
             ensure!(stream.read_buf(&mut bytes).await? > 0, "the connection closed");
             if let Some(response) = Response::parse(&bytes)? {
                 let mut replies = replies::<T>(&response.body)?;
+                // The whole request was refused, as for its key.
+                if let [Reply { id: None, error: Some(error), .. }] = &replies[..] {
+                    let refuse =
+                        |id| Reply { id: Some(id), result: None, error: Some(error.clone()) };
+                    return Ok((0..calls.len()).map(refuse).collect());
+                }
                 replies.sort_by_key(|reply| reply.id);
                 ensure!(replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)));
                 self.idle.lock().expect("no panics").push(stream);

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::clients::{Clients, item, locker};
 use super::corner::{Header, header_call, number, sweep_input, words};
 use super::ports::Call;
-use super::record::{Batch, Called, Event, Logs, Span, Traced, TransactionId};
+use super::record::{Asked, Batch, Called, Event, Logs, Span, Traced, TransactionId};
 
 const GAP: Duration = Duration::from_millis(40);
 const HEAD_TAGS: [&str; 4] = ["latest", "safe", "finalized", "pending"];
@@ -34,7 +34,7 @@ pub(super) async fn keep_asking(all: Arc<Clients>, mut random: SmallRng) {
 
 pub(super) async fn trace(all: &Clients, node: usize, id: TransactionId, hash: B256) {
     let call = ("debug_traceTransaction", json!([hash, {"tracer": "callTracer"}]));
-    if let Some((span, traces)) = all.ports.results::<Value>(node, &[call]).await {
+    if let Some((span, traces)) = all.ports.read::<Value>(node, &[call], Asked::Past).await {
         let returned = returned(&traces[0]["output"]);
         all.ports.recorder.put(Event::Traced(Traced { id, span, returned }));
     }
@@ -58,12 +58,13 @@ async fn ask_at(
     all: &Clients,
     node: usize,
     block: Option<u64>,
+    asked: Asked,
     call: impl FnOnce(Value) -> Call,
 ) -> Option<(Span, u64, Value)> {
     let call = call(block.map_or(json!("latest"), |number| json!(U64::from(number))));
     let head = block.is_none().then(|| ("eth_blockNumber", json!([])));
     let calls: Vec<_> = [call].into_iter().chain(head).collect();
-    let (span, mut results) = all.ports.results::<Value>(node, &calls).await?;
+    let (span, mut results) = all.ports.read::<Value>(node, &calls, asked).await?;
     let block = block.unwrap_or_else(|| number(&results[1]) as u64);
     Some((span, block, results.swap_remove(0)))
 }
@@ -81,10 +82,11 @@ async fn logs(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Event
         (filter["fromBlock"], filter["toBlock"]) = (json!(U64::from(first)), last);
         ("eth_getLogs", json!([filter]))
     };
-    let (span, last, found) = ask_at(all, node, last, query).await?;
+    let (latest, asked) = (last.is_none(), Asked::Block(last.unwrap_or(first)));
+    let (span, last, found) = ask_at(all, node, last, asked, query).await?;
     let found = if let Value::Array(found) = found { found } else { vec![found] };
     let shown = found.into_iter().map(Into::into).collect();
-    Some(Event::Logs(Logs { span, first, last, lockers, shown }))
+    Some(Event::Logs(Logs { span, first, last, latest, lockers, shown }))
 }
 
 async fn call(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Event> {
@@ -95,7 +97,9 @@ async fn call(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Event
         true => ("debug_traceCall", json!([sweep, block, {"tracer": "callTracer"}])),
         false => ("eth_call", json!([sweep, block])),
     };
-    let (span, block, result) = ask_at(all, node, some_block(all, random), call).await?;
+    let block = some_block(all, random);
+    let asked = block.map_or(Asked::Head, Asked::Block);
+    let (span, block, result) = ask_at(all, node, block, asked, call).await?;
     let returned = returned(if is_traced { &result["output"] } else { &result });
     Some(Event::Called(Called { span, block, from, to, returned }))
 }
@@ -107,9 +111,10 @@ async fn batch(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Even
     let mut calls = vec![header_call(tag())];
     calls.extend(items.map(|item| all.corner.item_call(item, &tag())));
     calls.push(header_call(tag()));
-    let (span, results) = all.ports.results::<Value>(node, &calls).await?;
+    let pending = calls.iter().any(|(_, params)| params.to_string().contains("pending"));
+    let (span, results) = all.ports.read::<Value>(node, &calls, Asked::Head).await?;
     let headers = [results.first()?, results.last()?].map(Header::deserialize);
     let numbers = headers.map(|header| header.map_or(u64::MAX, |it| it.number.to())).into();
     let values = items.into_iter().zip(results[1..].iter().map(number)).collect();
-    Some(Event::Batch(Batch { span, numbers, values }))
+    Some(Event::Batch(Batch { span, numbers, pending, values }))
 }

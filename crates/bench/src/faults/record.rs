@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Instant, SystemTime};
@@ -13,7 +14,7 @@ use alloy_primitives::{Address, B256};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
 
 /// Numbers the transactions of one record.
 pub(super) type TransactionId = u64;
@@ -31,6 +32,10 @@ pub(super) enum Event {
     Called(Called),
     Traced(Traced),
     Batch(Batch),
+    Walk(Walk),
+    Failed(Failed),
+    Knocked(Knocked),
+    Restored(Restored),
     /// A block of the chain as it stood at the end.
     Block(Block),
     /// One node's whole state at the end.
@@ -40,6 +45,32 @@ pub(super) enum Event {
         kind: String,
         nodes: Vec<usize>,
         held_ms: u64,
+    },
+    /// Every node serves again.
+    Whole {
+        at: u64,
+    },
+    /// By a node's log, a link broke or the lead moved between these times. A starved machine does that too.
+    Shaken {
+        after: u64,
+        by: u64,
+    },
+    /// Somebody else does the faults, so the record shows none.
+    Unwatched,
+    /// A run of an operator's command failed, though it was not interrupted.
+    Declined {
+        during: Range<u64>,
+        command: String,
+    },
+    /// The rules became these at some moment of that time.
+    Ruled {
+        during: Range<u64>,
+        rules: Rules,
+    },
+    /// A guest's key was ended at some moment of that time.
+    Dismissed {
+        during: Range<u64>,
+        guest: usize,
     },
     /// A new process of this node began no sooner than `at`.
     Started {
@@ -52,17 +83,42 @@ pub(super) enum Event {
         by: u64,
         node: usize,
     },
+    /// A node that had caught up restarted in place.
+    Restarted {
+        at: u64,
+        node: usize,
+        cause: Option<Cause>,
+    },
     /// A node stopped by itself, or did not come back when it could have.
     Outage {
         at: u64,
         what: String,
     },
-    /// The outcome of `forewarn replay` or `forewarn verify`. `flipped`: we damaged its files.
+    /// The outcome of `forewarn replay` or `forewarn verify`. `flipped`: we damaged its files, which
+    /// are then only verified.
     Audited {
         node: usize,
         flipped: bool,
         complaint: Option<String>,
     },
+}
+
+/// Why the manual lets a node restart in place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Cause {
+    /// By an operator's command.
+    Ordered,
+    /// We flipped its bits, or it has a planted bug.
+    Damaged,
+    /// Only an archive or a peer's state can bring it up to date.
+    LeftBehind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Rules {
+    pub base_fee: u128,
+    /// The one wallet that may not send.
+    pub barred: Option<usize>,
 }
 
 /// The recorder's own corner of the chain, which nobody else touches, once it is funded.
@@ -78,13 +134,6 @@ pub(super) struct Opening {
     pub lockers: Address,
     /// Each starts at nonce zero, with this balance.
     pub wallets: Vec<(Address, u128)>,
-}
-
-impl Opening {
-    /// The only other base fee that a change of rules sets.
-    pub fn reduced_gas_price(&self) -> u128 {
-        self.gas_price / 2
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,6 +271,108 @@ pub(super) struct Feed {
     pub wanted: Wanted,
     /// Each notification, or each poll that had a result.
     pub deliveries: Vec<(Span, Vec<Shown>)>,
+    pub end: End,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum End {
+    /// The client left at this time, and had heard of no end.
+    Left(u64),
+    /// The connection ended, or a poll's reply was lost.
+    Cut,
+    /// The filter's own node answered this poll with `filter not found`.
+    NotFound(Span),
+}
+
+/// A client's way through a statement or a feed, by its cursors. Each step may be at another node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Walk {
+    pub wanted: Wanted,
+    /// Its `fromBlock`.
+    pub first: u64,
+    pub way: Way,
+    pub pages: Vec<Page>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Way {
+    Ascending,
+    Descending,
+    /// Ascending, and on past the end, by pages and subscriptions.
+    Following,
+}
+
+/// A page, or all that one subscription gave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Page {
+    pub span: Span,
+    pub shown: Vec<Shown>,
+    /// Its `nextCursor` was null.
+    pub is_last: bool,
+}
+
+/// A batch of reads that did not get every result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Failed {
+    pub span: Span,
+    pub method: String,
+    pub asked: Asked,
+    pub lack: Lack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Asked {
+    /// The newest state.
+    Head,
+    /// What needs this block, which may not exist yet.
+    Block(u64),
+    /// What some node has shown: a transaction, or a cursor.
+    Past,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Lack {
+    Null,
+    Error {
+        code: i64,
+        message: String,
+    },
+    /// For as long as a client waits.
+    Silence,
+}
+
+/// A request to a closed cluster for its newest block, with a guest's key or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Knocked {
+    pub span: Span,
+    pub guest: Option<usize>,
+    /// That block's number, unless the key was refused.
+    pub served: Option<u64>,
+}
+
+/// A cluster that was restored from the run's archives, once the nodes had stopped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Restored {
+    /// The newest block that a node had dropped.
+    pub trimmed_to: u64,
+    /// Or why no archive could be restored.
+    pub cluster: Result<Revived, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Revived {
+    /// The last block that it has from the old cluster.
+    pub block: u64,
+    /// The newest of those that the record has too.
+    pub shared: (u64, B256),
+    /// Of a block of its own.
+    pub base_fee: u128,
+    pub values: Vec<(Item, u128)>,
+    /// Every transfer to the lockers, in ascending order.
+    pub statement: Vec<Shown>,
+    /// Whether it takes a cursor in the record's last block.
+    pub knows_last_cursor: bool,
+    pub knocks: Vec<Knocked>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -229,6 +380,11 @@ pub(super) enum Wanted {
     Blocks,
     /// Those of sweeps into these lockers. If there are none, those of every sweep.
     Logs(Vec<u64>),
+    Transfers {
+        account: Address,
+        /// Only those to it, or only those from it.
+        is_inward: Option<bool>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,6 +393,7 @@ pub(super) enum Shown {
     Hash(B256),
     Head(u64, B256),
     Log(Log),
+    Transfer(Transfer),
     /// None of these, or a log marked as removed.
     Other(String),
 }
@@ -252,12 +409,26 @@ pub(super) struct Log {
     pub logged: Vec<u128>,
 }
 
+/// Of ether.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    pub block: u64,
+    pub block_hash: B256,
+    pub index: u64,
+    pub hash: B256,
+    pub from: Address,
+    pub to: Address,
+    pub value: u128,
+}
+
 /// An answered `eth_getLogs`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Logs {
     pub span: Span,
     pub first: u64,
     pub last: u64,
+    /// That block was asked for as `latest`.
+    pub latest: bool,
     /// As in [`Wanted::Logs`].
     pub lockers: Vec<u64>,
     pub shown: Vec<Shown>,
@@ -287,6 +458,8 @@ pub(super) struct Batch {
     pub span: Span,
     /// The number in each header that it asked for.
     pub numbers: Vec<u64>,
+    /// One of the tags was `pending`.
+    pub pending: bool,
     pub values: Vec<(Item, u128)>,
 }
 

@@ -19,15 +19,19 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) use self::aimed::Aim;
-use super::corner::{CLIENTS, Corner, HURRIED, LOCKERS, SEND_SYNC};
+use super::corner::{CLIENTS, Corner, HURRIED, LOCKERS, OUTSIDER, SEND_SYNC};
+use super::guests::{self, Guest};
 use super::ports::{Ports, RETRY};
-use super::record::{Action, Answer, Event, Item, LookedUp, Sent, Signed, TransactionId};
-use super::{feeds, queries};
+use super::record::{
+    Action, Answer, Asked, Event, Failed, Item, LookedUp, Sent, Signed, TransactionId,
+};
+use super::{feeds, queries, walks};
 use crate::client::{self, Reply};
 
 const READERS: usize = 24;
 const FEEDS: usize = 12;
 const QUERIERS: usize = 6;
+const WALKERS: usize = 4;
 const READ_GAP: Duration = Duration::from_millis(40);
 /// Committed transactions that a client keeps, to send again and to look up.
 const KEPT: usize = 32;
@@ -35,7 +39,11 @@ const KEPT: usize = 32;
 pub(super) struct Clients {
     pub ports: Ports,
     pub corner: Corner,
+    /// None unless the cluster is closed.
+    pub guests: Vec<Guest>,
     pub stop: AtomicBool,
+    /// For each node, when the last send that it answered with a receipt had left.
+    pub paid: Mutex<HashMap<usize, u64>>,
     /// Every transaction signed, and whether a client has seen a receipt for it.
     pub signed: Mutex<HashMap<B256, (TransactionId, bool)>>,
     /// The newest block in any answer.
@@ -58,9 +66,10 @@ enum Accepted {
 }
 
 impl Clients {
-    pub fn new(ports: Ports, corner: Corner) -> Self {
+    pub fn new(ports: Ports, corner: Corner, guests: Vec<Guest>) -> Self {
         let newest = corner.opening.block.into();
-        Self { ports, corner, stop: false.into(), signed: Mutex::default(), newest }
+        let (paid, signed) = Default::default();
+        Self { ports, corner, guests, stop: false.into(), paid, signed, newest }
     }
 
     /// Offers up to `rate` transactions a second until `stop`, and then waits for every answer.
@@ -82,6 +91,15 @@ impl Clients {
         }
         for wallet in HURRIED.filter(|_| aim.is_none()) {
             tasks.spawn(self.payer(wallet, &mut seeds).hurry());
+        }
+        if aim.is_none() {
+            tasks.spawn(self.payer(OUTSIDER, &mut seeds).keep_trying());
+        }
+        for turn in 0..WALKERS {
+            tasks.spawn(walks::keep_walking(self.clone(), turn, SmallRng::from_rng(&mut seeds)));
+        }
+        for turn in 0..self.guests.len() {
+            tasks.spawn(guests::keep_knocking(self.clone(), turn, SmallRng::from_rng(&mut seeds)));
         }
         tasks.join_all().await;
     }
@@ -126,6 +144,7 @@ impl Clients {
             let answer = match replies.next() {
                 Some(Reply { result: Some(Accepted::Receipt(receipt)), .. }) => {
                     self.newest.fetch_max(receipt.block_number.to(), Relaxed);
+                    self.paid.lock().expect("no panics").insert(node, span.start);
                     let mut signed = self.signed.lock().expect("no panics");
                     signed.insert(transaction.hash, (transaction.id, true));
                     Answer::Receipt(receipt.into())
@@ -154,9 +173,12 @@ impl Clients {
             return false;
         };
         let all = replies.iter().all(|reply| reply.result.is_some());
-        for (&(id, _), reply) in wanted.iter().zip(replies).filter(|(_, it)| it.error.is_none()) {
-            let receipt = reply.result.map(Into::into);
-            self.ports.recorder.put(Event::LookedUp(LookedUp { id, span, receipt }));
+        for (&(id, _), reply) in wanted.iter().zip(replies) {
+            let (method, receipt) = (calls[0].0.into(), reply.result.map(Into::into));
+            self.ports.recorder.put(match reply.error.map(Into::into) {
+                Some(lack) => Event::Failed(Failed { span, method, asked: Asked::Past, lack }),
+                None => Event::LookedUp(LookedUp { id, span, receipt }),
+            });
         }
         all
     }
@@ -203,6 +225,16 @@ impl Payer {
                 self.ask_nonce().await;
             }
             sleep_until(began + gap * (self.signed - signed)).await;
+        }
+    }
+
+    /// Pays now and then, whether or not the rules let it.
+    async fn keep_trying(mut self) {
+        while !self.all.stop.load(Relaxed) {
+            let payment = self.payment(self.nonce);
+            self.offer(vec![vec![payment]]).await;
+            self.ask_nonce().await;
+            sleep(READ_GAP).await;
         }
     }
 

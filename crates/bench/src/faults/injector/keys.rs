@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rand::RngExt;
 
-use super::{Change, Injector, Kind};
+use super::{Effect, Injector, Kind};
 
 impl Injector {
     /// No other change may be under way.
@@ -24,12 +24,20 @@ impl Injector {
 
     /// For any command that leaves the members as they are.
     pub(super) fn begin_command(&mut self, arguments: Vec<String>) -> Result<()> {
-        let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
-        let kill_at = began + Duration::from_millis(self.random.random_range(0..1_000));
-        let (kill_at, members_min) =
-            (self.random.random::<bool>().then_some(kill_at), self.all_but(&[]).len());
-        self.change =
-            Some(Change { arguments, command, began, kill_at, leaving: None, members_min });
+        self.begin_order(arguments, None)
+    }
+
+    /// The same, and records the effect once the command has succeeded.
+    pub(super) fn begin_order(
+        &mut self,
+        arguments: Vec<String>,
+        effect: Option<Effect>,
+    ) -> Result<()> {
+        let kill_at = Instant::now() + Duration::from_millis(self.random.random_range(0..1_000));
+        let kill_at = self.random.random::<bool>().then_some(kill_at);
+        self.begin(arguments, None, None)?;
+        let change = self.change.as_mut().expect("it has just begun");
+        (change.kill_at, change.effect) = (kill_at, effect);
         Ok(())
     }
 }

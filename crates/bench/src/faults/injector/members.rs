@@ -4,6 +4,7 @@
 //! The cluster never has fewer members than it began with. A new node takes a vacant seat's ports.
 //! A replica may be replaced too, or promoted while another is left.
 
+use std::os::unix::process::ExitStatusExt;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
@@ -11,13 +12,17 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::access::go_on_with_removal;
 use super::forks::postpone;
 use super::sites::site_of;
 use super::{Health, Injector, Kind};
 use crate::faults::COMEBACK;
+use crate::faults::record::{Event, Rules};
 
 /// The most members that are added, beyond those at the start.
 pub(super) const GROWTH_MAX: usize = 2;
+/// The characters of a command that the record keeps.
+const COMMAND_SHOWN: usize = 100;
 
 pub(in crate::faults) fn spare_seats(kind: Kind, founders: usize, replicas: usize) -> usize {
     // A replacement joins before its predecessor leaves, and so needs one more.
@@ -33,12 +38,22 @@ pub(in crate::faults) fn spare_seats(kind: Kind, founders: usize, replicas: usiz
 pub(super) struct Change {
     pub arguments: Vec<String>,
     pub command: Child,
-    pub began: Instant,
+    /// When the command was first run, and last, by the recorder's clock.
+    began: u64,
+    rerun: u64,
+    pub effect: Option<Effect>,
     /// When the command is to be interrupted.
     pub kill_at: Option<Instant>,
     pub leaving: Option<usize>,
     /// The fewest members that the cluster has before, during or after it.
     pub members_min: usize,
+}
+
+/// What clients must see of a command.
+#[derive(Clone, Copy)]
+pub(super) enum Effect {
+    Rules(Rules),
+    Dismissal(usize),
 }
 
 impl Drop for Change {
@@ -89,9 +104,17 @@ impl Injector {
         if let Some(at) = joining {
             self.start_newcomer(at, &mut arguments)?;
         }
-        let (command, began) = (self.nodes[0].operate(&arguments)?, Instant::now());
-        self.change =
-            Some(Change { arguments, command, began, kill_at: None, leaving, members_min });
+        let (began, command) = (self.ports.recorder.now(), self.nodes[0].operate(&arguments)?);
+        self.change = Some(Change {
+            arguments,
+            command,
+            began,
+            rerun: began,
+            effect: None,
+            kill_at: None,
+            leaving,
+            members_min,
+        });
         Ok(())
     }
 
@@ -122,7 +145,13 @@ impl Injector {
             change.command.kill()?;
         }
         let (status, command) = (change.command.try_wait()?, change.arguments.join(" "));
+        let (recorder, during) = (&self.ports.recorder, change.began..self.ports.recorder.now());
         if status.is_some_and(|status| status.success()) {
+            match change.effect {
+                Some(Effect::Rules(rules)) => recorder.put(Event::Ruled { during, rules }),
+                Some(Effect::Dismissal(guest)) => recorder.put(Event::Dismissed { during, guest }),
+                None => {}
+            }
             if let Some(at) = change.leaving {
                 self.nodes[at].dismiss()?;
                 self.health[at] = Health::Vacant;
@@ -131,11 +160,17 @@ impl Injector {
             return Ok(());
         }
         ensure!(
-            change.began.elapsed() < 2 * COMEBACK,
+            Duration::from_micros(during.end - during.start) < 2 * COMEBACK,
             "`{command}` does not finish: see operator.log"
         );
-        if status.is_some() {
+        if let Some(status) = status {
+            go_on_with_removal(&mut change.arguments, &self.nodes[0].operators_last_words());
+            if status.signal().is_none() && change.arguments.join(" ") == command {
+                let command = command.chars().take(COMMAND_SHOWN).collect();
+                recorder.put(Event::Declined { during: change.rerun..during.end, command });
+            }
             postpone(&mut change.arguments);
+            change.rerun = during.end;
             change.command = self.nodes[0].operate(&change.arguments)?;
         }
         Ok(())

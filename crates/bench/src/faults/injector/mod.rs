@@ -3,11 +3,13 @@
 //! A node counts as faulty from its fault until it serves again. The seed fixes the draws, but who
 //! leads and who is back depend on timing, so a seed repeats a run only roughly.
 
+mod access;
 mod forks;
 mod keys;
 mod members;
 mod promotions;
 mod replicas;
+mod restores;
 mod rules;
 mod sites;
 mod upgrade;
@@ -27,13 +29,13 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 pub(super) use self::forks::write_oldest_genesis;
-use self::members::Change;
 pub(super) use self::members::spare_seats;
+use self::members::{Change, Effect};
 pub(super) use self::sites::first_sites;
 use super::COMEBACK;
 use super::nodes::Node;
 use super::ports::{Ports, RETRY};
-use super::record::Event;
+use super::record::{Event, Rules};
 use crate::cluster::Role;
 use crate::network::{Cut, Network};
 use crate::world::name_of;
@@ -41,6 +43,8 @@ use crate::world::name_of;
 /// One fails the run, which still goes on to see what else breaks.
 const DEATHS_MAX: u32 = 4;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
+/// Longer than the judge takes a fault to last after its end.
+const CALM: Duration = Duration::from_secs(6);
 const YEAR: i64 = 365 * 86_400;
 /// In seconds, either way. The least is within what the nodes tolerate.
 const SHIFTS: [i64; 6] = [1, 4, 60, 3600, YEAR, 54 * YEAR];
@@ -99,6 +103,8 @@ pub(crate) enum Kind {
     Promote,
     /// A majority is destroyed, and a forced start puts replicas and new nodes in its place. Then the same.
     LoseMajority,
+    /// A client's key is ended, on a cluster that is closed. Then the same.
+    RemoveClient,
 }
 
 enum Health {
@@ -126,8 +132,12 @@ pub(super) struct Injector {
     was_blackout: bool,
     /// The operator that [`Kind::Operator`] adds has not been revoked since.
     has_visitor: bool,
-    /// The commands of [`Kind::Rules`], the next one first.
-    rule_changes: Vec<String>,
+    /// The commands of [`Kind::Rules`], the next one first, each with the rules after it.
+    rule_changes: Vec<(String, Rules)>,
+    /// How many guests' keys have been ended.
+    dismissed: usize,
+    /// Every node served when they were last looked at.
+    was_whole: bool,
     /// How many forks have been ordered.
     fork: usize,
     /// Processes that ended with no cause from us.
@@ -141,20 +151,13 @@ pub(super) struct Injector {
 impl Injector {
     /// Starts the nodes, and waits until all serve.
     pub async fn start(
-        mut nodes: Vec<Node>,
+        nodes: Vec<Node>,
         ports: Ports,
         network: Arc<Network>,
         seed: u64,
     ) -> Result<Self> {
         let founders = nodes.iter().filter(|node| !node.vacant.load(Relaxed)).count();
-        nodes[..founders].iter_mut().try_for_each(Node::resume)?;
-        // Four nodes wait for the operator's word. Whether they start is judged below.
-        let word = (founders == 4).then(|| nodes[0].operate(&["resume".into()])).transpose()?;
-        if let Some(mut word) = word {
-            tokio::task::spawn_blocking(move || word.wait()).await??;
-        }
-        let health = |at| if at < founders { Health::Returning } else { Health::Vacant };
-        let health = (0..nodes.len()).map(health).collect();
+        let health = nodes.iter().map(|_| Health::Vacant).collect();
         let random = SmallRng::seed_from_u64(!seed);
         let mut injector = Self {
             nodes,
@@ -166,15 +169,28 @@ impl Injector {
             was_blackout: seed.is_multiple_of(2),
             has_visitor: false,
             rule_changes: Vec::new(),
+            dismissed: 0,
+            was_whole: false,
             fork: 0,
             deaths: 0,
             ports,
             network,
             random,
         };
-        injector.await_room(injector.tolerated()).await?;
+        injector.start_founders().await?;
         injector.add_replicas().await?;
         Ok(injector)
+    }
+
+    async fn start_founders(&mut self) -> Result<()> {
+        self.nodes[..self.founders].iter_mut().try_for_each(Node::resume)?;
+        self.health[..self.founders].fill_with(|| Health::Returning);
+        // Four nodes wait for the operator's word. Whether they start is judged below.
+        if self.founders == 4 {
+            let mut word = self.nodes[0].operate(&["resume".into()])?;
+            tokio::task::spawn_blocking(move || word.wait()).await??;
+        }
+        self.await_room(self.tolerated()).await
     }
 
     /// Ends with every fault undone and every node serving, or fails.
@@ -193,6 +209,16 @@ impl Injector {
         self.finish_change().await?;
         self.await_room(self.tolerated()).await?;
         self.await_fork().await
+    }
+
+    /// With no fault under way: every node must give a receipt again. Then the clients have some time of calm.
+    pub async fn calm_down(&mut self, has_paid: impl Fn(usize) -> bool) -> Result<()> {
+        let deadline = Instant::now() + COMEBACK;
+        while let Some(at) = self.ports.seated().into_iter().find(|&at| !has_paid(at)) {
+            ensure!(Instant::now() < deadline, "node {at} takes no payment at the end");
+            self.tend().await?;
+        }
+        self.pass(CALM).await
     }
 
     fn tolerated(&self) -> usize {
@@ -222,13 +248,19 @@ impl Injector {
         }
         if matches!(
             kind,
-            Kind::RenewKeys | Kind::Operator | Kind::ReplaceAuthority | Kind::Rules | Kind::Fork
+            Kind::RenewKeys
+                | Kind::Operator
+                | Kind::ReplaceAuthority
+                | Kind::Rules
+                | Kind::Fork
+                | Kind::RemoveClient
         ) {
             self.finish_change().await?;
             self.announce(kind, &[], Duration::ZERO);
             return match kind {
                 Kind::Rules => self.begin_rule_change(),
                 Kind::Fork => self.begin_fork(),
+                Kind::RemoveClient => self.begin_dismissal(),
                 _ => self.begin_rotation(kind),
             };
         }
@@ -459,12 +491,17 @@ impl Injector {
                 None => {}
             }
         }
+        let is_whole = self.health.iter().all(|it| matches!(it, Health::Serving | Health::Vacant));
+        if !std::mem::replace(&mut self.was_whole, is_whole) && is_whole {
+            self.ports.recorder.put(Event::Whole { at: self.ports.recorder.now() });
+        }
         sleep(RETRY).await;
         Ok(())
     }
 
-    /// Stops the nodes as an operator would, and has each checked: one by replay, the rest by verify.
-    pub async fn stop_and_audit(mut self) -> Result<()> {
+    /// Stops the nodes as an operator would, and has each checked: by replay one that has had no bit
+    /// flipped, and the rest by verify.
+    pub async fn stop_and_audit(&mut self) -> Result<()> {
         self.nodes.iter().for_each(|node| node.signal(libc::SIGTERM));
         let deadline = Instant::now() + COMEBACK;
         for (id, node) in self.nodes.iter_mut().enumerate() {
@@ -476,8 +513,10 @@ impl Injector {
                 sleep(RETRY).await;
             }
         }
-        self.nodes.retain(|node| !node.vacant.load(Relaxed));
-        let (last, rest) = self.nodes.split_last().expect("a cluster has nodes");
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter(|node| !node.vacant.load(Relaxed)));
+        nodes.sort_by_key(|node| !node.flipped);
+        let (last, rest) = nodes.split_last().expect("a cluster has nodes");
+        ensure!(!last.flipped, "every node has had bits flipped, so none can be replayed");
         std::thread::scope(|scope| {
             let replay = scope.spawn(|| last.audit("replay"));
             rest.iter().try_for_each(|node| node.audit("verify"))?;

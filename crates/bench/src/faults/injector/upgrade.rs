@@ -1,6 +1,6 @@
 //! The end of an upgrade, in a run whose nodes have had two executables.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::{Injector, Kind};
 
@@ -14,11 +14,7 @@ impl Injector {
             }
         }
         self.await_replicas().await?;
-        let mut command = self.nodes[0].operate(&["finalize-upgrade".into()])?;
-        while command.try_wait()?.is_none() {
-            self.tend().await?;
-        }
-        ensure!(command.wait()?.success(), "cannot finalize the upgrade: see operator.log");
+        self.run_once(&["finalize-upgrade"]).await?;
         eprintln!("{:7.1} s  the upgrade is finalized", self.ports.recorder.now() as f64 / 1e6);
         Ok(())
     }

@@ -8,8 +8,11 @@ use crate::faults::record::{Answer, Item, LookedUp, Read, Sent};
 
 /// EIP-7966's "not ready", and EIP-1474's "unavailable" and "limit exceeded".
 const NOT_TAKEN: [i64; 3] = [5, -32_002, -32_005];
-/// Refusals that rest on the load, not on any state.
-const FOR_LOAD: [&str; 2] = ["txpool is full", "transaction takes too long"];
+/// EIP-7966's "timeout".
+const UNKNOWN: i64 = 4;
+const TOO_LONG: &str = "transaction takes too long";
+/// The refusal that rests on the load, not on any state.
+pub(super) const FOR_LOAD: &str = "txpool is full";
 
 pub(super) fn transaction(history: &History, transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { signed, sends, receipts, place } = transaction;
@@ -42,8 +45,12 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
             });
             continue;
         };
+        // No transaction of these clients is slow, and their key is never ended.
+        let is_possible = (is_refusal(*code) || NOT_TAKEN.contains(code) || *code == UNKNOWN)
+            && !message.starts_with(TOO_LONG);
+        verdict.check(Promise::AdvisoryHints, is_possible, || format!("{signed:?}: {sent:?}"));
         all_turned_away &= is_refusal(*code) || NOT_TAKEN.contains(code);
-        if is_refusal(*code) && !FOR_LOAD.iter().any(|it| message.starts_with(it)) {
+        if is_refusal(*code) && !message.starts_with(FOR_LOAD) {
             let receipted = original.is_some_and(|(span, _)| span.end < sent.span.start);
             let invites_another = place.is_some() && message.starts_with("nonce too low");
             verdict.check(Promise::ResubmissionIsSafe, !receipted && !invites_another, || {
@@ -81,7 +88,9 @@ fn refusal(
     } else if message.starts_with("insufficient funds") {
         let have = number_after("have ").filter(|&have| have < history.cost(signed));
         (Item::Balance(signed.wallet), have)
-    } else if message.starts_with(super::finals::EXPIRED) {
+    } else if message.starts_with(super::finals::EXPIRED)
+        || message.starts_with(super::orders::BARRED)
+    {
         return;
     } else {
         // The clients send nothing that could be invalid for any other reason.
@@ -100,6 +109,10 @@ pub(super) fn lookup(history: &History, looked: &LookedUp, verdict: &mut Verdict
         verdict.check(Promise::ExactReads, history.served_before(looked.span) < block, || {
             format!("{looked:?}, though that node had served its block, {block}")
         });
+        let covers = history.receipted.before(looked.span.start) < block;
+        verdict.check(Promise::PendingCoversReceipts, covers, || {
+            format!("{looked:?}, though a receipt had named its block, {block}, or a later one")
+        });
     }
 }
 
@@ -111,6 +124,7 @@ pub(super) fn read(
     verdict: &mut Verdict,
 ) {
     let Read { span, values, .. } = read;
+    verdict.check(Promise::NoFalseNone, true, String::new);
     let Some((number, hash)) = read.block else {
         let floor = history.receipted.before(span.start);
         for &(item, value) in values {
@@ -135,6 +149,14 @@ pub(super) fn read(
         }
     }
     if read.latest {
+        let floor = history.receipted.before(span.start);
+        for &(item, value) in values.iter().filter(|(item, _)| matches!(item, Item::Nonce(_))) {
+            verdict.check(
+                Promise::PendingCoversReceipts,
+                value >= history.value(item, floor),
+                || format!("{span:?}: {item:?} was {value}, which is from before block {floor}"),
+            );
+        }
         let started =
             starts.get(&span.node).and_then(|all| all.iter().rfind(|&&at| at < span.start));
         let missed = started.map_or(0, |&at| history.receipted.before(at));

@@ -2,15 +2,21 @@
 //! begins when it was made.
 
 use super::history::History;
-use super::{Promise, Verdict};
-use crate::faults::record::{Block, Feed, Shown, Span, Wanted};
+use super::{Promise, SECOND, Verdict};
+use crate::faults::record::{End, Feed, Shown, Span};
+
+/// A node closes a socket for which it has had no block in this time.
+const SILENCE_MAX: u64 = 10 * SECOND;
+/// A poll's node that is silent for this long has failed.
+const POLL_MAX: u64 = 5 * SECOND;
 
 pub(super) fn feed(history: &History, feed: &Feed, verdict: &mut Verdict) {
-    let Feed { opened, is_filter, wanted, deliveries } = feed;
+    let Feed { opened, is_filter, wanted, deliveries, end } = feed;
     let promise =
         if *is_filter { Promise::FiltersMissNothing } else { Promise::SubscriptionsSkipNothing };
     let mut due = due_from(history, feed, first_block(history, feed)).peekable();
-    let what = |span, how| format!("{span:?}: {how}, for {wanted:?} since {opened:?}");
+    let what =
+        |span: &Span, how: String| format!("{span:?}: {how}, for {wanted:?} since {opened:?}");
     for (span, all_shown) in deliveries {
         // After one slip, all the rest would be out of step too.
         for shown in all_shown {
@@ -32,6 +38,23 @@ pub(super) fn feed(history: &History, feed: &Feed, verdict: &mut Verdict) {
             }
         }
     }
+    let last = deliveries.last().map_or(*opened, |(span, _)| *span);
+    match *end {
+        End::Left(at) if !is_filter && last.end + SILENCE_MAX < at => {
+            let span = Span { node: opened.node, start: at - SILENCE_MAX, end: at };
+            let missed = due.peek().filter(|(block, _)| *block <= history.served_before(span));
+            // A node that is paused can neither deliver nor close.
+            let may_be_paused = history.troubles.is_unwatched || history.troubles.was_paused(span);
+            let how = || what(&span, format!("nothing came, though its node had {missed:?}"));
+            verdict.check(promise, missed.is_none() || may_be_paused, how);
+        }
+        End::NotFound(span) => {
+            let has_cause = history.troubles.may_have_failed(opened.start..span.end)
+                || span.end - last.start >= POLL_MAX;
+            verdict.check(promise, has_cause, || what(&span, "it was not found".into()));
+        }
+        _ => {}
+    }
 }
 
 /// Where the feed began, if that is after what its node had served, and no later than the first
@@ -44,28 +67,20 @@ fn first_block(history: &History, feed: &Feed) -> u64 {
         }
         Shown::Head(number, _) => Some(*number),
         Shown::Log(log) => Some(log.block),
-        Shown::Other(_) => None,
+        Shown::Transfer(_) | Shown::Other(_) => None,
     });
     let latest = history.first_made_after(feed.opened.end).unwrap_or(u64::MAX);
     began.unwrap_or(u64::MAX).max(history.served_before(feed.opened) + 1).min(latest)
 }
 
-/// All that the feed should show from block `first` on, each after its block.
+/// A filter gives only a block's hash.
 fn due_from<'a>(
     history: &'a History,
     feed: &'a Feed,
     first: u64,
-) -> Box<dyn Iterator<Item = (u64, Shown)> + 'a> {
-    let show = |block: &Block| match feed.is_filter {
-        true => Shown::Hash(block.hash),
-        false => Shown::Head(block.number, block.hash),
-    };
-    match &feed.wanted {
-        Wanted::Blocks => {
-            Box::new(history.blocks.range(first..).map(move |(&at, block)| (at, show(block))))
-        }
-        Wanted::Logs(lockers) => {
-            Box::new(history.logs(first, lockers).map(|log| (log.block, Shown::Log(log.clone()))))
-        }
-    }
+) -> impl Iterator<Item = (u64, Shown)> {
+    history.events(first, &feed.wanted).map(|(block, shown)| match shown {
+        Shown::Head(_, hash) if feed.is_filter => (block, Shown::Hash(hash)),
+        shown => (block, shown),
+    })
 }

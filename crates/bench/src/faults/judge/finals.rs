@@ -3,11 +3,13 @@
 use foldhash::HashMap;
 
 use super::history::{History, Transaction};
-use super::{Promise, Verdict};
+use super::{Promise, SECOND, Verdict};
 use crate::faults::record::{Answer, Event, Fate, Status};
 
 /// How a refusal for lateness begins.
 pub(super) const EXPIRED: &str = "transaction expired";
+/// A node tries for this long to catch up with a leader.
+const UNKNOWN_AFTER: u64 = 5 * SECOND;
 
 pub(super) fn all(history: &History, events: &[Event], verdict: &mut Verdict) {
     let time_of = |block| history.blocks.get(&block).and_then(|it| it.time_ms).unwrap_or(0);
@@ -47,7 +49,7 @@ pub(super) fn all(history: &History, events: &[Event], verdict: &mut Verdict) {
         let Event::Status(status @ Status { id, span, fate: told }) = event else { continue };
         let fate = history.transactions.get(id).and_then(fate_of);
         let is_right = match told {
-            Fate::Unknown => continue,
+            Fate::Unknown => span.end - span.start >= UNKNOWN_AFTER,
             Fate::Pending => {
                 fate.is_none_or(|(_, block)| history.receipted.before(span.start) < block)
             }

@@ -2,18 +2,17 @@
 //! and how far the chain was known to have got at each moment.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
+use alloy_primitives::Address;
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 
+use super::troubles::Troubles;
 use super::{Promise, Verdict};
 use crate::faults::record::{
-    Action, Answer, Block, Event, Item, Log, Opening, Receipt, Sent, Signed, Span, TransactionId,
+    Action, Answer, Block, Event, Item, Log, Opening, Receipt, Sent, Shown, Signed, Span,
+    TransactionId, Transfer, Wanted,
 };
-
-/// How long after a fault has ended it may still cost a call its answer, in microseconds.
-const AFTERMATH: u64 = 3_000_000;
 
 pub(super) struct History<'a> {
     pub opening: &'a Opening,
@@ -25,18 +24,16 @@ pub(super) struct History<'a> {
     pub fees: Vec<(u64, u128)>,
     /// What the model logs, in the chain's order.
     logs: Vec<Log>,
+    transfers: Vec<Transfer>,
     /// Pairs of a block and a time before which it cannot have been made. Both ascend.
     made_after: Vec<(u64, u64)>,
     /// The newest block in a receipt from any node.
     pub receipted: Progress,
     /// For each node, the newest block in any of its answers.
     served: HashMap<usize, Progress>,
-    /// Each fault's time, with its aftermath.
-    troubles: Vec<Range<u64>>,
-    /// When each run of a node may have caught up.
-    restarts: Vec<(usize, Range<u64>)>,
-    /// When each node was stopped, with a second to read what came meanwhile.
-    pauses: Vec<(usize, Range<u64>)>,
+    /// The same for its answers to sends.
+    paid: HashMap<usize, Progress>,
+    pub troubles: Troubles,
 }
 
 pub(super) struct Transaction<'a> {
@@ -92,12 +89,12 @@ impl<'a> History<'a> {
             changes: HashMap::default(),
             fees: Vec::new(),
             logs: Vec::new(),
+            transfers: Vec::new(),
             made_after: Vec::new(),
             receipted: Progress::default(),
             served: HashMap::default(),
-            troubles: Vec::new(),
-            restarts: Vec::new(),
-            pauses: Vec::new(),
+            paid: HashMap::default(),
+            troubles: Troubles::new(events),
         };
         for event in events {
             if let Event::Signed(signed) = event {
@@ -107,7 +104,8 @@ impl<'a> History<'a> {
             }
         }
         events.iter().try_for_each(|event| history.index(event))?;
-        history.served.values_mut().chain([&mut history.receipted]).for_each(Progress::settle);
+        let each_nodes = history.served.values_mut().chain(history.paid.values_mut());
+        each_nodes.chain([&mut history.receipted]).for_each(Progress::settle);
 
         let numbers = history.blocks.keys().copied();
         ensure!(
@@ -120,12 +118,9 @@ impl<'a> History<'a> {
                 format!("the nodes' block {} does not follow the one before", pair[1].number)
             });
         }
-        let has_new_rules =
-            events.iter().any(|it| matches!(it, Event::Fault { kind, .. } if kind == "rules"));
-        let reduced = has_new_rules.then(|| opening.reduced_gas_price());
         for block in blocks {
-            let gas_price = reduced.filter(|it| Some(*it) == block.base_fee.map(u128::from));
-            let gas_price = gas_price.unwrap_or(opening.gas_price);
+            // Whether the rules allow it is judged apart.
+            let gas_price = block.base_fee.map_or(opening.gas_price, u128::from);
             for &(index, id) in &block.ours {
                 history.execute(id, (block.number, index), gas_price, verdict)?;
             }
@@ -142,6 +137,7 @@ impl<'a> History<'a> {
             Event::Sent(sent) => {
                 self.transaction(sent.id)?.sends.push(sent);
                 let Answer::Receipt(receipt) = &sent.answer else { return Ok(()) };
+                self.paid.entry(sent.span.node).or_default().0.push((sent.span.end, receipt.block));
                 (sent.id, sent.span, receipt)
             }
             Event::LookedUp(looked) => {
@@ -155,16 +151,6 @@ impl<'a> History<'a> {
             }
             Event::Block(block) => {
                 self.blocks.insert(block.number, block);
-                return Ok(());
-            }
-            Event::CaughtUp { after, by, node } => {
-                self.restarts.push((*node, *after..*by));
-                return Ok(());
-            }
-            Event::Fault { at, held_ms, kind, nodes } => {
-                let paused = nodes.iter().filter(|_| ["pause", "stall"].contains(&kind.as_str()));
-                self.pauses.extend(paused.map(|node| (*node, *at..at + 1_000 * (held_ms + 1_000))));
-                self.troubles.push(*at..at + 1_000 * held_ms + AFTERMATH);
                 return Ok(());
             }
             _ => return Ok(()),
@@ -232,11 +218,32 @@ impl<'a> History<'a> {
         if self.made_after.last().is_none_or(|&(_, time)| time < not_before) {
             self.made_after.push((block, not_before));
         }
-        if let Action::Sweep { to: locker, .. } = action {
-            let (block_hash, hash, logged) =
-                (self.blocks[&block].hash, signed.hash, logged.clone());
-            self.logs.push(Log { block, block_hash, index: place.1, hash, locker, logged });
-        }
+        let (block_hash, index, hash) = (self.blocks[&block].hash, place.1, signed.hash);
+        let address =
+            |wallet: usize| self.opening.wallets.get(wallet).map_or(Address::ZERO, |it| it.0);
+        let to = match action {
+            Action::Pay { to } => address(to),
+            Action::Sweep { to: locker, .. } => {
+                self.logs.push(Log {
+                    block,
+                    block_hash,
+                    index,
+                    hash,
+                    locker,
+                    logged: logged.clone(),
+                });
+                self.opening.lockers
+            }
+        };
+        self.transfers.push(Transfer {
+            block,
+            block_hash,
+            index,
+            hash,
+            from: address(wallet),
+            to,
+            value,
+        });
         let plausible = (21_000..=action.gas_limit(signed.deadline_ms)).contains(&receipt.gas);
         let right = receipt.succeeded && receipt.logged == logged && plausible;
         verdict.check(Promise::AdvisoryHints, right, || {
@@ -261,19 +268,9 @@ impl<'a> History<'a> {
         self.served.get(&node)?.reached(block)
     }
 
-    pub fn may_have_caught_up(&self, node: usize, during: Range<u64>) -> bool {
-        let overlaps = |at: &Range<u64>| at.start <= during.end && during.start <= at.end;
-        self.restarts.iter().any(|(restarted, at)| *restarted == node && overlaps(at))
-    }
-
-    /// Whether a call may have lain unread at a node that stopped before `by`.
-    pub fn may_have_lain(&self, span: Span, by: u64) -> bool {
-        let covers = |at: &Range<u64>| at.start <= by && at.contains(&span.start);
-        self.pauses.iter().any(|(paused, at)| *paused == span.node && covers(at))
-    }
-
-    pub fn is_troubled(&self, span: Span) -> bool {
-        self.troubles.iter().any(|it| it.start <= span.end && span.start <= it.end)
+    /// When it first showed that to a sender. Only from then on are its repeats sure to count from that block.
+    pub fn paid_at(&self, node: usize, block: u64) -> Option<u64> {
+        self.paid.get(&node)?.reached(block)
     }
 
     /// A time before which `block` cannot have been made.
@@ -292,6 +289,31 @@ impl<'a> History<'a> {
     pub fn logs(&self, first: u64, lockers: &[u64]) -> impl Iterator<Item = &Log> {
         let logs = &self.logs[self.logs.partition_point(|log| log.block < first)..];
         logs.iter().filter(move |log| lockers.is_empty() || lockers.contains(&log.locker))
+    }
+
+    /// All that is wanted from block `first` on, each after its block.
+    pub fn events<'b>(
+        &'b self,
+        first: u64,
+        wanted: &'b Wanted,
+    ) -> Box<dyn Iterator<Item = (u64, Shown)> + 'b> {
+        match wanted {
+            Wanted::Blocks => Box::new(
+                self.blocks.range(first..).map(|(&at, block)| (at, Shown::Head(at, block.hash))),
+            ),
+            Wanted::Logs(lockers) => {
+                Box::new(self.logs(first, lockers).map(|log| (log.block, Shown::Log(log.clone()))))
+            }
+            &Wanted::Transfers { account, is_inward } => {
+                let later =
+                    &self.transfers[self.transfers.partition_point(|it| it.block < first)..];
+                let own = later.iter().filter(move |it| {
+                    it.to == account && is_inward != Some(false)
+                        || it.from == account && is_inward != Some(true)
+                });
+                Box::new(own.map(|it| (it.block, Shown::Transfer(it.clone()))))
+            }
+        }
     }
 
     /// The item's changes up to the end of `block`, and those after.

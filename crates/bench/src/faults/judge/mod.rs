@@ -5,14 +5,19 @@
 //! receipts is taken on trust. Everything else is worked out here, and compared.
 
 mod answers;
+mod failures;
 mod feeds;
 mod finals;
 mod history;
+mod orders;
 mod queries;
+mod restores;
 mod successes;
 #[cfg(test)]
 mod tests;
 mod time;
+mod troubles;
+mod walks;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,10 +28,13 @@ use foldhash::HashMap;
 use serde::Serialize;
 
 use self::history::History;
+use self::orders::Orders;
 use super::record::{Answer, Event};
 use crate::world::name_of;
 
 const EXAMPLES_MAX: usize = 3;
+/// In the record's microseconds.
+const SECOND: u64 = 1_000_000;
 
 /// docs/promises.md says what each one means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
@@ -51,8 +59,20 @@ pub(super) enum Promise {
     LogsAreExact,
     CallsSeeTheirBlock,
     BatchReadsOneBlock,
+    StatementsAreExact,
+    CursorsResume,
+    NoFalseNone,
+    RulesHold,
+    EndedKeysStayEnded,
+    ArchivesRestore,
+    ServesWhenWell,
     ComesBack,
 }
+
+/// These need a closed cluster, an archive, or a calm time on a machine that is not too busy. A verdict names
+/// each only if it was checked.
+const OCCASIONAL: [Promise; 3] =
+    [Promise::EndedKeysStayEnded, Promise::ArchivesRestore, Promise::ServesWhenWell];
 
 /// Whether a submission's error code is a verdict: geth's for an invalid transaction, or
 /// EIP-7966's for a nonce gap.
@@ -88,11 +108,15 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
         _ => None,
     });
     let Some(opening) = opening else { bail!("the record has no opening") };
-    let promises = Promise::value_variants().iter().map(|&it| (it, Finding::default())).collect();
+    let promises = Promise::value_variants().iter().filter(|it| !OCCASIONAL.contains(it));
+    let promises = promises.map(|&it| (it, Finding::default())).collect();
     let mut verdict = Verdict { seed: opening.seed, promises, ..Verdict::default() };
     let history = History::new(opening, events, &mut verdict)?;
     time::blocks(&history, &mut verdict);
     finals::all(&history, events, &mut verdict);
+    failures::all(&history, events, &mut verdict);
+    let orders = Orders::new(&history, events);
+    orders.rules(&history, &mut verdict);
 
     // A start is written before its process exists, so before any answer from that process.
     let mut starts = HashMap::<usize, Vec<u64>>::default();
@@ -109,6 +133,16 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
             Event::Called(called) => queries::call(&history, called, &mut verdict),
             Event::Traced(traced) => queries::trace(&history, traced, &mut verdict),
             Event::Batch(batch) => queries::batch(&history, batch, &mut verdict),
+            Event::Walk(walk) => walks::walk(&history, walk, &mut verdict),
+            Event::Knocked(knocked) => orders.knock(&history, knocked, &mut verdict),
+            Event::Restored(restored) => {
+                restores::restore(&history, &orders, restored, &mut verdict)
+            }
+            Event::Restarted { at, node, cause } => {
+                verdict.check(Promise::ComesBack, cause.is_some(), || {
+                    format!("by {at}, node {node} had restarted itself for no known cause")
+                });
+            }
             Event::Closing(read) => {
                 verdict.check(Promise::ComesBack, true, String::new);
                 answers::read(&history, read, &starts, &mut verdict);
@@ -126,7 +160,12 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
                 let what = || complaint.clone().unwrap_or_default();
                 verdict.check(Promise::Replayable, complaint.is_none(), what);
             }
-            Event::Opening(_) | Event::Status(_) | Event::Block(_) | Event::CaughtUp { .. } => {}
+            Event::Opening(_) | Event::Status(_) | Event::Block(_) | Event::Failed(_) => {}
+            Event::CaughtUp { .. }
+            | Event::Whole { .. }
+            | Event::Shaken { .. }
+            | Event::Unwatched => {}
+            Event::Declined { .. } | Event::Ruled { .. } | Event::Dismissed { .. } => {}
         }
     }
     for transaction in history.transactions.values() {

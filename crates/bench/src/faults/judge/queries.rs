@@ -2,10 +2,13 @@
 
 use super::history::History;
 use super::{Promise, Verdict};
-use crate::faults::record::{Batch, Called, Item, Logs, Shown, Traced};
+use crate::faults::record::{Batch, Called, Item, Logs, Shown, Span, Traced};
 
 pub(super) fn logs(history: &History, logs: &Logs, verdict: &mut Verdict) {
-    let Logs { span, first, last, lockers, shown } = logs;
+    let Logs { span, first, last, latest, lockers, shown } = logs;
+    if *latest {
+        covers_receipts(history, *span, *last, verdict);
+    }
     let due = history.logs(*first, lockers).take_while(|log| log.block <= *last);
     let due: Vec<_> = due.cloned().map(Shown::Log).collect();
     let is_committed = *last < history.opening.block || history.blocks.contains_key(last);
@@ -13,6 +16,13 @@ pub(super) fn logs(history: &History, logs: &Logs, verdict: &mut Verdict) {
         let at = shown.iter().zip(&due).take_while(|(shown, due)| shown == due).count();
         let (shown, due) = (shown.get(at), due.get(at));
         format!("{span:?}: log {at} of {lockers:?} in {first}..={last} was {shown:?}, not {due:?}")
+    });
+}
+
+fn covers_receipts(history: &History, span: Span, block: u64, verdict: &mut Verdict) {
+    let floor = history.receipted.before(span.start);
+    verdict.check(Promise::PendingCoversReceipts, block >= floor, || {
+        format!("{span:?} read block {block}, after a receipt from block {floor}")
     });
 }
 
@@ -42,6 +52,9 @@ pub(super) fn trace(history: &History, traced: &Traced, verdict: &mut Verdict) {
 
 pub(super) fn batch(history: &History, batch: &Batch, verdict: &mut Verdict) {
     let Some(&block) = batch.numbers.first() else { return };
+    if batch.pending {
+        covers_receipts(history, batch.span, block, verdict);
+    }
     let is_right = |&(item, value): &(Item, u128)| value == history.value(item, block);
     let is_exact = block < history.opening.block
         || history.blocks.contains_key(&block) && batch.values.iter().all(is_right);

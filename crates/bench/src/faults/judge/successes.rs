@@ -2,14 +2,17 @@
 //! that came together.
 
 use super::history::{History, Transaction};
-use super::{Promise, Verdict};
-use crate::faults::record::{Answer, Sent};
+use super::{Promise, SECOND, Verdict};
+use crate::faults::record::{Answer, Sent, Span};
 
-const SECOND: u64 = 1_000_000;
 /// For this long after a node learns of a commit, equal bytes are a duplicate.
 const WINDOW: u64 = 2 * SECOND;
-/// A call that took longer may have met a failure that the record does not show.
+/// A call that took longer may have met a failure that was not one of ours.
 const UNTROUBLED: u64 = SECOND;
+/// A busy machine may hold a node up for this long, and the record would not show it.
+const HELD_UP: u64 = SECOND;
+/// Of the times that a node notes.
+const ROUNDING: u64 = SECOND / 100;
 /// The error of a node that has just started or was held up, and cannot tell whether a repeat is late.
 const UNDATED: &str = "undated: ";
 
@@ -35,7 +38,9 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
     let inside: Vec<_> = sends.iter().filter(|sent| sent.span.end < window_end).collect();
     let successes = inside.iter().filter(|sent| succeeded(sent)).count();
     let is_calm = |sent: &Sent| {
-        sent.span.end - sent.span.start < UNTROUBLED && !history.is_troubled(sent.span)
+        let (troubles, Span { start, end, .. }) = (&history.troubles, sent.span);
+        !troubles.shows_fault(start..end)
+            && (end - start < UNTROUBLED || !troubles.may_have_failed(start..end))
     };
     let nothing_failed = !inside.is_empty() && sends.iter().all(|it| settles(it) && is_calm(it));
     // The call that succeeded may be one that cannot be shown to be inside.
@@ -49,10 +54,18 @@ pub(super) fn transaction(history: &History, transaction: &Transaction, verdict:
         let Some(known) = history.served_at(sent.span.node, block) else { continue };
         // A run logs that it has caught up just after it begins to answer.
         let lately = sent.span.start.saturating_sub(WINDOW)..sent.span.end + SECOND;
-        let may_be_unsure = is_undated(sent)
-            && (history.may_have_caught_up(sent.span.node, lately)
-                || history.may_have_lain(sent.span, known + WINDOW + SECOND));
-        let is_late = sent.span.start > known + WINDOW + SECOND && !may_be_unsure;
+        let (node, settled) = (sent.span.node, known + WINDOW + HELD_UP);
+        let is_late = match is_undated(sent) {
+            true => {
+                sent.span.start > settled
+                    && !history.troubles.may_have_caught_up(node, lately)
+                    && !history.troubles.may_have_lain(sent.span, settled)
+            }
+            false => {
+                let paid = history.paid_at(node, block);
+                sent.span.start > paid.map_or(settled, |at| settled.min(at + WINDOW + ROUNDING))
+            }
+        };
         verdict.check(Promise::ResubmissionIsSafe, !is_late, || {
             format!("{sent:?}, though that node had served its block, {block}, at {known}")
         });

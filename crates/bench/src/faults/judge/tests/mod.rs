@@ -1,18 +1,25 @@
 //! An honest record passes, and each way of doctoring it breaks the promise that it should.
 
+mod failures;
+mod orders;
+mod walks;
+
 use alloy_primitives::{Address, B256};
 
 use super::Promise::{self, *};
 use super::judge;
 use crate::faults::record::{
-    Action, Answer, Batch, Block, Called, Event, Fate, Feed, Item, Log, Logs, LookedUp, Opening,
-    Read, Receipt, Sent, Shown, Signed, Span, Status, Traced, VERSION, Wanted,
+    Action, Answer, Batch, Block, Called, Cause, End, Event, Fate, Feed, Item, Log, Logs, LookedUp,
+    Opening, Read, Receipt, Sent, Shown, Signed, Span, Status, Traced, VERSION, Wanted, Way,
 };
 
 const WEALTH: u128 = 1_000_000;
 const BEGAN_MS: u64 = 1_800_000_000_000;
 /// Long after every commit, when equal bytes get the original answer.
 const LATER: u64 = 4_000_000;
+const PAYER: Address = Address::with_last_byte(1);
+const PAYEE: Address = Address::with_last_byte(2);
+const LOCKERS: Address = Address::with_last_byte(3);
 const GAS: u128 = 21_000;
 /// Wallet 0's balance at the end.
 const LEFT: u128 = WEALTH - 2 * GAS - 507;
@@ -99,12 +106,12 @@ fn log() -> Log {
 /// Made on node 0 at `start`, with one delivery for each of `shown` once every block is receipted.
 fn feed(is_filter: bool, start: u64, wanted: Wanted, shown: &[&[Shown]]) -> Event {
     let deliveries = shown.iter().map(|shown| (span(1, 100), shown.to_vec())).collect();
-    Event::Feed(Feed { opened: span(0, start), is_filter, wanted, deliveries })
+    Event::Feed(Feed { opened: span(0, start), is_filter, wanted, deliveries, end: End::Cut })
 }
 
 fn logs(first: u64, last: u64, lockers: &[u64], shown: &[Log]) -> Event {
     let (lockers, shown) = (lockers.to_vec(), shown.iter().cloned().map(Shown::Log).collect());
-    Event::Logs(Logs { span: span(1, 100), first, last, lockers, shown })
+    Event::Logs(Logs { span: span(1, 100), first, last, latest: false, lockers, shown })
 }
 
 fn called(block: u64, from: u64, to: u64, returned: [u128; 2]) -> Event {
@@ -113,14 +120,14 @@ fn called(block: u64, from: u64, to: u64, returned: [u128; 2]) -> Event {
 
 fn batch(numbers: &[u64], nonce: u128, locker: u128) -> Event {
     let values = vec![(Item::Nonce(0), nonce), (Item::Locker(4), locker)];
-    Event::Batch(Batch { span: span(1, 100), numbers: numbers.to_vec(), values })
+    Event::Batch(Batch { span: span(1, 100), numbers: numbers.to_vec(), pending: false, values })
 }
 
 /// Transaction 0 pays wallet 1 in block 2, and beats its rival, 2. Transaction 1 fills a locker in
 /// block 3. Transaction 3 spends too much. Node 0 gives the receipts.
 fn honest() -> Vec<Event> {
-    let wallets = vec![(Address::ZERO, WEALTH), (Address::ZERO, 0)];
-    let (version, lockers) = (VERSION, Address::ZERO);
+    let wallets = vec![(PAYER, WEALTH), (PAYEE, 0)];
+    let (version, lockers) = (VERSION, LOCKERS);
     vec![
         Event::Opening(Opening {
             version,
@@ -143,7 +150,7 @@ fn honest() -> Vec<Event> {
         sent(0, 2, LATER, receipt(0, 2, &[])),
         // A follower may lag.
         Event::Read(read(1, 50, Some(2), &[(Item::Balance(1), 500), (Item::Locker(4), 0)])),
-        Event::LookedUp(LookedUp { id: 1, span: span(1, 60), receipt: None }),
+        Event::LookedUp(LookedUp { id: 1, span: span(1, 32), receipt: None }),
         Event::Read(read(1, 70, None, &[(Item::Nonce(0), 2)])),
         Event::Audited { node: 0, flipped: false, complaint: None },
         block(1, &[]),
@@ -156,6 +163,8 @@ fn honest() -> Vec<Event> {
         called(3, 4, 5, [7, 7]),
         batch(&[2, 2], 1, 0),
         Event::Status(Status { id: 1, span: span(1, 100), fate: Fate::Applied }),
+        walks::walk(Way::Descending, 40, &[&[3], &[2]]),
+        walks::walk(Way::Following, 40, &[&[2, 3]]),
     ]
 }
 
@@ -207,7 +216,7 @@ fn a_read_must_show_its_own_block() {
     assert_eq!(broken_with([Event::Read(read(3, 50, Some(3), &stale))]), [ExactReads]);
     assert_eq!(broken_with([Event::Read(read(3, 50, Some(4), &early))]), [ExactReads]);
     let forgotten = LookedUp { id: 1, span: span(0, 50), receipt: None };
-    assert_eq!(broken_with([Event::LookedUp(forgotten)]), [ExactReads]);
+    assert_eq!(broken_with([Event::LookedUp(forgotten)]), [ExactReads, PendingCoversReceipts]);
 }
 
 #[test]
@@ -329,6 +338,13 @@ fn of_equal_calls_one_succeeds_unless_something_failed() {
     assert_eq!(all_duplicates_with(Some(sent(4, 3, 800, Answer::Silence))), []);
     let fault = Event::Fault { at: 700, kind: "kill".into(), nodes: vec![0], held_ms: 1 };
     assert_eq!(all_duplicates_with(Some(fault)), []);
+    let shaken = Event::Shaken { after: 600, by: 700 };
+    assert_eq!(all_duplicates_with(Some(shaken)), [SuccessMeansCommitted]);
+    let order = Event::Fault { at: 700, kind: "rules".into(), nodes: Vec::new(), held_ms: 0 };
+    assert_eq!(all_duplicates_with(Some(order)), [SuccessMeansCommitted]);
+    let slow =
+        Sent { id: 4, span: Span { node: 3, start: 800, end: 1_500_000 }, answer: duplicate(4) };
+    assert_eq!(all_duplicates_with(Some(Event::Sent(slow))), [SuccessMeansCommitted]);
 }
 
 #[test]
@@ -337,6 +353,9 @@ fn a_node_that_has_long_known_of_a_commit_gives_the_original_answer() {
         |at| broken_with([Event::Started { at, node: 0 }, sent(0, 0, 2 * LATER, duplicate(0))]);
     assert_eq!([started_at(0), started_at(LATER)], [[ResubmissionIsSafe]; 2]);
     assert_eq!(broken_with([sent(0, 0, 2 * LATER, duplicate(0))]), [ResubmissionIsSafe]);
+    // It gave the receipt at 15.
+    assert_eq!(broken_with([sent(0, 0, 2_010_015, duplicate(0))]), []);
+    assert_eq!(broken_with([sent(0, 0, 2_010_016, duplicate(0))]), [ResubmissionIsSafe]);
 }
 
 #[test]
@@ -372,6 +391,68 @@ fn the_pending_nonce_covers_receipts_from_any_node() {
     let pending = |start| Event::Read(read(1, start, None, &[(Item::Nonce(0), 1)]));
     assert_eq!(broken_with([pending(36)]), [PendingCoversReceipts]);
     assert_eq!(broken_with([pending(34)]), []);
+}
+
+#[test]
+fn so_do_a_null_a_nonce_at_any_tag_a_log_query_and_a_batch_with_pending() {
+    let covers = |event: &dyn Fn(u64) -> Event| {
+        assert_eq!(
+            [34, 36].map(|at| broken_with([event(at)])),
+            [vec![], vec![PendingCoversReceipts]]
+        );
+    };
+    covers(&|at| Event::LookedUp(LookedUp { id: 1, span: span(3, at), receipt: None }));
+    covers(&|at| Event::Read(read(3, at, Some(2), &[(Item::Nonce(0), 1)])));
+    covers(&|at| {
+        let (lockers, shown) = Default::default();
+        Event::Logs(Logs { span: span(3, at), first: 1, last: 2, latest: true, lockers, shown })
+    });
+    covers(&|at| {
+        Event::Batch(Batch {
+            span: span(3, at),
+            numbers: vec![2],
+            pending: true,
+            values: Vec::new(),
+        })
+    });
+}
+
+#[test]
+fn a_status_is_unknown_only_after_five_seconds() {
+    let unknown_at = |end| {
+        let span = Span { node: 1, start: 100, end };
+        broken_with([Event::Status(Status { id: 1, span, fate: Fate::Unknown })])
+    };
+    assert_eq!([5_000_099, 5_000_100].map(unknown_at), [vec![FinalAnswers], vec![]]);
+}
+
+#[test]
+fn a_node_restarts_itself_only_for_a_cause() {
+    let restarted = |cause| broken_with([Event::Restarted { at: 1, node: 1, cause }]);
+    assert_eq!([None, Some(Cause::Ordered)].map(restarted), [vec![ComesBack], vec![]]);
+}
+
+#[test]
+fn a_subscription_does_not_fall_silent_and_a_filter_is_not_lost_for_nothing() {
+    let ended = |is_filter, end, more: Option<Event>| {
+        let Event::Feed(feed) = feed(is_filter, 1, Wanted::Blocks, &[]) else { unreachable!() };
+        broken_with([Event::Feed(Feed { end, ..feed })].into_iter().chain(more))
+    };
+    let fault = |kind: &str, node| {
+        Some(Event::Fault { at: 50, kind: kind.into(), nodes: vec![node], held_ms: 9_000 })
+    };
+    let silent = End::Left(11_000_000);
+    assert_eq!(ended(false, End::Left(10_000_000), None), []);
+    assert_eq!(ended(false, silent, fault("pause", 0)), []);
+    for other in [None, fault("pause", 1), fault("partition", 0)] {
+        assert_eq!(ended(false, silent, other), [SubscriptionsSkipNothing]);
+    }
+    let lost = End::NotFound(span(0, 100));
+    assert_eq!(ended(true, lost, fault("kill", 1)), []);
+    assert_eq!(
+        [None, fault("rules", 0)].map(|it| ended(true, lost, it)),
+        [[FiltersMissNothing]; 2]
+    );
 }
 
 #[test]
