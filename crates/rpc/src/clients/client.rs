@@ -92,6 +92,10 @@ impl Client {
         self.ending.cancel();
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
+    }
+
     pub fn ended(&self) -> WaitForCancellationFutureOwned {
         self.ending.child_token().cancelled_owned()
     }
@@ -106,7 +110,7 @@ impl Client {
 
     /// Fails unless it has one of the `roles`, which `what` needs.
     pub fn require(&self, roles: &[ClientRole], what: impl Display) -> Result<()> {
-        if self.has_ended.load(Relaxed) {
+        if self.has_ended() {
             return Err(Error::unauthorized(Self::ENDED));
         } else if roles.iter().any(|&role| self.has(role)) {
             return Ok(());

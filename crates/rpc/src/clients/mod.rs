@@ -147,7 +147,7 @@ impl Roll {
         self.source.as_ref().is_some_and(|source| Arc::ptr_eq(source, state))
     }
 
-    fn clients(&self) -> impl Iterator<Item = &Arc<Client>> {
+    pub fn clients(&self) -> impl Iterator<Item = &Arc<Client>> {
         self.by_key.values().chain(&self.anonymous)
     }
 

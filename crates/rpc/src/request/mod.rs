@@ -264,6 +264,7 @@ impl<'a> Request<'a> {
         let (method, params) = call.open()?;
         self.permit(&method, call.known)?;
         let answer = methods::dispatch(self, &method, params).await;
+        call.known.filter(|_| !call.pays()).map_or(Ok(()), |it| self.permit_still(it))?;
         // A revert's data is as large as the contract likes.
         if let Err(error) = &answer {
             self.count(error.bytes(), error.bytes(), Claim::Read)?;

@@ -52,6 +52,17 @@ impl Request<'_> {
         }
     }
 
+    /// A read may have waited for this node to catch up, and so show blocks from after an order that ended its right.
+    pub(super) fn permit_still(&self, method: &'static Method) -> Result<()> {
+        let (roll, _) = self.api.roll();
+        if !self.client.has_ended() {
+            return Ok(());
+        }
+        // One whose roles have changed goes on as another.
+        let successor = roll.clients().find(|it| it.id == self.client.id);
+        successor.unwrap_or(self.client).require(method.roles, method.name)
+    }
+
     fn charge(&self, kind: Kind, advice: &str) -> Result<()> {
         let refused = &self.over_quota[kind as usize];
         match self.client.quota(kind).take(refused.load(Relaxed)) {

@@ -535,3 +535,28 @@ async fn unfinished_heads_give_way_when_they_hold_much_memory() {
     // One that is left until it stalls gets an answer.
     assert_eq!(timeout(PATIENT, held[0].peek(&mut [0])).await.unwrap().unwrap_or(0), 0);
 }
+
+#[tokio::test]
+async fn a_read_that_waits_for_its_node_to_catch_up_heeds_the_orders_that_it_applies_meanwhile() {
+    let (cluster, mut wallet) = (closed(2).await, Wallet::new(0));
+    let change = |roles| Command::ChangeClient("changed".into(), terms(roles, [0; 2]));
+    let [removed, changed] = ["removed", "changed"].map(|it| add(&cluster, it, &[Read], [0; 2]));
+    for (key, order, is_served) in [
+        (&removed, Command::RemoveClient("removed".into()), false),
+        (&changed, change(&[Read, Pay]), true),
+        (&changed, change(&[Monitor]), false),
+    ] {
+        cluster.hold(1, true);
+        cluster.commit([wallet.register(1, 1)]);
+        let read =
+            ask(&cluster.nodes[1], key, "eth_getBalance", json!([wallet.address, "pending"]));
+        let release = async {
+            sleep(Duration::from_millis(200)).await;
+            cluster.order(order);
+            cluster.hold(1, false);
+        };
+        let (answer, ()) = tokio::join!(read, release);
+        assert_eq!(answer["result"].is_string(), is_served, "{answer}");
+        assert!(is_served || answer["error"]["code"] == 4100, "{answer}");
+    }
+}
