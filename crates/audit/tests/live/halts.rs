@@ -8,11 +8,11 @@ use forewarn_audit::{Alarm, Message};
 use forewarn_block::{Alone, Block, Body, Changes, Lattice, Shares, Tip, seal_correction};
 use forewarn_config::NodeConfig;
 use forewarn_disk::Priority;
-use forewarn_ledger::testing::{REGISTER, contract, register_slot};
+use forewarn_ledger::testing::{REGISTER, Wallet, contract, register_slot};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Account, BlockEnv, Entry, Key, LogId, Payload, Value, Write};
 
-use crate::replicas::{NODES, Replicas, SOUND};
+use crate::replicas::{NODES, Replicas, SOUND, await_that};
 use crate::support::MISTAKES;
 
 #[test]
@@ -151,6 +151,44 @@ fn a_replica_that_alone_disagrees_is_damaged_and_halts_nobody() {
     replicas.stop(3);
     replicas.start(3);
     assert!(matches!(replicas.alarm(3), Some(Alarm::Damaged(_))));
+}
+
+/// Block 2 writes slot 1, and is the share of node 3. That node has a wrong value there, in its store and perhaps its cache.
+fn overwrite_a_wrong_slot(is_cached: bool) -> Replicas {
+    let mut replicas = Replicas::new();
+    // A check takes a value that a recent block wrote from that block, so this one writes another.
+    replicas.commit_calls([Wallet::new(1).register(2, 1)], SOUND);
+    await_that("block 1 is checked", || (0..NODES).all(|id| replicas.checked(id) == Some(1)));
+    let (ledger, key) = (&replicas.chains[3].ledger, register_slot(1));
+    let rot = Write { key, old: Value::Absent, new: Value::slot(U256::MAX) };
+    ledger.state().apply(ledger.position(), &[rot]).unwrap();
+    if is_cached {
+        ledger.state().load_blocking(key, Priority::Needed).unwrap();
+    }
+    replicas.commit(SOUND);
+    replicas
+}
+
+#[test]
+fn so_is_one_whose_cache_has_a_wrong_slot_that_the_block_overwrites() {
+    let replicas = overwrite_a_wrong_slot(true);
+    replicas.await_alarm(3, |alarm| matches!(alarm, Some(Alarm::Damaged(it)) if it.block == 2));
+    assert!([0, 1, 2, 4].into_iter().all(|id| replicas.alarm(id).is_none()));
+}
+
+/// The check reads the slot before the block is applied, or after. Then the wrong value is gone.
+#[test]
+fn a_wrong_slot_that_only_a_store_has_is_found_or_leaves_no_trace() {
+    let replicas = overwrite_a_wrong_slot(false);
+    await_that("block 2 is judged", || {
+        replicas.alarm(3).is_some() || replicas.checked(3) == Some(2)
+    });
+    assert!(matches!(replicas.alarm(3), None | Some(Alarm::Damaged(_))));
+    assert!([0, 1, 2, 4].into_iter().all(|id| replicas.alarm(id).is_none()));
+    let value = |id: usize, block| {
+        replicas.chains[id].ledger.at(block).unwrap().value(&register_slot(1)).unwrap()
+    };
+    (0..=2).for_each(|block| assert_eq!(value(3, block), value(0, block)));
 }
 
 #[test]
