@@ -12,6 +12,9 @@ fn an_upgrade_in_a_storm_strands_no_node_and_ends() {
 
 #[test]
 fn going_back_without_leave_is_caught() {
-    let violation = (0..200).find_map(|seed| run_with_upgrade(seed, false, false).err());
-    assert!(violation.expect("no seed stranded a node").detail.contains("cannot follow"));
+    let broken = |seed| Some((seed, run_with_upgrade(seed, false, false).err()?));
+    let (seed, violation) = (0..200).find_map(broken).expect("no seed stranded a node");
+    assert!(violation.detail.contains("cannot follow"));
+    run_with_upgrade(seed, false, true)
+        .unwrap_or_else(|it| panic!("seed {seed}, with leave: {it}"));
 }

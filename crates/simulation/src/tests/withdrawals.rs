@@ -99,12 +99,15 @@ fn the_leader_may_fail_at_every_step_of_a_withdrawal() -> Checked {
     Ok(())
 }
 
+/// The seed that catches the bug must pass without it.
 fn assert_caught(bug: WiringBug, fault: Fault, by: Promise) {
     let plant = |it: &mut Setup| (it.wiring_bug, it.fault) = (Some(bug), Some(fault));
     let broken = |seed| catch_unwind(|| run(seed, plant)).ok()?.err().map(|it| (seed, it));
     let caught = (0..500).filter_map(broken).find(|(_, it)| it.promise == by);
     let (seed, violation) = caught.expect("no seed caught the bug");
     println!("caught by seed {seed}: {violation}");
+    run(seed, |it| it.fault = Some(fault))
+        .unwrap_or_else(|it| panic!("seed {seed}, with no bug: {it}"));
 }
 
 #[test]
