@@ -134,6 +134,30 @@ fn with_no_leader_an_operator_who_is_newer_than_the_folder_is_revoked() {
 }
 
 #[test]
+fn with_no_leader_a_revocation_ends_a_certificate_that_a_fast_clock_dated_and_that_node_missed() {
+    let mut devnet = Devnet::start(5, &[]);
+    let [alice, _] = ["alice", "bob"].map(|name| add(&devnet, name, "admin"));
+    devnet.end_node(2, Signal::TERM);
+    let mut clock = forewarn_bench::FakeClock::new(beside(&devnet, "clock")).unwrap();
+    clock.shift(280).unwrap();
+    let mut renew = from(&devnet.dir(), "add-operator bob --role admin --out bob2");
+    clock.govern(&mut renew);
+    succeeds(&mut renew);
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    devnet.start_node(2);
+    eventually("it answers", || devnet.client(2).role());
+    assert!(fails(&mut from(&alice, "revoke bob")).contains("no node leads"));
+    let said = from(&beside(&devnet, "bob2"), "keys").output().unwrap().stdout;
+    assert_eq!(String::from_utf8_lossy(&said).matches("replaced or revoked").count(), 1);
+
+    // That revocation is in no log, and must not end his next certificate.
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.start_node(id));
+    pay_through_each(&devnet, &mut Wallet::new(0));
+    run(&devnet, "add-operator bob --role admin --out bob3");
+    assert!(!succeeds(&mut from(&beside(&devnet, "bob3"), "keys")).contains("replaced or revoked"));
+}
+
+#[test]
 fn keys_does_not_list_a_revocation_that_reached_no_node() {
     let mut devnet = Devnet::start(5, &[]);
     let bob = add(&devnet, "bob", "admin");

@@ -40,7 +40,8 @@ pub struct Lifetime {
 struct Copies {
     /// A node of 0.5.0 does not tell.
     nodes: Vec<(NodeId, Trust)>,
-    /// The median of their clocks and this machine's, in Unix seconds.
+    /// The median of their clocks and this machine's, in Unix seconds. Of two it is the later, since a revocation
+    /// that is dated too early ends nothing.
     time: u64,
 }
 
@@ -138,7 +139,7 @@ impl Cluster {
         let told = self.ask_each(survey.reports().map(|it| it.0), &Request::Trusted).into_iter();
         let read = |Encoded(trust)| Trust::from_bytes(&trust.into()).ok();
         let nodes = told.filter_map(|(id, it)| Some((id, read(it.ok()?)?))).collect();
-        Copies { nodes, time: clocks[(clocks.len() - 1) / 2] }
+        Copies { nodes, time: clocks[clocks.len() / 2] }
     }
 
     /// All at once.

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_cluster::{Grant, Holder, OperatorRole};
 use forewarn_config::OperatorFolder;
-use forewarn_peers::{Authority, Subject};
+use forewarn_peers::{Authority, Subject, Validity};
 use forewarn_types::NodeId;
 
-use super::{Copies, Lifetime, expiry};
+use super::{Copies, Lifetime, SKEW_MS_MAX, expiry};
 use crate::operate::{Cluster, ClusterDir};
 use crate::process::{print, say};
 
@@ -54,17 +54,22 @@ pub fn add(AddArgs { cluster, name, role, lifetime, out }: &AddArgs) -> Result<(
     // The certificate that is being replaced may be this folder's own, or have expired.
     cluster.act_as_authority()?;
     cluster.list_members()?;
+    // A revocation that was told to nodes directly is in no log. No node may date a certificate far ahead.
+    let Copies { nodes, time } = cluster.copies();
+    let told = nodes.iter().filter_map(|it| Some(it.1.holders.get(name)?.issued));
+    let after = told.filter(|it| *it <= time + 2 * SKEW_MS_MAX / 1000).max().map_or(0, |it| it + 1);
     // First, so that no certificate exists which the cluster does not list.
     let mut tries = 0..DATES_MAX;
     let subject = loop {
         ensure!(tries.next().is_some(), "other commands keep changing {name}. Run this again");
         cluster.follow_trust()?;
+        let Validity { issued, ends } = cluster.validity(&cluster.issuer()?, name, lifetime);
         let subject = Subject {
             holder: Some(name.clone()),
             role: Some(*role),
             member_key: None,
             is_replica: false,
-            validity: cluster.validity(&cluster.issuer()?, name, lifetime),
+            validity: Validity { issued: issued.max(after), ends: ends.max(after) },
         };
         // If not, another command has taken that date, and this certificate would not end its one.
         if cluster.order_trust(&cluster.roots.trust.granting(name.clone(), subject.grant()))? {
@@ -107,7 +112,8 @@ pub fn revoke(args: &RevokeArgs) -> Result<()> {
                 None => say(format_args!("no node in reach knows {holder}, so check the name")),
                 Some(_) => {}
             }
-            // Only nodes that are away may have heard of the newest.
+            // Only nodes that are away may have heard of the newest, and a fast clock may have dated it.
+            let time = if state.is_none() { time + SKEW_MS_MAX / 1000 } else { time };
             let issued = known.iter().map(|it| it.issued).fold(time, u64::max);
             Grant { issued, ..added.copied().unwrap_or_default() }
         }
