@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use forewarn_types::{LogId, NodeId, SystemCall, Version, Versions, tagged_wire};
+use forewarn_types::{LogId, Members, NodeId, SystemCall, Version, Versions, tagged_wire};
 
 use crate::replicas::Replicas;
 use crate::{Access, Bars, ClusterState, Command, DisabledPaths, Head, Revision, Sites, Trust};
@@ -82,6 +82,10 @@ impl Decrees {
     pub fn owed_call(&self, state: &ClusterState) -> Option<&SystemCall> {
         let is_due = state.version() < Versions::SIXTH && state.has_just_reinstated();
         self.last_bar.as_ref().filter(|it| is_due && it.number > state.rulebook().calls())
+    }
+
+    pub fn replicas(&self) -> &Members {
+        &self.replicas.list
     }
 
     pub fn trust(&self) -> &Trust {

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::ConnectionRefused;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use forewarn_admin::holders::{Census, Stake};
@@ -22,6 +23,8 @@ use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, promotion, retry};
 use crate::process::{print, say};
 
 const NO_ORDER: &str = "No order was given";
+/// A node that has just started reads no archive for 2 s.
+const START_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("force").multiple(true)))]
@@ -103,14 +106,27 @@ impl<'a> Resumption<'a> {
     }
 
     fn look(&mut self) -> (Survey, Census) {
+        self.decrees.iter().for_each(|it| self.found.learn_of_replicas(it.replicas()));
         let survey = self.cluster.survey_all(&mut self.found);
-        let census = Census { members: self.members.clone(), ..self.cluster.census(&survey) };
+        let mut census = Census { members: self.members.clone(), ..self.cluster.census(&survey) };
+        census.replicas.extend(self.archived_replicas());
         (survey, census)
+    }
+
+    /// The members that are left may have missed their addition.
+    fn archived_replicas(&self) -> Vec<NodeId> {
+        self.decrees.iter().flat_map(|it| it.replicas().ids()).collect()
     }
 
     /// Checks the arguments, and restarts the promoted as members. Returns the members that are named as lost.
     fn prepare(&mut self) -> Result<Vec<NodeId>> {
-        let ((survey, census), Args { lost, promote, lifetime, .. }) = (self.look(), self.args);
+        let ((mut survey, mut census), Args { lost, promote, lifetime, .. }) =
+            (self.look(), self.args);
+        if lost.iter().chain(promote).any(|id| self.found.ids().all(|it| it != *id)) {
+            // An archive may know it. Any failure is met again.
+            let _ = retry("resuming", START_PATIENCE, || self.read_archives(&survey, &census));
+            (survey, census) = self.look();
+        }
         let (members, replicas) = (census.all_members(), census.all_replicas());
         for id in lost {
             let is_known =
@@ -154,7 +170,7 @@ impl<'a> Resumption<'a> {
 
     /// Passes if a forced start would give up only what the operator has named. It changes nothing on any node.
     fn weigh(&mut self, survey: &Survey, census: &Census) -> Result<(), Error> {
-        let (absent, voters) = (self.absent(census), census.voters());
+        let absent = self.absent(census);
         if !self.args.lost_are_stopped {
             survey.check_stopped(census, &absent)?;
         }
@@ -165,6 +181,19 @@ impl<'a> Resumption<'a> {
             ))
             .into());
         }
+        self.read_archives(survey, census)?;
+        if self.archived_replicas().iter().any(|id| !census.replicas.contains(id)) {
+            return Err(
+                Declined::ForNow("the archives name replicas, which are asked".into()).into()
+            );
+        }
+        let verdict = census.check(Stake::End(&self.ends), &self.args.lost);
+        verdict.map_err(|it| Declined::ForNow(it.to_string()))?;
+        Ok(self.check_bars(census)?)
+    }
+
+    fn read_archives(&mut self, survey: &Survey, census: &Census) -> Result<(), Error> {
+        let (absent, voters) = (self.absent(census), census.voters());
         let request = Request::Archived { lost: self.lost_archives.clone(), absent };
         for (host, _) in survey.reports().filter(|it| voters.contains(&it.0.id)) {
             if let Entry::Vacant(end) = self.ends.entry(host.id) {
@@ -175,9 +204,7 @@ impl<'a> Resumption<'a> {
                 end.insert(furthest);
             }
         }
-        let verdict = census.check(Stake::End(&self.ends), &self.args.lost);
-        verdict.map_err(|it| Declined::ForNow(it.to_string()))?;
-        Ok(self.check_bars(census)?)
+        Ok(())
     }
 
     fn check_bars(&self, census: &Census) -> Result<(), Declined> {

@@ -150,3 +150,30 @@ fn a_node_that_lists_one_of_two_archives_says_why_it_cannot_trim() {
     chain.outgrow(&[0, 1, 2]);
     eventually("it says so", || chain.devnet.problems().find("one archive is not safe"));
 }
+
+#[test]
+fn a_forced_start_waits_for_a_silent_replica_that_only_an_archive_knows() {
+    let mut chain = Chain::start(5, with_two_archives);
+    let old = chain.devnet.scratch().join("old-folder");
+    fs::create_dir(&old).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    succeeds(copy.arg("-a").arg(chain.devnet.dir().join("operator")).arg(&old));
+    (3..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.devnet.add_replica(5);
+    succeeds(&mut chain.devnet.command(&["orders", "--await-archives"]));
+    chain.devnet.client(5).send(&chain.wallet.pay(PAYEE, 1));
+    [5, 0, 1, 2].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(chain.data(2)).unwrap();
+    let _ = fs::remove_file(chain.devnet.node_dir(2).join("replicas"));
+    (2..5).for_each(|id| chain.devnet.start_node(id));
+    let resume = |lost| {
+        let mut command = harness::forewarn(["resume", "--lost", lost, "--dir"]);
+        command.arg(&old).output().unwrap()
+    };
+    eventually("it names the replica", || {
+        let output = resume("0,1");
+        assert!(!output.status.success(), "the replica's payment is given up");
+        String::from_utf8_lossy(&output.stderr).find("the replicas [5] show no log")
+    });
+    eventually("it can be named", || resume("0,1,5").status.success().then_some(()));
+}
