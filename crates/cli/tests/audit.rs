@@ -151,22 +151,21 @@ fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
 }
 
 #[test]
-fn a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied() {
+fn a_corrupt_follower_whose_check_differs_repairs_itself() {
     let invented: Vec<_> = (0x80..=0xff).map(Address::repeat_byte).collect();
-    let (mut devnet, mut wallet) = (cluster(0, &invented), Wallet::new(0));
+    let (devnet, mut wallet) = (cluster(0, &invented), Wallet::new(0));
     // The followers that keep up take turns at these.
     invented.iter().for_each(|payee| drop(devnet.client(0).send(&wallet.pay(*payee, 1))));
     let payee = invented[0];
-    assert!(eventually("it finds itself damaged", || alarm(&devnet, CORRUPT)).contains("damaged"));
-    assert!(devnet.client(CORRUPT).try_call("eth_blockNumber", json!([])).is_err());
+    devnet.await_repair(CORRUPT, "store contradicts its log");
     assert_eq!(devnet.client(1).send(&wallet.pay(payee, 1))["status"], "0x1");
-    assert_eq!(alarm(&devnet, 0), None);
-
-    devnet.end_node(CORRUPT, Signal::TERM);
-    fs::remove_dir_all(devnet.node_dir(CORRUPT).join("data")).unwrap();
-    devnet.start_node(CORRUPT);
-    devnet.wait_until_serving(CORRUPT);
-    assert_eq!(devnet.client(CORRUPT).balance(payee, &json!("latest")), U256::from(2));
+    for id in devnet.ids() {
+        assert_eq!(devnet.client(id).metric("forewarn_withdrawals_total"), 0.0);
+        assert_eq!(devnet.client(id).metric("forewarn_audit_alarm"), 0.0);
+    }
+    let balance = |payee| devnet.client(CORRUPT).balance(payee, &json!("pending"));
+    assert_eq!(balance(payee), U256::from(2));
+    invented[1..].iter().for_each(|payee| assert_eq!(balance(*payee), U256::ONE));
 }
 
 #[test]

@@ -109,11 +109,3 @@ impl Error {
         )
     }
 }
-
-#[test]
-#[should_panic(expected = "known bug P-unconfirmed-value-is-an-internal-error")]
-fn a_value_that_neither_a_peer_nor_an_archive_could_confirm_is_out_of_reach() {
-    let cause = Error::of_archive(io::ErrorKind::TimedOut.into()).into();
-    let error = Error::Alone { key: Key::Account(Default::default()), cause };
-    assert!(error.is_out_of_reach(), "known bug P-unconfirmed-value-is-an-internal-error");
-}

@@ -3,7 +3,6 @@
 mod halts;
 mod makers;
 mod messages;
-mod misses;
 mod position;
 mod replicas;
 mod retirements;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forewarn_audit::Arrival;
-use forewarn_ledger::testing::{TestChain, Wallet};
-use forewarn_types::Payload;
+use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, contract};
+use forewarn_types::{Key, Payload, Value, Write};
 
 use crate::replicas::{NODES, Replicas, SOUND, await_that};
 use crate::support::{MISTAKES, seal};
@@ -111,5 +111,25 @@ fn a_new_leader_passes_no_wrong_block_deep_among_those_that_it_inherits() {
             Payload::Withdraw { kept: ..67 } => break,
             ruling => panic!("{ruling:?}"),
         }
+    }
+}
+
+#[test]
+fn two_followers_with_the_same_wrong_value_have_no_right_block_withdrawn() {
+    // On a busy machine the share may go to a sound follower first, which passes it.
+    for _ in 0..50 {
+        let mut replicas = Replicas::new();
+        // Block 1 is the share of node 2, which asks node 3.
+        for chain in &replicas.chains[2..=3] {
+            let ledger = &chain.ledger;
+            let account = ledger.at(0).unwrap().value(&Key::Account(REGISTER)).unwrap().account();
+            let [_, (_, stop)] = contract(REGISTER, &[0]);
+            let rot = Write { key: Key::Code(account.code_hash), old: Value::Absent, new: stop };
+            ledger.state().apply(ledger.position(), &[rot]).unwrap();
+            // As on every node that checks blocks.
+            ledger.confirm_reads(|| {});
+        }
+        let entry = replicas.seal(SOUND);
+        assert_eq!(replicas.rule_on(&entry), Payload::Pass { through: 1 });
     }
 }

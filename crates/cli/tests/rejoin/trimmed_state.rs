@@ -121,7 +121,8 @@ const WRONG_ALIKE: Address = Address::repeat_byte(0x80);
 #[track_caller]
 fn assert_unconfirmed(devnet: &Devnet, id: u8, address: Address, block: &serde_json::Value) {
     let answer = devnet.client(id).try_call("eth_getBalance", json!([address, block]));
-    assert!(format!("{answer:?}").contains("cannot read its storage"), "{id}: {answer:?}");
+    let said = format!("{answer:?}");
+    assert!(said.contains("-32002") && said.contains("cannot confirm that value"), "{id}: {said}");
 }
 
 /// No node has sums. The read must fail.
