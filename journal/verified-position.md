@@ -106,7 +106,7 @@ raised four holes. No seed had shown any of them.
 - Refusals. They are in no block, so a leader with a wrong balance can refuse a sound payment.
 - A read from a node whose own store is wrong, until a check or a block meets that key.
 - Blocks that `audit_share` leaves out, and those that 0.4.0 had shown. A difference in one still halts the cluster.
-- Two followers with the same damage can have a right block withdrawn, and its sound maker then holds itself damaged. No receipt
+- Two followers with the same damage, which [none of their own records shows](bugs/two-wrong-followers-withdraw-a-right-block.md), can have a right block withdrawn, and its sound maker then holds itself damaged. No receipt
   is lost.
 
 ## Smaller choices

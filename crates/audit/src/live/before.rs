@@ -4,6 +4,7 @@
 //! asked *after* the read, so whichever block's value the read met is found. The value then comes from
 //! the last write before the block, at several disk reads. A block's word for it is never taken.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
@@ -193,6 +194,23 @@ impl StateView for Before<'_> {
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
         let read = || Ok(self.ledger.committed_block(number)?.hash);
         self.ledger.block_hash(number).map_or_else(read, Ok).map_err(|error| self.fail(error))
+    }
+}
+
+/// Notes the keys that it is asked for.
+pub(super) struct Noting<'a> {
+    pub before: Before<'a>,
+    pub read: BTreeSet<Key>,
+}
+
+impl StateView for Noting<'_> {
+    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
+        self.read.insert(*key);
+        self.before.get(key)
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
+        self.before.block_hash(number)
     }
 }
 

@@ -13,19 +13,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::B256;
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::{Lineage, Subject, Window, check_header};
 use forewarn_disk::Priority;
-use forewarn_evm::{Machine, Mismatch, StateView, Unavailable};
+use forewarn_evm::{Machine, Mismatch};
 use forewarn_ledger::{Ledger, Overlay};
 use forewarn_types::alarm::{Alarm, Code};
-use forewarn_types::{Entry, Key, NodeId, Payload, Value, alarm};
+use forewarn_types::{Entry, NodeId, Payload, alarm};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
-use super::before::Before;
+use super::before::{Before, Noting};
 use super::culprits::Culprits;
 use super::dispute::Event;
 use super::ordered::check_ordered;
@@ -165,21 +164,4 @@ fn check(
     }
     check_header(lineage.block())?;
     check_ordered(ledger, lineage)
-}
-
-/// Notes the keys that it is asked for.
-struct Noting<'a> {
-    before: Before<'a>,
-    read: BTreeSet<Key>,
-}
-
-impl StateView for Noting<'_> {
-    fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        self.read.insert(*key);
-        self.before.get(key)
-    }
-
-    fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        self.before.block_hash(number)
-    }
 }

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use forewarn_check::{Finding, Subject, check_header};
+use forewarn_check::{Finding, Lineage, Subject, check_header};
+use forewarn_disk::Priority;
 use forewarn_evm::{Machine, Programs, Runner};
+use forewarn_ledger::Ledger;
 use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
@@ -14,7 +16,7 @@ use super::lane::Lane;
 use super::last_words;
 use super::pieces::{Wanted, Work};
 use crate::Error;
-use crate::live::before::Before;
+use crate::live::before::{Before, Noting};
 use crate::live::makers::Makers;
 use crate::live::ordered::check_ordered;
 use crate::live::whole::{StateRoots, check_old_values, count, examine};
@@ -169,6 +171,11 @@ impl Worker {
                         runner.learn(view, &block.env(), subject.transaction(), included.sender);
                     }
                     (Ok(()), true) => {}
+                    (Err(finding), true)
+                        if is_own_fault(ledger, lineage, machine, subject.index(), &finding) =>
+                    {
+                        return Ok(Outcome::Declined);
+                    }
                     (Err(finding), true) => {
                         job.blame(subject.index(), false);
                         return Ok(Outcome::Differed(finding.into()));
@@ -183,4 +190,29 @@ impl Worker {
         }
         Ok(Outcome::Passed)
     }
+}
+
+/// Whether a second record contradicts a value that this node has for the transaction. It then repairs itself, and
+/// its word must not count: two followers that are wrong alike would have a right block withdrawn.
+fn is_own_fault(
+    ledger: &Ledger,
+    lineage: &Lineage,
+    machine: &mut Machine,
+    index: usize,
+    finding: &Finding,
+) -> bool {
+    if !ledger.confirms_reads() {
+        return false;
+    }
+    let (applied, before) = (ledger.head_number(), Before::new(ledger, lineage, Priority::Needed));
+    let mut state = Noting { before, read: Default::default() };
+    // With no hint's values, so that each key is asked for.
+    for subject in
+        Subject::identify(ledger.spec().chain_id, lineage, [(index, None)]).iter().flatten()
+    {
+        let _ = subject.check(lineage, machine, (applied, &mut state));
+    }
+    // Only this one is worth a peer's word or the log's, where this node has no second record.
+    finding.doubted.inspect(|key| drop(ledger.confirm_at(applied, *key)()));
+    ledger.finds_own_fault(state.read)
 }
