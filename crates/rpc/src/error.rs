@@ -118,12 +118,21 @@ impl Error {
 
 impl From<forewarn_ledger::Error> for Error {
     fn from(error: forewarn_ledger::Error) -> Self {
-        use forewarn_ledger::Error::{Doubted, Future, NoRoom, OutsideWindow, Thinned};
+        use forewarn_ledger::Error::{
+            Alone, Doubted, Future, NoRoom, OutsideWindow, Thinned, Unconfirmed,
+        };
         match error {
             Future { .. } | OutsideWindow { .. } | Doubted { .. } | Thinned { .. } => {
                 Self::failed(error)
             }
             NoRoom => Self::out_of_memory(),
+            // That passes once peers or an archive are in reach, or a scan has ended.
+            Alone { .. } | Unconfirmed { .. } => {
+                tracing::error!(%error, "a read for the API failed");
+                Self::unavailable(
+                    "this node cannot confirm that value now; retry, or try another node",
+                )
+            }
             _ if error.is_unindexed() => {
                 Self::unavailable(format_args!("{error}; try another node"))
             }
