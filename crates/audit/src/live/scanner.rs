@@ -10,7 +10,8 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use forewarn_ledger::{Ledger, Scan};
 use forewarn_types::Niceness;
 
-use crate::{Progress, Result, scan_state};
+use crate::offline::check_snapshot;
+use crate::{Error, Progress, Result};
 
 const POLL: Duration = Duration::from_millis(500);
 const THREADS: usize = 2;
@@ -37,19 +38,24 @@ fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
     // First, since the block may leave the log during the scan.
     let block = snapshot.position().block;
     let root = ledger.committed_block(block)?.header.state_root;
-    snapshot.check(THREADS)?;
-    if scan_state(&snapshot, THREADS, &Progress::default())?.0.digest() == root {
-        tracing::info!("a value had no second record, and a scan finds its store right");
-        ledger.note_scan(Scan::Matched);
-    } else if ledger.doubted_by_audit() != 0 {
+    match check_snapshot(&snapshot, root, THREADS, &Progress::default()) {
+        Ok(_) => {
+            tracing::info!("a value had no second record, and a scan finds its store right");
+            ledger.note_scan(Scan::Matched);
+        }
         // A wrong block explains that, and the blocks before it must still be read.
-        ledger.note_scan(Scan::Useless);
-    } else if is_root_checked {
-        tracing::error!("this node's store contradicts its state root");
-        ledger.condemn_store();
-    } else {
-        tracing::error!(block, "this node's store does not match the state root");
-        ledger.note_scan(Scan::Differed(block));
+        Err(Error::State { .. }) if ledger.doubted_by_audit() != 0 => {
+            ledger.note_scan(Scan::Useless)
+        }
+        Err(Error::State { .. }) if is_root_checked => {
+            tracing::error!("this node's store contradicts its state root");
+            ledger.condemn_store();
+        }
+        Err(Error::State { .. }) => {
+            tracing::error!(block, "this node's store does not match the state root");
+            ledger.note_scan(Scan::Differed(block));
+        }
+        Err(error) => return Err(error),
     }
     Ok(())
 }

@@ -16,13 +16,22 @@ pub fn check_store(
     threads: usize,
     progress: &Progress,
 ) -> Result<u64> {
-    let snapshot = store.snapshot()?;
-    let (lattice, entries) = scan_state(&snapshot, threads, progress)?;
+    check_snapshot(&store.snapshot()?, state_root, threads, progress)
+}
+
+/// Its files come first, since damage to one is mended with less than a whole store.
+pub(crate) fn check_snapshot(
+    snapshot: &Snapshot,
+    state_root: B256,
+    threads: usize,
+    progress: &Progress,
+) -> Result<u64> {
+    snapshot.check(threads)?;
+    let (lattice, entries) = scan_state(snapshot, threads, progress)?;
     let (block, scanned) = (snapshot.position().block, lattice.digest());
     if scanned != state_root {
         return Err(Error::State { block, entries, scanned, expected: state_root });
     }
-    snapshot.check(threads)?;
     Ok(entries)
 }
 
