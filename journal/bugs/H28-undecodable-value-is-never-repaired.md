@@ -6,6 +6,8 @@
 
 **Fix.** Such a failure asks for a scan, which names the file, and the usual repair follows. Decoding each value as it is gathered would name the file at once, but witnesses only hash most of them.
 
-**Test:** `a_value_that_cannot_be_decoded_is_repaired`.
+At first only a client's read or a refusal asked for it. The store now notes the failure itself, so a hint's read or a check's does too.
+
+**Tests:** `a_value_that_cannot_be_decoded_is_repaired`, and the same `_though_only_a_hint_reads_it`.
 
 **Cost.** Those reads fail until the scan has reached that page.

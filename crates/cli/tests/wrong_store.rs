@@ -228,3 +228,22 @@ fn a_value_that_cannot_be_decoded_is_repaired() {
     };
     assert_is_repaired(length_of_a_balance, "is damaged");
 }
+
+#[test]
+fn a_value_that_cannot_be_decoded_is_repaired_though_only_a_hint_reads_it() {
+    let (mut devnet, forged) = (Devnet::start(5, &[]), Wallet::new(1).address);
+    let funds = U256::from(forewarn_ledger::testing::BALANCE).to_be_bytes_trimmed_vec();
+    devnet.end_node(FAULTY, Signal::TERM);
+    forge(&devnet, |bytes| {
+        let key = bytes.windows(forged.len()).position(|it| it == forged).unwrap();
+        // A page lists its addresses first. An entry has the number of one, five bytes before its balance.
+        let number = (key % 4096 / forged.len()) as u8;
+        let is_its = |it: &[u8]| it[0] == number && it[5..] == funds;
+        (key + bytes[key..].windows(5 + funds.len()).position(is_its).unwrap() + 4, 1)
+    });
+    devnet.start_node(FAULTY);
+    devnet.wait_until_serving(FAULTY);
+    // It reads that account, and leaves it as it is.
+    devnet.client(FAULTY).send(&Wallet::new(0).pay(forged, 0));
+    devnet.await_repair(FAULTY, "is damaged");
+}

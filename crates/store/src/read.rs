@@ -245,7 +245,7 @@ impl Store {
                     bytes.map_err(Into::into).and_then(add).map_err(|it| shared.noticed(it));
                 *reads_left -= 1;
                 if let Some(done) = done.take_if(|_| added.is_err() || *reads_left == 0) {
-                    done(added.and_then(|()| gathered.finish()));
+                    done(added.and_then(|()| gathered.finish().map_err(|it| shared.noticed(it))));
                 }
             });
         }

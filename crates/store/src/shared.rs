@@ -73,6 +73,8 @@ type Alarm = Arc<dyn Fn(&Error) + Send + Sync>;
 pub struct Damage {
     pub first: Option<Error>,
     pub alarm: Option<Alarm>,
+    /// A read has met an [`Error::Malformed`], which names no file.
+    pub is_malformed: bool,
 }
 
 /// Called at each step that changes the folder. It may copy the folder, as a crash would leave
@@ -166,6 +168,7 @@ impl Shared {
             None => error,
         };
         let mut damage = self.damage.lock();
+        damage.is_malformed |= matches!(error, Error::Malformed(_));
         if matches!(error, Error::Damaged { .. }) && damage.first.is_none() {
             damage.first = Some(error.clone());
             damage.alarm.take().inspect(|alarm| alarm(&error));

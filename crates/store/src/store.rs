@@ -200,6 +200,11 @@ impl Store {
         }
     }
 
+    /// Whether any read has met a value that does not decode, since the last call. A scan then finds the damage.
+    pub fn take_malformed(&self) -> bool {
+        std::mem::take(&mut self.shared().damage.lock().is_malformed)
+    }
+
     /// Has [`Self::on_damage`] hear of damage that another reader found among this node's files.
     pub fn notice(&self, error: Error) -> Error {
         self.shared().noticed(error)
