@@ -33,10 +33,14 @@ type AskPeer = Box<dyn Fn(u64, Key, Poll) -> Opinion + Send + Sync>;
 pub enum Poll {
     /// The first, if it rests on two records.
     Quick,
-    /// Any that rests on two records or that differs, or else those of a majority.
+    /// Any that rests on two records, or else those of a majority, if none that came sooner differs.
     All,
     /// The same, but no number of bare stores will do.
     Sure,
+    /// The same, but a majority outvotes bare stores that differ. For a store that has matched the state root.
+    Most,
+    /// None: the value is now confirmed, so the peers that gave another are told.
+    Closed,
 }
 
 /// What scans have shown of the store since this node's start.
@@ -105,9 +109,15 @@ impl Ledger {
         self.0.confirming.is_unsound.load(SeqCst)
     }
 
-    /// Whether the log has failed to decide a dispute since the last call. A scan of the state still can.
+    /// Whether the log has failed to decide a dispute since the last call, or the store is otherwise in doubt. A scan
+    /// of the state can decide.
     pub fn take_undecided(&self) -> bool {
-        self.0.confirming.is_undecided.swap(false, SeqCst)
+        self.0.confirming.is_undecided.swap(false, SeqCst) | self.store().take_malformed()
+    }
+
+    /// Asks for that scan.
+    pub fn doubt_store(&self) {
+        self.0.confirming.is_undecided.store(true, SeqCst);
     }
 
     pub fn note_scan(&self, scan: Scan) {
@@ -262,29 +272,30 @@ impl Ledger {
                 }
                 let value = match agrees {
                     Some(true) => stored.clone(),
-                    Some(false) => self.settle(head, key, &stored, priority, &mut peers)?,
-                    None => match self.logged(head, key, &stored, priority, &mut peers) {
-                        Ok(logged) => self.judge_store(head, key, &stored, logged)?,
+                    _ => match self.logged(head, key, &stored, priority, &mut peers) {
+                        Ok(logged) => {
+                            if agrees == Some(false) && logged == stored {
+                                count("elsewhere");
+                            }
+                            self.judge_store(head, key, &stored, logged)?
+                        }
                         // Every peer has just been asked. Only a scan can say more.
                         Err(cause @ Error::OnlyGenesis) => return Err(self.undecided(key, cause)),
                         Err(cause) => match peers(&stored, self.last_resort()) {
                             Some(true) => stored.clone(),
-                            Some(false) => self.settle(head, key, &stored, priority, &mut peers)?,
+                            Some(false) => return Err(self.undecided(key, cause)),
                             None => return Err(Error::Alone { key, cause: cause.into() }),
                         },
                     },
                 };
                 if value == stored {
                     self.state().note_confirmed(lease, &value);
+                    peers(&value, Poll::Closed);
                 }
                 Ok(value)
             }
         };
-        let note_failure = |error: &_| {
-            let is_malformed = matches!(error, forewarn_store::Error::Malformed(_));
-            self.0.confirming.is_undecided.fetch_or(is_malformed, SeqCst);
-        };
-        move || match confirmation().inspect_err(note_failure)? {
+        move || match confirmation()? {
             Confirmation::Alone(stored, _) if records == Records::Own => Ok((stored, true)),
             // To settle it, this node would ask its peers in turn, and they might all wait for each other.
             Confirmation::Disputed(stored)
@@ -306,9 +317,10 @@ impl Ledger {
 
     /// The poll for a value that the log cannot give. Its use keeps scans coming.
     fn last_resort(&self) -> Poll {
-        self.0.confirming.is_undecided.store(true, SeqCst);
+        self.doubt_store();
         match self.scan() {
-            Scan::Useless | Scan::Matched => Poll::All,
+            Scan::Useless => Poll::All,
+            Scan::Matched => Poll::Most,
             Scan::Awaited | Scan::Differed(_) => Poll::Sure,
         }
     }
@@ -344,7 +356,7 @@ impl Ledger {
 
     fn undecided(&self, key: Key, cause: Error) -> Error {
         count("unknown");
-        self.0.confirming.is_undecided.store(true, SeqCst);
+        self.doubt_store();
         Error::Unconfirmed { key, cause: cause.into() }
     }
 

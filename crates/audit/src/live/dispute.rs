@@ -151,6 +151,7 @@ impl Dispute {
             | Message::StandIn(_)
             | Message::Blame(_)
             | Message::Inquiry(_)
+            | Message::Mistaken
             | Message::Value { .. } => None,
         }
     }

@@ -3,6 +3,7 @@
 //! A question names a key and a block, and its answer is a digest of the value after that block. Either may be
 //! lost. The peer that answered last is asked first, and one more after each [`HEDGE`].
 //! An answer is *bare* if only that peer's store gave it. Two stores may be wrong alike, so it confirms nothing by itself.
+//! A peer whose answer proves wrong is told, and scans its store.
 //! A replica's only peer is its source, which therefore [gets the second record](Ledger::vouch) for it.
 
 use std::collections::{HashMap, HashSet};
@@ -45,6 +46,8 @@ struct Book {
     first: NodeId,
     /// The last question got no answer, and none has come since.
     is_cut_off: bool,
+    /// Those that have given a wrong value, and have yet to be told.
+    mistaken: HashSet<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,11 +98,19 @@ impl Asker {
             let (asker, ours) = (open.asker.clone(), digest(value));
             let agrees = match poll {
                 Poll::Quick => open.first_agrees(ours),
-                Poll::All => open.all_agree(ours, count, majority),
-                Poll::Sure => open.all_agree(ours, count, usize::MAX),
+                Poll::All | Poll::Most => open.all_agree(ours, count, majority, poll == Poll::Most),
+                Poll::Sure => open.all_agree(ours, count, usize::MAX, false),
+                Poll::Closed => {
+                    open.close(ours);
+                    None
+                }
             };
             agrees.inspect(|agrees| asker.confirmed.increment((*agrees).into()))
         })
+    }
+
+    pub fn take_mistaken(&self) -> HashSet<NodeId> {
+        std::mem::take(&mut self.book.lock().mistaken)
     }
 
     pub fn hear(&self, from: NodeId, ticket: u64, digest: B256, is_bare: bool) {
@@ -132,21 +143,38 @@ impl Open {
         (!agrees || !is_bare).then_some(agrees)
     }
 
-    fn all_agree(&mut self, ours: B256, peers: usize, majority: usize) -> Option<bool> {
+    fn all_agree(
+        &mut self,
+        ours: B256,
+        peers: usize,
+        majority: usize,
+        may_outvote: bool,
+    ) -> Option<bool> {
         while self.ask_next() {}
         let patience = if self.asker.book.lock().is_cut_off { HEDGE } else { PATIENCE };
-        let mut stores = HashSet::from([self.asker.id]);
+        let (mut stores, mut is_disputed) = (HashSet::from([self.asker.id]), false);
         for place in 0..peers {
             if place == self.heard.len() {
-                self.heard.push(self.answers.recv_deadline(self.last_asked + patience).ok()?);
+                self.heard.extend(self.answers.recv_deadline(self.last_asked + patience));
             }
-            let Answer { from, digest, is_bare } = self.heard[place];
-            stores.insert(from);
-            if digest != ours || !is_bare || stores.len() >= majority {
+            let Some(&Answer { from, digest, is_bare }) = self.heard.get(place) else { break };
+            if !is_bare {
                 return Some(digest == ours);
             }
+            is_disputed |= digest != ours;
+            stores.extend((digest == ours).then_some(from));
+            if stores.len() >= majority && (may_outvote || !is_disputed) {
+                return Some(true);
+            }
         }
-        None
+        is_disputed.then_some(false)
+    }
+
+    fn close(&mut self, right: B256) {
+        self.heard.extend(self.answers.try_iter());
+        for wrong in self.heard.iter().filter(|it| it.digest != right) {
+            self.asker.book.lock().mistaken.insert(wrong.from);
+        }
     }
 
     fn await_answer(&mut self) -> Option<Answer> {

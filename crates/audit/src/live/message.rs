@@ -12,6 +12,7 @@
 //! 9 stand in  list of tasks, likewise
 //! 10 inquiry  varint ticket, varint block, key
 //! 11 value    varint ticket, 32 Keccak-256 of the key's value after that block, flag bare
+//! 12 mistaken  nothing; from cluster version 6
 //! ```
 
 use alloy_primitives::B256;
@@ -48,6 +49,8 @@ pub enum Message {
         digest: B256,
         is_bare: bool,
     },
+    /// The receiver has answered an inquiry with a value that two records contradict.
+    Mistaken,
 }
 
 /// The sender has only one record of the key's value after that block.
@@ -129,6 +132,7 @@ impl Wire for Message {
                 out.extend_from_slice(digest.as_slice());
                 out.push((*is_bare).into());
             }
+            Self::Mistaken => out.push(12),
             Self::Orders(Orders { schedule, checked, tasks }) => {
                 out.push(7);
                 put_varint(out, *schedule);
@@ -175,6 +179,7 @@ impl Wire for Message {
                 digest: reader.array()?.into(),
                 is_bare: reader.flag()?,
             },
+            12 => Self::Mistaken,
             _ => return Err(DecodeError("unknown kind of audit message")),
         })
     }

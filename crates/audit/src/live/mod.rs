@@ -60,7 +60,7 @@ use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId};
+use forewarn_types::{Entry, NodeId, Versions};
 pub use message::Message;
 use parking_lot::Mutex;
 pub use retirements::inherit_retirements;
@@ -207,6 +207,7 @@ impl Auditor {
             file,
             cluster: peers,
             errands,
+            asker: asker.clone(),
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
@@ -376,6 +377,10 @@ impl Auditor {
             Ok(Message::Value { ticket, digest, is_bare }) => {
                 self.asker.hear(from, ticket, digest, is_bare)
             }
+            Ok(Message::Mistaken) if self.cluster.members().contains(&from) => {
+                tracing::warn!(from, "a peer has found that this node gave it a wrong value");
+                self.ledger.doubt_store();
+            }
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),
@@ -486,6 +491,7 @@ struct Driver {
     file: AlarmFile,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
+    asker: Arc<Asker>,
     ledger: Ledger,
     /// Each peer's last halt, while it is too far ahead.
     distant: BTreeMap<NodeId, Halt>,
@@ -512,6 +518,11 @@ impl Driver {
                 recv(ticks) -> _ => Event::Tick,
                 recv(stopped) -> _ => break,
             };
+            if matches!(event, Event::Tick) && self.ledger.cluster().version() >= Versions::SIXTH {
+                for peer in self.asker.take_mistaken() {
+                    self.cluster.send(peer, Message::Mistaken.to_bytes());
+                }
+            }
             let members = self.cluster.members();
             // It has found the cause itself, and the repair needs no operator.
             if let Event::Message { message: Message::Sound { .. }, .. } = event

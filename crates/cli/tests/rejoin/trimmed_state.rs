@@ -116,6 +116,18 @@ fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_b
     assert_unconfirmed(&chain.devnet, 0, WRONG_ALIKE, &json!("latest"));
 }
 
+#[test]
+fn one_wrong_peer_fails_no_read_of_a_sound_node_without_sums_and_is_repaired() {
+    const WRONG: u8 = 1;
+    let idle = Vec::from_iter((0x80..0xc0).map(Address::repeat_byte));
+    let chain = without_sums(1.0, |id| if id == WRONG { &idle[1..] } else { &[] });
+    let ask =
+        |address| chain.devnet.client(0).try_call("eth_getBalance", json!([address, "latest"]));
+    assert_eq!(eventually("its store has matched the root", || ask(&idle[0]).ok()), "0x0");
+    idle.iter().for_each(|address| assert_eq!(ask(address).unwrap(), "0x0"));
+    chain.devnet.await_repair(WRONG, "store contradicts its state root");
+}
+
 const WRONG_ALIKE: Address = Address::repeat_byte(0x80);
 
 #[track_caller]
@@ -125,17 +137,17 @@ fn assert_unconfirmed(devnet: &Devnet, id: u8, address: Address, block: &serde_j
     assert!(said.contains("-32002") && said.contains("cannot confirm that value"), "{id}: {said}");
 }
 
-/// No node has sums. The read must fail.
-fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
+/// A trimmed cluster, in which each node's store has invented the balances that are `wrong` for it.
+fn without_sums<'a>(audit_share: f64, wrong: impl Fn(u8) -> &'a [Address]) -> Chain {
     let mut chain = Chain::start(5, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4]);
     let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
     eventually("no node keeps the genesis state", || (0..5).all(has_none).then_some(()));
-    let (devnet, wrong) = (&mut chain.devnet, [WRONG_ALIKE]);
+    let devnet = &mut chain.devnet;
     // That saves their stores.
     succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
     for id in 0..5 {
-        devnet.rot(id, &wrong[..usize::from(id < 4)]);
+        devnet.rot(id, wrong(id));
         let folder = NodeFolder::new(devnet.node_dir(id));
         let mut config = folder.load_config().unwrap();
         (config.witness_share, config.audit_share) = (0.0, audit_share);
@@ -143,6 +155,13 @@ fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
         devnet.start_node(id);
         devnet.wait_until_serving(id);
     }
+    chain
+}
+
+/// No node has sums. The read must fail.
+fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
+    let mut chain = without_sums(audit_share, |id| if id < 4 { &[WRONG_ALIKE] } else { &[] });
+    let devnet = &mut chain.devnet;
     let ask = |devnet: &Devnet, id, address: Address| {
         devnet.client(id).try_call("eth_getBalance", json!([address, "latest"]))
     };
