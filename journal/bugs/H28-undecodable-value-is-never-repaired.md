@@ -8,6 +8,7 @@
 
 At first only a client's read or a refusal asked for it. The store now notes the failure itself, so a hint's read or a check's does too.
 
-**Tests:** `a_value_that_cannot_be_decoded_is_repaired`, and the same `_though_only_a_hint_reads_it`.
+**Tests:** `a_value_that_cannot_be_decoded_is_repaired`, and `a_value_that_does_not_decode_is_noted_by_any_read_of_its_bucket`.
+A test with real nodes and only a hint's read passed without the change too, since that hint read the key alone, which names the file. It was dropped.
 
 **Cost.** Those reads fail until the scan has reached that page.

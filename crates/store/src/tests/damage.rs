@@ -89,6 +89,44 @@ fn every_kind_of_read_raises_the_alarm_for_pages_that_changed_places() {
     }
 }
 
+#[test]
+fn a_value_that_does_not_decode_is_noted_by_any_read_of_its_bucket() {
+    let (dir, word) = (tempfile::tempdir().unwrap(), [0xab; 9]);
+    let key = Key::Slot(Default::default(), Default::default());
+    Store::create(dir.path(), SALT).unwrap();
+    let (store, new) = (open(dir.path(), SMALL), Value::slot(U256::from_be_slice(&word)));
+    store.apply(at(1), &[Write { key, old: Value::Absent, new }]).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    let name = file_names(dir.path()).into_iter().find(|it| it.ends_with(".entries")).unwrap();
+    let mut bytes = fs::read(dir.path().join(&name)).unwrap();
+    let length = bytes.windows(word.len()).position(|it| it == word).unwrap() - 1;
+    bytes[length] ^= 1;
+    let checksum =
+        crate::page::checksum(u64::from_str_radix(&name[..16], 16).unwrap(), 0, &bytes[4..4096]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(dir.path().join(name), bytes).unwrap();
+
+    let store = open(dir.path(), SMALL);
+    assert!(matches!(bucket(&store, 0, 0), Err(Error::Malformed(_))));
+    assert!(store.take_malformed() && !store.take_malformed());
+    // As for a hint with a witness.
+    let (mut lookups, mut found) = (store.lookups(), None);
+    let ask = Ask {
+        key,
+        place: SALT.place(&key),
+        priority: Priority::Guess,
+        bucket_bits: Some(0),
+        tag: 0,
+    };
+    lookups.start(&[ask], |_, _| panic!("it is on the disk"));
+    eventually("it is read", || {
+        lookups.poll(|it| found = Some(it.value));
+        found.is_some()
+    });
+    assert!(matches!(found, Some(Err(Error::Malformed(_)))) && store.take_malformed());
+}
+
 /// Its owner removes the manifest, so that the next start copies another store.
 #[test]
 fn a_condemned_store_writes_no_manifest_again() {
