@@ -11,7 +11,7 @@ One that finds itself wrong declines the share, and repairs itself. So a lone fo
 Having the other followers outvote the two was rejected by reasoning: a check that panics ends each node that is asked, and would then end a majority.
 
 **Test:** `two_followers_with_the_same_wrong_value_have_no_right_block_withdrawn`, which failed first. Its ledgers now confirm reads, as a node's do.
-`a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied` needed the follower not to find its own fault, and became `a_corrupt_follower_whose_check_differs_repairs_itself`. A model that wrote neither checked both.
+`a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied` needed the follower not to find its own fault, and became `a_corrupt_follower_whose_check_differs_repairs_itself`. A model that wrote neither found both as strict. `state-damaged` keeps its tests with real nodes in `withdrawals.rs` and `rejoin/damage.rs`.
 
 **What is left.** Two nodes with no sums, which are wrong alike in a key that the transaction only reads. Asking the log for every such key could hold up the withdrawal of a wrong block for seconds.
 

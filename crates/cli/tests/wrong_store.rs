@@ -230,20 +230,17 @@ fn a_value_that_cannot_be_decoded_is_repaired() {
 }
 
 #[test]
-fn a_value_that_cannot_be_decoded_is_repaired_though_only_a_hint_reads_it() {
-    let (mut devnet, forged) = (Devnet::start(5, &[]), Wallet::new(1).address);
-    let funds = U256::from(forewarn_ledger::testing::BALANCE).to_be_bytes_trimmed_vec();
-    devnet.end_node(FAULTY, Signal::TERM);
-    forge(&devnet, |bytes| {
-        let key = bytes.windows(forged.len()).position(|it| it == forged).unwrap();
-        // A page lists its addresses first. An entry has the number of one, five bytes before its balance.
-        let number = (key % 4096 / forged.len()) as u8;
-        let is_its = |it: &[u8]| it[0] == number && it[5..] == funds;
-        (key + bytes[key..].windows(5 + funds.len()).position(is_its).unwrap() + 4, 1)
-    });
-    devnet.start_node(FAULTY);
-    devnet.wait_until_serving(FAULTY);
-    // It reads that account, and leaves it as it is.
-    devnet.client(FAULTY).send(&Wallet::new(0).pay(forged, 0));
-    devnet.await_repair(FAULTY, "is damaged");
+fn a_node_that_has_replaced_its_wrong_store_has_an_alarm() {
+    let devnet = without_sums(&[PAYEE]);
+    assert_gives_no_wrong_read(&devnet);
+    let repairs = |id| {
+        let status = eventually("it answers", || {
+            devnet.client(id).try_call("forewarn_status", json!([])).ok()
+        });
+        let mut alarms = status["alarms"].as_array().unwrap().clone();
+        alarms.retain(|it| it["code"] == "self-repaired");
+        alarms
+    };
+    assert!(repairs(FAULTY)[0]["detail"].as_str().unwrap().contains("store"));
+    assert!(repairs(0).is_empty());
 }

@@ -72,6 +72,7 @@ impl Node {
         let mut all = self.site.warnings();
         all.extend(self.is_removed().then(|| alarm!(Removed, "{}", REMOVED)));
         all.extend(self.certificate_alarm());
+        all.extend(self.self_repair.alarm(self.serving().is_some()));
         let Some(replica) = self.replica.get() else {
             all.extend(self.site.waiting().or_else(|| self.hung_start()));
             return all;

@@ -38,6 +38,7 @@ mod restart;
 mod retry;
 mod router;
 mod rules;
+mod self_repair;
 mod settled;
 mod signals;
 mod stall;
@@ -105,6 +106,7 @@ struct Node {
     voting: Arc<EarlyVoting>,
     owed: Arc<owed::Owed>,
     replica_list: replica_list::ReplicaList,
+    self_repair: self_repair::SelfRepair,
     pinned: volumes::Pinned,
     /// The cluster's certificate.
     authority: String,
@@ -220,6 +222,7 @@ impl Node {
             owed: owed::Owed::load(&folder),
             had_served_here: machine::is_of_this_boot(&folder.settled_file()),
             replica_list: replica_list::ReplicaList::load(&folder),
+            self_repair: self_repair::SelfRepair::load(&folder),
             folder,
             config,
             disk,
@@ -331,6 +334,9 @@ async fn serve(
                 });
             }
         }
+    }
+    if node.replica.get().is_some_and(|it| it.ledger.is_unsound()) {
+        node.self_repair.note();
     }
     let Some(listener) = kept else { return Ok(Exit::Signalled) };
     // Damage restarts a node unasked, perhaps in the middle of an upgrade.

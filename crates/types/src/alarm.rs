@@ -94,6 +94,7 @@ codes! {
         BlockWithdrawn,
         ChecksStalled,
         RootMismatch,
+        SelfRepaired,
         ProgramRetired,
         AuditBehind,
         BlockTimeAhead,
