@@ -333,6 +333,42 @@ fn a_releases_shared_archive_is_restored_and_goes_on() {
     check_going_on(&mut new, &answers(&old));
 }
 
+#[test]
+fn an_archive_that_an_annex_replaces_is_needed_until_the_upgrade_is_finalized() {
+    let mut cluster = unpack(&samples_dir().join("0.5.0-archive.tar.gz"));
+    relocate(&cluster);
+    let blocks = harness::objects(&cluster.scratch().join("archive"), "blocks");
+    let lost = blocks.iter().filter(|it| it.parent().unwrap().ends_with("periods/0000/002"));
+    lost.for_each(|it| fs::remove_file(it).unwrap());
+    MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
+    eventually("the loss is accepted", || {
+        let output = cluster.command(&["accept-loss", "--period", "2"]).output().unwrap();
+        output.status.success().then_some(())
+    });
+    cluster.end_node(1, Signal::TERM);
+    let folder = forewarn_config::NodeFolder::new(cluster.node_dir(1));
+    let mut config = folder.load_config().unwrap();
+    (config.upkeep.archive, config.upkeep.archive_is_durable) = Default::default();
+    folder.save_config(&config).unwrap();
+    cluster.start_node(1);
+    cluster.wait_until_serving(1);
+
+    let has = |cluster: &Devnet, alarm| {
+        cluster.problems().lines().any(|it| it.starts_with("node 1 ") && it.contains(alarm))
+    };
+    eventually("it has an annex, and all history", || {
+        let has_annex = cluster.node_dir(1).join("data/log/annex/tip").exists();
+        (has_annex && !has(&cluster, "history-incomplete")).then_some(())
+    });
+    // It would let go within a few of its ticks.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(3) {
+        assert!(has(&cluster, "archive-moving"), "{}", cluster.problems());
+    }
+    succeeds(&mut cluster.command(&["finalize-upgrade"]));
+    eventually("it lets go", || (!has(&cluster, "archive-moving")).then_some(()));
+}
+
 fn restored(from: &Path) -> Devnet {
     let mut new = Devnet::unstarted();
     succeeds(forewarn(["replay", "--dir"]).arg(from));

@@ -47,6 +47,39 @@ fn an_archive_that_is_left_is_needed_until_what_remains_has_been_read() {
 }
 
 #[test]
+fn an_archive_that_is_left_at_the_upgrades_own_restart_keeps_an_alarm_while_it_is_needed() {
+    let (mut cluster, first) = Cluster::with_folder();
+    let second = first.with_file_name("second");
+    fs::create_dir(&second).unwrap();
+    // As 0.5.0 leaves their folders.
+    let upgrade = |cluster: &mut Cluster, archives: &[&PathBuf]| {
+        cluster.devnet.stop();
+        for folder in (0..NODES).map(|id| NodeFolder::new(cluster.devnet.node_dir(id))) {
+            fs::remove_file(folder.archive_places_file()).unwrap();
+        }
+        let archives = Vec::from_iter(archives.iter().map(|it| it.to_path_buf().into()));
+        cluster.reopen_with(|it| it.archive.clone_from(&archives));
+    };
+    upgrade(&mut cluster, &[&first, &second]);
+    assert!(!cluster.devnet.problems().contains("archive-moving"));
+    cluster.await_metric(0, r#"forewarn_archive_periods{archive="2"}"#, 32);
+    cluster.await_calm();
+
+    cluster.devnet.stop();
+    objects(&first, 1, "blocks").iter().for_each(|it| fs::write(it, "rot").unwrap());
+    (0..NODES).for_each(|id| cluster.configure(id, |it| it.scrub_rate = ByteSize::b(0)));
+    upgrade(&mut cluster, &[&first]);
+    eventually("each asks for the other", || {
+        let problems = cluster.devnet.problems();
+        (problems.matches("before the upgrade").count() == usize::from(NODES)).then_some(())
+    });
+    eventually("they meet the rot", || cluster.devnet.problems().find("in doubt from period 1"));
+    cluster.reopen_with(|it| it.archive.push(second.clone().into()));
+    cluster.await_calm();
+    cluster.await_answers(0);
+}
+
+#[test]
 fn a_shared_archive_gives_way_to_a_volume_on_each_node() {
     let (mut cluster, shared) = Cluster::with_folder();
     let own = shared.with_file_name("own");

@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
-use forewarn_cluster::archives::Archives;
+use forewarn_cluster::archives::{ArchiveId, Archives};
 use forewarn_config::Location;
 use forewarn_disk::Disk;
 use forewarn_log::LogReader;
@@ -36,16 +38,24 @@ pub struct Formers {
 
 /// Shared archives have a note of their own, since 0.5.0 would take each line of the other for a former volume.
 /// It also has a line for each key's file that the node has used, since a former archive may have another.
+/// 0.5.0 kept no such note, so the archives that it used are noted by their ids, until they are found in a place.
 struct Shared {
     file: PathBuf,
     present: BTreeSet<String>,
     /// The present key's line.
     key: String,
     noted: Mutex<BTreeSet<String>>,
+    /// Every present place has answered, so an archive that has none has been left.
+    has_looked: AtomicBool,
 }
 
 /// With nothing after it, it stands for no key.
 const KEY: &str = "key:";
+const UNPLACED: &str = "id:";
+
+fn unplaced(id: ArchiveId) -> String {
+    format!("{UNPLACED}{:032x}", u128::from_be_bytes(id.0))
+}
 
 /// Alarms must not wait for the disk, so writers take turns by this lock.
 static WRITING: Mutex<()> = Mutex::new(());
@@ -89,7 +99,7 @@ impl Shared {
             node.config.upkeep.shared_archives().iter().map(Location::to_string).collect();
         let key = node.config.upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it));
         let key = format!("{KEY}{}", key.unwrap_or_default().display());
-        Self { file, present, key, noted: noted.into() }
+        Self { file, present, key, noted: noted.into(), has_looked: false.into() }
     }
 
     fn edit(&self, disk: &Disk, change: impl FnOnce(&mut BTreeSet<String>)) -> io::Result<()> {
@@ -135,6 +145,38 @@ impl Formers {
         self.shared.edit(&self.disk, |noted| noted.extend(lines))
     }
 
+    /// Takes the shared archives that the log last knew this node to reach, unless it has noted their places.
+    pub fn note_earlier(&self, ids: impl FnOnce() -> BTreeSet<ArchiveId>) {
+        if self.shared.noted.lock().is_empty() {
+            let ids = ids();
+            let lines = || ids.iter().copied().map(unplaced);
+            // On a full disk the alarm must come all the same.
+            let _ = self.shared.edit(&self.disk, |noted| noted.extend(lines()));
+            self.shared.noted.lock().extend(lines());
+        }
+    }
+
+    /// Takes which archive is in each present place, if that has answered.
+    pub fn note_found(&self, found: &[Option<ArchiveId>]) -> io::Result<()> {
+        let lines = Vec::from_iter(found.iter().flatten().copied().map(unplaced));
+        self.shared.edit(&self.disk, |noted| noted.retain(|it| !lines.contains(it)))?;
+        self.shared.has_looked.fetch_or(lines.len() == found.len(), Relaxed);
+        Ok(())
+    }
+
+    pub fn has_unplaced(&self) -> bool {
+        self.shared.noted.lock().iter().any(|it| it.starts_with(UNPLACED))
+    }
+
+    /// Whether the node is known to have left any archive.
+    pub fn are_needed(&self) -> bool {
+        self.has_left_an_unplaced() || !self.all().is_empty()
+    }
+
+    fn has_left_an_unplaced(&self) -> bool {
+        self.shared.has_looked.load(Relaxed) && self.has_unplaced()
+    }
+
     pub fn keys(&self) -> Vec<Option<PathBuf>> {
         let noted = self.shared.noted.lock();
         let paths = noted.iter().filter_map(|it| it.strip_prefix(KEY));
@@ -161,7 +203,10 @@ impl Formers {
         let linked = self.linked.iter().filter(|it| *it.1 >= base && !self.is_present(it.0));
         let old = linked.map(|it| it.0.clone().into()).chain(self.all());
         let old = BTreeSet::from_iter(old.map(|it| it.to_string()));
-        let old = old.into_iter().reduce(|all, it| all + " and " + &it)?;
+        let unplaced = self.has_left_an_unplaced().then(|| {
+            "the archive that upkeep.archive named before the upgrade (name it there again, or it cannot be read)".into()
+        });
+        let old = old.into_iter().chain(unplaced).reduce(|all, it| all + " and " + &it)?;
         let alarm = alarm!(ArchiveMoving, "a place that upkeep.archive no longer names is needed");
         let failure = self.failure.lock().as_ref().map_or(String::new(), |it| format!(" ({it})"));
         Some(alarm.because(format!(

@@ -2,23 +2,24 @@
 //! history is safe without them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use forewarn_archive::{Archive, Visit};
-use forewarn_cluster::ClusterState;
-use forewarn_cluster::archives::{ArchiveId, Job, Task};
+use forewarn_archive::{Archive, Source, Visit};
+use forewarn_cluster::archives::{ArchiveId, Job, Keeping, Task};
+use forewarn_cluster::{ClusterState, Command, Order, Orderer};
 use forewarn_config::Location;
 use forewarn_recovery::holds;
 use forewarn_rejoin::{Archived, Pace};
-use forewarn_types::Position;
 use forewarn_types::alarm::{Alarm, Code};
+use forewarn_types::wire::Wire;
+use forewarn_types::{Payload, Position, Versions};
 
-use super::{Archiver, InReach, Place, Reached, Volume};
+use super::{Archiver, InReach, Own, Place, Reached, Volume};
 
 const RETRY: Duration = Duration::from_secs(2);
 
@@ -26,15 +27,20 @@ const RETRY: Duration = Duration::from_secs(2);
 type Keyed = Vec<(Option<PathBuf>, Place)>;
 
 pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
+    archiver.formers.note_earlier(|| archiver.logged_shared());
     let all = archiver.formers.all().into_iter();
     let earlier = archiver.formers.keys().into_iter().filter(|it| *it != archiver.key_file);
     let keys = Vec::from_iter([archiver.key_file.clone()].into_iter().chain(earlier));
     let under_each =
         |at: &Location| keys.iter().map(|it| (it.clone(), Place::new(at.clone()))).collect();
     let mut places = Vec::from_iter(all.map(|it| (it.clone(), under_each(&it))));
-    if !places.is_empty() {
+    if !places.is_empty() || archiver.formers.has_unplaced() {
         let mut wants_shared = false;
         archiver.repeat(move |own| {
+            let id = |it: &Option<Reached>| Some(it.as_ref()?.for_jobs.id());
+            let found = Vec::from_iter(own.reached.lock().iter().map(id));
+            // It is tried again.
+            let _ = own.formers.note_found(&found);
             wants_shared = wants_shared || own.lacks_something();
             own.find_formers(&mut places, wants_shared)
         })?;
@@ -58,6 +64,35 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
 }
 
 impl Archiver {
+    /// The shared archives that the log has this node reach, also past the store's last save. Until its founding is
+    /// applied, a restored cluster's state is the old one's.
+    fn logged_shared(&self) -> BTreeSet<ArchiveId> {
+        let Own { ledger, log, .. } = &self.own;
+        let (mut read, state) = (ledger.position().index, ledger.cluster());
+        let is_own = state.nodes().founded_at == ledger.logged_founding();
+        let has_any = state.archives().iter().any(|it| it.1.tip.is_some() && !it.1.is_volume);
+        if !is_own || !has_any || state.nodes().get(self.id).is_none() {
+            return BTreeSet::new();
+        }
+        let mut reach = state.archives().reach_of(self.id);
+        let end = log.end().index;
+        while read < end
+            && let Ok(entries @ [.., last]) = self.own.entries(read + 1).as_deref()
+        {
+            for entry in entries {
+                if let Payload::Command(bytes) = &entry.payload
+                    && let Ok(Order { by, command: Command::ReachArchives(later), .. }) =
+                        Order::from_bytes(bytes)
+                    && by == Orderer::Node(self.id)
+                {
+                    reach.extend(later);
+                }
+            }
+            read = last.id.index;
+        }
+        reach.into_iter().filter(|it| it.1 != Keeping::Own).map(|it| it.0).collect()
+    }
+
     /// Until then a shared archive that was left is not touched. It may have been left because it hangs.
     fn lacks_something(&self) -> bool {
         let (state, base) = (self.own.ledger.cluster(), self.own.log.base());
@@ -94,7 +129,7 @@ impl Archiver {
     fn leave_formers(&self, periods_read: &mut BTreeMap<ArchiveId, u64>) {
         let state = self.own.ledger.cluster();
         let given_up = state.archives().beginning().unwrap_or_default().after.block;
-        let base = self.safe_base(&state, given_up).filter(|_| !self.formers.all().is_empty());
+        let base = self.safe_base(&state, given_up).filter(|_| self.formers.are_needed());
         let Some(base) = base else { return };
         // The index follows a log that has grown backwards by fetching each piece, perhaps from a former archive.
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
@@ -162,8 +197,10 @@ impl Archiver {
         let is_current = self.has_caught_up.load(Relaxed)
             && self.reached.lock().iter().all(|it| it.as_ref().is_some_and(is_logged));
         let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), 0);
-        let safe =
-            self.upkeep.keeping().map_or(self.annex.last_block(state.archives()), |_| cover.safe);
+        // The cluster may still go back to 0.5.0, which reads no annex.
+        let is_read = state.version() >= Versions::SIXTH;
+        let annexed = if is_read { self.annex.last_block(state.archives()) } else { 0 };
+        let safe = self.upkeep.keeping().map_or(annexed, |_| cover.safe);
         Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe.max(given_up)))
     }
 }
