@@ -420,8 +420,15 @@ fn a_new_node_finds_every_hash_but_those_of_lost_periods() {
     assert!(node.index.view().summaries[0].len() <= 3);
 }
 
+/// As with its own threads, where one kind of work that fails holds up no other.
+fn persevere(node: &mut Node, model: &Model) -> Result<()> {
+    for _ in 0..20 {
+        drop((node.settle(model), node.index.step(model, &mut node.cutter)));
+    }
+    node.settle(model)
+}
+
 #[test]
-#[should_panic(expected = "known bug copied-log-is-not-indexed")]
 fn a_piece_that_the_archive_has_lost_is_made_from_a_log_that_was_copied_back() {
     let (mut model, node, shelf) = grown(4, 150);
     let period = node.index.first_period() - 1;
@@ -429,7 +436,34 @@ fn a_piece_that_the_archive_has_lost_is_made_from_a_log_that_was_copied_back() {
     shelf.pieces.lock()[period as usize].1 = vec![0; bytes].into();
     model.base = shelf.pieces.lock()[period as usize - 2].0;
     let mut node = shelf.open(node.memory, &model);
-    let outcome = node.settle(&model);
+    let outcome = persevere(&mut node, &model);
     let made = node.index.period(period).unwrap();
-    assert!(made.is_some(), "known bug copied-log-is-not-indexed: {outcome:?}");
+    assert!(made.is_some(), "{outcome:?}");
+}
+
+#[test]
+fn a_log_that_was_copied_back_is_indexed_with_no_word_from_the_archive() {
+    let (mut model, node, shelf) = grown(4, 150);
+    let (floor, sound) = (node.index.first_period(), shelf.pieces.lock().clone());
+    model.base = sound[floor as usize - 6].0 + 1;
+    shelf.line.is_away.store(true, Relaxed);
+    let mut node = shelf.open(node.memory, &model);
+    persevere(&mut node, &model).unwrap_err();
+    assert_eq!(node.index.first_period(), floor - 4);
+    for period in floor - 4..floor {
+        let path = node.index.period(period).unwrap().unwrap().path;
+        assert_eq!(node.memory.disk().volume().read(&path).unwrap(), sound[period as usize].1);
+    }
+}
+
+#[test]
+fn a_new_node_whose_log_begins_where_a_lost_period_ends_gets_an_index() {
+    let (mut model, _, shelf) = grown(13, 150);
+    model.base = shelf.pieces.lock()[145].0;
+    *shelf.lost.lock() = vec![144, 145];
+    shelf.pieces.lock()[144..=145].iter_mut().for_each(|it| it.1.truncate(4096));
+    let mut node = shelf.open(Memory::new(1), &model);
+    persevere(&mut node, &model).unwrap();
+    assert_eq!(node.index.lacking(), 0);
+    assert!(node.index.periods() >= 150);
 }

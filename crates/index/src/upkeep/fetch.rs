@@ -1,7 +1,8 @@
 //! Following the log's base: old pieces leave the node, and those that it lacks come from an archive.
 //!
-//! It has a thread of its own, since it waits for the archive. While that is away, nothing moves.
+//! It has a thread of its own, since it waits for the archive. While that is away, only the log gives pieces.
 
+use std::io;
 use std::sync::Arc;
 
 use forewarn_cluster::archives::Beginning;
@@ -10,6 +11,7 @@ use forewarn_disk::Priority::Background;
 use super::remake::first_success;
 use crate::cover::Family;
 use crate::pieces::LOOSE_MAX;
+use crate::posting::VALUE_MAX;
 use crate::table::Table;
 use crate::{Chain, Error, Index, Kind, Order, Posting, Result};
 
@@ -31,10 +33,15 @@ impl Index {
             } else if *settled == Some(now) {
                 return Ok(false);
             }
-            let floor = self.floor_for(now)?;
+            let floor = match self.floor_for(now) {
+                Err(why) if matches!(self.lower_floor_by_log(chain, &why), Ok(true)) => {
+                    return Ok(true);
+                }
+                floor => floor?,
+            };
             // Before the pieces, of which there may be a day's: until then no hash can be called unknown.
             self.find_span_before(floor.max(self.first_period()))?;
-            let has_moved = self.move_floor(floor, now.0)?;
+            let has_moved = self.move_floor(floor, chain, now.0)?;
             *settled = (!has_moved).then_some(now);
             Ok(has_moved)
         };
@@ -53,10 +60,14 @@ impl Index {
             return Ok(false);
         };
         // No more than that, so that the node's own blocks never depend on the archive.
-        let periods = match tip.last_block <= base {
+        let mut periods = match tip.last_block <= base {
             true => tip.period + 1,
             false => archive.period_of(base).map_err(Error::Archive)? + 1,
         };
+        // A lost period may have no piece to go on from.
+        while periods <= tip.period && archive.lost().contains(&(periods - 1)) {
+            periods += 1;
+        }
         if periods <= view.periods {
             return Ok(false);
         }
@@ -124,7 +135,7 @@ impl Index {
         Ok(wanted.max(archive.thinned().min(view.floor.0)))
     }
 
-    fn move_floor(&self, target: u64, base: u64) -> Result<bool> {
+    fn move_floor(&self, target: u64, chain: &dyn Chain, base: u64) -> Result<bool> {
         let view = self.view();
         let floor = match view.floor.0 {
             floor if floor == target => return Ok(false),
@@ -133,12 +144,58 @@ impl Index {
             }
             // They count as lost, and so come from the log if no archive gives them.
             _ if base == 0 => (0, view.genesis),
-            floor => (floor - 1, self.fetch(floor - 1)?.span().after),
+            floor => match self.fetch(floor - 1) {
+                Err(why) if matches!(self.lower_floor_by_log(chain, &why), Ok(true)) => {
+                    return Ok(true);
+                }
+                // Earlier pieces are searched where they are.
+                Err(_) if self.lost_for_good().contains(&(floor - 1)) => return Ok(false),
+                fetched => (floor - 1, fetched?.span().after),
+            },
         };
         self.edit(|view| view.floor = floor);
         self.pieces.lock().forget_before(floor.0);
         self.folder.remove_pieces_before(floor.0)?;
         Ok(true)
+    }
+
+    /// Takes in the period before the floor, which no archive gives, if the log has all of it. Its piece counts as
+    /// lost, and so is made again. One at a time, since the archive may only be away.
+    fn lower_floor_by_log(&self, chain: &dyn Chain, why: &Error) -> Result<bool> {
+        let (view, Beginning { period: oldest, after }) = (self.view(), self.beginning());
+        let (floor, end) = view.floor;
+        if floor <= oldest || end.block <= chain.base() || !self.pieces.lock().lost.is_empty() {
+            return Ok(false);
+        }
+        let start = if floor - 1 == oldest {
+            after.block
+        } else {
+            self.last_block_of(floor - 2, end.block)?
+        };
+        if start < chain.base() {
+            return Ok(false);
+        }
+        let edge = chain.read(start + 1..=start + 1)?[0].parent;
+        self.edit(|view| view.floor = (floor - 1, edge));
+        self.lose(floor - 1, &io::Error::other(why.to_string()));
+        Ok(true)
+    }
+
+    /// Of a `period` before the floor, whose next ends with block `next`.
+    fn last_block_of(&self, period: u64, next: u64) -> Result<u64> {
+        let view = self.view();
+        let [first, last] = [0, next].map(|it| Posting { tag: Kind::Bound.exact(it), at: 0 });
+        for table in view.summaries.iter().flatten() {
+            if table.plan().periods.0 == period + 1 {
+                return Ok(table.span().after.block);
+            } else if table.plan().periods().contains(&period) {
+                let found = table.find(first..=last, Order::Descending, 2, Background);
+                if let Some(bound) = self.heed(table, found)?.iter().find(|it| it.at == period) {
+                    return Ok(bound.tag & VALUE_MAX);
+                }
+            }
+        }
+        Ok(self.archived_piece(period)?.span().last.block)
     }
 
     fn fetch_lost(&self) -> Result<bool> {
