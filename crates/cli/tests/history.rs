@@ -566,6 +566,9 @@ fn with_no_archive_the_loss_of_every_nodes_old_blocks_can_be_accepted() {
     cluster.devnet.open(&[]);
     eventually("it is missed", || cluster.devnet.problems().find("lacks blocks up to"));
     cluster.pay(10);
+    eventually("a backup names the way on", || {
+        fails(&mut back_up(&cluster, "early")).find("accept-loss --through")
+    });
     let refusal = fails(&mut cluster.devnet.command(&["accept-loss", "--through", "999999"]));
     assert!(refusal.contains("--unused-are-lost"), "{refusal}");
     give_up_with(&cluster, &["--unused-are-lost"]);

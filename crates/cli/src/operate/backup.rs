@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use forewarn_admin::{Declined, Encoded, Report, Request, Role};
 use forewarn_archive::backup::Findings;
 use forewarn_archive::{Error, Objects, Saved};
@@ -21,6 +21,7 @@ use forewarn_cluster::archives::ArchiveId;
 use forewarn_config::{ByteSize, FolderLock, Host, Location, Logging, NodeFolder, make_folder};
 use forewarn_disk::Disk;
 use forewarn_rejoin::{Mounts, PathList};
+use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Members, NodeId, Version, Versions};
 use humantime_serde::re::humantime;
@@ -146,7 +147,7 @@ impl Backup<'_> {
                 Err(error) if (is_donors(&error) || is_unsound(&error)) && head.is_some() => {
                     failed.push(donor.id);
                     let Ok(next) = self.cluster.choose_donor(wanted, block, &failed) else {
-                        return Err(error);
+                        return Err(self.cluster.explain_lack(error));
                     };
                     say(format_args!("{error:#}"));
                     donor = next;
@@ -284,6 +285,17 @@ impl Cluster {
             };
             Err(why.into())
         })
+    }
+
+    fn explain_lack(&self, error: anyhow::Error) -> anyhow::Error {
+        let survey = self.survey();
+        match survey.reports().all(|(_, it)| it.alarms.get(Code::HistoryIncomplete).is_some()) {
+            true if survey.leader().is_some() => anyhow!(
+                "{error:#}. Every node lacks old blocks. Bring back a node or an archive that has them, or else give \
+                 them up with `forewarn accept-loss --through`, and back up to a new folder"
+            ),
+            _ => error,
+        }
     }
 
     fn version(&self) -> Result<Version> {
