@@ -116,6 +116,12 @@ pub(crate) struct Found {
     pub damaged: Option<String>,
 }
 
+impl Found {
+    pub fn names_no_entry(&self) -> bool {
+        self.head.as_ref().is_some_and(|it| it.marks.is_empty())
+    }
+}
+
 impl Head {
     pub fn empty(archive: &Archive) -> Self {
         let (cluster, ancestors) = (archive.cluster.to_string(), archive.ancestors.to_vec());
@@ -241,7 +247,12 @@ pub fn pin(
         None if own.tip.is_none() && own.checkpoints.is_empty() => return Ok(false),
         None => {
             let number = found.keys().next_back().map_or(1, |last| last + 1);
-            saved.mark_end()?;
+            let is_first = found.values().all(Found::names_no_entry);
+            match saved.mark_end() {
+                // It is being filled, and has only thin periods so far. A start must know that.
+                Err(Error::Thinned(_)) if is_first && saved.head.checkpoints.is_empty() => {}
+                marked => marked?,
+            }
             saved.head.write(archive, number)?;
             archive.tidy(holding.next_to_scrub())?;
             (number, saved.head.clone())

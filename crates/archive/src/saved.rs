@@ -22,6 +22,9 @@ use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
 
 const GAP: DecodeError = DecodeError("its entries are not those that its head says");
 
+type Parts = Box<dyn Iterator<Item = Result<(Name, Part)>> + Send>;
+type Entries = Box<dyn Iterator<Item = Result<Vec<Recorded>>> + Send>;
+
 /// One history in an archive or a backup: every entry from its beginning, and checkpoints among them.
 #[derive(Clone)]
 pub struct Saved {
@@ -117,6 +120,22 @@ impl Saved {
         if period <= first.period { Ok(first.after) } else { Ok(self.seal(period - 1)?.end()) }
     }
 
+    /// The last block before the period or the tail that has entry `index`, and the last block of that. It reads only
+    /// seals.
+    pub fn blocks_around_entry(&self, index: u64) -> Result<(u64, u64)> {
+        let mut unsure = self.beginning().period..self.periods();
+        while !unsure.is_empty() {
+            let middle = unsure.start.midpoint(unsure.end);
+            match self.start_of(middle + 1)?.index < index {
+                true => unsure.start = middle + 1,
+                false => unsure.end = middle,
+            }
+        }
+        let is_sealed = unsure.start < self.periods();
+        let end = if is_sealed { self.start_of(unsure.start + 1)? } else { self.end() };
+        Ok((self.start_of(unsure.start)?.block, end.block))
+    }
+
     /// What a cluster that is restored to `block` finds in this place, and in the archives that it had then.
     pub fn inheritance(&self, block: u64, state: &Archives) -> Result<Inheritance> {
         let (periods, mut left) = (self.periods_through(block)?, Inheritance::default());
@@ -138,9 +157,16 @@ impl Saved {
     /// The entries that follow `block`'s, an object at a time. Those before any damage come before its error.
     pub fn entries_after(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
         let lost = self.beginning().after.block;
-        let mut is_past = block == lost;
+        // A period ends with its last block's entry, and may be thin or lost.
+        let next = self.periods_through(block).and_then(|it| Ok((it, self.start_of(it)?)));
+        let next = next.ok().filter(|it| it.1.block == block);
+        let mut is_past = block == lost || next.is_some();
         let refusal = (block < lost).then_some(Err(Error::GivenUp(lost)));
-        let held = refusal.is_none().then(|| self.entries_around(block)).into_iter().flatten();
+        let held = refusal.is_none().then(|| match next {
+            Some((period, start)) => self.entries_in(self.parts_of(period, block), start),
+            None => self.entries_around(block),
+        });
+        let held = held.into_iter().flatten();
         held.chain(refusal).map(move |entries| {
             let is_early = |it: &Recorded| {
                 let was_past = is_past;
@@ -206,12 +232,16 @@ impl Saved {
     }
 
     /// From the start of the part that has `block`.
-    fn entries_around(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
+    fn entries_around(&self, block: u64) -> Entries {
+        self.entries_in(self.parts_from(block), Position { index: 0, block })
+    }
+
+    /// Those after the entry that is `at`.
+    fn entries_in(&self, mut parts: Parts, mut at: Position) -> Entries {
         let last = self.head.marks.last().map_or(u64::MAX, |it| it.at.index);
-        let (mut saved, mut parts) = (self.clone(), self.parts_from(block));
-        let (mut at, mut failure, mut is_over) =
-            (Position { index: 0, block }, None::<Error>, false);
-        iter::from_fn(move || {
+        let (mut saved, block) = (self.clone(), at.block);
+        let (mut failure, mut is_over) = (None::<Error>, false);
+        Box::new(iter::from_fn(move || {
             if is_over || at.index == last {
                 return None;
             } else if let Some(error) = failure.take() {
@@ -232,14 +262,18 @@ impl Saved {
             at.index = entries.last().map_or(at.index, |it| it.entry.id.index);
             at.block = entries.iter().rev().find_map(Recorded::block).unwrap_or(at.block);
             Some(Ok(entries))
-        })
+        }))
     }
 
-    fn parts_from(&self, block: u64) -> Box<dyn Iterator<Item = Result<(Name, Part)>> + Send> {
-        let first = match block.checked_sub(1).map_or(Ok(0), |it| self.periods_through(it)) {
-            Ok(first) => first,
-            Err(error) => return Box::new(iter::once(Err(error))),
-        };
+    fn parts_from(&self, block: u64) -> Parts {
+        match block.checked_sub(1).map_or(Ok(0), |it| self.periods_through(it)) {
+            Ok(first) => self.parts_of(first, block),
+            Err(error) => Box::new(iter::once(Err(error))),
+        }
+    }
+
+    /// From the `first` period on, less those that end before `block`.
+    fn parts_of(&self, first: u64, block: u64) -> Parts {
         let saved = self.clone();
         let sealed = (first..self.periods()).flat_map(move |period| match saved.seal(period) {
             Ok(seal) => Vec::from_iter(

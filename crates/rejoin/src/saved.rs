@@ -73,6 +73,10 @@ impl Places {
         let read = |id, place: Place| -> Result<Option<History>> {
             let objects = place.opened.map_err(Failure::other)?;
             let found = History::find(id, &objects, &self.cluster)?;
+            let is_filling = || Saved::is_being_filled(&objects, &self.cluster);
+            if found.is_none() && is_filling().map_err(Failure::other)? {
+                return Ok(None);
+            }
             ensure!(found.is_some() || place.may_be_empty, "it holds nothing of this cluster");
             let periods = || objects.folders(&format!("{}/periods", self.cluster));
             ensure!(
@@ -222,9 +226,8 @@ impl SavedDonor {
 
     /// An archive is read by block, so this bisects for one that is shortly before entry `index`.
     fn block_before_entry(&self, index: u64) -> Result<u64, Error> {
-        let (base, end) = (self.base.after, self.saved.end().block);
-        let (mut low, mut high) =
-            if base.index < index { (base.block, end) } else { (0, base.block) };
+        // Other periods may be thin or lost.
+        let (mut low, mut high) = self.saved.blocks_around_entry(index)?;
         while low < high {
             let middle = (low + high).div_ceil(2);
             let mut objects = self.saved.entries_after(middle);

@@ -28,6 +28,12 @@ impl Saved {
         Ok(has_none()? && !objects.folders(&format!("{home}/checkpoints"))?.is_empty())
     }
 
+    /// Whether a folder's heads say that it has only old periods so far, which have lost their write sets.
+    pub fn is_being_filled(objects: &Arc<dyn Objects>, home: &str) -> Result<bool> {
+        let all = head::list_twice(&**objects, home)?;
+        Ok(!all.is_empty() && all.values().all(Found::names_no_entry))
+    }
+
     /// [`Self::find`] for some of the folders at its top.
     pub fn find_in<'a>(
         objects: &Arc<dyn Objects>,
@@ -83,6 +89,7 @@ impl Saved {
         let is_shown = match is_comparable.then(|| long.has(&short.head.marks)) {
             Some(Ok(false)) => return Ok(false),
             Some(Err(error @ Error::Io(_))) => return Err(error),
+            Some(Err(Error::Damaged(_))) => long.has_given_up_the_end_of(short),
             has => matches!(has, Some(Ok(_))),
         };
         // A halt ends the chain, so one that goes on has had it cleared.
@@ -92,6 +99,16 @@ impl Saved {
         let both = [notes.decrees.take(), other.notes().decrees.clone()];
         notes.decrees = Decrees::latest(both.into_iter().flatten());
         Ok(is_shown)
+    }
+
+    /// Whether it has all the periods of `short`, and what followed them is lost for good. An archive that was put
+    /// back from a snapshot keeps such a head.
+    fn has_given_up_the_end_of(&self, short: &Self) -> bool {
+        let lost = self.notes().decrees.as_ref().map_or(&[][..], Decrees::lost_periods);
+        let is_lost = |block| self.periods_through(block).is_ok_and(|it| lost.contains(&it));
+        let end = short.end().block;
+        (is_lost(end.saturating_sub(1)) || is_lost(end))
+            && short.head.tip.is_none_or(|tip| self.seal_id(tip.period).is_ok_and(|it| it == tip))
     }
 
     /// The same for each of this cluster's heads in another place. Once all have been heeded, it fails if that place

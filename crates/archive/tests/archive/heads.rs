@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use forewarn_archive::testing::Chain;
-use forewarn_archive::{Checkpoint, Result, Saved};
+use forewarn_archive::{Checkpoint, Notes, Result, Saved};
+use forewarn_cluster::archives::Holding;
+use forewarn_cluster::{Command, Order, Orderer};
 use forewarn_types::Payload;
 
 use crate::world::{CLUSTER, TIMING, World};
@@ -98,4 +100,76 @@ fn a_reader_gets_every_entry_though_the_nodes_have_replaced_its_tail() {
     begun.check_head().unwrap();
     let gone = Checkpoint::open(begun.archive(), begun.checkpoints()[0]).unwrap_err();
     assert!(begun.successor().unwrap().unwrap().has_dropped(&gone) && !begun.has_dropped(&gone));
+}
+
+#[test]
+fn an_archive_that_is_filled_with_thin_periods_has_a_head_that_says_so() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(80, 20, 10));
+    world.pins = true;
+    world.run_until(World::is_settled);
+    world.entries += 1;
+    let order = Order { by: Orderer::Operator, at_ms: 0, command: Command::DropWriteSets(600) };
+    Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();
+    let count = |kind| stores[0].shelf().objects.keys().filter(|it| it.ends_with(kind)).count();
+    world.run_until(|_| count(".blocks") == 50);
+    stores[0].shelf().objects.retain(|name, _| !name.contains("/heads/"));
+    let (archive, is_filling) = (&world.nodes[0].archives()[0], || {
+        Saved::is_being_filled(&world.stores[0], CLUSTER).unwrap()
+    });
+    assert!(!is_filling());
+    for period in [0, 29, 30] {
+        let holding = Holding { tip: Some(world.truth[period].0), ..Holding::default() };
+        forewarn_archive::pin(archive, &holding, &*world.chain, Default::default()).unwrap();
+        assert!(is_filling() == (period < 30) && count(".head") == 1);
+        assert_eq!(histories(&world, 0).len(), usize::from(period == 30));
+    }
+}
+
+#[test]
+fn the_entries_after_a_period_are_found_and_read_without_it() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(9, 3, 10));
+    world.pins = true;
+    world.run_until(|it| histories(it, 0).iter().flatten().any(|it| it.periods() == 9));
+    let is_lost = |name: &str| name.contains("/0000/004/") && name.ends_with(".blocks");
+    stores[0].shelf().objects.retain(|name, _| !is_lost(name));
+    let saved = histories(&world, 0).remove(0).unwrap();
+    for block in 15..=27 {
+        let indexes =
+            saved.entries_after(block).flat_map(Result::unwrap).map(|it| it.entry.id.index);
+        let index = world.chain.position(block).index;
+        assert!(indexes.eq(index + 1..=saved.end().index));
+        let period = (block - 1) / 3;
+        assert_eq!(saved.blocks_around_entry(index).unwrap(), (3 * period, 3 * period + 3));
+    }
+    assert!(saved.entries_after(14).any(|it| it.is_err()));
+}
+
+#[test]
+fn a_snapshots_head_whose_tail_lies_in_a_lost_period_is_no_other_history() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(40, 3, 10));
+    (world.pins, world.ready_periods) = (true, 20);
+    world.run_until(|it| gives_all(it, 0));
+    let snapshot = stores[0].shelf().objects.clone();
+    assert!(histories(&world, 0)[0].as_ref().unwrap().periods() < 19);
+    world.ready_periods = 40;
+    world.run_until(|it| it.is_settled() && gives_all(it, 0));
+    world.pins = false;
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = 40);
+    stores[0].shelf().objects.retain(|it, _| !(it.contains("/019/") && it.ends_with(".blocks")));
+    world.run_until(|it| {
+        it.entries += 1;
+        let order = Order { by: Orderer::Operator, at_ms: 0, command: Command::AcceptLoss(19) };
+        Rc::make_mut(&mut it.state).apply(it.entries, &order).is_ok()
+    });
+    stores[0].shelf().objects.extend(snapshot.into_iter().filter(|it| !it.0.contains("/periods/")));
+    assert_eq!(histories(&world, 0).len(), 2);
+
+    let (archive, decrees) =
+        (&world.nodes[0].archives()[0], world.state.decrees(Default::default()));
+    let notes =
+        Notes { decrees: Some(decrees), access: Some(Default::default()), ..Notes::default() };
+    let holding = world.state.archives().get(&archive.id()).unwrap();
+    forewarn_archive::pin(archive, holding, &Chain::default(), notes).unwrap();
+    let [Ok(only)] = &histories(&world, 0)[..] else { panic!("there is not just one") };
+    assert_eq!(only.end().block, 120);
 }
