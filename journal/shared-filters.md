@@ -16,10 +16,11 @@ A filter's cursor lived on one node. A clean restart got a file, and a removal g
 | `copies.rs` | The acceptor. It does no I/O |
 | `keeper.rs` | The proposer. It keeps its ballot until it is outbid, so an order takes one round |
 | `holders.rs` | Gives copies to members that have joined or restarted |
+| `holders/stock.rs` | Fails a new run's health check until it has its copies |
 | `holders/traffic.rs` | Bounds the orders that a polled node has under way |
 
 **Nothing is on disk, so an acceptor can forget.** The acceptor is therefore the copy, named by a random number, and the record lists its holders. A copy that is made again is a stranger until a joint majority adds it.
-That one rule covers a crash, a removal, an expiry and a lack of room. Members that are silent for 3 s are dropped from the list, while a majority answers, so faults that come in turn do not add up, [unless they outrun the copying](bugs/P-crashes-in-turn-outrun-the-copies.md).
+That one rule covers a crash, a removal, an expiry and a lack of room. Members that are silent for 3 s are dropped from the list, while a majority answers, so faults that come in turn do not add up, if each [waits for the last node's health](bugs/P-crashes-in-turn-outrun-the-copies.md).
 
 **Each look is confirmed by a majority**, or a keeper that had been cut off could answer `[]` from an old cursor. Only the passing of blocks with no changes is not, for up to 1,024 of them.
 

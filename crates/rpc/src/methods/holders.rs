@@ -3,6 +3,7 @@
 //! Members that have filters greet each other, and so learn who has restarted, joined or gone. The first of a
 //! filter's [`keepers`] that still has its copy then [spreads](super::keeper::spread) it again.
 
+pub(super) mod stock;
 pub(super) mod traffic;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -35,6 +36,8 @@ const MEMORY: Duration = Duration::from_secs(3);
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
 const SPREADS_MAX: usize = 64;
+/// After a change of the live members, a spread that fails is tried so often without that pause.
+const PASSES_MAX: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Greeting {
@@ -48,6 +51,9 @@ type View = BTreeMap<NodeId, Greeting>;
 pub(crate) struct Holders {
     greeted: Mutex<HashMap<NodeId, (Greeting, Instant)>>,
     silent: Mutex<HashMap<NodeId, Instant>>,
+    /// Those among whom this node has done its part of the spreading. Empty while it is at that.
+    spread_to: Mutex<View>,
+    pub stock: stock::Stock,
     /// Questions in flight.
     pub asking: Semaphore,
     pub(super) traffic: traffic::Traffic,
@@ -55,8 +61,15 @@ pub(crate) struct Holders {
 
 impl Default for Holders {
     fn default() -> Self {
-        let (greeted, silent, traffic) = Default::default();
-        Self { greeted, silent, traffic, asking: Semaphore::new(HOLDER_CALLS_MAX) }
+        let (greeted, silent, spread_to, stock, traffic) = Default::default();
+        Self {
+            greeted,
+            silent,
+            spread_to,
+            stock,
+            traffic,
+            asking: Semaphore::new(HOLDER_CALLS_MAX),
+        }
     }
 }
 
@@ -130,7 +143,7 @@ pub(crate) async fn run(api: Arc<Api>) {
             sleep(PERIOD).await;
         }
     };
-    tokio::join!(greeting, keep_spread(&api, members));
+    tokio::join!(greeting, keep_spread(&api, members), stock::take(&api));
 }
 
 async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
@@ -141,21 +154,29 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
         (own.is_serving && 2 * view.len() > members.len()).then_some(view)
     };
     let (mut last, mut looked, mut retried) = (View::new(), Instant::now(), Instant::now());
-    let mut failed = HashSet::new();
+    let (mut failed, mut passes_left) = (HashSet::new(), 0);
     loop {
         sleep(PERIOD).await;
-        let Some(now) = view().filter(|it| *it != last || looked.elapsed() > LOOK_PERIOD) else {
-            continue;
-        };
+        let is_time = passes_left > 0 || looked.elapsed() > LOOK_PERIOD;
+        let Some(now) = view().filter(|it| *it != last || is_time) else { continue };
+        if now != last {
+            passes_left = PASSES_MAX;
+            api.holders.spread_to.lock().clear();
+        }
         if now != last || retried.elapsed() > RETRY_PERIOD {
             (failed, retried) = (HashSet::new(), Instant::now());
         }
         let due =
             |id, holders: &[Holder]| is_due(api.id, id, holders, &now) && !failed.contains(&id);
-        let due = stream::iter(api.filters.with_holders(due));
-        let spreads = due.map(async |id| (id.0, keeper::spread(api, id).await));
+        let due = api.filters.with_holders(due);
+        passes_left = if due.is_empty() { 0 } else { passes_left.saturating_sub(1) };
+        let spreads = stream::iter(due).map(async |id| (id.0, keeper::spread(api, id).await));
         let outcomes: Vec<_> = spreads.buffer_unordered(SPREADS_MAX).collect().await;
-        failed.extend(outcomes.into_iter().filter(|it| !it.1).map(|it| it.0));
+        let rests = |is_whole: Option<bool>| is_whole.map_or(passes_left == 0, |it| !it);
+        failed.extend(outcomes.into_iter().filter(|it| rests(it.1)).map(|it| it.0));
+        if passes_left == 0 {
+            api.holders.spread_to.lock().clone_from(&now);
+        }
         (last, looked) = (now, Instant::now());
     }
 }

@@ -78,10 +78,11 @@ pub(super) async fn obey(api: &Api, id: Handle, order: Order, may_seek: bool) ->
     }
 }
 
-/// Makes holders of the members that answer, and of no others. False if one of them has no room, or it fails.
-pub(super) async fn spread(api: &Api, id: Handle) -> bool {
+/// Makes holders of the members that answer, and of no others. False if one of them has no room, and `None` if
+/// it fails.
+pub(super) async fn spread(api: &Api, id: Handle) -> Option<bool> {
     api.filters.share(id);
-    matches!(work(api, id, Work::Spread).await, Ok(Outcome::Done))
+    work(api, id, Work::Spread).await.ok().map(|it| matches!(it, Outcome::Done))
 }
 
 pub(super) fn answer(api: &Api, params: &Params) -> Result<Json> {

@@ -80,6 +80,7 @@ pub(crate) async fn dispatch(
         handover::ARBITRATE => Box::pin(handover::arbitrate(request, params)).await,
         keeper::ASK => keeper::answer(request.api, params),
         holders::GREET => Ok(holders::greet(request.api)),
+        holders::stock::ASK => holders::stock::answer(request.api, params),
         usage::NOTE => usage::note(request.api, params),
         FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
         _ => admitted(request, method, params).await,

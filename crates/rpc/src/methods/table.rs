@@ -108,6 +108,7 @@ pub(crate) static METHODS: &[Method] = &[
     method(handover::ARBITRATE, &[], Class::Peer),
     method(keeper::ASK, &[], Class::Peer),
     method(holders::GREET, &[], Class::Peer),
+    method(holders::stock::ASK, &[], Class::Peer),
     method(usage::NOTE, &[], Class::Peer),
 ];
 

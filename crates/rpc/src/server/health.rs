@@ -38,7 +38,9 @@ impl Server {
     pub(super) fn problem(&self, status: &Status) -> Option<String> {
         match self.stopping.load(Relaxed) && !status.refuses_payments() {
             true => Some("stopping".into()),
-            false => status.problem(self.progress.is_late.load(Relaxed)),
+            false => status
+                .problem(self.progress.is_late.load(Relaxed))
+                .or_else(|| self.api.holders.stock.is_awaited().then(|| "copying filters".into())),
         }
     }
 

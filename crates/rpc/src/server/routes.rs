@@ -56,7 +56,14 @@ impl Server {
                 Response::refusal(StatusCode::UNSUPPORTED_MEDIA_TYPE, error)
                     .with("accept-encoding", "identity")
             }
-            Target::Get(path) => self.get(&path, hold),
+            Target::Get(path) => {
+                if matches!(&*path, HEALTH | DRAIN | FOLLOWERS | LIVE)
+                    && self.api.backend.ledger().is_some()
+                {
+                    self.api.holders.stock.known().await;
+                }
+                self.get(&path, hold)
+            }
             Target::WebSocket(handshake) => {
                 let cause = ok(TEXT, format!("{}\n", handshake.err().unwrap_or_default()));
                 with_status(StatusCode::BAD_REQUEST, cause).with("sec-websocket-version", "13")

@@ -20,6 +20,10 @@ use crate::polls::{CHANGES, poll};
 /// A cluster, and a filter that node `maker` has made.
 async fn start(nodes: usize, maker: usize) -> (Cluster, Value) {
     let cluster = Cluster::start(nodes).await;
+    // Each then knows that it lacks no copies.
+    for node in &cluster.nodes {
+        eventually(async || node.get("/health").await.status().is_success()).await;
+    }
     cluster.script().version = Versions::SIXTH;
     let id = json!([cluster.nodes[maker].ask("eth_newFilter", json!([{}])).await]);
     (cluster, id)
@@ -258,7 +262,6 @@ async fn a_replica_gets_past_any_minority_of_keepers_that_it_cannot_reach() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug P-crashes-in-turn-outrun-the-copies")]
 async fn a_member_that_has_crashed_is_healthy_only_once_it_has_its_copies() {
     let (mut cluster, _) = start(3, 0).await;
     // A copy does not fit, and so stands for one that waits behind thousands.
@@ -266,5 +269,18 @@ async fn a_member_that_has_crashed_is_healthy_only_once_it_has_its_copies() {
     crash(&mut cluster, 1).await;
     let is_healthy = cluster.nodes[1].get("/health").await.status().is_success();
     assert!(!cluster.script().spread_to.contains(&1));
-    assert!(!is_healthy, "known bug P-crashes-in-turn-outrun-the-copies");
+    assert!(!is_healthy);
+    cluster.script().message_bytes_max = None;
+    eventually(async || cluster.nodes[1].get("/health").await.status().is_success()).await;
+    assert!(cluster.script().spread_to.contains(&1));
+}
+
+#[tokio::test]
+async fn members_that_lack_their_copies_are_healthy_while_no_majority_has_its_own() {
+    let (mut cluster, _) = start(4, 0).await;
+    cluster.script().message_bytes_max = Some(256);
+    crash(&mut cluster, 1).await;
+    assert!(!cluster.nodes[1].get("/health").await.status().is_success());
+    crash(&mut cluster, 2).await;
+    assert!(cluster.nodes[2].get("/health").await.status().is_success());
 }
