@@ -170,7 +170,8 @@ fn a_seed_repeats_exactly() {
     assert!(printed.contains(&first), "{first}\nbut another process gave\n{printed}");
 }
 
-/// A bug may also trip the product's own assertions, which proves nothing about the checkers.
+/// A bug may also trip the product's own assertions, which proves nothing about the checkers. The seed that catches
+/// it must pass without it.
 pub fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
     let broken = |seed| {
         let outcome = catch_unwind(AssertUnwindSafe(|| run(seed, &plant)));
@@ -178,6 +179,11 @@ pub fn assert_caught(plant: impl Fn(&mut Setup), by: Promise) {
     };
     let (seed, violation) = (0..2_000).find_map(broken).expect("no seed caught the bug");
     println!("caught by seed {seed}: {violation}");
+    let unplant = |setup: &mut Setup| {
+        plant(setup);
+        (setup.wiring_bug, setup.consensus.bug) = (None, None);
+    };
+    run(seed, unplant).unwrap_or_else(|it| panic!("seed {seed}, with no bug: {it}"));
 }
 
 /// The seed that catches the bug must pass without it.
