@@ -258,6 +258,13 @@ impl Node {
         self.process.iter().for_each(|process| system::signal(process.id(), signal));
     }
 
+    /// It is to be woken after `held`.
+    pub fn pause(&self, held: Duration) {
+        let (at, held_ms) = (self.recorder.now(), held.as_millis() as u64);
+        self.recorder.put(Event::Paused { at, node: self.seat, held_ms });
+        self.signal(libc::SIGSTOP);
+    }
+
     pub fn kill(&mut self) {
         if let Some(mut process) = self.process.take() {
             let _ = process.kill();

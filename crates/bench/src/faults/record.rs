@@ -46,6 +46,12 @@ pub(super) enum Event {
         nodes: Vec<usize>,
         held_ms: u64,
     },
+    /// A node got SIGSTOP, by whichever kind of fault.
+    Paused {
+        at: u64,
+        node: usize,
+        held_ms: u64,
+    },
     /// Every node serves again.
     Whole {
         at: u64,

@@ -334,7 +334,7 @@ impl Injector {
                     node.keep_old_copy()?;
                 }
                 Kind::Stop => node.signal(libc::SIGTERM),
-                Kind::Stall | Kind::Pause => node.signal(libc::SIGSTOP),
+                Kind::Stall | Kind::Pause => node.pause(held),
                 Kind::Partition => cuts = both_ways(at, &others),
                 Kind::Mute => cuts = others.iter().map(|&other| (at, other)).collect(),
                 Kind::Deafen => cuts = others.iter().map(|&other| (other, at)).collect(),

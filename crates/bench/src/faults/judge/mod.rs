@@ -165,7 +165,10 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
             | Event::Whole { .. }
             | Event::Shaken { .. }
             | Event::Unwatched => {}
-            Event::Declined { .. } | Event::Ruled { .. } | Event::Dismissed { .. } => {}
+            Event::Paused { .. }
+            | Event::Declined { .. }
+            | Event::Ruled { .. }
+            | Event::Dismissed { .. } => {}
         }
     }
     for transaction in history.transactions.values() {

@@ -37,14 +37,14 @@ impl Troubles {
         let mut lasting = Vec::new();
         for event in events {
             match event {
-                Event::Fault { at, held_ms, kind, nodes } if !HARMLESS.contains(&kind.as_str()) => {
+                Event::Fault { at, held_ms, kind, .. } if !HARMLESS.contains(&kind.as_str()) => {
                     let end = at + 1_000 * held_ms;
-                    let paused =
-                        nodes.iter().filter(|_| ["pause", "stall"].contains(&kind.as_str()));
-                    all.pauses.extend(paused.map(|node| (*node, *at..end + SECOND)));
                     all.faults.push(*at..end + AFTERMATH);
                     all.fail(*at..end);
                     lasting.push(*at);
+                }
+                Event::Paused { at, node, held_ms } => {
+                    all.pauses.push((*node, *at..at + 1_000 * held_ms + SECOND))
                 }
                 Event::Whole { at } => lasting.drain(..).for_each(|began| all.fail(began..*at)),
                 Event::Shaken { after, by } => all.fail(*after..*by),

@@ -369,19 +369,14 @@ fn a_node_is_unsure_only_of_what_is_committed_and_only_after_a_restart_or_a_paus
     let unexcused = [
         Event::Started { at: LATER, node: 0 },
         fault("flip"),
-        fault("pause"),
+        Event::Paused { at: 0, node: 0, held_ms: 1 },
         caught_up(asked - window - 1, 0),
         caught_up(asked + window, 0),
         caught_up(asked, 1),
     ];
     assert_eq!(unexcused.map(after), [[ResubmissionIsSafe]; 6]);
     assert_eq!([asked - window, asked].map(|by| after(caught_up(by, 0))), [[]; 2]);
-    let pause = |at, node| Event::Fault {
-        at,
-        kind: "pause".into(),
-        nodes: vec![node],
-        held_ms: LATER / 500,
-    };
+    let pause = |at, node| Event::Paused { at, node, held_ms: LATER / 500 };
     assert_eq!(after(pause(50, 0)), []);
     assert_eq!([after(pause(50, 1)), after(pause(LATER, 0))], [[ResubmissionIsSafe]; 2]);
 }
@@ -441,10 +436,11 @@ fn a_subscription_does_not_fall_silent_and_a_filter_is_not_lost_for_nothing() {
     let fault = |kind: &str, node| {
         Some(Event::Fault { at: 50, kind: kind.into(), nodes: vec![node], held_ms: 9_000 })
     };
+    let pause = |node| Some(Event::Paused { at: 50, node, held_ms: 9_000 });
     let silent = End::Left(11_000_000);
     assert_eq!(ended(false, End::Left(10_000_000), None), []);
-    assert_eq!(ended(false, silent, fault("pause", 0)), []);
-    for other in [None, fault("pause", 1), fault("partition", 0)] {
+    assert_eq!(ended(false, silent, pause(0)), []);
+    for other in [None, pause(1), fault("partition", 0)] {
         assert_eq!(ended(false, silent, other), [SubscriptionsSkipNothing]);
     }
     let lost = End::NotFound(span(0, 100));
