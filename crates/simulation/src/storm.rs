@@ -359,12 +359,8 @@ impl Storm {
             world.now_ms + fault_ms + world.setup.consensus.forced_patience_ms + SETTLE_MS_MAX;
         world.choose_sides(deadline_ms - world.now_ms)?;
         let settled = world.settle(deadline_ms.saturating_sub(world.now_ms));
-        // No force gives up an entry of a sealed segment, which a start does not read.
-        let has_old_hole = |id| world.is_up(id) && world.waits_in_vain(id);
-        let is_held_up =
-            || world.history.members.ids().any(has_old_hole) && world.lacks_a_last_copy();
         match settled {
-            Err(Violation { promise: Promise::Live, .. }) if is_hopeless || is_held_up() => {
+            Err(Violation { promise: Promise::Live, .. }) if is_hopeless => {
                 self.report.stayed_stopped = true
             }
             settled => self.report.settle_ms = settled?,
