@@ -228,3 +228,23 @@ fn only_so_much_of_the_code_that_a_check_reads_is_kept() {
     codes.for_each(|(key, code)| assert_eq!(before.get(&key), Ok(code)));
     assert_eq!(before.known.len(), CODE_KEPT_BYTES_MAX / CODE_BYTES);
 }
+
+#[test]
+fn only_so_many_of_the_values_that_a_check_reads_are_wanted_at_once_or_kept() {
+    use forewarn_ledger::testing::{TestChain, register_slot};
+
+    let mut chain = TestChain::default();
+    let lineage = Lineage::alone(chain.commit([]));
+    let mut before = Before::new(&chain.ledger, &lineage, Priority::Needed);
+    let keys = || (0..KNOWN_MAX as u64 + 100).map(register_slot);
+    before.may_guess = true;
+    keys().for_each(|key| assert_eq!(before.get(&key), Err(Unavailable)));
+    assert_eq!(before.misses.len(), MISSES_MAX);
+    before.misses.clear();
+    before.want(keys().collect()).unwrap();
+    assert_eq!(before.misses.len(), MISSES_MAX);
+
+    before.may_guess = false;
+    keys().for_each(|key| assert_eq!(before.get(&key), Ok(Value::Absent)));
+    assert_eq!(before.known.len(), KNOWN_MAX);
+}
