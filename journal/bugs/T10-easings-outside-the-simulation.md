@@ -12,9 +12,10 @@
 | A third alarm in the test of a machine that stayed up | All nodes now stop together, so each of the three can come only from that machine's copy. The test of L18 is the same without the copy, and starts |
 | A second success is excused from the block's time | **Not changed.** The checker proposed to count from the first reply. But the test's own process reads that reply, and its stalls are what the excuse is for. So that would fail sound nodes |
 | Error 5 is retried if the test's own sync took 1 s | **Not changed.** Sixteen clusters share that disk, and a node whose disk stalls is right to refuse. Watching only the scheduler would fail on other tests' writes |
-| The `shuttle` test of postings, and a check's memory | **Open.** A queue of checks has a test of its bound, and a single check has none |
-| A wrong slot that a checker's block overwrites; a store that is closed in a merge; the bound of 32 KiB on the archives' state | **Open** |
-| The fault run's: `replay` on a flipped node, restarts that nothing explains, one run of all kinds | **Open,** with T11 |
+| A check's memory | A single check has tests of its three bounds: code, values and the keys of one round. They pass |
+| A wrong slot that a checker's block overwrites | Two tests in `halts.rs`, which pass. If the slot is in the cache, the node finds it. If only the store has it, the block may overwrite it unseen, and every block's state is then right |
+| The `shuttle` test of postings; a store that is closed in a merge; the bound of 32 KiB on the archives' state | **Open** |
+| The fault run's: `replay` on a flipped node, restarts that nothing explains, one run of all kinds | Put back with [T11](T11-the-judge-excused-too-much.md), and they pass |
 
 | Loose test | Now |
 |---|---|

@@ -11,7 +11,7 @@ Status: restored, but for the last table
 | Misnamed old segments were left out | All old files are copied | [A bug](H5-false-name-is-never-repaired.md), in 6 of 1,500 seeds |
 | A node that could not seal was restarted for free | Only on the product's own sign | [A bug](H5-truncation-into-a-bad-sector.md) |
 | `base` was lost only if a record had been drawn | From any log | Nothing |
-| The search for a planted bug passed over a seed that also fails without it | Such a seed fails the test | Nothing |
+| The search for a planted bug passed over a seed that also fails without it | Such a seed fails the test. A second reading found three searches that never tried the seed without the bug, in `storms.rs`, `withdrawals.rs` and `upgrades.rs`. They do now | Nothing |
 | Withdrawals had no floors | The old ones are back, and the newer fault's is 25 in 100 | Nothing. The rarest fault has 7 for a floor of 2 |
 | A running node was left behind in 1 seed of 50 | 1 in 20. A node now stays cut off until the rest have trimmed, so 26 of 100 do | Nothing |
 
@@ -23,6 +23,7 @@ Status: restored, but for the last table
 | A stopped node was settled | It still is, since a bounded storm leaves nodes dead. One that stops by itself has an alarm, and that is judged |
 | One node's lost entry excused every node | It excuses a cluster that is wholly stopped, or else only the nodes that need that entry |
 | No kept store meets a kept log | No fix is possible: no state is left that those blocks follow. The alarm and the manual now say to stop and name that node, and `a_forced_start_goes_on_from_an_older_log_…` follows that |
+| A forced start that a sealed segment's hole held up | Gone, since [that is fixed](H27-hole-outlasts-a-forced-start.md) |
 | The version's byte in a magic was never flipped | It is, in the simulation |
 
 ## Seeds beyond CI's hundred
@@ -35,6 +36,8 @@ Status: restored, but for the last table
 | 1904 and 5018, of the second | Two disks are emptied, and a third member had been away |
 
 ## Left as they were
+
+[The manual](../../docs/simulation.md#what-it-excuses) lists every excuse that remains.
 
 | Excuse | Why |
 |---|---|
