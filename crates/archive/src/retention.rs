@@ -12,6 +12,7 @@ mod roll;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::ops::Range;
 
 use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Keeping, LANES, Reach, Task};
@@ -86,6 +87,9 @@ struct Place {
     unreachable: Option<String>,
     /// Why its head could not be written, and how many times running.
     unpinned: Option<(String, u32)>,
+    /// That was for damage: to a checkpoint's tail, or else to the newest period.
+    doubts_tail: bool,
+    doubts_tip: bool,
     /// Whether a damaged head has just been given up, and until when that has an alarm.
     lost_head: (bool, u64),
     /// Periods in which a read or a roll call of this node has met damage. It looks at each before it tells the log.
@@ -128,7 +132,8 @@ impl Retention {
         self.observe(view);
         let is_first = self.first_with(self.places[place].id()) == Some(place);
         let (archive, holding) = self.places[place].holding(view).filter(|_| is_first)?;
-        let Place { doubts, lanes, roll, .. } = &mut self.places[place];
+        let Place { doubts, lanes, roll, doubts_tail, doubts_tip, .. } = &mut self.places[place];
+        doubts.extend(holding.tip.filter(|_| take(doubts_tip)).map(|it| it.period));
         let is_news = |it: &u64| {
             !holding.suspects.contains_key(it) && !view.state.archives().lost().contains(it)
         };
@@ -145,7 +150,9 @@ impl Retention {
         }
         let kept = &holding.checkpoints;
         let may_review = lane == Task::Review.lane() && kept.offer.is_none();
-        if may_review && roll.absent_checkpoint.take().is_some_and(|it| Some(it) == kept.newest) {
+        let mut is_absent =
+            || roll.absent_checkpoint.take().is_some_and(|it| Some(it) == kept.newest);
+        if may_review && (is_absent() || take(doubts_tail)) {
             let (period, step) = (kept.periods, holding.lanes[lane].step);
             return Some(Job { archive, task: Task::Review, period, step });
         }
@@ -197,7 +204,7 @@ impl Retention {
         let wait_ms = if found.is_ok() { self.timing.look } else { self.timing.retry };
         let (unreachable, found) = (found.as_ref().err().map(Error::to_string), found.ok());
         if place.id() != found {
-            let roll = std::mem::take(&mut place.roll);
+            let roll = take(&mut place.roll);
             *place = Place { archive: found.map(|id| (id, now_ms)), roll, ..Place::default() };
         }
         (place.look_at_ms, place.unreachable) = (now_ms + wait_ms, unreachable);
@@ -205,10 +212,15 @@ impl Retention {
 
     /// Takes the outcome of [`pin`](crate::pin).
     pub fn pinned(&mut self, place: usize, outcome: Result<bool>) {
-        self.places[place].lost_head.0 |= matches!(outcome, Ok(true));
-        let unpinned = &mut self.places[place].unpinned;
-        let times = unpinned.take().map_or(0, |it| it.1).saturating_add(1);
-        *unpinned = outcome.err().map(|why| (why.to_string(), times));
+        let place = &mut self.places[place];
+        place.lost_head.0 |= matches!(outcome, Ok(true));
+        let times = place.unpinned.take().map_or(0, |it| it.1).saturating_add(1);
+        // Only once, since a review is costly, and holds up the next checkpoint.
+        if let (Err(Error::Damaged(path) | Error::Unreadable(path, _)), 3) = (&outcome, times) {
+            place.doubts_tail = path.ends_with(".tail");
+            place.doubts_tip = !place.doubts_tail;
+        }
+        place.unpinned = outcome.err().map(|why| (why.to_string(), times));
     }
 
     pub fn visited(
@@ -218,6 +230,13 @@ impl Retention {
         outcome: Result<(Finding, Option<Error>)>,
         now_ms: u64,
     ) {
+        // These read a period that is held, perhaps in another place. The scrub may take months to come by.
+        if matches!(job.task, Task::Add | Task::Thin)
+            && outcome.as_ref().is_err_and(Error::needs_repair)
+        {
+            let all = Vec::from_iter(self.places.iter().filter_map(Place::id));
+            all.into_iter().for_each(|it| self.doubt(it, job.period));
+        }
         let place = &mut self.places[place];
         if place.id() != Some(job.archive) || matches!(outcome, Err(Error::Overtaken)) {
             return;
@@ -374,7 +393,7 @@ impl Retention {
     /// Dates what has come due, and forgets what the log has passed.
     fn observe(&mut self, view: &View) {
         for place in &mut self.places {
-            if std::mem::take(&mut place.lost_head.0) {
+            if take(&mut place.lost_head.0) {
                 place.lost_head.1 = view.now_ms + self.timing.patience;
             }
             let Some((archive, holding)) = place.holding(view) else { continue };
@@ -466,8 +485,10 @@ fn checkpoint_task(holding: &Holding, first: u64, view: &View, timing: Timing) -
     let most =
         view.state.archives().iter().map(|it| it.1.periods()).fold(view.ready_periods, u64::max);
     let would_be_of_use = holding.periods() >= most && view.checked_block >= first;
+    // Until the periods reach the newest, another would only take its place, and the older would stay for good.
+    let is_reached = newest.block <= holding.last_block();
     if !holding.has_checkpoint_from(first) && would_be_of_use
-        || holding.periods() - kept.periods >= wanted
+        || holding.periods() - kept.periods >= wanted && is_reached
         || view.wall_ms.abs_diff(kept.at_ms) >= timing.checkpoint
     {
         return Some(Task::Make);

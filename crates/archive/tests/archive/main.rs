@@ -3,6 +3,7 @@ mod backups;
 mod broken_lines;
 mod checkpoints;
 mod deletions;
+mod doubts;
 mod formats;
 mod head_races;
 mod heads;
