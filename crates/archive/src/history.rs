@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forewarn_cluster::archives::{
-    ArchiveId, Archives, Beginning, Digest, Holding, SealId, Summary,
+    ArchiveId, Archives, Beginning, Bridge, Digest, Holding, SealId, Summary,
 };
 use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Payload};
@@ -30,10 +30,13 @@ const CACHED_MAX: usize = 256;
 const CACHED_PAGES_BYTES_MAX: u64 = 12 << 10;
 const MISPLACED: DecodeError = DecodeError("something is not where its seal says");
 
+/// See [`Archives::chain_of_seals`].
+type ChainOfSeals = (Option<Beginning>, Option<Bridge>);
+
 #[derive(Default)]
 pub struct History {
-    /// Each with the beginning of history at the time. A new one begins another chain of seals.
-    seals: Recent<(Option<Beginning>, Arc<Seal>)>,
+    /// Each with the chain that it is of.
+    seals: Recent<(ChainOfSeals, Arc<Seal>)>,
     tables: Recent<(Name, Vec<Row>)>,
     /// Each with its table's id.
     pages: Recent<(Digest, Bytes)>,
@@ -73,6 +76,7 @@ impl<T> Recent<T> {
 /// The archives in reach that hold something, for one request after another.
 struct Holders<'a> {
     history: &'a History,
+    chain: ChainOfSeals,
     all: Vec<(&'a Archive, &'a Holding)>,
 }
 
@@ -95,10 +99,10 @@ impl Holders<'_> {
 
     /// The first seal that `is_late_enough`.
     fn seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Arc<Seal>> {
-        let (seals, beginning) = (&self.history.seals, self.all[0].1.beginning);
+        let (seals, chain) = (&self.history.seals, self.chain);
         let id = |(digest, it): &(Digest, Arc<(_, Arc<Seal>)>)| {
             let Seal { period, last_block, .. } = *it.1;
-            (it.0 == beginning).then_some(SealId { period, last_block, digest: *digest })
+            (it.0 == chain).then_some(SealId { period, last_block, digest: *digest })
         };
         // One that was reached before is as good a start as the newest.
         let cached = Vec::from_iter(seals.0.lock().iter().filter_map(id));
@@ -106,7 +110,7 @@ impl Holders<'_> {
         let starts = starts.chain(*self.history.remnant.lock());
         let start = starts.filter(&is_late_enough).min_by_key(|it| it.period).ok_or(MISPLACED)?;
         walk(start, is_late_enough, |id| {
-            let read = || Ok((beginning, self.ask(id.period, |it| it.seal(id))?.into()));
+            let read = || Ok((chain, self.ask(id.period, |it| it.seal(id))?.into()));
             Ok(seals.get(id.digest, read)?.1.clone())
         })
     }
@@ -218,7 +222,8 @@ impl History {
         let batches = |it: &(_, &Holding)| it.1.summaries.batches;
         let made =
             matches!(table, Table::Shard(..)).then(|| holders.all.iter().map(batches).sum::<u64>());
-        let key = digest(format!("{id:?} {bytes:?} {made:?} {:?}", state.beginning()).as_bytes());
+        let key =
+            digest(format!("{id:?} {bytes:?} {made:?} {:?}", state.chain_of_seals()).as_bytes());
         Ok(self.pages.get(key, || Ok((id, holders.ask(table.period(), read)?)))?.1.clone())
     }
 
@@ -257,7 +262,7 @@ impl History {
         let known = archives.iter().filter_map(|it| Some((it, state.get(&it.id())?)));
         match Vec::from_iter(known.filter(|it| holds(it.1))) {
             all if all.is_empty() => Err(Error::NotHeld(what.to_string())),
-            all => Ok(Holders { history: self, all }),
+            all => Ok(Holders { history: self, chain: state.chain_of_seals(), all }),
         }
     }
 }

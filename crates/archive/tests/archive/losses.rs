@@ -7,8 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{Archive, Summariser, Visit};
-use forewarn_cluster::archives::{Ancestor, Beginning, Inheritance, Job, Keeping, Task};
+use forewarn_cluster::archives::{Ancestor, Beginning, Bridge, Inheritance, Job, Keeping, Task};
 use forewarn_cluster::{ClusterState, Command, Order, Orderer};
+use forewarn_types::Versions;
 use forewarn_types::alarm::Code;
 use forewarn_types::tagged::Raw;
 
@@ -169,6 +170,34 @@ fn thinning_loses_no_block_at_any_moment_and_stops_short_of_what_a_restore_needs
             .insert(named(&stores[1], ".thin").pop_first().unwrap().0, "rot".into());
         world.run_until(|it| named(&stores[0], "/periods/") == sound && it.is_settled());
     }
+}
+
+#[test]
+fn seals_that_were_read_before_a_stretch_was_given_up_lead_no_read_astray() {
+    let (mut world, stores) = settled(3, 1);
+    world.nodes[0].block(76 * BLOCKS).unwrap();
+    lose(&stores[0], |name| world.truth[10..].iter().any(|it| it.1.contains_key(name)));
+    let apply = |world: &mut World, id, command| {
+        world.entries += 1;
+        let order = Order { by: Orderer::Node(id), at_ms: 0, command };
+        Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();
+    };
+    (1..=5).for_each(|id| apply(&mut world, id, Command::Announce(Versions::SUPPORTED)));
+    order(&mut world, Command::RaiseVersion(Versions::SIXTH)).unwrap();
+    let to = Beginning { period: 70, after: world.chain.position(70 * BLOCKS) };
+    let bridge = Bridge { from: world.truth[9].0, to };
+    order(&mut world, Command::BridgeHistory(bridge)).unwrap();
+    let (archives, chain) = (&world.nodes[0].archives(), world.chain.clone());
+    for (period, id) in (10..PERIODS).flat_map(|it| [(it, 1), (it, 2)]) {
+        let (archive, state) = (archives[0].id(), world.state.archives());
+        let step = state.get(&archive).unwrap().lane(Task::Add).step;
+        let job = Job { archive, task: Task::Add, period, step };
+        let visit = Visit { job, state, archives, source: &*chain, pace: &|_| Ok(()) };
+        let note = Command::NotePeriod(job, visit.run().unwrap().0);
+        apply(&mut world, id, note);
+    }
+    let read = world.nodes[0].history.block(world.state.archives(), archives, 72 * BLOCKS);
+    assert_eq!(read.unwrap(), chain.blocks[72 * BLOCKS as usize - 1]);
 }
 
 #[test]

@@ -29,6 +29,11 @@ impl Bridge {
 }
 
 impl Archives {
+    /// What changes whenever periods get other seals than they had.
+    pub fn chain_of_seals(&self) -> (Option<Beginning>, Option<Bridge>) {
+        (self.beginning, self.bridge)
+    }
+
     /// The latest, if it spans `period`. An archive copies the seals of any earlier one from another.
     pub fn bridge_over(&self, period: u64) -> Option<Bridge> {
         self.bridge.filter(|it| it.periods().contains(&period))
