@@ -141,7 +141,7 @@ fn thinning_loses_no_block_at_any_moment_and_stops_short_of_what_a_restore_needs
     for seed in 0..4 {
         let (mut world, stores) = settled(seed, 2);
         world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
-        world.is_lossy = true;
+        (world.is_lossy, world.pins) = (true, true);
         // The second order is past the checkpoints, less 512 blocks and 17 periods.
         for (through, thin) in [(10 * BLOCKS + 7, 10), (PERIODS * BLOCKS, 37)] {
             order(&mut world, Command::DropWriteSets(through)).unwrap();
