@@ -170,8 +170,16 @@ fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
             }
             heads => heads?,
         };
-        if heads.is_empty() && home == BACKUP_HOME {
-            return Ok(Some(format!("{objects}/{home}")));
+        // Both listings may have been empty, or the first head may be yet to come.
+        if heads.is_empty() {
+            let marker = format!("{home}/archive");
+            if is_own {
+                return Err(Error::NotShown(format!("{objects}/{home}/heads")));
+            } else if home == BACKUP_HOME {
+                return Ok(Some(format!("{objects}/{home}")));
+            } else if objects.get(&marker, 0..1)?.is_some() {
+                return Ok(Some(format!("{objects}/{marker}")));
+            }
         }
         for (number, found) in heads {
             let is_needed = match found.head.map(|it| Saved::new(objects.clone(), home, it)) {

@@ -176,6 +176,26 @@ fn thinning_spares_what_a_backup_or_a_restored_cluster_in_the_same_place_names()
 }
 
 #[test]
+fn thinning_deletes_nothing_while_a_folder_shows_no_head() {
+    for home in [CLUSTER, "00000000000000ab"] {
+        let (mut world, store) = settled(Chain::new(60, 20, 10));
+        world.run_for(3 * TIMING.checkpoint);
+        Archive::reach(store.clone(), home, Default::default()).unwrap();
+        world.pins = false;
+        store.shelf().mishap = Some(Box::new(move |verb, name, _| {
+            (verb == Verb::List && name == format!("{home}/heads")).then_some(Mishap::Blank)
+        }));
+        order(&mut world, Command::DropWriteSets(200));
+        world.run_for(TIMING.checkpoint);
+        assert!((0..10).all(|period| world.has(0, period)), "{home}");
+        assert!(!world.alarms().is_empty(), "{home}");
+        store.shelf().mishap = None;
+        store.shelf().objects.remove("00000000000000ab/archive");
+        world.run_until(|it| it.is_settled() && (0..10).all(|period| !it.has(0, period)));
+    }
+}
+
+#[test]
 fn a_head_that_has_lost_either_copy_is_written_again() {
     let (mut world, store) = settled(Chain::new(3, 3, 10));
     for copy in [".head", ".spare"] {
