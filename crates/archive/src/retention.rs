@@ -177,6 +177,9 @@ impl Retention {
 
     pub fn called(&mut self, place: usize, call: &RollCall, outcome: Result<Absent>, now_ms: u64) {
         self.places[place].roll.called(call, &outcome, self.timing, now_ms);
+        if matches!(outcome, Err(Error::Replaced(_))) {
+            self.places[place].look_at_ms = now_ms;
+        }
         for (period, _) in outcome.iter().flat_map(|it| &it.periods) {
             self.doubt(call.archive, *period);
         }
