@@ -22,3 +22,5 @@ Each had the alarm `archive-failing`. A pass of the scrub takes months at full s
 **Tests.** The four of `crates/archive/tests/archive/doubts.rs`, each seen to fail first.
 
 **Cost.** None on a payment's path.
+
+**On the way,** a test of an emptied archive failed, since all its nodes' looks fell just after its wait. A roll call had seen by then that the place was replaced, and said nothing. It now has the place looked at at once. The test is unchanged.

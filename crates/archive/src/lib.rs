@@ -134,6 +134,11 @@ pub enum Error {
         "the cluster's periods have a newer form than this executable knows; run the nodes' release"
     )]
     TooOld,
+    #[error(
+        "the periods of {0} all fit the backup's checkpoints. Copy `backup` to a new place, with the folders of \
+         its own cluster and of those that it was restored from, and name that place"
+    )]
+    WhosePeriods(String),
     /// No failure: the job was given up.
     #[error("another node has done the job")]
     Overtaken,

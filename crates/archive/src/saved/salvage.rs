@@ -1,21 +1,23 @@
 //! Makes up a head for a folder that has lost its own, from the objects that are left. Nothing shows that those
 //! are all that the head named, nor that anything had checked them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use forewarn_block::{Block, Genesis};
 use forewarn_cluster::ClusterState;
 use forewarn_cluster::archives::CheckpointId;
 use forewarn_types::tagged::Raw;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, Position};
+use forewarn_types::{Entry, Payload, Position};
 
 use super::GAP;
 use crate::archive::{BACKUP_HOME, Kind, Name};
 use crate::head::Head;
 use crate::seal::{Object, Part};
 use crate::tail::Piece;
-use crate::{Archive, Checkpoint, Error, Objects, Result, Saved, Seal, part};
+use crate::{Archive, Checkpoint, Error, Objects, Result, Saved, Seal, Stored, part};
 
 /// What a part's own bytes say of it.
 pub(super) struct Loose {
@@ -100,7 +102,56 @@ impl Saved {
                 found.extend(Self::new(objects.clone(), home, head).gathered()?);
             }
         }
-        found.into_iter().max_by_key(|it| it.end().index).ok_or(Error::NoCheckpoint)
+        let mut own = Vec::new();
+        for it in found {
+            own.extend((home != BACKUP_HOME || !it.is_anothers()?).then_some(it));
+        }
+        let has_periods = |it: &&Self| {
+            it.periods() > it.head.ancestors.last().map_or(it.beginning().period, |it| it.periods)
+        };
+        let makers = BTreeSet::from_iter(own.iter().filter(has_periods).map(Self::cluster));
+        if makers.len() > 1 {
+            return Err(Error::WhosePeriods(Vec::from_iter(makers).join(" and ")));
+        }
+        let best = own.into_iter().max_by_key(|it| (it.end().index, it.periods()));
+        best.ok_or(Error::NoCheckpoint)
+    }
+
+    /// Whether its periods are shown not to be those of its newest checkpoint's cluster: they are an ancestor's, or
+    /// have another block there, or a restore has founded a cluster after it.
+    fn is_anothers(&self) -> Result<bool> {
+        let newest = *self.checkpoints().last().expect("it was gathered");
+        let Checkpoint { stored: Stored { position, .. }, logged, .. } =
+            Checkpoint::open(&self.archive, newest)?;
+        if self.head.ancestors.iter().any(|it| it.cluster == self.head.cluster) {
+            return Ok(true);
+        }
+        let (Some(before), Some(hash)) = (position.block.checked_sub(1), logged.hashes.last())
+        else {
+            return Ok(false);
+        };
+        let (spec, mut term) = (Genesis::from_bytes(&logged.genesis)?.spec, 0);
+        for entries in self.entries_after(before) {
+            let entries = match entries {
+                Err(error) if !error.is_unknown() => break,
+                entries => entries?,
+            };
+            for it in entries {
+                let Entry { id, payload } = &it.entry;
+                let opens_a_term = std::mem::replace(&mut term, id.term) != id.term;
+                let is_foreign = match payload {
+                    Payload::Block { bytes, .. } if it.block() == Some(position.block) => {
+                        !Block::decode(&spec, bytes).is_ok_and(|it| it.hash == hash.0)
+                    }
+                    Payload::Members(_) => opens_a_term && id.index > position.index,
+                    _ => false,
+                };
+                if is_foreign {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn gathered(self) -> Result<Option<Self>> {
@@ -123,8 +174,7 @@ impl Saved {
         saved.gather_periods()?;
         let end = saved.gather_tail()?;
         checkpoints.retain(|it| it.0.position.index <= end.index);
-        let dated =
-            |(stored, id): (crate::Stored, _)| CheckpointId { block: stored.position.block, ..id };
+        let dated = |(stored, id): (Stored, _)| CheckpointId { block: stored.position.block, ..id };
         saved.head.checkpoints = checkpoints.into_iter().map(dated).collect();
         if saved.checkpoints().is_empty() || end == saved.beginning().after {
             return Ok(None);
