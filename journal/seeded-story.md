@@ -1,7 +1,9 @@
-# A place's life, drawn from a seed
+# A ledger's life, drawn from a seed
 
-`crates/archive/tests/archive/story.rs` runs the real upkeep, thinning and backup on storage that gives empty listings, false 404s, errors, lost replies and repeats. After each step, a backup and a history that was given up must still give all that they once did. CI runs 12 seeds.
+`crates/node/src/archiving/story/` runs the real log, store, index, upkeep, `backup`, `verify` and `restore` on storage that errs and loses things, against a model. Its `mod.rs` lists what must hold after each step.
 
-On 0.5.0 four of those fail: three for a backup that thinning has stripped, and one for a checkpoint of the history that was given up. None finds a backup that deletes its own checkpoints, which `backup_faults.rs` does. Seeds 0 to 59 pass now.
+```sh
+FOREWARN_STORY_SEEDS=0..1000 cargo test -p forewarn-node --lib story
+```
 
-It is a beginning. Its chain is made up, so it has no index, ledger, `verify` or `restore`. No stored byte is harmed, no loss is accepted, and no archive is replaced.
+`crates/archive/tests/archive/story.rs` came first, and stays. Its chain is made up, so it is the one with withdrawn blocks and a history that was given up under the cluster's own name.

@@ -14,6 +14,8 @@ mod pins;
 mod places;
 mod reads;
 mod source;
+#[cfg(test)]
+mod story;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
