@@ -30,3 +30,5 @@ All four failed before. The store is flushed first, since a running node may hav
 **Not tried:** opening a store without one of its last 256 blocks. That would keep the later blocks in the third case too.
 
 Seed 74 failed beside seed 90, and was the test's mistake: a returning disk was rewritten only up to its first hole, a fault that nobody drew.
+
+**Replaced set-ups.** `a_forced_start_passes_an_old_entry_…` failed once, since the holder's store had last been saved within 256 blocks of the hole. No stop saves a store, so where it stood was chance. That test and those of `holes.rs` now save it first.

@@ -1,8 +1,12 @@
 # A test of snapshots hung once
-Status: open. The cause is not known
+Status: fixed, in the test. The cause is inferred, since that run's logs were not kept
 
-`a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` once gave up after 90 s, on a machine at a load of 300. Node 0 neither served nor had the alarm that names the members 0, 1 and 2. The nodes' logs were not kept. Nothing shows that the cluster started, so no loss is suspected.
+`a_majority_of_snapshots_waits_beside_nodes_that_must_copy_their_stores` once gave up after 90 s, on a machine at a load of 300. Node 0 neither served nor had the alarm that names the members 0, 1 and 2. 188 more runs passed.
 
-**Tried.** 188 more runs at that load passed, 89 of them on two cores. Ten others ended at one moment, before the test had begun, since a node of each got SIGKILL. In that second another run was being ended by its processes' ids, some of which had probably been reused.
+**Cause.** It is the only test that starts two nodes in a row through `run_full`. That installed one shell script for both. If node 3's shell had yet to open it while it was being replaced for node 4, node 3 never ran. The cluster then rightly waited for it, with another alarm.
 
-**A guess,** by reading. The test kills nodes 3 and 4, and starts them with full disks. If a kill leaves a log that needs a write to open, that node votes as an emptied disk. The cluster then rightly waits, but its alarm names four members, and the test knows only the words with three. A failure prints every node's log, which would show that.
+**Evidence.** Those steps alone, at a load of 220, failed 3 times in 1,400 with `sh: cannot open …/full`. With a script for each node, none of 1,400 did.
+
+**Fix.** Each node has its own script. The assertions are the same.
+
+**Wrong guesses.** A slow `syncfs` in a start: it took at most 20 ms at that load. A kill that tears the log's end, so that a full disk votes as a fourth empty one: not ruled out, but it needs the kill to split one small write.

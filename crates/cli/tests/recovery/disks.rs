@@ -152,7 +152,9 @@ impl Cluster {
 
     /// Starts a node whose disk is full from the first.
     pub fn run_full(&mut self, id: u8) {
-        let [draft, script] = ["draft", "full"].map(|name| self.nodes.scratch().join(name));
+        // Each has its own, since another node's shell may have yet to open that.
+        let path = |name| self.nodes.scratch().join(format!("{name}-{id}"));
+        let [draft, script] = ["draft", "full"].map(path);
         let executable = harness::executable();
         let text = format!("#!/bin/sh\ntrap '' XFSZ\nulimit -S -f 0\nexec {executable:?} \"$@\"\n");
         fs::write(&draft, text).unwrap();

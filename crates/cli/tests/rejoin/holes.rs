@@ -36,6 +36,18 @@ impl Chain {
         succeeds(copy.arg("-r").arg(self.data(from).join("store")).arg(self.data(id)));
     }
 
+    /// Makes a stopped node's store hold every receipted block. No stop saves it.
+    pub fn save_store(&self, id: u8) {
+        let (data, disk) = (self.data(id), Disk::cached().unwrap());
+        let log = Log::read_only(&data.join("log"), disk.clone()).unwrap();
+        let ledger =
+            forewarn_ledger::Ledger::open(&data, disk, log.clone(), Default::default()).unwrap();
+        for index in ledger.position().index + 1..=log.index_of_block(self.head()).unwrap() {
+            ledger.apply(&log.entries(index, 1).unwrap()[0], None).unwrap();
+        }
+        ledger.store().flush().unwrap();
+    }
+
     fn saved_block(&self, id: u8) -> u64 {
         Store::open(&self.data(id).join("store"), Disk::cached().unwrap(), Default::default())
             .unwrap()
@@ -66,6 +78,7 @@ fn with_one_holder(later_blocks: usize) -> (Chain, [u8; 3], [u8; 2], u64) {
     chain.grow(16, 32 << 10);
     lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     chain.devnet.end_node(holder, Signal::TERM);
+    chain.save_store(holder);
     (chain, [holder, one, other], lost, damaged)
 }
 
