@@ -9,7 +9,7 @@ use super::*;
 
 /// Five stopped nodes. Three went on until they had trimmed all that the first two have. Returns a block
 /// that only those three and the archives hold.
-fn left_behind(archives: fn(&mut Upkeep, &Path)) -> (Chain, [u8; 5], u64) {
+pub fn left_behind(archives: fn(&mut Upkeep, &Path)) -> (Chain, [u8; 5], u64) {
     left_behind_after(archives, |_| {})
 }
 
@@ -60,7 +60,7 @@ impl Chain {
     }
 
     /// Returns where it was and where it is, if the node has one.
-    fn detach_volume(&self, id: u8) -> Option<(PathBuf, PathBuf)> {
+    pub fn detach_volume(&self, id: u8) -> Option<(PathBuf, PathBuf)> {
         let [was, is] =
             ["own/node", "detached"].map(|it| self.devnet.scratch().join(format!("{it}-{id}")));
         fs::rename(&was, &is).is_ok().then_some((was, is))
