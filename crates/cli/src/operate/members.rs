@@ -145,6 +145,10 @@ fn join(
     let wanted = Host { replaces, is_replica, ..parse_host(0, &args.host)? };
     let members = cluster.follow_log(replaces)?;
     replaces.map(|id| cluster.host(id)).transpose()?;
+    // With no leader a lost member cannot be removed first, and its machine may have been rebuilt.
+    let there = cluster.roster.nodes.iter().rfind(|it| it.rpc == wanted.rpc && !it.is_replica);
+    let is_lost = |host: &&Host| cluster.ask::<Report>(host, &Request::Status).is_err();
+    let lost = there.filter(|_| is_replica && members.is_none()).filter(is_lost).map(|it| it.id);
     let (roster, host) = cluster.folder.change_roster(|roster| {
         let is_wanted = |host: &&mut Host| host.rpc == wanted.rpc && Some(host.id) != replaces;
         let Some(host) = roster.nodes.iter_mut().rfind(is_wanted) else {
@@ -152,7 +156,10 @@ fn join(
         };
         match (host.id, host.is_replica, is_replica) {
             (id, true, false) => bail!("node {id} is a replica there; `forewarn promote-node {id}` makes it a member"),
-            (id, false, true) => bail!("node {id} is there, and is no replica"),
+            (id, false, true) if lost == Some(id) => {
+                return enlist(cluster, roster, Host { replaces: lost, ..wanted }, &args.settings);
+            }
+            (id, false, true) => bail!("node {id} is there, and is no replica. Name another port, or first run `forewarn remove-node {id}`"),
             _ => {}
         }
         if members.is_some_and(|members| !members.contains(host.id)) {
@@ -230,8 +237,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     future.nodes.push(host.clone());
     let leaving = Vec::from_iter(future.nodes.iter().filter_map(|host| host.replaces));
     future.nodes.retain(|host| !leaving.contains(&host.id));
+    // A replica in a member's place is to be promoted.
+    let members = roster.members();
+    for heir in &mut future.nodes {
+        heir.is_replica &= !heir.replaces.is_some_and(|id| members.contains(id));
+    }
     Roster::check(&future.nodes).map_err(|why| anyhow!(why))?;
-    let mut config = future.node_config(&host);
+    let mut config = future.node_config(future.nodes.last().expect("it was added"));
     if let Some(sibling) = siblings_settings(cluster, roster, host.replaces)? {
         config = config.with_settings_of(sibling);
     }

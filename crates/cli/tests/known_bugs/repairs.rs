@@ -1,22 +1,32 @@
-//! Faults of one machine that no alarm shows, or whose repair is refused.
+//! Faults of one machine that hold up the others.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::harness::Signal;
 use crate::*;
 
 #[test]
-#[should_panic(expected = "known bug lost-members-port-is-refused")]
-fn a_replica_can_be_made_at_a_lost_members_host_and_port() {
-    let mut devnet = Devnet::start(4, &[]);
-    for id in 0..2 {
-        devnet.end_node(id, Signal::KILL);
-        fs::remove_dir_all(devnet.node_dir(id)).unwrap();
-    }
-    let add = |id| format!("add-node --replica --create-only --host {}", devnet.host(id));
-    run(&devnet, &add(4));
-    let output = from(&devnet, CLUSTER, &add(0)).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!said.contains("node 0 is there"), "known bug lost-members-port-is-refused: {said}");
-    assert!(output.status.success() && devnet.node_dir(5).exists(), "{said}");
+#[should_panic(expected = "known bug damaged-node-holds-up-a-cold-start")]
+fn a_cold_start_does_not_wait_for_a_running_node_whose_state_is_damaged() {
+    let mut devnet = Devnet::start(5, &[]);
+    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
+    fs::write(devnet.node_dir(4).join("data/damaged-1"), "").unwrap();
+    devnet.start_node(4);
+    eventually("it has the alarm", || devnet.problems().find("state-damaged"));
+    (0..4).for_each(|id| devnet.start_node(id));
+    let mut since = None;
+    let waits = eventually("it starts, or keeps waiting", || {
+        if devnet.client(0).role()? != "recovering" {
+            return Some(false);
+        }
+        devnet.problems().find("the members [4] do not answer")?;
+        (since.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(10)).then_some(true)
+    });
+    // Its alarm's advice ends the wait.
+    devnet.end_node(4, Signal::KILL);
+    fs::remove_dir_all(devnet.node_dir(4).join("data")).unwrap();
+    devnet.start_node(4);
+    devnet.wait_until_serving(0);
+    assert!(!waits, "known bug damaged-node-holds-up-a-cold-start");
 }

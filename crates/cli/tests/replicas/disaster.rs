@@ -278,3 +278,27 @@ fn a_node_that_is_made_while_only_a_replica_answers_gets_the_members_volume() {
     let made = NodeFolder::new(devnet.node_dir(5)).load_config().unwrap();
     assert_eq!(made.upkeep.archive, config.upkeep.archive);
 }
+
+#[test]
+fn a_replica_can_be_made_at_a_lost_members_host_and_port() {
+    let mut devnet = cluster(4, 0, &[]);
+    devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1));
+    let add = |id| ["add-node", "--replica", "--create-only", "--host", &devnet.host(id)].join(" ");
+    let [first, second] = [0, 1].map(add);
+    let refusal = refusal(&devnet, &first);
+    assert!(refusal.contains("remove-node 0"), "{refusal}");
+    assert_paid(&devnet, &[2, 3], 1);
+    (0..2).for_each(|id| devnet.end_node(id, Signal::KILL));
+    let is_leaderless = |id| devnet.client(id).metric("forewarn_has_leader") == 0.0;
+    eventually("no node leads", || (2..4).all(is_leaderless).then_some(()));
+    for (id, line) in [(4, first), (5, second)] {
+        assert!([(); 2].iter().all(|()| run(&devnet, &line).contains(&format!("node {id}'s"))));
+        devnet.start_node(id);
+    }
+    let line = "resume --lost 0,1 --lost-are-stopped --promote 4,5";
+    let resume = || devnet.command(&Vec::from_iter(line.split(' '))).status().unwrap();
+    eventually("they are promoted", || resume().success().then_some(()));
+    // The new nodes listen there.
+    assert_paid(&devnet, &[0, 1, 2, 3], 1);
+    eventually("nothing is wrong", || devnet.problems().is_empty().then_some(()));
+}
