@@ -103,33 +103,36 @@ impl Owed {
         self.is_noted.store(true, SeqCst);
     }
 
-    pub fn is_due(&self, Replica { ledger, log, caught_up, .. }: &Replica) -> bool {
-        self.waits(caught_up.load(SeqCst), || ledger.cluster(), log)
+    pub fn is_due(&self, Replica { ledger, log, caught_up, auditor, .. }: &Replica) -> bool {
+        let is_halted = || auditor.wrong_block().is_some();
+        self.waits(caught_up.load(SeqCst), is_halted, || ledger.cluster(), log)
     }
 
+    /// A halted cluster takes no payment and makes no block, so no right is waited for. `clear-halt` must find it.
     fn waits(
         &self,
         is_current: bool,
+        is_halted: impl Fn() -> bool,
         state: impl Fn() -> Arc<ClusterState>,
         log: &LogReader,
     ) -> bool {
         if !self.has_ended.load(SeqCst) {
             let state = state();
-            if is_unended(&state, log) || self.may_owe(&state) {
+            let may_owe = self.may_owe(&state);
+            if is_unended(&state, log) || may_owe && !is_halted() {
                 return true;
             }
-            self.has_ended.store(is_current, SeqCst);
+            self.has_ended.store(is_current && !may_owe, SeqCst);
         }
         let waits = |note: &Note| {
             let state = state();
             note.is_due(&state, log)
                 || note.retirement(&state).is_some()
-                || note.may_owe_call(&state, log)
-                || self.may_owe(&state)
+                || (note.may_owe_call(&state, log) || self.may_owe(&state)) && !is_halted()
         };
         // In this order, since the note goes only once the other flag stands in for it.
         self.is_noted.load(SeqCst) && self.noted.lock().as_ref().is_some_and(waits)
-            || self.is_repaying.load(SeqCst)
+            || self.is_repaying.load(SeqCst) && !is_halted()
     }
 
     pub fn follow(self: &Arc<Self>, orders: &Arc<Orders>, log: LogReader) {
@@ -284,6 +287,10 @@ mod tests {
 
     /// Whether a node that starts with that file holds its clients back, after a forced start at entry 3.
     fn waits(file: Option<&[u8]>, state: &ClusterState) -> bool {
+        waits_if(false, file, state)
+    }
+
+    fn waits_if(is_halted: bool, file: Option<&[u8]>, state: &ClusterState) -> bool {
         let dir = tempfile::tempdir().unwrap();
         file.iter().for_each(|it| fs::write(dir.path().join("owed-orders"), it).unwrap());
         let path = dir.path().join("log");
@@ -293,7 +300,12 @@ mod tests {
             writer.set_term(term).unwrap();
             writer.append(&[Entry { id: LogId { term, index }, payload: Payload::NoOp }]).unwrap();
         }
-        Owed::load(&NodeFolder::new(dir.path())).waits(true, || state.clone().into(), &log)
+        Owed::load(&NodeFolder::new(dir.path())).waits(
+            true,
+            || is_halted,
+            || state.clone().into(),
+            &log,
+        )
     }
 
     #[test]
@@ -303,6 +315,17 @@ mod tests {
         assert!(waits(Some(&file), &state));
         file[10] ^= 1;
         assert!(waits(Some(&file), &state));
+    }
+
+    #[test]
+    fn in_a_halt_clients_wait_for_orders_to_be_put_back_but_not_for_a_block() {
+        let mut state = ClusterState::default();
+        let decrees = state.decrees(LogId { term: 1, index: 9 });
+        let file = tagged::seal(MAGIC, &decrees);
+        assert!(waits_if(true, Some(&file), &state));
+        let command = Command::Reinstate(decrees.into());
+        state.apply(4, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
+        assert_eq!([false, true].map(|it| waits_if(it, Some(&file), &state)), [true, false]);
     }
 
     #[test]
