@@ -12,5 +12,5 @@ Saving them was rejected: one stolen node could then revoke everybody for good. 
 
 **Cost.** Up to 0.7 s for such a request beside a silent peer. Peers of 0.5.0 do not answer, and log a refused connection.
 
-**What is left.** A node that reaches nobody cannot tell a revoked administrator from one who must force a start, with the authority's key offline. Refusing both would keep the cluster down.
+**What is left.** A node that reaches nobody cannot tell a revoked administrator from one who must force a start, with the authority's key offline. Refusing both would keep the cluster down. So would refusing after a long time out of touch: that is the state of every survivor of a disaster, whose last backup or forced start must then be ordered.
 Expected to fail: `a_node_that_missed_a_revocation_and_reaches_nobody_refuses_that_operator`.

@@ -136,3 +136,21 @@ fn an_open_cluster_can_be_closed_and_opened_and_mistakes_are_named() {
     );
     assert_eq!(devnet.client(3).call("eth_chainId", json!([])), "0x539");
 }
+
+#[test]
+fn a_node_that_cannot_catch_up_learns_from_a_member_who_may_see_its_status() {
+    let mut cluster = Devnet::start(5, &[]);
+    let old = add(&cluster, &["old", "--role", "monitor"]);
+    succeeds(&mut cluster.command(&["add-node", "--create-only", "--host", &cluster.host(5)]));
+    succeeds(&mut cluster.command(&["set-access", "--closed"]));
+    succeeds(&mut cluster.command(&["remove-client", "old"]));
+    let new = add(&cluster, &["new", "--role", "monitor"]);
+    // It is no member yet, so it never serves.
+    cluster.start_node(5);
+    let status = |client: Client| client.try_call("forewarn_status", json!([]));
+    let is_refused = |client| status(client).is_err_and(|it| it["code"] == UNAUTHORIZED);
+    eventually("it is closed", || is_refused(cluster.client(5)).then_some(()));
+    // A recovering node calls no key unknown, since it may be new.
+    assert_eq!(status(client(&cluster, 5, &old)).unwrap_err()["code"], -32002);
+    assert_eq!(status(client(&cluster, 5, &new)).unwrap()["role"], "recovering");
+}

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -226,6 +227,10 @@ impl Backend for Node {
 
     fn remembered_access(&self) -> Access {
         access::load(&self.folder)
+    }
+
+    fn heard_access(&self) -> Option<Arc<Access>> {
+        self.hearsay.access()
     }
 
     fn remember_access(&self, access: &Access) {

@@ -272,7 +272,7 @@ async fn serve(
 ) -> anyhow::Result<Exit> {
     admin::start(&node)?;
     canvass::serve(&node)?;
-    hearsay::serve(&node.peers);
+    hearsay::start(&node)?;
     alarms::watch(node.clone())?;
     gauges::start(node.clone())?;
     let stop_asked = signals.arrival()?;

@@ -1,5 +1,6 @@
 //! What the API needs from the node that it runs in.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Who may see the node's status and metrics until it has a ledger. Called once.
     fn remembered_access(&self) -> Access {
         Access::default()
+    }
+
+    /// What a member has said since. It takes the place of that.
+    fn heard_access(&self) -> Option<Arc<Access>> {
+        None
     }
 
     /// For the node's next run. One call is made at a time. May block.

@@ -73,19 +73,25 @@ impl Api {
         // Read under the lock, or an older state could replace a newer one.
         let state = ledger.cluster();
         if !roll.is_from(&state) {
-            let next = Roll::new(state.access(), Some(&roll), &self.budget);
-            let ids = HashSet::<_>::from_iter(next.clients().map(|it| it.id));
-            let kept = HashSet::<_>::from_iter(next.clients().map(Arc::as_ptr));
-            roll.clients().filter(|it| !kept.contains(&Arc::as_ptr(it))).for_each(|it| it.end());
-            let removed = roll.by_key.values().filter(|it| !ids.contains(&it.id));
-            removed.for_each(|it| crate::prometheus::forget_client(&it.name));
-            self.filters.keep_only(|owner| ids.contains(&owner));
-            if next.origins_end != roll.origins_end {
-                roll.origins_end.cancel();
-            }
-            *roll = Roll { source: Some(state), ..next }.into();
+            *roll =
+                Roll { source: Some(state.clone()), ..self.succeed(&roll, state.access()) }.into();
         }
         (roll.clone(), true)
+    }
+
+    /// Ends what the `roll` allowed, and the `access` does not.
+    fn succeed(&self, roll: &Roll, access: &Access) -> Roll {
+        let next = Roll::new(access, Some(roll), &self.budget);
+        let ids = HashSet::<_>::from_iter(next.clients().map(|it| it.id));
+        let kept = HashSet::<_>::from_iter(next.clients().map(Arc::as_ptr));
+        roll.clients().filter(|it| !kept.contains(&Arc::as_ptr(it))).for_each(|it| it.end());
+        let removed = roll.by_key.values().filter(|it| !ids.contains(&it.id));
+        removed.for_each(|it| crate::prometheus::forget_client(&it.name));
+        self.filters.keep_only(|owner| ids.contains(&owner));
+        if next.origins_end != roll.origins_end {
+            roll.origins_end.cancel();
+        }
+        next
     }
 
     /// Returns once pages of that origin may no longer call. For no origin, never.
@@ -105,9 +111,18 @@ impl Api {
     /// Never returns.
     pub async fn watch_clients(&self) {
         let (mut saved, mut saving) = (Arc::default(), None::<JoinHandle<()>>);
+        let mut heeded = None;
         loop {
             sleep(LOOK_PERIOD).await;
             let (roll, _) = self.roll();
+            if let Some(heard) = self.backend.heard_access().filter(|_| roll.source.is_none())
+                && heeded.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &heard))
+                && let mut roll = self.clients.roll.write()
+                && roll.source.is_none()
+            {
+                *roll = self.succeed(&roll, &heard).into();
+                heeded = Some(heard);
+            }
             if let Some(state) = roll.source.clone().filter(|_| !roll.is_from(&saved))
                 && saving.as_ref().is_none_or(JoinHandle::is_finished)
             {
