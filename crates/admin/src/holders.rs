@@ -7,8 +7,9 @@
 //! There is no I/O here. A command asks the nodes, and calls [`Census::check`] before its first side effect.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use forewarn_cluster::archives::Archives;
+use forewarn_cluster::archives::{Archives, Holding};
 use forewarn_types::alarm::Code;
 use forewarn_types::{Members, NodeId};
 
@@ -31,8 +32,8 @@ pub enum Stake<'a> {
     End(&'a BTreeMap<NodeId, Archived>),
     /// All that is before the members' logs, with the operator's word or not that their former folders are lost.
     Beginning { unused_are_lost: bool },
-    /// One period. The archives are left out on the operator's word that those which no node reaches are lost.
-    Period(u64, Option<&'a Archives>),
+    /// The archives are left out on the operator's word that those which no node reaches are lost.
+    Periods(&'a Range<u64>, Option<&'a Archives>),
     /// What the `old` node has, and the `new` one that replaces it lacks.
     Node { old: NodeId, new: NodeId },
 }
@@ -77,10 +78,10 @@ pub enum Objection {
     )]
     ArchiveAway(Vec<NodeId>),
     #[error(
-        "an archive that is no longer used held period {0}, with no damage known. If it still exists, copy \
-         the period from it. If not, add --unused-are-lost"
+        "an archive that is no longer used held periods {0} to {1}, with no damage known. If it still exists, \
+         copy them from it. If not, add --unused-are-lost"
     )]
-    UnusedArchive(u64),
+    UnusedArchive(u64, u64),
     #[error(
         "the nodes {0:?} have not copied a folder that upkeep.archive used to name, and it may have the \
          blocks. `forewarn status` names it. Bring it back, or add --unused-are-lost"
@@ -162,25 +163,15 @@ impl Census {
         match stake {
             Stake::End(archived) => self.check_end(&members, &replicas, archived),
             Stake::Beginning { unused_are_lost } => {
-                self.check_history(&members, &replicas, u64::MAX)?;
+                self.check_history(&members, &replicas, &(0..u64::MAX))?;
                 if unused_are_lost { Ok(()) } else { self.check_formers([members, replicas]) }
             }
-            Stake::Period(period, archives) => {
-                self.check_history(&members, &replicas, period)?;
-                // The order itself is refused for a sound one that is in use.
-                let is_used = |nodes: usize, is_volume| {
-                    is_volume && nodes == 1 || nodes >= self.logged().majority()
-                };
-                let mut all = archives.into_iter().flat_map(Archives::iter).map(|it| it.1);
-                match all.any(|it| {
-                    it.has(period)
-                        && !is_used(it.nodes.len(), it.is_volume)
-                        && it.suspects.get(&period) != Some(&None)
-                }) {
-                    true => Err(Objection::UnusedArchive(period)),
-                    false if archives.is_some() => self.check_formers([members, replicas]),
-                    false => Ok(()),
-                }
+            Stake::Periods(periods, archives) => {
+                self.check_history(&members, &replicas, periods)?;
+                let Some(archives) = archives else { return Ok(()) };
+                let mut all = archives.iter().map(|it| it.1);
+                all.try_for_each(|it| self.check_unused(it, periods, archives.lost()))?;
+                self.check_formers([members, replicas])
             }
             Stake::Node { old, new } => {
                 self.check_heir(old, new).map_err(|why| Objection::Heir { old, why })
@@ -209,12 +200,12 @@ impl Census {
         replicas.clear(|id| end(id).is_none()).map_err(Objection::SilentReplicas)
     }
 
-    /// For what the members' logs lack, up to the end of that `period`.
+    /// For what the members' logs lack of those `periods`.
     fn check_history(
         &self,
         members: &Suspects,
         replicas: &Suspects,
-        period: u64,
+        periods: &Range<u64>,
     ) -> Result<(), Objection> {
         let held = |id: &NodeId| self.reports.get(id)?.history;
         for all in [members, replicas] {
@@ -226,15 +217,31 @@ impl Census {
         let kept = self.of_members().filter_map(|it| Some(it.1.history?.base)).min();
         // A log that keeps all history may be ahead of its index.
         let has_some = |it: Held| {
-            let is_annexed = it.annexed > if period == u64::MAX { 0 } else { period };
-            is_annexed
+            it.annexed > periods.start
                 || kept.is_none_or(|base| it.base < base)
-                    && (it.first_period <= period || it.archives == 0)
+                    && (it.first_period < periods.end || it.archives == 0)
         };
         replicas.clear(|id| held(id).is_some_and(has_some)).map_err(|ids| {
             let oldest = ids.into_iter().min_by_key(|id| held(id).map(|it| it.base));
             Objection::ReplicaHasHistory(oldest.unwrap_or_default())
         })
+    }
+
+    /// The order itself is refused for a sound archive that is in use.
+    fn check_unused(
+        &self,
+        archive: &Holding,
+        periods: &Range<u64>,
+        lost: &[u64],
+    ) -> Result<(), Objection> {
+        let users = archive.nodes.len();
+        if archive.is_volume && users == 1 || users >= self.logged().majority() {
+            return Ok(());
+        }
+        let is_sound = |it: &u64| archive.suspects.get(it) != Some(&None) && !lost.contains(it);
+        let mut held = periods.clone().filter(|it| archive.has(*it) && is_sound(it));
+        let Some(first) = held.next() else { return Ok(()) };
+        Err(Objection::UnusedArchive(first, held.next_back().unwrap_or(first)))
     }
 
     fn check_formers(&self, nodes: [Suspects; 2]) -> Result<(), Objection> {

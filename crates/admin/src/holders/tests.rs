@@ -1,4 +1,6 @@
+use forewarn_cluster::archives::SealId;
 use forewarn_types::Member;
+use forewarn_types::tagged::Raw;
 
 use super::*;
 use crate::LastEntry;
@@ -97,7 +99,7 @@ fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
         (5, Some(Held { annexed: 4, ..TRIMMED }), Err(Objection::ReplicaHasHistory(5))),
         (5, Some(TRIMMED), Ok(())),
     ];
-    for stake in [Stake::Beginning { unused_are_lost: false }, Stake::Period(3, None)] {
+    for stake in [Stake::Beginning { unused_are_lost: false }, Stake::Periods(&(3..4), None)] {
         for (id, history, verdict) in cases.clone() {
             let mut reports = BTreeMap::from_iter((0..6).map(|id| (id, serving(TRIMMED))));
             reports.insert(id, Report { history, ..serving(TRIMMED) });
@@ -106,6 +108,23 @@ fn history_is_not_given_up_while_a_node_or_an_archive_may_have_it() {
             assert_eq!(census.check(stake, &[id]), Ok(()));
         }
     }
+}
+
+#[test]
+fn a_holder_of_any_part_of_a_gap_is_asked_for() {
+    let mut reports = BTreeMap::from_iter((0..6).map(|id| (id, serving(TRIMMED))));
+    let census = Census { replicas: vec![5], reports: reports.clone(), ..Census::default() };
+    let tip = Some(SealId { period: 4, last_block: 400, digest: [0; 32] });
+    let unused = Archives::default().with(Raw([1; 16]), tip);
+    let verdict = |gap| census.check(Stake::Periods(&gap, Some(&unused)), &[]);
+    assert_eq!(verdict(2..9), Err(Objection::UnusedArchive(2, 4)));
+    assert_eq!(verdict(5..9), Ok(()));
+
+    reports.insert(5, serving(Held { annexed: 5, ..TRIMMED }));
+    let census = Census { reports, ..census };
+    let verdict = |gap| census.check(Stake::Periods(&gap, None), &[]);
+    assert_eq!(verdict(2..9), Err(Objection::ReplicaHasHistory(5)));
+    assert_eq!(verdict(5..9), Ok(()));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Which periods every member lacks, between the end of an archive and the logs. There is no I/O here.
 
+use std::ops::Range;
+
 use anyhow::{Result, bail, ensure};
 use forewarn_cluster::archives::{Beginning, Bridge};
 use forewarn_types::NodeId;
@@ -17,6 +19,18 @@ pub fn end(answers: &[(NodeId, Answer)]) -> Option<Beginning> {
 }
 
 /// From the most that any member finds in an archive, to the oldest period in any log. `None` if none sees a gap.
+fn span(answers: &[(NodeId, Answer)]) -> Option<Bridge> {
+    let from = found(answers).map(|it| it.1.from).max_by_key(|it| it.period)?;
+    Some(Bridge { from, to: end(answers)? })
+}
+
+/// What `--period` would give up, beyond what is `lost` already.
+pub fn at_stake(answers: &[(NodeId, Answer)], period: u64, lost: &[u64]) -> Option<Range<u64>> {
+    let alone = || (!lost.contains(&period)).then(|| period..period.saturating_add(1));
+    span(answers).map(|it| it.periods()).or_else(alone)
+}
+
+/// The gap, if every member has it.
 pub fn agree(answers: &[(NodeId, Answer)]) -> Result<Option<Bridge>> {
     if let Some((id, Err(why))) = answers.iter().find(|it| it.1.is_err()) {
         bail!(
@@ -24,8 +38,7 @@ pub fn agree(answers: &[(NodeId, Answer)]) -> Result<Option<Bridge>> {
              it in --lost"
         );
     }
-    let from = found(answers).map(|it| it.1.from).max_by_key(|it| it.period);
-    let Some((from, to)) = from.zip(end(answers)) else { return Ok(None) };
+    let Some(bridge @ Bridge { to, .. }) = span(answers) else { return Ok(None) };
     let lacking = Vec::from_iter(found(answers).map(|it| it.0));
     let others = Vec::from_iter(answers.iter().map(|it| it.0).filter(|id| !lacking.contains(id)));
     ensure!(
@@ -36,7 +49,6 @@ pub fn agree(answers: &[(NodeId, Answer)]) -> Result<Option<Bridge>> {
     );
     // An archive takes a period once two nodes have made it.
     let makers = Vec::from_iter(found(answers).filter(|it| it.1.to == to).map(|it| it.0));
-    let bridge = Bridge { from, to };
     ensure!(
         bridge.periods().is_empty() || makers.len() >= answers.len().min(2),
         "only the members {makers:?} have period {} with its index, and an archive needs two. Copy it in from a \
@@ -53,7 +65,7 @@ mod tests {
 
     use super::*;
 
-    fn lacks(periods: std::ops::Range<u64>) -> Answer {
+    fn lacks(periods: Range<u64>) -> Answer {
         let (block, last_block) = (10 * periods.end, 10 * periods.start);
         Ok(Some(Bridge {
             from: SealId { period: periods.start - 1, last_block, digest: [0; 32] },
@@ -71,6 +83,15 @@ mod tests {
         assert_eq!(decide([lacks(5..20), lacks(7..20), lacks(5..22)]), lacks(7..20));
         assert_eq!(decide([lacks(5..20)]), lacks(5..20));
         assert_eq!(decide([lacks(5..18), lacks(18..22)]), lacks(18..18));
+    }
+
+    #[test]
+    fn a_whole_gap_is_at_stake_even_if_its_first_period_is_lost_already() {
+        let answers = [(0, lacks(5..20)), (1, lacks(7..22))];
+        assert_eq!(at_stake(&answers, 7, &[]), Some(7..20));
+        assert_eq!(at_stake(&answers, 7, &[7]), Some(7..20));
+        assert_eq!(at_stake(&[(0, Ok(None))], 7, &[]), Some(7..8));
+        assert_eq!(at_stake(&[(0, Ok(None))], 7, &[7]), None);
     }
 
     #[test]

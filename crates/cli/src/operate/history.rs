@@ -64,9 +64,12 @@ pub fn accept_loss(args: &LossArgs) -> Result<()> {
     let beginning = Stake::Beginning { unused_are_lost: args.unused_are_lost };
     let asked = Vec::from_iter(members.iter().copied().filter(|id| !args.lost.contains(id)));
     let answers = ask_for_remnants(&cluster, &asked)?;
-    let last = gap::end(&answers).map(|it| it.period - 1).or(args.period);
-    let stake = args.period.and(last).map_or(beginning, |it| Stake::Period(it, archives));
-    if args.period.is_none_or(|it| !state.archives().lost().contains(&it)) {
+    let periods = args.period.map(|it| gap::at_stake(&answers, it, state.archives().lost()));
+    let stake = match &periods {
+        None => Some(beginning),
+        Some(periods) => periods.as_ref().map(|it| Stake::Periods(it, archives)),
+    };
+    if let Some(stake) = stake {
         let census = Census { members: members.clone(), ..cluster.census(&survey) };
         census.check(stake, &args.lost).context("nothing is given up")?;
     }
