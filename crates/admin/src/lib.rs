@@ -87,6 +87,8 @@ pub enum Request {
     },
     /// Answered by the term of the latest forced start and the last block that it kept, if there was one.
     LastForced,
+    /// The same of the first forced start after that term.
+    ForcedAfter(u64),
     /// To a node whose removal has committed. Answered once it has recorded that.
     Retire,
     /// To the leader: these removed nodes can never vote again. Answered by a warning, if the cluster

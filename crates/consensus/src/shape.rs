@@ -139,8 +139,13 @@ impl LogShape {
 
     /// The first entry that the latest forced start made.
     pub fn last_forced(&self) -> Option<LogId> {
-        let mut pairs = self.term_starts.windows(2);
-        pairs.rfind(|it| Force::came_between(it[0].term, it[1].term)).map(|it| it[1])
+        self.forced().next_back()
+    }
+
+    /// The same of each, oldest first.
+    pub fn forced(&self) -> impl DoubleEndedIterator<Item = LogId> {
+        let pairs = self.term_starts.windows(2);
+        pairs.filter(|it| Force::came_between(it[0].term, it[1].term)).map(|it| it[1])
     }
 
     /// Entries that once followed those before this index may have been given up, by a forced start or a

@@ -138,7 +138,15 @@ impl Node {
             }
             Request::Archived { lost, absent } => self.archived(lost, absent).map(|it| json!(it)),
             Request::LastForced => {
-                crate::forced::last_forced(&replica()?.log).map(|it| json!(it)).map_err(for_good)
+                let log = &replica()?.log;
+                let last = log.shape().last_forced();
+                crate::forced::kept_by(last, log).map(|it| json!(it)).map_err(for_good)
+            }
+            Request::ForcedAfter(term) => {
+                let log = &replica()?.log;
+                let first = log.shape().forced().find(|it| it.term > *term);
+                let kept = crate::forced::kept_by(first, log);
+                kept.map(|it| json!(it)).map_err(|it| Declined::ForNow(it.to_string()))
             }
             Request::Retire => self.retire().map(|()| Value::Null).map_err(for_good),
             Request::Silenced(nodes) => {

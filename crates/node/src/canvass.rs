@@ -202,7 +202,7 @@ pub(crate) fn start(node: Arc<Node>) -> io::Result<()> {
 
 /// Gives the last entry that they know of, once each has been tried. Those that fail are tried until the node serves.
 fn read_archives(node: Arc<Node>) -> io::Result<Arc<Mutex<Option<LogId>>>> {
-    if node.config.upkeep.archive.is_empty() {
+    if node.config.upkeep.archive.is_empty() && node.formers().is_empty() {
         return Ok(Arc::new(Some(LogId::default()).into()));
     }
     let archived = Arc::new(Mutex::new(None));

@@ -57,25 +57,27 @@ impl Node {
         let may_be_empty = self.site.volume.is_some();
         let named =
             (1..).zip(opened).map(|(number, opened)| Place { number, opened, may_be_empty });
-        let mut formers = match PathList(self.folder.archive_folders_file()).read() {
-            Ok(noted) => {
-                let is_former = |dir: &_| !self.site.volume.iter().any(|it| it.is_at(dir));
-                noted.into_iter().filter(is_former).map(|dir| open(&dir.into())).collect()
-            }
-            Err(error) => vec![Err(error)],
-        };
-        match crate::archiving::left_places(self) {
-            Ok(left) => formers.extend(left.iter().map(open)),
-            Err(error) => formers.push(Err(error)),
-        }
         let numbers = (Archives::PER_NODE_MAX + 1..).map(|it| it.min(ARCHIVE_IDS.into()));
-        // The node's folder is missing, and not empty, while its volume is away.
-        let formers = numbers.zip(formers).map(|(number, opened)| Place {
+        let formers = numbers.zip(self.formers()).map(|(number, (location, may_be_empty))| Place {
             number,
-            opened,
-            may_be_empty: true,
+            opened: location.and_then(|it| open(&it)),
+            may_be_empty,
         });
         self.these_places(named.chain(formers).collect())
+    }
+
+    /// The places that the node has left, and whether each is a volume. While a volume is away, the node's folder on
+    /// it is missing. A shared archive's is then empty.
+    pub(crate) fn formers(&self) -> Vec<(io::Result<Location>, bool)> {
+        let is_former = |dir: &_| !self.site.volume.iter().any(|it| it.is_at(dir));
+        let noted = PathList(self.folder.archive_folders_file()).read();
+        let volumes = noted.map(|it| it.into_iter().filter(is_former).map(Into::into).collect());
+        let each = |(all, is_volume): (io::Result<Vec<Location>>, _)| match all {
+            Ok(all) => all.into_iter().map(|it| (Ok(it), is_volume)).collect(),
+            Err(error) => vec![(Err(error), is_volume)],
+        };
+        let shared = crate::archiving::left_places(self);
+        [(volumes, true), (shared, false)].into_iter().flat_map(each).collect()
     }
 
     fn histories(&self, places: Places, lost: &[NodeId]) -> Result<Vec<History>, Declined> {
@@ -102,18 +104,28 @@ impl Node {
 
     /// Makes former volumes of those that are attached, and returns whether any is new. Wherever one ends, it may
     /// have the only copy of old blocks. So the node copies from it, and has an alarm until it holds all history.
-    fn adopt_attached(&self, lost: &[NodeId]) -> io::Result<bool> {
+    fn adopt_attached(&self, lost: &[NodeId]) -> Result<bool, Declined> {
         let (formers, attached) =
             (PathList(self.folder.archive_folders_file()), self.attached(lost, lost));
         if attached.is_empty() {
             return Ok(false);
         }
-        let noted = formers.read()?;
-        let is_new = attached.iter().any(|it| !noted.contains(it));
-        if is_new {
-            formers.write(&self.disk, &noted.into_iter().chain(attached).collect())?;
+        let failed = |error| {
+            Declined::ForNow(format!(
+                "cannot note a lost member's volume: {error}. Repair that, or do without those volumes \
+                 with --lost-archive {ARCHIVE_IDS}"
+            ))
+        };
+        let noted = formers.read().map_err(failed)?;
+        if attached.iter().all(|it| noted.contains(it)) {
+            return Ok(false);
         }
-        Ok(is_new)
+        // The order is repeated until a leader serves. By then the volume may have been copied and forgotten.
+        if self.replica.get().is_some_and(|it| it.replication.status().leader.is_some()) {
+            return Err(Declined::ForNow("it has a leader".into()));
+        }
+        formers.write(&self.disk, &noted.into_iter().chain(attached).collect()).map_err(failed)?;
+        Ok(true)
     }
 
     /// Whether an archive of this node's has that `end`.
@@ -186,13 +198,7 @@ impl Node {
         promoted: &[Member],
         end @ Archived { term, index, block }: Archived,
     ) -> Result<(), Declined> {
-        let has_adopted = self.adopt_attached(lost).map_err(|error| {
-            Declined::ForNow(format!(
-                "cannot note a lost member's volume: {error}. Repair that, or do without those volumes \
-                 with --lost-archive {ARCHIVE_IDS}"
-            ))
-        })?;
-        if has_adopted {
+        if self.adopt_attached(lost)? {
             tracing::warn!("a lost member's volume is attached, and this node restarts to use it");
             self.damaged.send_replace(true);
         }
@@ -231,9 +237,12 @@ fn end_of(history: &History) -> Archived {
     Archived { term: history.last.term, index: history.last.index, block: history.last_block() }
 }
 
-/// The term that the latest forced start began, and the last block that it kept.
-pub(crate) fn last_forced(log: &LogReader) -> anyhow::Result<Option<(u64, u64)>> {
-    let Some(forced) = log.shape().last_forced() else { return Ok(None) };
+/// The term that a forced start began with that entry, and the last block that it kept.
+pub(crate) fn kept_by(
+    forced: Option<LogId>,
+    log: &LogReader,
+) -> anyhow::Result<Option<(u64, u64)>> {
+    let Some(forced) = forced else { return Ok(None) };
     for index in (log.base().index + 1..forced.index).rev() {
         if let [Entry { payload: Payload::Block { number, .. }, .. }, ..] =
             log.chain_entries(index, 1)?[..]

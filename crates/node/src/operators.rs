@@ -37,7 +37,7 @@ fn role_for(request: &Request, trusted: &Trust) -> Option<OperatorRole> {
     use Request::{Backup, BackupNotes, ClusterState, Head, LastForced, Order, Register, Status};
     Some(match request {
         Status | Register | Head | ClusterState | LastForced | Request::Rules => OperatorRole::Read,
-        Request::Trusted => OperatorRole::Read,
+        Request::Trusted | Request::ForcedAfter(_) => OperatorRole::Read,
         Backup | BackupNotes => OperatorRole::Backup,
         Order(Encoded(command)) => match Command::from_bytes(&command.clone().into()) {
             Ok(Command::NoteBackup(..)) => OperatorRole::Backup,

@@ -266,7 +266,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut resumption = Resumption::new(&cluster, args);
     let lost_members = resumption.prepare()?;
     let leader = retry("resuming", LEADER_PATIENCE, || resumption.attempt());
-    let (Archived { index, block, .. }, Resumption { has_forced, terms, promoted, .. }) =
+    let (Archived { term, index, block }, Resumption { has_forced, terms, promoted, .. }) =
         (resumption.furthest(), resumption);
     if index > 0 && leader.is_err() && has_forced {
         say(format_args!(
@@ -286,9 +286,9 @@ pub fn run(args: &Args) -> Result<()> {
     if !args.forces() {
         return Ok(());
     }
-    let is_new = |term| has_forced && terms.values().all(|seen| *seen < term);
-    match cluster.ask_leader::<Option<(u64, u64)>>("asking what is kept", &Request::LastForced)? {
-        Some((term, block)) if is_new(term) => print(format_args!(
+    let before = has_forced.then(|| terms.into_values().fold(term, u64::max));
+    match retry("asking what is kept", LEADER_PATIENCE, || cluster.ask_kept(before))? {
+        Some((term, block)) if before.is_some_and(|it| it < term) => print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \
              with their receipts. So are later orders that no archive knew of: check `forewarn orders`"
         )),
@@ -357,6 +357,19 @@ impl Survey {
 }
 
 impl Cluster {
+    /// The term and the last kept block of the first forced start after term `before`, or else of the latest. If
+    /// nodes restart, one run may force several. The later ones keep new blocks that have given-up ones' numbers.
+    fn ask_kept(&self, before: Option<u64>) -> Result<Option<(u64, u64)>, Error> {
+        let (leader, _) = self.find_leader()?;
+        match before.map_or(Ok(None), |term| self.ask(&leader, &Request::ForcedAfter(term))) {
+            // 0.5.0 does not know that request.
+            Ok(None) | Err(Error::Declined(Declined::ForGood(_))) => {
+                self.ask(&leader, &Request::LastForced)
+            }
+            first => first,
+        }
+    }
+
     /// Tells every node, since any may have the best log. Returns the reasons of those that decline.
     fn tell<'a>(&self, hosts: impl Iterator<Item = &'a Host>, request: &Request) -> Vec<String> {
         let tell = |host: &Host| {

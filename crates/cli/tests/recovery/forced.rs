@@ -401,3 +401,32 @@ fn an_order_that_was_not_needed_names_no_blocks_as_given_up() {
         assert!(said.contains(&format!("before this run. The blocks up to {kept} are")), "{said}");
     }
 }
+
+#[test]
+fn a_run_that_sees_two_forced_starts_names_what_the_first_kept() {
+    let mut cluster = Cluster::start(5);
+    cluster.pay(1);
+    cluster.kill(0..5);
+    cluster.run(0..4);
+    let force = |cluster: &Cluster| cluster.nodes.command(&["resume", "--lost", "4"]);
+    let kept = |said: &str| -> u64 {
+        said.split_once("up to ").unwrap().1.split_once(" are kept").unwrap().0.parse().unwrap()
+    };
+    let held_up = force(&cluster).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let signal = |it| rustix::process::kill_process(rustix::process::Pid::from_child(&held_up), it);
+    eventually("the order is given", || cluster.said(0).find("request=Force"));
+    signal(Signal::STOP).unwrap();
+    let first = kept(&succeeds(&mut force(&cluster)));
+    cluster.pay(1);
+    cluster.kill(0..4);
+    cluster.run(0..4);
+    assert!(kept(&succeeds(&mut force(&cluster))) > first);
+    signal(Signal::CONT).unwrap();
+    let output = held_up.wait_with_output().unwrap();
+    let [said, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    match output.status.success() {
+        true => assert_eq!(kept(&said), first, "{said}"),
+        // On a slow machine its time has run out.
+        false => assert!(!said.contains("are kept"), "{said}{error}"),
+    }
+}

@@ -1,6 +1,8 @@
-//! `accept-loss` and `replace-node` give up no holder of history unawares.
+//! `accept-loss`, `replace-node` and cold and forced starts give up no holder of history unawares.
 
 use std::process::Stdio;
+
+use forewarn_admin::{Archived, Request};
 
 use super::bases::{Chain, with_two_archives};
 use super::own_volumes::with_own_volume;
@@ -176,4 +178,83 @@ fn a_forced_start_waits_for_a_silent_replica_that_only_an_archive_knows() {
         String::from_utf8_lossy(&output.stderr).find("the replicas [5] show no log")
     });
     eventually("it can be named", || resume("0,1,5").status.success().then_some(()));
+}
+
+const LOST: [u8; 2] = [3, 4];
+
+/// Five stopped nodes, of which the first three have lost their data. Returns a block that the archives hold.
+fn emptied(archives: impl Fn(&mut Upkeep, &Path)) -> (Chain, u64) {
+    let mut chain = Chain::start(5, archives);
+    let archived = chain.head();
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    (0..3).for_each(|id| fs::remove_dir_all(chain.data(id)).unwrap());
+    (chain, archived)
+}
+
+#[test]
+fn the_bare_mount_point_of_a_former_archive_is_not_taken_for_an_empty_one() {
+    let (mut chain, archived) = emptied(with_two_archives);
+    let folders = ["one", "other"].map(|it| chain.devnet.scratch().join(it));
+    for it in &folders {
+        fs::rename(it, it.with_extension("away")).and_then(|()| fs::create_dir(it)).unwrap();
+    }
+    for id in 0..3 {
+        configure(&chain.devnet, id, |it| with_own_volume(it, chain.devnet.scratch()));
+        chain.devnet.start_node(id);
+    }
+    let refusal = eventually("the archives are read", || {
+        let refusal = harness::fails(&mut chain.resume(LOST));
+        assert!(refusal.contains("No order was given"), "{refusal}");
+        refusal.contains("--lost-archive 5").then_some(refusal)
+    });
+    assert!(refusal.contains("holds nothing of this cluster"), "{refusal}");
+    folders.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
+    assert!(chain.force(LOST, &[]) >= archived);
+}
+
+#[test]
+fn members_that_were_put_back_and_name_no_archive_wait_for_a_former_one_that_is_ahead() {
+    let mut chain = Chain::start(5, with_two_archives);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    let (dir, saved) = (chain.devnet.dir(), chain.devnet.scratch().join("saved"));
+    succeeds(std::process::Command::new("cp").arg("-a").args([&dir, &saved]));
+    (0..5).for_each(|id| chain.devnet.start_node(id));
+    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    for id in 0..5 {
+        configure(&chain.devnet, id, |it| it.archive.clear());
+        chain.devnet.start_node(id);
+    }
+    eventually("they wait", || {
+        assert_eq!(chain.devnet.client(0).role()?, "recovering");
+        chain.devnet.problems().find("an archive has entries that no member has")
+    });
+}
+
+#[test]
+fn an_order_that_is_repeated_after_the_start_adopts_no_volume_anew() {
+    let (mut chain, archived) = emptied(with_own_volume);
+    (0..3).for_each(|id| chain.devnet.start_node(id));
+    assert!(chain.force(LOST, &[]) >= archived);
+    (0..3).for_each(|id| chain.devnet.wait_until_serving(id));
+    eventually("they may go", || {
+        (!chain.devnet.problems().contains("archive-moving")).then_some(())
+    });
+    let id = chain.devnet.leader();
+    let log = chain.devnet.node_dir(id).join("node.log");
+    let restarts = || fs::read_to_string(&log).unwrap().matches("restarts to use it").count();
+    let before = restarts();
+    let order = Request::Force {
+        members: (0..5).collect(),
+        lost: vec![3, 4],
+        running: Vec::new(),
+        archived: Archived::default(),
+        promoted: Vec::new(),
+        decrees: None,
+    };
+    let _ = harness::admin::try_ask::<()>(&chain.devnet, id, &order);
+    assert_eq!(restarts(), before);
 }
