@@ -20,6 +20,10 @@ use bytes::Bytes;
 use crate::Objects;
 
 const MAGIC: &[u8; 8] = b"FWCRYPT\x01";
+/// How plain objects begin, at any version. Those with no magic are read only after their seal, and written only
+/// after a part.
+const PLAIN_MAGICS: [&str; 7] =
+    ["FWARCHV", "FWHEAD", "FWSEAL", "FWPART", "FWINDEX", "FWCHKPT", "FWSTATE"];
 const ID_BYTES: usize = 4;
 const PLAIN_BYTES: u64 = 16 << 10;
 const STORED_BYTES: u64 = (MAGIC.len() + ID_BYTES + NONCE_LEN + 16) as u64 + PLAIN_BYTES;
@@ -115,10 +119,7 @@ impl Encrypted {
             Some((id, rest)) if *id != self.id && !has_only_a_bad_id(rest) => {
                 Err(refusal("is encrypted with another key"))
             }
-            None if [crate::archive::MAGIC, crate::head::MAGIC]
-                .iter()
-                .any(|it| chunk.starts_with(*it)) =>
-            {
+            None if PLAIN_MAGICS.iter().any(|it| chunk.starts_with(it.as_bytes())) => {
                 Err(refusal("is not encrypted, and a key was given"))
             }
             _ => Ok(()),

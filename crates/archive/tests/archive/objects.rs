@@ -95,3 +95,20 @@ fn s3_keeps_the_contract_and_fails_while_it_is_stopped() {
     server.resume();
     assert_eq!(objects.get("a/b/four", 0..1).unwrap().unwrap(), "x");
 }
+
+#[test]
+fn an_encrypted_archive_writes_over_no_plain_period_and_raises_an_alarm() {
+    use forewarn_archive::testing::Chain;
+    use forewarn_archive::{SecretKey, encrypted};
+
+    use crate::world::{CLUSTER, TIMING, World};
+
+    let (chain, memory) = (Chain::new(3, 3, 10), std::sync::Arc::<Memory>::default());
+    let plain = Vec::from_iter(chain.objects(CLUSTER).into_iter().flat_map(|it| it.1));
+    memory.shelf().objects.extend(plain.clone());
+    let mut world =
+        World::new(1, 5, (vec![encrypted(memory.clone(), &SecretKey([1; 32]))], true), chain);
+    world.run_for(5 * TIMING.patience);
+    assert!(plain.iter().all(|(name, bytes)| memory.shelf().objects[name] == bytes));
+    assert!(world.alarms().contains(&forewarn_types::alarm::Code::ArchiveFailing));
+}
