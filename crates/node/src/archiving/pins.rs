@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_admin::ArchivedOrder;
 use forewarn_archive::Notes;
-use forewarn_cluster::archives::{CheckpointId, SealId};
+use forewarn_cluster::archives::{Archives, CheckpointId, Holding, SealId};
 use forewarn_config::{Faults, NodeConfig};
 use forewarn_types::{Moment, NodeId};
 
@@ -77,11 +77,24 @@ impl Pins {
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
         (self.tried, self.due) =
             (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });
-        if pinned.is_ok() {
+        if pinned.is_ok() && is_heeded(state.archives(), self.id) {
             archiver.pinned.lock()[place] = ordered;
         }
         archiver.machine.lock().pinned(place, pinned);
     }
+}
+
+/// Whether a restore could learn of an order from the heads of `node`'s archives, or has nothing to restore. A new
+/// archive has no head at first, while the one that it replaces has all history, and is no longer written.
+fn is_heeded(all: &Archives, node: NodeId) -> bool {
+    let thin = all.thinned().map(|it| it.period);
+    let has_head = |it: &&Holding| it.has_checkpoint() || it.tip.map(|it| it.period) > thin;
+    // Each other volume needs its owner's word too.
+    let speaks_for = |it: &Holding| {
+        it.nodes.contains_key(&node) || it.owner().and(all.volume_of(node)).is_some()
+    };
+    let mut headed = all.iter().map(|it| it.1).filter(has_head).peekable();
+    headed.peek().is_none() || headed.any(speaks_for)
 }
 
 impl Archiver {

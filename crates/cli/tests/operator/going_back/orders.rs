@@ -95,6 +95,31 @@ fn an_order_is_not_confirmed_while_an_archive_lacks_it() {
 }
 
 #[test]
+fn an_order_is_not_confirmed_by_a_new_archive_that_has_no_head_yet() {
+    let mut old = Old::start();
+    old.admit();
+    old.grow_until("forewarn_archive_safe_periods", 1);
+    let new = old.archive.with_extension("new");
+    fs::create_dir(&new).unwrap();
+    let move_at = |old: &mut Old, rate| {
+        old.devnet.stop();
+        configure(&old.devnet, |it| (it.archive, it.copy_rate) = (vec![new.clone().into()], rate));
+        old.devnet.open(&[]);
+    };
+    move_at(&mut old, ByteSize::kib(1));
+    let said = fails(&mut old.devnet.command(&["remove-client", "stolen"]));
+    assert!(
+        said.contains("an archive lacks it") && harness::objects(&new, "head").is_empty(),
+        "{said}"
+    );
+    move_at(&mut old, ByteSize::mib(64));
+    let is_confirmed =
+        || old.devnet.command(&["orders", "--await-archives"]).status().unwrap().success();
+    eventually("it is confirmed", || is_confirmed().then_some(()));
+    assert!(!harness::objects(&new, "head").is_empty());
+}
+
+#[test]
 fn a_rule_that_was_set_while_block_time_was_ahead_holds_at_once_after_a_restore() {
     let (mut devnet, mut wallet) = (Devnet::start(NODES.end, &[]), Wallet::new(0));
     run(&devnet, &format!("allow send {}", wallet.address));
