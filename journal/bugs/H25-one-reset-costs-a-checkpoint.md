@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A write is tried again until its deadline, and a read for an eighth of it.
 
-**Not covered.** A backup's state is one call to its donor. If that connection breaks, the state is copied again. `a_part_of_the_state_that_has_arrived_is_not_copied_again_after_a_break` is expected to fail.
+A backup's state had [the same fault](H25-state-is-copied-again.md).
 
 **Test.** `a_put_outlasts_resets_and_a_busy_server` in `crates/archive/tests/archive/replies.rs`.

@@ -116,5 +116,6 @@ pub(crate) fn make(
         index_header,
         #[cfg(feature = "next-version")]
         first_block: (source.version_at(last_block) >= Versions::NEXT).then_some(*blocks.start()),
+        stands_for: None,
     })
 }

@@ -3,9 +3,7 @@
 use std::io;
 
 use forewarn_cluster::archives::{Archives, Bridge, SealId};
-use forewarn_types::LogId;
 
-use crate::seal::{Object, Part};
 use crate::{Archive, Error, Result, Seal};
 
 /// Whether each of `archives` shows that it lacks the newest seal that the log names.
@@ -51,21 +49,8 @@ pub fn remnant(
 }
 
 impl Seal {
-    /// For a period that `bridge` spans. It names objects that no archive has, so it is read like any lost period's.
-    /// Nothing says where those periods ended, so the first has all their blocks.
+    /// For a period that `bridge` spans. Nothing says where those periods ended, so the first has all their blocks.
     pub(crate) fn lost(bridge: Bridge, period: u64) -> Self {
-        let (end, object) = (bridge.to.after, Object { digest: [0; 32], bytes: 1 });
-        Self {
-            period,
-            last_entry: LogId { term: 0, index: end.index },
-            last_block: end.block,
-            last_hash: [0; 32],
-            parts: vec![Part { object, table: object, last_block: end.block }],
-            index: vec![object],
-            earlier: Vec::new(),
-            index_header: Vec::new(),
-            #[cfg(feature = "next-version")]
-            first_block: None,
-        }
+        Self::empty(period, bridge.to.after)
     }
 }

@@ -16,6 +16,7 @@ use forewarn_types::wire::{DecodeError, Wire};
 use forewarn_types::{Entry, Position};
 
 use crate::archive::{BACKUP_HOME, Kind, Name};
+use crate::backup::gaps::Lack;
 use crate::head::Head;
 use crate::seal::{Part, walk};
 use crate::{Archive, Error, Mark, Notes, Objects, Result, Seal, part};
@@ -117,7 +118,19 @@ impl Saved {
     /// Where the log stood when `period` began, or its first if that is later.
     pub fn start_of(&self, period: u64) -> Result<Position> {
         let first = self.beginning();
-        if period <= first.period { Ok(first.after) } else { Ok(self.seal(period - 1)?.end()) }
+        if period <= first.period {
+            return Ok(first.after);
+        }
+        let before = self.seal(period - 1)?;
+        if before.stands_for.is_none() {
+            return Ok(before.end());
+        }
+        let mut entries = Vec::new();
+        self.read_part(self.parts_of(period, 0).next().ok_or(GAP)??, &mut entries)?;
+        Ok(Position {
+            index: entries.first().ok_or(GAP)?.entry.id.index - 1,
+            block: before.last_block,
+        })
     }
 
     /// The last block before the period or the tail that has entry `index`, and the last block of that. It reads only
@@ -196,8 +209,27 @@ impl Saved {
         seal.ok_or_else(|| Error::NotHeld(format!("period {period}")))
     }
 
+    /// The same, where the cluster has accepted the loss of that `period`.
+    pub(crate) fn without(mut self, period: u64) -> Self {
+        self.head.gaps.get_or_insert_default().0.set(period, Lack::Objects);
+        self
+    }
+
+    /// Whether it is known to lack some of the period's objects for good.
+    pub(crate) fn has_lost(&self, period: u64) -> bool {
+        self.head.gaps.as_ref().is_some_and(|it| it.0.get(period) == Lack::Objects)
+            || self.notes().decrees.as_ref().is_some_and(|it| it.lost_periods().contains(&period))
+    }
+
     fn first_seal(&self, is_late_enough: impl Fn(&SealId) -> bool) -> Result<Option<Seal>> {
-        let read = |id| self.archive.seal(id);
+        let read = |id: SealId| match self.archive.seal(id) {
+            Err(lost @ Error::Damaged(_))
+                if self.has_lost(id.period) && Some(id) != self.head.tip =>
+            {
+                Seal::standing_in(id).ok_or(lost)
+            }
+            read => read,
+        };
         self.head.tip.filter(&is_late_enough).map(|tip| walk(tip, is_late_enough, read)).transpose()
     }
 

@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use forewarn_cluster::archives::{Digest, SealId};
-use forewarn_types::{LogId, tagged};
+use forewarn_types::{LogId, Position, tagged};
 
 use crate::archive::{Kind, Name, digest};
 use crate::{Archive, Error, Result};
@@ -45,6 +45,9 @@ pub struct Seal {
     #[cfg(feature = "next-version")]
     #[n(15)]
     pub(crate) first_block: Option<u64>,
+    /// The digest of the lost seal that it [stands in for](Self::standing_in). Such a one is never stored.
+    #[cbor(skip)]
+    pub(crate) stands_for: Option<Digest>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -102,7 +105,34 @@ impl Seal {
     }
 
     pub fn id(&self) -> SealId {
-        SealId { period: self.period, last_block: self.last_block, digest: digest(&self.encode()) }
+        let digest = self.stands_for.unwrap_or_else(|| digest(&self.encode()));
+        SealId { period: self.period, last_block: self.last_block, digest }
+    }
+
+    /// For a period that ends there. It names objects that no archive has, so it is read like any lost period's.
+    pub(crate) fn empty(period: u64, end: Position) -> Self {
+        let object = Object { digest: [0; 32], bytes: 1 };
+        Self {
+            period,
+            last_entry: LogId { term: 0, index: end.index },
+            last_block: end.block,
+            last_hash: [0; 32],
+            parts: vec![Part { object, table: object, last_block: end.block }],
+            index: vec![object],
+            earlier: Vec::new(),
+            index_header: Vec::new(),
+            #[cfg(feature = "next-version")]
+            first_block: None,
+            stands_for: None,
+        }
+    }
+
+    /// For a lost period's seal that is lost too, but that later ones name. It does not know its last entry. None can
+    /// stand in for the last of a group, which alone leads to the others.
+    pub(crate) fn standing_in(id: SealId) -> Option<Self> {
+        let empty = Self::empty(id.period, Position { index: 0, block: id.last_block });
+        (id.period.trailing_ones() < GROUP_BITS)
+            .then_some(Self { stands_for: Some(id.digest), ..empty })
     }
 
     /// Puts it in its place in the chain of seals.

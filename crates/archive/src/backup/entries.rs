@@ -112,8 +112,13 @@ impl Update<'_> {
             sent.push(Name::of(period, *kind, bytes));
             Some((*sent.last()?, bytes.clone()))
         })?;
-        let Some(Gift::Seal(seal)) = last else { return Err(failed("it sent no seal")) };
-        let seal = seal.after(previous);
+        let seal = match last {
+            Some(Gift::Seal(seal)) => seal.after(previous),
+            Some(Gift::Unsealed(id)) if let Some(seal) = Seal::standing_in(id) => {
+                return Ok((seal.after(previous), Lack::Objects));
+            }
+            _ => return Err(failed("it sent no seal")),
+        };
         copies(seal.id()).iter().try_for_each(|it| archive.write(it, seal.encode()))?;
         let lack = if seal.objects().any(|own| sent.iter().all(|it| it.digest != own.digest)) {
             Lack::Objects

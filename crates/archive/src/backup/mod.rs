@@ -312,7 +312,7 @@ impl Update<'_> {
         head::collect(archive, number, [], |it| it.contains_key(&number))
     }
 
-    /// Asks, and stores each object that `name` finds in a gift. Returns the last gift.
+    /// Asks, and stores each object that `name` finds in a gift, even if the donor then fails. Returns the last gift.
     fn fetch(
         &self,
         question: &Question,
@@ -323,27 +323,46 @@ impl Update<'_> {
             |(name, bytes)| archive.write(&name, bytes),
             Ok,
             |store| {
-                self.run.donor.ask(question, |gift| match name(gift) {
+                let asked = self.run.donor.ask(question, |gift| match name(gift) {
                     Some((name, bytes)) => {
                         store((name, bytes.clone()), bytes.len() > OBJECT_BYTES / 16)
                     }
                     None => Ok(()),
-                })
+                });
+                if matches!(asked, Err(Error::Donor(_))) { Ok(asked) } else { asked.map(Ok) }
             },
-        )
+        )?
     }
 
+    /// A call that breaks is made again, for as long as each gets further than the last.
     fn fetch_state(&self, is_genesis: bool) -> Result<CheckpointId> {
-        let (archive, mut parts) = (&self.saved.archive, Vec::new());
-        let last = self.fetch(&Question::State(is_genesis), |gift| {
-            let Gift::Object(_, bytes) = gift else { return None };
-            parts.push(Object::of(bytes));
-            Some((parts.last()?.name(self.step, Kind::State), bytes.clone()))
-        })?;
-        let Some(Gift::Checkpoint(stored, logged)) = last else {
-            return Err(failed("it sent no checkpoint"));
-        };
-        Checkpoint { stored, logged: *logged, parts, tail: Vec::new() }.write(archive, self.step, 0)
+        let mut held = None::<Vec<Object>>;
+        loop {
+            let mut parts = Vec::new();
+            let last = self.fetch(&Question::State(is_genesis, held.clone()), |gift| match gift {
+                Gift::Object(_, bytes) => {
+                    parts.push(Object::of(bytes));
+                    Some((parts.last()?.name(self.step, Kind::State), bytes.clone()))
+                }
+                Gift::Held(part) => {
+                    parts.push(*part);
+                    None
+                }
+                _ => None,
+            });
+            match last {
+                Err(Error::Donor(why)) if parts.len() > held.as_ref().map_or(0, Vec::len) => {
+                    tracing::warn!("{why}; asking for the rest of the state");
+                    held = Some(parts);
+                }
+                Ok(Some(Gift::Checkpoint(stored, logged))) => {
+                    let checkpoint =
+                        Checkpoint { stored, logged: *logged, parts, tail: Vec::new() };
+                    return checkpoint.write(&self.saved.archive, self.step, 0);
+                }
+                last => return last.and(Err(failed("it sent no checkpoint"))),
+            }
+        }
     }
 
     fn doubt_after(&mut self, block: u64) {

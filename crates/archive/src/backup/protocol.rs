@@ -1,16 +1,18 @@
 //! What a run of `backup` asks of a node, its *donor*. A call has one question, and any number of gifts.
-//! So the asker may take as long as it likes between two calls, and the donor keeps nothing for it.
+//! So the asker may take as long as it likes between two calls, and the donor keeps nothing for it, but
+//! briefly a state whose call has broken.
 
 use std::any::Any;
 use std::io;
 
 use bytes::Bytes;
-use forewarn_cluster::archives::{Ancestor, Beginning};
+use forewarn_cluster::archives::{Ancestor, Beginning, SealId};
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Key, Position, Value, tagged_wire};
 
 use crate::archive::Kind;
+use crate::seal::Object;
 use crate::tail::{self, Piece};
 use crate::{Error, Logged, Mark, Result, Saved, Seal, Source, Stored, checkpoint, period};
 
@@ -27,9 +29,10 @@ pub(crate) enum Question {
     /// The pieces from a position up to an entry.
     #[n(3)]
     Tail(#[n(0)] Position, #[n(1)] u64),
-    /// The parts of the genesis state, or else of a recent one, and then the rest of its checkpoint.
+    /// The parts of the genesis state, or else of a recent one, and then the rest of its checkpoint. With the first
+    /// parts, if a call that broke has brought some. 0.5.0 sends those again.
     #[n(4)]
-    State(#[n(0)] bool),
+    State(#[n(0)] bool, #[n(1)] Option<Vec<Object>>),
 }
 
 #[derive(minicbor::Encode, minicbor::Decode)]
@@ -51,6 +54,12 @@ pub(crate) enum Gift {
     Piece(#[n(0)] Piece, #[cbor(n(1), with = "tagged::bytes")] Bytes),
     #[n(7)]
     Checkpoint(#[n(0)] Stored, #[n(1)] Box<Logged>),
+    /// In place of a state's part that the asker has.
+    #[n(8)]
+    Held(#[n(0)] Object),
+    /// In place of a lost period's seal, if that is lost too.
+    #[n(9)]
+    Unsealed(#[n(0)] SealId),
 }
 
 tagged_wire!(Question, Gift);
@@ -95,6 +104,15 @@ pub trait Donor {
     /// `None` if it has no such block.
     fn hash(&self, block: u64) -> io::Result<Option<[u8; 32]>>;
 
+    /// [`Source::scan`]. One that `goes_on` is of the state whose scan was last cut short, if that is still kept.
+    fn scan_state(
+        &self,
+        _goes_on: bool,
+        take: &mut dyn FnMut(&Key, &Value) -> Result<()>,
+    ) -> Result<Stored> {
+        self.source().scan(take)
+    }
+
     fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored>;
 }
 
@@ -115,7 +133,8 @@ fn answer(
 ) -> Result<()> {
     let (source, question) = (donor.source(), Question::from_bytes(question)?);
     // These may take longer than the log keeps its blocks, and no archive can stand in for it.
-    let _pin = matches!(question, Question::Tail(..) | Question::State(_)).then(|| donor.pin_log());
+    let _pin =
+        matches!(question, Question::Tail(..) | Question::State(..)).then(|| donor.pin_log());
     match question {
         Question::Describe(marks, is_leaderless) => {
             let description = donor.describe(is_leaderless)?;
@@ -132,7 +151,9 @@ fn answer(
         Question::Period(period) => {
             let mut seal =
                 period::make(source, period, |name, it| send(Gift::Object(name.kind, it)));
-            for saved in donor.archives().iter().filter(|it| period < it.periods()) {
+            let holders =
+                Vec::from_iter(donor.archives().into_iter().filter(|it| period < it.periods()));
+            for saved in &holders {
                 seal = seal.or_else(|_| {
                     let seal = saved.seal(period)?;
                     for name in seal.objects() {
@@ -146,14 +167,30 @@ fn answer(
                     Ok(seal)
                 });
             }
+            if seal.is_err() && donor.is_lost(period) {
+                // Unless every archive answers that it lacks it, one may have it.
+                let all = holders.into_iter().map(|it| it.without(period).seal(period));
+                let all = all.collect::<Result<Vec<_>>>()?;
+                if let Some(first) =
+                    all.first().filter(|_| all.iter().all(|it| it.stands_for.is_some()))
+                {
+                    return send(Gift::Unsealed(first.id()));
+                }
+            }
             send(Gift::Seal(seal?.into()))
         }
         Question::Tail(after, last) => tail::cut(source, after, last, 0)
             .try_for_each(|it| it.and_then(|(piece, bytes)| send(Gift::Piece(piece, bytes)))),
-        Question::State(is_genesis) => {
-            let scan: crate::Scan =
-                &|take| if is_genesis { donor.scan_genesis(take) } else { source.scan(take) };
-            let stored = checkpoint::cut(scan, |it| send(Gift::Object(Kind::State, it)))?;
+        Question::State(is_genesis, held) => {
+            let scan: crate::Scan = &|take| match is_genesis {
+                true => donor.scan_genesis(take),
+                false => donor.scan_state(held.is_some(), take),
+            };
+            let mut held = held.iter().flatten().copied();
+            let stored = checkpoint::cut(scan, |part| {
+                let same = held.next().filter(|it| *it == Object::of(&part));
+                send(same.map_or(Gift::Object(Kind::State, part), Gift::Held))
+            })?;
             let logged = source.logged(stored.position)?;
             send(Gift::Checkpoint(stored, logged.into()))
         }

@@ -112,3 +112,18 @@ fn summary_of(file: &str) -> Option<(u64, u64, String)> {
     let mut parts = file.strip_suffix(".shard")?.split('-');
     Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?.into()))
 }
+
+#[test]
+#[should_panic(expected = "known bug L29-seal-of-a-lost-period")]
+fn the_periods_of_a_group_are_read_though_its_last_seal_is_lost() {
+    let memory = std::sync::Arc::<crate::testing::Memory>::default();
+    let periods = crate::testing::Chain::new(258, 1, 10).objects("tag");
+    let holding =
+        forewarn_cluster::archives::Holding { tip: Some(periods[257].0), ..Default::default() };
+    let kept = periods.into_iter().filter(|it| ![255, 256].contains(&it.0.period));
+    memory.shelf().objects.extend(kept.flat_map(|it| it.1));
+    let archive = crate::Archive::known(memory, "tag", &Default::default(), Default::default());
+    let saved = Saved::periods_of(&archive, &holding).without(255).without(256);
+    assert_eq!(saved.seal_id(256).unwrap().last_block, 257);
+    assert!(saved.seal_id(254).is_ok(), "known bug L29-seal-of-a-lost-period");
+}

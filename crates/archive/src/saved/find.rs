@@ -104,8 +104,7 @@ impl Saved {
     /// Whether it has all the periods of `short`, and what followed them is lost for good. An archive that was put
     /// back from a snapshot keeps such a head.
     fn has_given_up_the_end_of(&self, short: &Self) -> bool {
-        let lost = self.notes().decrees.as_ref().map_or(&[][..], Decrees::lost_periods);
-        let is_lost = |block| self.periods_through(block).is_ok_and(|it| lost.contains(&it));
+        let is_lost = |block| self.periods_through(block).is_ok_and(|it| self.has_lost(it));
         let end = short.end().block;
         (is_lost(end.saturating_sub(1)) || is_lost(end))
             && short.head.tip.is_none_or(|tip| self.seal_id(tip.period).is_ok_and(|it| it == tip))

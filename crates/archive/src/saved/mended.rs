@@ -121,6 +121,7 @@ impl Archive {
                     index_header: index[0].1.clone(),
                     #[cfg(feature = "next-version")]
                     first_block: None,
+                    stands_for: None,
                 };
                 Some(seal.after(previous)).filter(|it| it.id().digest == name.digest)
             })

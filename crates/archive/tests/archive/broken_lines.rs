@@ -54,7 +54,6 @@ fn parts_received(breaks: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known bug H25-state-is-copied-again")]
 fn a_part_of_the_state_that_has_arrived_is_not_copied_again_after_a_break() {
-    assert_eq!(parts_received(true), parts_received(false), "known bug H25-state-is-copied-again");
+    assert_eq!(parts_received(true), parts_received(false));
 }

@@ -203,7 +203,6 @@ fn a_seal_that_is_lost_with_its_copy_is_made_again_from_its_periods_objects() {
 }
 
 #[test]
-#[should_panic(expected = "known bug L29-seal-of-a-lost-period")]
 fn a_backup_is_made_once_the_loss_of_a_period_and_both_its_seals_is_accepted() {
     let (mut cluster, archive) = Cluster::with_folder();
     let seal = objects(&archive, 1, "seal").remove(0);
@@ -218,6 +217,17 @@ fn a_backup_is_made_once_the_loss_of_a_period_and_both_its_seals_is_accepted() {
     let output = back_up(&cluster, "backup").output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     let needs_the_seal = said.contains(seal.file_name().unwrap().to_str().unwrap());
-    assert!(!needs_the_seal, "known bug L29-seal-of-a-lost-period: {said}");
+    assert!(!needs_the_seal, "{said}");
     assert!(output.status.success(), "{said}");
+
+    cluster.fill(2);
+    succeeds(back_up(&cluster, "backup").arg("--scrub"));
+    let backup = cluster.devnet.scratch().join("backup");
+    let verify = |place| harness::forewarn(["verify", "--dir"]).arg(place).output().unwrap();
+    assert!(verify(&backup).status.success(), "{:?}", verify(&backup));
+    eventually("the archive passes", || verify(&archive).status.success().then_some(()));
+    let receipt = cluster.sent[40].1.clone();
+    let question = ("eth_getTransactionReceipt", json!([receipt["transactionHash"]]));
+    let _old = restore_as_told(&mut cluster, &backup, "With --as-archive");
+    assert_eq!(eventually(question.0, || cluster.ask(0, &question).ok()), receipt);
 }

@@ -3,6 +3,8 @@
 use std::any::Any;
 use std::io::{self, Error};
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
 use forewarn_archive::backup::{Description, Donor, give};
@@ -10,13 +12,30 @@ use forewarn_archive::{Result, Saved, Source, Stored};
 use forewarn_ledger::Folders;
 use forewarn_peers::Connection;
 use forewarn_rejoin::Pins;
-use forewarn_store::Scratch;
+use forewarn_store::{Scratch, Snapshot};
 use forewarn_types::{Key, Niceness, Value};
+use parking_lot::Mutex;
 
 use super::{Archiver, InReach, Own};
 
 /// For the asker to take one object, at its rate and onto its volume.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// Longer than the asker takes to give up on a silent call.
+const KEPT_FOR: Duration = Duration::from_secs(90);
+
+/// The state that is being given, or whose call has just broken, with the folder that it is of.
+static GIVEN: Mutex<Option<(PathBuf, Arc<Given>)>> = Mutex::new(None);
+
+struct Given {
+    snapshot: Snapshot,
+    _log: Box<dyn Any + Send + Sync>,
+}
+
+/// Lets go of it, unless another call has gone on with it.
+fn release(given: &Weak<Given>) {
+    let is_idle = |it: &Arc<Given>| Arc::as_ptr(it) == given.as_ptr() && Arc::strong_count(it) == 1;
+    let _closed_later = GIVEN.lock().take_if(|it| is_idle(&it.1));
+}
 
 pub struct Giver<'a> {
     pub own: &'a Own,
@@ -89,6 +108,36 @@ impl Donor for Giver<'_> {
             })?,
         };
         Ok(Some(own.ledger.decode(block, &bytes).map_err(Error::other)?.hash.0))
+    }
+
+    fn scan_state(
+        &self,
+        goes_on: bool,
+        take: &mut dyn FnMut(&Key, &Value) -> Result<()>,
+    ) -> Result<Stored> {
+        let kept = GIVEN.lock().clone().filter(|it| goes_on && it.0 == self.data);
+        let given = match kept {
+            Some((_, given)) => given,
+            None => {
+                let _log = Box::new(self.log_pins.add(self.own.log.base()));
+                Arc::new(Given {
+                    snapshot: self.own.ledger.store().snapshot().map_err(Error::other)?,
+                    _log,
+                })
+            }
+        };
+        *GIVEN.lock() = Some((self.data.clone(), given.clone()));
+        let (scanned, weak) = (super::source::scan(&given.snapshot, take), Arc::downgrade(&given));
+        drop(given);
+        let later = weak.clone();
+        let wait = move || {
+            thread::sleep(KEPT_FOR);
+            release(&later);
+        };
+        if scanned.is_ok() || thread::Builder::new().name("archive".into()).spawn(wait).is_err() {
+            release(&weak);
+        }
+        scanned
     }
 
     fn scan_genesis(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {

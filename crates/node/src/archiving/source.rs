@@ -8,6 +8,7 @@ use forewarn_archive::{Bounds, Logged, Result, Source, Stored};
 use forewarn_disk::Disk;
 use forewarn_ledger::{Ledger, Period};
 use forewarn_log::LogReader;
+use forewarn_store::Snapshot;
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, Key, Position, Value, Version};
@@ -36,6 +37,15 @@ impl Own {
     fn hash(&self, block: u64) -> io::Result<[u8; 32]> {
         Ok(self.ledger.committed_block(block).map_err(Error::other)?.hash.0)
     }
+}
+
+pub fn scan(
+    snapshot: &Snapshot,
+    take: &mut dyn FnMut(&Key, &Value) -> Result<()>,
+) -> Result<Stored> {
+    snapshot.try_for_each(take).map_err(Error::other)??;
+    let corrected = snapshot.tie.map_or(0, |tie| tie.corrected);
+    Ok(Stored { position: snapshot.position(), cluster: snapshot.annex.clone(), corrected })
 }
 
 impl Source for Own {
@@ -74,10 +84,7 @@ impl Source for Own {
     }
 
     fn scan(&self, take: &mut dyn FnMut(&Key, &Value) -> Result<()>) -> Result<Stored> {
-        let snapshot = self.ledger.store().snapshot().map_err(Error::other)?;
-        snapshot.try_for_each(take).map_err(Error::other)??;
-        let corrected = snapshot.tie.map_or(0, |tie| tie.corrected);
-        Ok(Stored { position: snapshot.position(), cluster: snapshot.annex, corrected })
+        scan(&self.ledger.store().snapshot().map_err(Error::other)?, take)
     }
 
     fn logged(&self, Position { index, block }: Position) -> io::Result<Logged> {
