@@ -100,3 +100,16 @@ fn none_counts_with_its_tail_missing() {
     world.run_until(|it| kept(it).newest.is_some());
     assert_ne!(kept(&world).newest, Some(offer));
 }
+
+#[test]
+fn the_older_one_moves_on_though_the_archive_always_lags_by_more_than_eight_periods() {
+    let (mut world, _) = World::in_memory(1, 5, (1, true), Chain::new(120, 2, 10));
+    let stored = |it: &World| it.state.archives().iter().map(|it| it.1.periods()).max();
+    world.stop_scrub();
+    world.run_until(|it| {
+        it.ready_periods = stored(it).unwrap_or(0) + 12;
+        it.ready_periods > 100
+    });
+    // It bounds what may be thinned.
+    assert!(kept(&world).older.unwrap().block > 2 * 60, "{:?}", kept(&world));
+}
