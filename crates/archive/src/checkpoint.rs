@@ -304,3 +304,28 @@ fn one_has_a_tail_of_any_length_unless_periods_are_waiting_to_reach_it() {
     };
     assert!(!counts(&chain) && counts(&chain.without_periods()));
 }
+
+#[test]
+#[should_panic(expected = "known bug cluster-state-has-no-second-record")]
+fn one_whose_maker_had_a_wrong_state_of_the_cluster_is_not_confirmed() {
+    use forewarn_cluster::archives::{Job, Task};
+    use forewarn_cluster::{Command, Order, Orderer};
+
+    let objects = std::sync::Arc::<crate::testing::Memory>::default();
+    let archive = Archive::reach(objects, "cluster", Raw([1; 16])).unwrap();
+    let job = Job { archive: archive.id(), task: Task::Make, period: 0, step: 0 };
+    let (state, source) = (&Default::default(), &crate::testing::Chain::new(1, 3, 10));
+    let visit = Visit { job, state, archives: &[], source, pace: &|_| Ok(()) };
+    let made = make(&visit, &archive, &Holding::default(), TAIL_BYTES_MAX).unwrap();
+    check(&visit, &archive, made).unwrap();
+
+    // No entry of the chain has this order.
+    let (mut wrong, mut checkpoint) =
+        (ClusterState::default(), Checkpoint::open(&archive, made).unwrap());
+    wrong
+        .apply(1, &Order { by: Orderer::Operator, at_ms: 0, command: Command::DropWriteSets(2) })
+        .unwrap();
+    checkpoint.stored.cluster = wrong.to_bytes();
+    let id = checkpoint.write(&archive, 0, 0).unwrap();
+    assert!(check(&visit, &archive, id).is_err(), "known bug cluster-state-has-no-second-record");
+}
