@@ -254,7 +254,6 @@ fn a_releases_own_volumes_give_way_to_a_shared_archive() {
 }
 
 #[test]
-#[should_panic(expected = "known bug links-stay-without-an-archive")]
 fn a_node_with_links_and_no_archive_copies_them_onto_its_own_disk() {
     let mut cluster = unpack(&samples_dir().join("0.4.0-archive.tar.gz"));
     relocate(&cluster);
@@ -268,12 +267,16 @@ fn a_node_with_links_and_no_archive_copies_them_onto_its_own_disk() {
     MEMBERS.into_iter().for_each(|id| cluster.start_node(id));
     cluster.wait_until_serving(1);
     check_history(&cluster.client(1), &answers(&cluster));
-    let deadline = Instant::now() + Duration::from_secs(20);
-    while links(&cluster, 1).len() == before && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
+    assert!(before > 0);
+    eventually("the links and their alarm go", || {
+        let has_none = MEMBERS.into_iter().all(|id| links(&cluster, id).is_empty());
+        (has_none && !cluster.problems().contains("archive-moving")).then_some(())
+    });
+    cluster.stop();
+    fs::remove_dir_all(cluster.scratch().join("archive")).unwrap();
+    for id in ARCHIVERS {
+        succeeds(&mut cluster.node_command(id, &["verify"]));
     }
-    let (left, problems) = (links(&cluster, 1).len(), cluster.problems());
-    assert!(left < before, "known bug links-stay-without-an-archive: {problems}");
 }
 
 #[test]

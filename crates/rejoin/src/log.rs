@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use forewarn_consensus::{Force, Piece};
+use forewarn_disk::Priority;
 use forewarn_log::LogReader;
 use forewarn_recovery::{Hole, Reach, leave_hole, skip_damage};
 use forewarn_store::Store;
@@ -17,6 +18,7 @@ use rand::seq::IteratorRandom;
 use crate::Site;
 use crate::base::blocks_before;
 use crate::donor::{self, Donor, blocking};
+use crate::pace::Pace;
 
 const REBUILD_PAUSE_MAX: Duration = Duration::from_secs(5);
 
@@ -95,6 +97,42 @@ pub fn linked_folder(log: &LogReader, index: u64) -> Option<PathBuf> {
     Some(log.segment_path(index).read_link().ok()?.parent()?.into())
 }
 
+/// The links of a node with no archive to convert them into. It copies them onto its own disk, oldest first, at
+/// `upkeep.copy_rate` and while there is room.
+pub(crate) struct Links {
+    /// Their first entries, newest first.
+    left: Vec<u64>,
+    due: Instant,
+}
+
+impl Links {
+    pub fn of(site: &Site, log: &LogReader) -> Self {
+        let all = log.segments().into_iter().rev().filter(|_| site.upkeep.archive.is_empty());
+        Self {
+            left: all.filter(|it| linked_folder(log, *it).is_some()).collect(),
+            due: Instant::now(),
+        }
+    }
+
+    pub fn copy_one(&mut self, site: &Site, log: &LogReader) -> Result<()> {
+        let Some(&first) = self.left.last().filter(|_| self.due <= Instant::now()) else {
+            return Ok(());
+        };
+        if linked_folder(log, first).is_some() {
+            // The alarm that the links are needed says enough.
+            if site.ensure_room().is_err() || log.check_links().is_err() {
+                return Ok(());
+            }
+            let began = Instant::now();
+            write_anew(site, &log.with_priority(Priority::Background), first)?;
+            let bytes = log.segment_path(first).metadata()?.len();
+            self.due = began + Pace::new(site.upkeep.copy_rate.as_u64()).time_for(bytes);
+        }
+        self.left.pop();
+        Ok(())
+    }
+}
+
 /// Puts a file on the node's own volume in the place of a link that an earlier release left.
 fn replace_link(site: &Site, reader: &LogReader, index: u64, folder: &Path) -> Result<()> {
     reader.check_links()?;
@@ -114,16 +152,20 @@ fn replace_link(site: &Site, reader: &LogReader, index: u64, folder: &Path) -> R
 }
 
 fn rebuild(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
+    write_anew(site, reader, index)?;
+    counter!("forewarn_log_repairs_total").increment(1);
+    tracing::warn!(segment = index, "repaired the log, in a new file");
+    Ok(())
+}
+
+fn write_anew(site: &Site, reader: &LogReader, index: u64) -> Result<()> {
     let (path, mut donor) = (reader.segment_path(index), None);
     let fetch = |first| borrow(site, &mut donor, reader, first).map_err(io::Error::other);
     let began = Instant::now();
     (reader.rebuild(index, fetch))
         // The next attempt writes it all again, on a disk that the running log needs.
         .inspect_err(|_| thread::sleep(REBUILD_PAUSE_MAX.min(4 * began.elapsed())))
-        .with_context(|| format!("{} cannot be read", path.display()))?;
-    counter!("forewarn_log_repairs_total").increment(1);
-    tracing::warn!(segment = index, "repaired the log, in a new file");
-    Ok(())
+        .with_context(|| format!("{} cannot be read", path.display()))
 }
 
 /// Some of the `log`'s entries from `first` on, from the `donor`, or else from any peer, which then

@@ -100,6 +100,7 @@ impl Site {
 
         let (reader, store, replace) =
             (log.with_priority(Priority::Query), ledger.store().clone(), restart.clone());
+        let mut links = log::Links::of(self, log);
         self.repeat("log-repair", REPAIRING, REPAIR_POLL, move |site| {
             while let Some(index) = reader.damage() {
                 let repaired = log::repair(site, &reader, index);
@@ -117,7 +118,7 @@ impl Site {
                     }
                 }
             }
-            Ok(())
+            links.copy_one(site, &reader)
         })?;
         let mut watch = Watch::new(self);
         self.repeat("bad-sectors", REPLACING, REPAIR_POLL, move |site| {

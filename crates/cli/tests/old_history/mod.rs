@@ -80,6 +80,26 @@ fn an_archive_that_is_left_at_the_upgrades_own_restart_keeps_an_alarm_while_it_i
 }
 
 #[test]
+fn a_member_that_joins_during_a_move_needs_the_former_archive_too() {
+    let (mut cluster, first) = Cluster::with_folder();
+    let second = first.with_file_name("second");
+    fs::create_dir(&second).unwrap();
+    let slow = |it: &mut Upkeep| {
+        (it.archive, it.copy_rate) = (vec![second.clone().into()], ByteSize::kib(64))
+    };
+    cluster.reopen_with(slow);
+    eventually("the move begins", || harness::objects(&second, "head").pop());
+    cluster.devnet.add_node(NODES);
+    eventually("it has the alarm", || {
+        let (problems, own) = (cluster.devnet.problems(), format!("node {NODES} "));
+        problems
+            .lines()
+            .any(|it| it.starts_with(&own) && it.contains("archive-moving"))
+            .then_some(())
+    });
+}
+
+#[test]
 fn a_shared_archive_gives_way_to_a_volume_on_each_node() {
     let (mut cluster, shared) = Cluster::with_folder();
     let own = shared.with_file_name("own");

@@ -29,7 +29,7 @@ pub struct Formers {
     /// What the note says, which includes the present one once that may be used.
     noted: Mutex<BTreeSet<PathBuf>>,
     /// Each folder that an earlier release's links lead to, and where the last of them begins.
-    linked: BTreeMap<PathBuf, Position>,
+    linked: Mutex<BTreeMap<PathBuf, Position>>,
     shared: Shared,
     pub reached: Mutex<Vec<Reached>>,
     /// Why one is not among those.
@@ -38,7 +38,7 @@ pub struct Formers {
 
 /// Shared archives have a note of their own, since 0.5.0 would take each line of the other for a former volume.
 /// It also has a line for each key's file that the node has used, since a former archive may have another.
-/// 0.5.0 kept no such note, so the archives that it used are noted by their ids, until they are found in a place.
+/// 0.5.0 kept no such note, and a new node may get none, so such archives are noted by their ids, until they are found in a place.
 struct Shared {
     file: PathBuf,
     present: BTreeSet<String>,
@@ -117,7 +117,7 @@ impl Formers {
         let noted = note.read().inspect_err(|error| tracing::error!("{error}")).unwrap_or_default();
         let links =
             log.starts().into_iter().filter_map(|it| Some((linked_folder(log, it.index + 1)?, it)));
-        let (disk, linked) = (node.disk.clone(), links.collect());
+        let (disk, linked) = (node.disk.clone(), Mutex::new(links.collect()));
         let (shared, (reached, failure)) = (Shared::of(node), Default::default());
         Self { disk, present, note, noted: noted.into(), linked, shared, reached, failure }
     }
@@ -145,7 +145,7 @@ impl Formers {
         self.shared.edit(&self.disk, |noted| noted.extend(lines))
     }
 
-    /// Takes the shared archives that the log last knew this node to reach, unless it has noted their places.
+    /// Takes the shared archives that this node may need, unless it has noted their places.
     pub fn note_earlier(&self, ids: impl FnOnce() -> BTreeSet<ArchiveId>) {
         if self.shared.noted.lock().is_empty() {
             let ids = ids();
@@ -156,12 +156,27 @@ impl Formers {
         }
     }
 
-    /// Takes which archive is in each present place, if that has answered.
-    pub fn note_found(&self, found: &[Option<ArchiveId>]) -> io::Result<()> {
+    /// Takes which archive is in each present place, if that has answered. Only a member learns when it can do without
+    /// any other.
+    pub fn note_found(&self, found: &[Option<ArchiveId>], is_member: bool) -> io::Result<()> {
         let lines = Vec::from_iter(found.iter().flatten().copied().map(unplaced));
         self.shared.edit(&self.disk, |noted| noted.retain(|it| !lines.contains(it)))?;
-        self.shared.has_looked.fetch_or(lines.len() == found.len(), Relaxed);
+        self.shared.has_looked.fetch_or(is_member && lines.len() == found.len(), Relaxed);
         Ok(())
+    }
+
+    pub fn has_links(&self) -> bool {
+        !self.linked.lock().is_empty()
+    }
+
+    /// Forgets each folder whose last link has been replaced by a copy. They are copied oldest first.
+    pub fn look_at_links(&self, log: &LogReader) {
+        let mut left = self.linked.lock().clone();
+        let is_copied = |at: &Position| {
+            log.segment_path(at.index + 1).symlink_metadata().is_ok_and(|it| it.is_file())
+        };
+        left.retain(|_, last| !is_copied(last));
+        *self.linked.lock() = left;
     }
 
     pub fn has_unplaced(&self) -> bool {
@@ -200,11 +215,12 @@ impl Formers {
     }
 
     pub fn alarm(&self, base: Position) -> Option<Alarm> {
-        let linked = self.linked.iter().filter(|it| *it.1 >= base && !self.is_present(it.0));
+        let linked = self.linked.lock().clone();
+        let linked = linked.iter().filter(|it| *it.1 >= base && !self.is_present(it.0));
         let old = linked.map(|it| it.0.clone().into()).chain(self.all());
         let old = BTreeSet::from_iter(old.map(|it| it.to_string()));
         let unplaced = self.has_left_an_unplaced().then(|| {
-            "the archive that upkeep.archive named before the upgrade (name it there again, or it cannot be read)".into()
+            "the archive that upkeep.archive named before the upgrade, or before this node came (name it there again, or it cannot be read)".into()
         });
         let old = old.into_iter().chain(unplaced).reduce(|all, it| all + " and " + &it)?;
         let alarm = alarm!(ArchiveMoving, "a place that upkeep.archive no longer names is needed");

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forewarn_archive::{Archive, Source, Visit};
-use forewarn_cluster::archives::{ArchiveId, Job, Keeping, Task};
+use forewarn_cluster::archives::{ArchiveId, Holding, Job, Keeping, Task};
 use forewarn_cluster::{ClusterState, Command, Order, Orderer};
 use forewarn_config::Location;
 use forewarn_recovery::holds;
@@ -40,12 +40,17 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
             let id = |it: &Option<Reached>| Some(it.as_ref()?.for_jobs.id());
             let found = Vec::from_iter(own.reached.lock().iter().map(id));
             // It is tried again.
-            let _ = own.formers.note_found(&found);
+            let _ = own
+                .formers
+                .note_found(&found, own.own.ledger.cluster().nodes().get(own.id).is_some());
             wants_shared = wants_shared || own.lacks_something();
             own.find_formers(&mut places, wants_shared)
         })?;
         let mut periods_read = BTreeMap::new();
         archiver.repeat(move |own| own.leave_formers(&mut periods_read))?;
+    }
+    if archiver.upkeep.archive.is_empty() && archiver.formers.has_links() {
+        archiver.repeat(|own| own.formers.look_at_links(&own.own.log))?;
     }
     let Some(volume) = archiver.volume.clone() else { return Ok(()) };
     let (mut done, mut files) = (Position::default(), None);
@@ -64,15 +69,22 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
 }
 
 impl Archiver {
-    /// The shared archives that the log has this node reach, also past the store's last save. Until its founding is
-    /// applied, a restored cluster's state is the old one's.
+    /// The shared archives that the log has this node reach, also past the store's last save, and any that has more
+    /// than all those in use. Until its founding is applied, a restored cluster's state is the old one's.
     fn logged_shared(&self) -> BTreeSet<ArchiveId> {
         let Own { ledger, log, .. } = &self.own;
         let (mut read, state) = (ledger.position().index, ledger.cluster());
         let is_own = state.nodes().founded_at == ledger.logged_founding();
         let has_any = state.archives().iter().any(|it| it.1.tip.is_some() && !it.1.is_volume);
-        if !is_own || !has_any || state.nodes().get(self.id).is_none() {
+        if !is_own || !has_any {
             return BTreeSet::new();
+        }
+        let used = state.archives().iter().filter(|it| !it.1.nodes.is_empty());
+        let most = used.map(|it| it.1.periods()).max().filter(|_| !self.upkeep.archive.is_empty());
+        let is_ahead = |it: &Holding| !it.is_volume && most.is_some_and(|most| it.periods() > most);
+        let ahead = state.archives().iter().filter(|it| is_ahead(it.1)).map(|it| *it.0);
+        if state.nodes().get(self.id).is_none() {
+            return ahead.collect();
         }
         let mut reach = state.archives().reach_of(self.id);
         let end = log.end().index;
@@ -90,7 +102,7 @@ impl Archiver {
             }
             read = last.id.index;
         }
-        reach.into_iter().filter(|it| it.1 != Keeping::Own).map(|it| it.0).collect()
+        reach.into_iter().filter(|it| it.1 != Keeping::Own).map(|it| it.0).chain(ahead).collect()
     }
 
     /// Until then a shared archive that was left is not touched. It may have been left because it hangs.
@@ -142,6 +154,10 @@ impl Archiver {
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
         let mut own = own.filter(|it| it.1.counts(state.nodes()));
         if let Some((&archive, holding)) = own.find(|it| holds(base, it.1.last_block())) {
+            // Until then only the former one can be restored from.
+            if holding.tip.is_some() && !holding.has_checkpoint() {
+                return;
+            }
             let read = periods_read.entry(archive).or_default();
             for period in holding.first_period().max(*read)..holding.periods() {
                 let job = Job { archive, task: Task::Repair, period, step: 0 };
