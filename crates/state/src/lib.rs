@@ -17,6 +17,7 @@
 mod backing;
 mod cache;
 mod capacity;
+mod code_window;
 mod confirm;
 mod errands;
 mod reader;
@@ -91,6 +92,7 @@ struct Inner<B> {
     store: B,
     cache: Cache,
     shelf: Shelf,
+    codes: code_window::CodeWindow,
     checksums: Checksums,
     /// Held while a block is applied.
     applying: Mutex<()>,
@@ -170,6 +172,7 @@ impl<B: Backing> State<B> {
             store,
             cache,
             shelf,
+            codes: Default::default(),
             checksums,
             applying,
             helper: OnceLock::new(),

@@ -11,14 +11,13 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::cache::{Fetched, GROUP, Lease, Name};
+use crate::code_window::CodeWindow;
 use crate::errands::{Errand, Errands, WANTS_EACH};
 use crate::sums::prints::DELETED;
 use crate::witnesses::{Drafts, Hearing, Tokens, Verdict, bare, mark};
 use crate::{Backing, Result, State, Usage, Use};
 
-/// One call can want 170 MB of code. So only 3 MiB of the largest are read at a time, and the rest wait.
-const CODES_UNDER_WAY_MAX: usize = 128;
-/// The same for reads of low priority, each of whose pages may be as large as a code.
+/// Of reads of low priority, each of whose pages may be as large as a code. The rest wait.
 const GUESSES_UNDER_WAY_MAX: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -78,7 +77,7 @@ pub struct Reader<B: Backing = Store> {
     drafts: Drafts,
     errands: Option<Errands>,
     /// Those among the pending, and the ones that wait for them.
-    codes_under_way: usize,
+    codes_under_way: CodeWindow,
     later_codes: VecDeque<Want<'static>>,
     later_guesses: VecDeque<Want<'static>>,
     // The rest is only room to work in.
@@ -137,7 +136,7 @@ impl<B: Backing> State<B> {
             arrived,
             drafts,
             errands: None,
-            codes_under_way: 0,
+            codes_under_way: self.0.codes.another(),
             later_codes: VecDeque::new(),
             later_guesses: VecDeque::new(),
             names,
@@ -171,7 +170,7 @@ impl<B: Backing> Reader<B> {
     ) {
         let mut tally = Usage::default();
         self.look_in_cache(wants, &mut tally, &mut done);
-        let mut room = CODES_UNDER_WAY_MAX - self.codes_under_way;
+        let mut room = self.codes_under_way.room();
         self.misses.retain(|miss| match wants[miss.at] {
             Want { key: key @ Key::Code(_), token, priority, usage, testify, .. } if room == 0 => {
                 let witnesses = Witnesses::NONE;
@@ -382,11 +381,11 @@ impl<B: Backing> Reader<B> {
             }) as u32;
             Ask { key, place, priority, bucket_bits, tag }
         }));
-        *codes_under_way += asks.iter().filter(|it| is_code(&it.key)).count();
+        codes_under_way.start(asks.iter().filter(|it| is_code(&it.key)).count());
         state.store().start(lookups, asks, |tag, value| {
             let Pending { key, token, usage, lease, doubted, printed_at, .. } =
                 pending.remove(tag as usize);
-            *codes_under_way -= usize::from(is_code(&key));
+            codes_under_way.end(is_code(&key).into());
             if state.fill(lease, &value, usage, Source::Memory, tally) {
                 state.0.shelf.put(&key, &value);
             }
@@ -400,7 +399,7 @@ impl<B: Backing> Reader<B> {
         self.errands.iter_mut().for_each(|errands| errands.poll(&mut done));
         self.take_arrivals(&mut done);
         if !self.later_codes.is_empty() {
-            let count = self.later_codes.len().min(CODES_UNDER_WAY_MAX - self.codes_under_way);
+            let count = self.later_codes.len().min(self.codes_under_way.room());
             let next = Vec::from_iter(self.later_codes.drain(..count));
             self.read(&next, &mut done);
         }
@@ -434,7 +433,7 @@ impl<B: Backing> Reader<B> {
             for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
                 let Pending { key, token, usage, lease, doubted, testifies, printed_at, unmatched } =
                     pending.remove(tag);
-                *codes_under_way -= usize::from(is_code(&key));
+                codes_under_way.end(is_code(&key).into());
                 let witness = witness.or_else(|| bare(&key, printed_at?, value.as_ref().ok()?));
                 if let Ok(value) = &value
                     && state.fill(lease, value, usage, Source::Disk, &mut tally)

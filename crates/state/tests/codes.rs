@@ -21,7 +21,6 @@ fn many_guesses_arrive_a_few_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "known bug H29")]
 fn all_readers_together_have_little_code_under_way() {
     let key = |it: u64| Key::Code(U256::from(it).into());
     let entries = (0..16 * 128).map(|it| (key(it), Value::code(it.to_be_bytes().to_vec().into())));
@@ -34,7 +33,7 @@ fn all_readers_together_have_little_code_under_way() {
     }
     state.store().end_reads(|| true);
     readers.iter_mut().for_each(|reader| reader.poll(|_| arrived += 1));
-    assert!(arrived <= 512, "known bug H29: {arrived} codes were under way at once");
+    assert!(arrived <= 512, "{arrived} codes were under way at once");
 }
 
 fn assert_arrive(entries: Vec<(Key, Value)>, priority: Priority, at_once_max: usize) {
