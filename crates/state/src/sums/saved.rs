@@ -156,7 +156,19 @@ pub(super) fn save(
     hash: impl FnOnce(u64) -> io::Result<B256>,
 ) -> io::Result<()> {
     let draft = path.with_added_extension("tmp");
-    let mut file = create_private(disk, &draft)?;
+    let written = create_private(disk, &draft).and_then(|file| write(file, sums, pace, hash));
+    // A draft would keep a nearly full disk full.
+    written
+        .and_then(|()| disk.discard(path, || fs::rename(&draft, path)))
+        .inspect_err(|_| _ = disk.discard(&draft, || fs::remove_file(&draft)))
+}
+
+fn write(
+    mut file: WriteFile,
+    sums: &Sums,
+    pace: impl Fn(&WriteFile) -> io::Result<()>,
+    hash: impl FnOnce(u64) -> io::Result<B256>,
+) -> io::Result<()> {
     let mut checksum = crc32fast::Hasher::new();
     let mut out = header(MAGIC, sums);
     let mut block = 0;
@@ -176,8 +188,7 @@ pub(super) fn save(
     checksum.update(&out);
     out.extend(checksum.finalize().to_le_bytes());
     file.write_all(&out)?;
-    file.sync()?;
-    disk.discard(path, || fs::rename(draft, path))
+    file.sync()
 }
 
 #[cfg(test)]
@@ -204,13 +215,28 @@ mod tests {
         sums.sums.iter().map(|sum| sum.load(Relaxed)).collect()
     }
 
-    #[test]
-    fn chunks_of_different_blocks_all_move_to_the_stores_block() {
+    fn in_shuttle(test: fn()) {
         // The sums' atomics are shuttle's here, and work only inside it.
         let scheduler = shuttle::scheduler::RoundRobinScheduler::new(1);
         let mut config = shuttle::Config::new();
         config.max_steps = shuttle::MaxSteps::None;
-        shuttle::Runner::new(scheduler, config).run(move_chunks);
+        shuttle::Runner::new(scheduler, config).run(test);
+    }
+
+    #[test]
+    fn a_save_that_fails_leaves_no_draft() {
+        in_shuttle(|| {
+            let (dir, full) =
+                (tempfile::tempdir().unwrap(), |_| Err(io::ErrorKind::StorageFull.into()));
+            let disk = Disk::cached().unwrap();
+            save(&disk, &dir.path().join("sums"), &sums_at(1), |_| Ok(()), full).unwrap_err();
+            assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+        });
+    }
+
+    #[test]
+    fn chunks_of_different_blocks_all_move_to_the_stores_block() {
+        in_shuttle(move_chunks);
     }
 
     fn move_chunks() {
