@@ -93,7 +93,14 @@ impl Ledger {
     /// The value just before block `number`, from the last write of it or the genesis. That takes
     /// several searches of the index, where the block's own word takes none.
     pub fn written_before(&self, key: &Key, number: u64, priority: Priority) -> Result<Value> {
-        self.last_write(key, number, priority)?.map_or_else(|| self.first_value(key, priority), Ok)
+        let written = self.last_write(key, number, priority)?;
+        match written.map_or_else(|| self.first_value(key, priority), Ok) {
+            // To the audit, that is a write from before this node's history. No later try would find it.
+            Err(Error::Store(forewarn_store::Error::Hollow(_))) if priority != Priority::Query => {
+                Err(Error::Doubted { number: number - 1 })
+            }
+            value => value,
+        }
     }
 
     /// From the genesis.

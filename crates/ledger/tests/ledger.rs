@@ -294,6 +294,15 @@ fn a_genesis_value_is_served_before_a_correction_though_the_genesis_was_dropped(
     assert_eq!(read(1).unwrap(), slot(5));
 }
 
+/// The check of a retired program tries any other error again, for ever.
+#[test]
+fn to_the_audit_a_dropped_genesis_is_before_its_history() {
+    let chain = chain_with_wrong_old_values(TestChain::OPTIONS);
+    forewarn_store::Checkpoint::hollow(&chain.data_dir().join("genesis")).unwrap();
+    let read = chain.ledger.written_before(&register_slot(1), 3, Priority::Audit);
+    assert!(matches!(read, Err(Error::Doubted { number: 2 })), "{read:?}");
+}
+
 #[test]
 fn a_doubted_value_last_written_before_the_history_window_is_refused() {
     let chain = chain_with_wrong_old_values(Options { history_blocks: Some(1), ..FORGETFUL });
