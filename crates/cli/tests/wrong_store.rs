@@ -244,3 +244,14 @@ fn a_node_that_has_replaced_its_wrong_store_has_an_alarm() {
     assert!(repairs(FAULTY)[0]["detail"].as_str().unwrap().contains("store"));
     assert!(repairs(0).is_empty());
 }
+
+#[test]
+fn a_wrong_genesis_does_not_condemn_sound_stores_for_ever() {
+    let mut devnet = Devnet::start(5, &["--witness-share", "0"]);
+    devnet.end_node(FAULTY, Signal::TERM);
+    devnet.rot_folder(FAULTY, "data/genesis", &[PAYEE]);
+    devnet.start_node(FAULTY);
+    assert_eq!(first_balance(&devnet, PAYEE), U256::ZERO);
+    devnet.end_node(FAULTY, Signal::TERM);
+    succeeds(&mut devnet.node_command(FAULTY, &["verify"]));
+}

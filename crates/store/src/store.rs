@@ -48,6 +48,19 @@ impl Store {
     }
 
     pub fn open(dir: &Path, disk: Disk, options: Options) -> Result<Self> {
+        let mut handle = Self::load(dir, disk, options)?;
+        handle.spawn("store-flush", flush::run)?;
+        handle.spawn("store-compact", compaction::run)?;
+        handle.spawn("store-save", save::run)?;
+        Ok(Self(handle.into()))
+    }
+
+    /// It starts no merge, and so leaves the files as they are. Nothing may be applied to it.
+    pub fn open_to_check(dir: &Path, disk: Disk) -> Result<Self> {
+        Ok(Self(Self::load(dir, disk, Options::default())?.into()))
+    }
+
+    fn load(dir: &Path, disk: Disk, options: Options) -> Result<Handle> {
         let folder_lock = File::open(dir).map_err(Error::io(dir))?;
         folder_lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked(dir.into()),
@@ -100,17 +113,13 @@ impl Store {
             #[cfg(test)]
             merges_are_manual: Default::default(),
         });
-        let mut handle = Handle {
+        Ok(Handle {
             shared,
             applier: Applier { active, applies: 0, batch }.into(),
             position: flushed.into(),
             threads: Vec::new(),
             folder_lock,
-        };
-        handle.spawn("store-flush", flush::run)?;
-        handle.spawn("store-compact", compaction::run)?;
-        handle.spawn("store-save", save::run)?;
-        Ok(Self(handle.into()))
+        })
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use forewarn_audit::{Progress, check_store};
+use forewarn_audit::{Progress, check_store, is_genesis_state};
 use forewarn_block::Genesis;
 use forewarn_ledger::{decode_block, read_genesis};
 use forewarn_log::LogReader;
@@ -124,8 +124,7 @@ impl Site {
     /// Scans the whole candidate against the state root of the block that it claims to hold.
     fn check_candidate(&self, log: &LogReader) -> Result<()> {
         let genesis = read_genesis(&self.data).map_err(of_ledger)?;
-        let store = Store::open(&self.candidate(), self.disk.clone(), Default::default())
-            .map_err(of_store)?;
+        let store = Store::open_to_check(&self.candidate(), self.disk.clone()).map_err(of_store)?;
         let position = store.position();
         ensure!(position.index <= log.end().index, "the log does not reach the copied store");
         let state_root = match position.block {
@@ -143,6 +142,31 @@ impl Site {
             error => Failure::other(error),
         })?;
         tracing::info!(block = position.block, entries, "the copy matches its state root");
+        // It has just been scanned, if the copy is made of the same files.
+        let parts = |dir: &Path| Checkpoint::read(dir).map(folder::parts).ok();
+        if is_genesis_state(&self.folders.genesis)
+            && parts(&self.folders.genesis) != parts(&self.candidate())
+        {
+            self.check_genesis(&genesis)?;
+        }
+        Ok(())
+    }
+
+    /// The genesis state judges the store, so a wrong one would condemn every copy. It is dropped, as by a trim.
+    fn check_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let dir = &self.folders.genesis;
+        let store = Store::open_to_check(dir, self.disk.clone()).map_err(Into::into);
+        match store.and_then(|it| scan(&it, genesis.lattice.digest())) {
+            Ok(_) => {}
+            Err(error @ forewarn_audit::Error::State { .. }) => {
+                tracing::error!(
+                    "the genesis state is wrong, and this node does without it: {error}"
+                );
+                Checkpoint::hollow(dir).map_err(of_store)?;
+            }
+            // The scrub finds damage, and has it mended.
+            Err(error) => tracing::warn!("could not check the genesis state: {error}"),
+        }
         Ok(())
     }
 }
