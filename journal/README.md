@@ -168,6 +168,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 |---|---|
 | [storage-answers](storage-answers.md) | Storage answers has, lacks or unknown |
 | [holders](holders.md) | Who may hold what a command gives up |
+| [leads-about-answers](leads-about-answers.md) | What became of each lead about the core, the state, reads, the record and public bug reports |
 | [leads-about-recovery](leads-about-recovery.md) | What became of each suspected loss in recovery, access and design |
 | [shared-filters](shared-filters.md) | The members share each filter |
 | [seeded-story](seeded-story.md) | A place's life, drawn from a seed |

@@ -17,6 +17,9 @@ Status: fixed for a node that fails. Open where the filter itself ends
 | End the reply with a log of an earlier block, or with no block number | That is a false log |
 | Write a cursor to disk while it is within a block | It helps only if the node is back before any other node is polled, which says `filter not found` after 5 s. That would pass the tester's script, which has no balancer |
 
+The first was then tried, with viem's `watchEvent` against a mock node. It heard all 20,000 logs of an 8 MB reply. Of a 12 MB one it heard none, and reported no error. Nor did compression help: viem counts the bytes after it, and dropped a reply of 108 KB.
+So such a block must be split, viem can ask again only by whole blocks, and any filter can end. No answer to its request is right for every client that sends it.
+
 The client is told that its filter has ended. [A feed with a cursor](../../docs/feeds.md) has no such gap.
 
 **Test**, expected to fail: `a_filter_that_is_made_again_as_viem_does_misses_nothing_of_a_large_block`.
