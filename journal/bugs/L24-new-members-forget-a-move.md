@@ -5,7 +5,8 @@ Status: fixed
 
 **Cause.** Only a node that had itself used the old place knew of it.
 
-**Fix.** A node with no note of its own counts as left any shared archive that has more periods than all those in use. It keeps `archive-moving` once it is a member, and says to name that archive again.
+**Fix.** `add-node` gives a new member a running one's note of the archives that are being left, so it goes on with the copy. With the alarm alone, the tester's script lost nothing, but its move never ended.
+A node with no note of its own counts as left any shared archive that has more periods than all those in use. It keeps `archive-moving` once it is a member, and says to name that archive again.
 
 The tester also saw the alarm end while a new volume had no checkpoint. It now waits for one.
 

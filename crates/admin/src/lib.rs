@@ -205,6 +205,9 @@ pub struct BackupNotes {
     /// `None` if the node has no archive, or runs 0.5.0.
     #[serde(default)]
     pub archived_order: Option<ArchivedOrder>,
+    /// While it is leaving a shared archive: the file `archive-places` for a new member.
+    #[serde(default)]
+    pub former_archives: Option<String>,
 }
 
 /// The last order that a node has seen in the heads of all its archives.

@@ -108,6 +108,7 @@ impl Replica {
             wrong_block,
             decrees,
             archived_order: self.archiver.archived_order(),
+            former_archives: self.archiver.former_archives(),
         })
     }
 }

@@ -244,7 +244,8 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     }
     Roster::check(&future.nodes).map_err(|why| anyhow!(why))?;
     let mut config = future.node_config(future.nodes.last().expect("it was added"));
-    if let Some(sibling) = siblings_settings(cluster, roster, host.replaces)? {
+    let (sibling, former_archives) = siblings_settings(cluster, roster, host.replaces)?;
+    if let Some(sibling) = sibling {
         config = config.with_settings_of(sibling);
     }
     settings.apply(&mut config);
@@ -255,6 +256,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
     let credentials = authority.issue_to_newcomer(host.id, role)?;
     let host = Host { key: credentials.member_key(), ..host };
     create_node(&folder.node(host.id), &config, &credentials, roster.for_testing)?;
+    if let Some(note) = former_archives.filter(|_| !host.is_replica) {
+        say(
+            "the cluster is leaving an archive, and the new node needs that too while it has archive-moving",
+        );
+        forewarn_disk::Disk::plain()
+            .replace(folder.node(host.id).archive_places_file(), note.as_bytes())?;
+    }
     // With no leader to ask, the node shows nothing until it has caught up.
     let unknown = || Access { is_closed: !roster.for_testing, ..Access::default() };
     let state = cluster.find_leader().ok().and_then(|_| cluster.state().ok());
@@ -269,12 +277,13 @@ fn enlist(cluster: &Cluster, roster: &mut Roster, host: Host, settings: &Setting
 }
 
 /// Those that a member runs with, the `replaced` one for choice. The copies in the cluster's folder lack every
-/// change that was made on the hosts. Those of a replica of 0.5.0 lack its volume.
+/// change that was made on the hosts. Those of a replica of 0.5.0 lack its volume. With them comes that member's
+/// note of the archives that it is leaving.
 fn siblings_settings(
     cluster: &Cluster,
     roster: &Roster,
     replaced: Option<NodeId>,
-) -> Result<Option<NodeConfig>> {
+) -> Result<(Option<NodeConfig>, Option<String>)> {
     let members = roster.members();
     let mut ids = replaced.into_iter().chain(members.ids());
     let copy = ids.find_map(|id| cluster.folder.node(id).load_config().ok());
@@ -290,11 +299,12 @@ fn siblings_settings(
         say(
             "no node gives its settings, so check the new node's forewarn.toml, above all upkeep.archive",
         );
-        return Ok(copy);
+        return Ok((copy, None));
     };
     let config = NodeConfig::parse_later(&notes.settings, false, |_| true)
         .map_err(|mistake| anyhow!("the settings of node {id}, {mistake}"))?;
-    Ok(Some(NodeConfig { faults: copy.map(|it| it.faults).unwrap_or_default(), ..config }))
+    let faults = copy.map(|it| it.faults).unwrap_or_default();
+    Ok((Some(NodeConfig { faults, ..config }), notes.former_archives))
 }
 
 /// Waits until the newcomer has the chain, or cannot get it because the members refuse its id. Returns

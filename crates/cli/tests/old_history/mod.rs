@@ -90,6 +90,12 @@ fn a_member_that_joins_during_a_move_needs_the_former_archive_too() {
     cluster.reopen_with(slow);
     eventually("the move begins", || harness::objects(&second, "head").pop());
     cluster.devnet.add_node(NODES);
+    let note = NodeFolder::new(cluster.devnet.node_dir(NODES)).archive_places_file();
+    assert!(fs::read_to_string(&note).unwrap().lines().any(|it| Path::new(it) == first));
+    // As a promoted replica, it is told of none.
+    cluster.devnet.end_node(NODES, Signal::TERM);
+    fs::remove_file(note).unwrap();
+    cluster.devnet.start_node(NODES);
     eventually("it has the alarm", || {
         let (problems, own) = (cluster.devnet.problems(), format!("node {NODES} "));
         problems

@@ -19,6 +19,7 @@ use forewarn_types::alarm::Alarm;
 use forewarn_types::{Position, alarm};
 use parking_lot::Mutex;
 
+use super::Archiver;
 use super::places::Reached;
 use crate::Node;
 
@@ -103,10 +104,20 @@ impl Shared {
     }
 
     fn edit(&self, disk: &Disk, change: impl FnOnce(&mut BTreeSet<String>)) -> io::Result<()> {
-        edit(&self.noted, change, |all| {
-            let text = String::from_iter(all.iter().map(|it| format!("{it}\n")));
-            disk.replace(&self.file, text.as_bytes())
-        })
+        edit(&self.noted, change, |all| disk.replace(&self.file, text_of(all.iter()).as_bytes()))
+    }
+}
+
+fn text_of<'a>(lines: impl Iterator<Item = &'a String>) -> String {
+    lines.map(|it| format!("{it}\n")).collect()
+}
+
+impl Archiver {
+    /// See [`forewarn_admin::BackupNotes::former_archives`]. Two members must reach one to copy from it.
+    pub fn former_archives(&self) -> Option<String> {
+        let Shared { noted, present, .. } = &self.formers.shared;
+        let left = &*noted.lock() - present;
+        left.iter().any(|it| !it.starts_with(KEY)).then(|| text_of(left.iter()))
     }
 }
 
