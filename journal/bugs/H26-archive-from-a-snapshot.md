@@ -17,7 +17,7 @@ Status: fixed, for up to 1,024 lost periods
 | Believe the snapshot's head | It may be of a history that a forced start gave up, and a backup's periods come with none |
 | Seals that skip the lost periods | Every walk assumes that each period has one |
 
-**Not covered.** A longer gap, or one older than the span of hashes. The manual's older way out remains for those. If the true archive turns up after the order, it can only be restored as a separate cluster.
+**Not covered.** A longer gap, or one older than the span of hashes. The manual's older way out remains for those, and `an_archive_that_has_gone_back_by_over_a_thousand_periods_goes_on` is expected to fail. If the true archive turns up after the order, it can only be restored as a separate cluster.
 
 **Tests.** `an_archive_that_has_gone_back_past_the_logs_still_gives_the_blocks_that_it_holds`, which was expected to fail, and two in `crates/cli/tests/old_history/`.
 

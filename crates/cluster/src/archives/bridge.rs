@@ -69,3 +69,18 @@ impl Archives {
         Ok(())
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug H26-long-gap")]
+fn an_archive_that_has_gone_back_by_over_a_thousand_periods_goes_on() {
+    let seal = |period| SealId { period, last_block: period + 1, digest: [0; 32] };
+    let build = |lost: u64| {
+        let holding = Holding { tip: Some(seal(2000)), ..Holding::default() };
+        let holdings = [(Default::default(), holding)].into();
+        let after = forewarn_types::Position { index: lost + 1, block: lost + 1 };
+        let bridge = Bridge { from: seal(0), to: Beginning { period: lost + 1, after } };
+        Archives { holdings, ..Archives::default() }.build(bridge)
+    };
+    build(1024).unwrap();
+    assert_eq!(build(1025), Ok(()), "known bug H26-long-gap");
+}
