@@ -144,6 +144,9 @@ async fn each_role_has_its_own_methods() {
             let answer = ask(node, key, method, params.clone()).await;
             match roles.contains(role) {
                 true => assert!(!answer["result"].is_null(), "{method}: {answer}"),
+                false if method == "eth_fillTransaction" => {
+                    assert_error(&answer["error"], 3, "needs the role");
+                }
                 false => assert_error(&answer["error"], 4100, "needs the role"),
             }
         }

@@ -83,8 +83,8 @@ async fn a_payer_with_nothing_to_spare_can_afford_what_is_filled_in() {
         }
     }
     let too_much = json!([{"from": from, "to": to, "value": quantity(BALANCE + 1)}]);
-    assert_error(&node.error(FILL, too_much).await, -32000, "insufficient funds");
-    assert_error(&node.error(FILL, json!([{"to": to}])).await, -32602, "from");
+    assert_error(&node.error(FILL, too_much).await, 3, "not filled in: insufficient funds");
+    assert_error(&node.error(FILL, json!([{"to": to}])).await, 3, "from");
     let reverts = json!([{"from": from, "input": "0x5f5ffd"}]);
     assert_error(&node.error(FILL, reverts).await, 3, "reverted");
 }
@@ -240,9 +240,7 @@ async fn a_given_type_is_kept_or_refused() {
             (call["from"], call["to"], call["type"]) = (json!(from), json!(to), quantity(kind));
             let filled = node.try_ask(FILL, json!([call])).await;
             let got = filled.map(|it| it["tx"]["type"].clone()).map_err(|it| it["code"].clone());
-            // No node takes blobs, so viem cannot pay with those by itself.
-            let code = if kind == 3 { -32602 } else { 3 };
-            let wanted = fitting.contains(&kind).then(|| quantity(kind)).ok_or(json!(code));
+            let wanted = fitting.contains(&kind).then(|| quantity(kind)).ok_or(json!(3));
             assert_eq!(got, wanted, "{call}");
         }
     }
@@ -254,6 +252,6 @@ async fn a_tip_above_its_fee_cap_is_refused_whether_or_not_gas_is_given() {
     for gas in [None, Some("0x5208")] {
         let call = json!([{"from": from, "to": from, "gas": gas, "maxFeePerGas": "0x10", "maxPriorityFeePerGas": "0x11"}]);
         let error = cluster.nodes[0].error(FILL, call).await;
-        assert_error(&error, -32000, "max priority fee per gas higher than max fee per gas");
+        assert_error(&error, 3, "max priority fee per gas higher than max fee per gas");
     }
 }
