@@ -211,6 +211,32 @@ for (const [fixed, fields] of Object.entries({
   });
 }
 
+test("viem signs nothing for a payer whose funds come just after its fills", async () => {
+  const [account, to] = [newAccount(), newAccount().address];
+  let funded;
+  async function onFetchResponse() {
+    funded ??= connect(balancer).sendTransactionSync({ to: account.address, value: parseEther("1") });
+    await funded;
+  }
+  const client = createWalletClient({
+    account,
+    chain,
+    transport: transport(balancer, { batch: true, onFetchResponse }),
+  });
+  const refused = () =>
+    assert.rejects(client.sendTransactionSync({ to, value: 1n }), { details: /^not filled in: insuff/ });
+  await Promise.all([refused(), refused()]);
+});
+
+test("viem's fallback shows a refused fill, though its last node is down", async () => {
+  const { key, to, paid } = await newPayer();
+  const down = transport(balancer, { fetchFn: () => Promise.reject(new Error("down")) });
+  const transports = fallback([transport(balancer), down]);
+  const client = createWalletClient({ account: privateKeyToAccount(key), chain, transport: transports });
+  const pay = () => client.sendTransactionSync({ to, ...FIXED, nonce: 0 });
+  assert.deepEqual([await receiptsOf(Array.from({ length: 10 }, pay)), await paid()], [1n, 1n]);
+});
+
 test("viem asks for no fill if it is given every field, and then ids keep its equal payments apart", async () => {
   const [{ key, to, paid }, { withId }] = [await newPayer(), await example("api.md", "id.mjs")];
   const payment = { to, value: 1n, chainId: chain.id, nonce: 0, gas: 30_000n, gasPrice: 1_000n };
@@ -336,6 +362,24 @@ test("the manual's first example, run by ten processes at once, makes ten paymen
   for (const hash of hashes) assert.match(hash, /^0x[0-9a-f]{64}$/);
   assert.equal(new Set(hashes).size, 10);
   assert.equal(await paid(), 10n);
+});
+
+// No node can help here, since viem then prepares each payment by itself.
+test("the manual's first example makes ten payments, though none of its fills is answered", async (context) => {
+  const [{ key, to, paid }, manual] = [await newPayer(), await example("api.md", "pay.mjs")];
+  let fills = 0;
+  const server = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    if (body.includes("eth_fillTransaction") && ++fills) return response.writeHead(400).end();
+    const reply = await fetch(balancer, { method: "POST", body });
+    response.setHeader("content-type", "application/json").end(await reply.text());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const pay = manual.connect(`http://127.0.0.1:${server.address().port}`, key);
+  const receipts = await Promise.all(Array.from({ length: 10 }, () => pay(to, 1n)));
+  assert.equal(new Set(receipts.map((receipt) => receipt.transactionHash)).size, 10);
+  assert.deepEqual([await paid(), fills >= 10], [10n, true]);
 });
 
 test("the manual's first example gets its receipt when a proxy retries at once", async (context) => {

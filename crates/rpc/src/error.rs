@@ -18,18 +18,11 @@ pub(crate) struct Error {
     pub message: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data: Option<serde_json::Value>,
-    /// Whether the call itself is known to be the cause, so that any node would say the same.
-    #[serde(skip)]
-    pub is_the_calls_own: bool,
 }
 
 impl Error {
     pub fn new(code: i32, message: impl Display) -> Self {
-        Self { code, message: message.to_string(), data: None, is_the_calls_own: false }
-    }
-
-    fn the_calls_own(self) -> Self {
-        Self { is_the_calls_own: true, ..self }
+        Self { code, message: message.to_string(), data: None }
     }
 
     pub fn with_data(self, data: impl Serialize) -> Self {
@@ -59,7 +52,7 @@ impl Error {
     }
 
     pub fn invalid_params(message: impl Display) -> Self {
-        Self::new(-32602, message).the_calls_own()
+        Self::new(-32602, message)
     }
 
     pub fn internal(cause: impl Display) -> Self {
@@ -157,12 +150,12 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         match &error {
             CallError::BadRequest(_) => Self::invalid_params(error),
-            CallError::Failed(_) => Self::failed(error).the_calls_own(),
+            CallError::Failed(_) => Self::failed(error),
             CallError::TimedOut => {
                 Self::failed(format_args!("execution aborted (timeout = {WORK_TIMEOUT:?})"))
             }
             CallError::NoRoom => Self::out_of_memory(),
-            CallError::Reverted(output) => Self::new(3, &error).with_data(output).the_calls_own(),
+            CallError::Reverted(output) => Self::new(3, &error).with_data(output),
             CallError::Unavailable => Self::internal(error),
         }
     }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::args::Arg;
 use crate::error::{Error, Result};
+use crate::methods::FILL;
 use crate::methods::table::{Class, Method};
 use crate::shape::{Fill, Parsed, Shape, string};
 
@@ -23,9 +24,12 @@ pub(crate) const SEND: &str = "\"eth_sendRawTransaction";
 pub(crate) enum Body<'a> {
     Single(Call<'a>),
     Batch(Vec<Call<'a>>),
-    /// A batch of so many calls, which is over the limit, with its ids.
-    TooMany(usize, Vec<&'a str>),
+    /// A batch of so many calls, which is over the limit, with those that are within it, and the rest's ids.
+    TooMany(usize, Vec<Call<'a>>, Vec<Excess<'a>>),
 }
+
+/// A call's id, and its method if that is known.
+type Excess<'a> = (&'a str, Option<&'static Method>);
 
 /// One call. Its fields are JSON, and are checked late, so that the error can carry the call's id.
 #[derive(Default)]
@@ -67,10 +71,7 @@ impl<'a> Body<'a> {
         match batch.count {
             _ if !is_batch => Ok(Self::Single(single)),
             0 => Err(Error::invalid_request("empty batch")),
-            count if count > calls_max => {
-                let ids = batch.calls.iter().filter_map(|call| call.id).chain(batch.excess_ids);
-                Ok(Self::TooMany(count, ids.collect()))
-            }
+            count if count > calls_max => Ok(Self::TooMany(count, batch.calls, batch.excess_ids)),
             _ => Ok(Self::Batch(batch.calls)),
         }
     }
@@ -84,17 +85,22 @@ impl<'a> Body<'a> {
         }
     }
 
-    /// As JSON, each with its call's method if that is known.
-    pub fn ids(&self) -> impl Iterator<Item = (&'a str, Option<&'static Method>)> {
-        let kept = if let Self::TooMany(_, ids) = self { &ids[..] } else { &[] };
-        let ids = self.calls().iter().filter_map(|call| Some((call.id?, call.known)));
-        ids.chain(kept.iter().map(|&id| (id, None)))
+    /// Those that have ids. One that is past the limit has only that, and its method's row.
+    pub fn into_named_calls(self) -> impl Iterator<Item = Call<'a>> {
+        let (single, calls, excess) = match self {
+            Self::Single(call) => (Some(call), Vec::new(), Vec::new()),
+            Self::Batch(calls) => (None, calls, Vec::new()),
+            Self::TooMany(_, calls, excess) => (None, calls, excess),
+        };
+        let bare = |(id, known)| Call { id: Some(id), known, ..Call::default() };
+        let all = single.into_iter().chain(calls).chain(excess.into_iter().map(bare));
+        all.filter(|call| call.id.is_some())
     }
 }
 
 struct Batch<'a> {
     calls: Vec<Call<'a>>,
-    excess_ids: Vec<&'a str>,
+    excess_ids: Vec<Excess<'a>>,
     calls_max: usize,
     count: usize,
 }
@@ -108,7 +114,7 @@ impl<'a> Shape<'a> for Batch<'a> {
             if self.count <= self.calls_max {
                 self.calls.push(call);
             } else if self.excess_ids.len() < EXCESS_IDS_KEPT {
-                self.excess_ids.extend(call.id);
+                self.excess_ids.extend(call.id.map(|id| (id, call.known)));
             }
         }
         Ok(())
@@ -197,6 +203,10 @@ impl<'a> Call<'a> {
 
     pub fn pays(&self) -> bool {
         self.known.is_some_and(|method| method.class == Class::Payment)
+    }
+
+    pub fn fills(&self) -> bool {
+        self.known.is_some_and(|method| method.name == FILL)
     }
 
     pub fn polls(&self) -> bool {

@@ -12,8 +12,7 @@ use tokio::sync::oneshot;
 use crate::budget::{Claim, Hold};
 use crate::error::{Error, Result};
 use crate::json::Json;
-use crate::methods::{FILL, not_filled};
-use crate::protocol::Body;
+use crate::protocol::{Body, Call};
 
 /// A result up to this size is cheaper to copy than to send apart.
 const COPIED_BYTES_MAX: usize = 8 << 10;
@@ -109,17 +108,16 @@ impl Reply {
 
     /// The reply to a request none of whose calls has run. It names each, since clients match
     /// replies by id, as far as `hold` has room.
-    pub fn refusal_of(body: &Body, error: &Error, mut hold: Hold) -> Self {
-        let mut ids = body.ids().peekable();
-        if ids.peek().is_none() {
-            return Self::refusal(error.clone());
+    pub fn refusal_of(body: Body, error: impl Fn(&Call) -> Error, mut hold: Hold) -> Self {
+        let is_batch = matches!(body, Body::Batch(_) | Body::TooMany(..));
+        let mut calls = body.into_named_calls().peekable();
+        if calls.peek().is_none() {
+            return Self::refusal(error(&Call::default()));
         }
-        let (mut writer, is_batch) =
-            (ReplyWriter::default(), matches!(body, Body::Batch(_) | Body::TooMany(..)));
+        let mut writer = ReplyWriter::default();
         writer.punctuation(if is_batch { "[" } else { "" });
-        for (at, (id, method)) in ids.enumerate() {
-            let is_fill = method.is_some_and(|it| it.name == FILL);
-            let error = if is_fill { not_filled(error.clone()) } else { error.clone() };
+        for (at, call) in calls.enumerate() {
+            let (id, error) = (call.id(), error(&call));
             let bytes = 2 * (64 + id.len() + error.bytes());
             if !hold.grow(bytes, Claim::Receipt) && at > 0 {
                 break;
@@ -138,13 +136,4 @@ impl Reply {
     pub fn len(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }
-}
-
-#[test]
-fn a_fill_that_is_refused_with_its_batch_is_not_filled_in() {
-    let calls = br#"[{"id":1,"method":"eth_fillTransaction"},{"id":2,"method":"eth_chainId"}]"#;
-    let (body, hold) = (Body::parse(calls, 2).unwrap(), crate::budget::Budget::default().hold());
-    let reply = Reply::refusal_of(&body, &Error::out_of_memory(), hold).into_parts().flatten();
-    let reply: serde_json::Value = serde_json::from_slice(&Vec::from_iter(reply)).unwrap();
-    assert_eq!([0, 1].map(|at| &reply[at]["error"]["code"]), [3, -32005]);
 }

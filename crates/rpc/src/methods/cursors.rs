@@ -156,7 +156,7 @@ pub(super) struct Progress {
     abandoned: Option<u64>,
 }
 
-pub(super) fn not_found() -> Error {
+pub(crate) fn not_found() -> Error {
     Error::failed("filter not found")
 }
 

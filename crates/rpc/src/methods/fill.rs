@@ -40,6 +40,8 @@ const NONCE_WAIT: Duration = Duration::from_secs(2);
 const FILL_TIMEOUT: Duration = Duration::from_secs(8);
 /// That of a revert. After any other code viem prepares the payment by itself, and may sign equal bytes.
 const DO_NOT_SIGN: i32 = 3;
+/// viem's `fallback` goes by words. Without these it shows only its last node's error, which may be no answer.
+const STOPS_FALLBACK: &str = " (reported as execution reverted)";
 
 pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let call: TransactionRequest = params.at_most(1)?.required(0)?;
@@ -63,28 +65,26 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
 
 fn equal() -> Error {
     let lifetime = claims::LIFETIME;
-    let message = format_args!(
-        "not filled in: an equal transaction was, within {lifetime:?}, and the two would pay once. To repeat \
-         that payment, send its signed bytes. To make another, try again later"
-    );
-    Error { is_the_calls_own: true, ..Error::new(DO_NOT_SIGN, message) }
+    Error::failed(format_args!(
+        "an equal transaction was, within {lifetime:?}, and the two would pay once. To repeat that \
+         payment, send its signed bytes. To make another, try again later"
+    ))
 }
 
-pub(super) fn explain(request: &Request, error: Error) -> Error {
-    // Not after a timeout, or one slow call would hold up every node in turn.
-    if error.is_unavailable() || error.is_limit() || error.is_internal() {
-        request.hand_back();
-    }
-    for_viem(error)
+/// Whether another node may not fail so. That is not said of a timeout, or one slow call would hold up each in turn.
+pub(crate) fn is_the_nodes_failure(error: &Error) -> bool {
+    error.is_unavailable() || error.is_limit() || error.is_internal()
 }
 
-/// Keeps viem from going on alone after any failure that is not known to be the payment's.
-fn for_viem(error: Error) -> Error {
-    if error.is_the_calls_own { error } else { not_filled(Error { data: None, ..error }) }
-}
-
+/// Every failure of a fill is told so, since its cause may be gone by the time viem would prepare the payment.
 pub(crate) fn not_filled(error: Error) -> Error {
-    Error { code: DO_NOT_SIGN, message: format!("not filled in: {}", error.message), ..error }
+    if error.code == DO_NOT_SIGN {
+        return error;
+    }
+    // `fallback` must get past a node that serves nothing, and which so refuses viem's own reads too.
+    let words = if error.is_unavailable() { "" } else { STOPS_FALLBACK };
+    let message = format!("not filled in: {}{words}", error.message);
+    Error { code: DO_NOT_SIGN, message, ..error }
 }
 
 /// A sender, as block `head` leaves it.
@@ -218,11 +218,9 @@ fn complete(
         .map_err(|_| Error::invalid_params("its fields fit no type of transaction"))?;
     let fitting = u8::from(tx.tx_type());
     if let Some(given) = given_type.filter(|&given| given != fitting) {
-        // After -32602 viem would drop the fields that do not fit, and sign the rest.
-        let refusal = Error::invalid_params(format_args!(
+        return Err(Error::invalid_params(format_args!(
             "invalid argument 0: type: the other fields make it {fitting:#x}, not {given:#x}; change them, or leave it out"
-        ));
-        return Err(Error { is_the_calls_own: true, ..not_filled(refusal) });
+        )));
     }
     // As in geth, the bytes have a signature of zeros.
     let blank = Signature::new(U256::ZERO, U256::ZERO, false);
@@ -292,14 +290,13 @@ fn where_gas_is_free_a_payer_with_no_ether_gets_different_gas_limits() {
 }
 
 #[test]
-fn only_a_payments_own_failure_keeps_its_code() {
-    let nodes = [CallError::TimedOut, CallError::NoRoom, CallError::Unavailable].map(Error::from);
-    for error in nodes.into_iter().chain([Error::no_such_block(7.into())]) {
-        assert_eq!(for_viem(error.clone()).code, DO_NOT_SIGN, "{error:?}");
-    }
-    assert_eq!(for_viem(equal()), equal());
+fn every_failure_has_the_code_of_a_revert_and_keeps_its_words() {
     let own = [CallError::Failed("funds".into()), CallError::BadRequest("type".into())];
-    for error in own.into_iter().chain([CallError::Reverted([1].into())]).map(Error::from) {
-        assert_eq!(for_viem(error.clone()), error);
+    let nodes = [CallError::TimedOut, CallError::NoRoom, CallError::Unavailable];
+    for error in own.into_iter().chain(nodes).map(Error::from).chain([equal()]) {
+        let message = format!("not filled in: {}{STOPS_FALLBACK}", error.message);
+        assert_eq!(not_filled(error), Error::new(DO_NOT_SIGN, message));
     }
+    let revert = Error::from(CallError::Reverted([1].into()));
+    assert_eq!(not_filled(revert.clone()), revert);
 }

@@ -32,7 +32,7 @@ use crate::error::{Error, Result};
 use crate::json::Json;
 use crate::limits::POLL_BYTES_MAX;
 use crate::objects::transaction_bytes;
-use crate::protocol::Params;
+use crate::protocol::{Call, Params};
 use crate::reply::Fate;
 use crate::request::Request;
 use crate::room::Room;
@@ -109,7 +109,26 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
 
 /// Has the filter's keeper carry out a call's first order.
 async fn begin(request: &Request<'_>, id: Handle, order: Order) -> Result<Outcome> {
-    send(request.api, id, order, Some(request.client)).await
+    let outcome = send(request.api, id, order, Some(request.client)).await?;
+    if order.is_look() {
+        request.note_recalled(id.0);
+    }
+    Ok(outcome)
+}
+
+/// The filter whose changes the `call` may take.
+pub(crate) fn filter_read_by(call: &Call) -> Option<U128> {
+    let (method, params) = call.open().ok()?;
+    matches!(&*method, "eth_getFilterChanges" | "eth_getFilterLogs").then(|| id(params).ok())?
+}
+
+/// For a second try that is not to run: gives its filter back the changes that the first took.
+pub(crate) async fn recall(request: &Request<'_>, call: &Call<'_>) -> Result<()> {
+    let Some(id) = filter_read_by(call).filter(|_| request.ledger().is_ok()) else { return Ok(()) };
+    let look = if call.polls() { Order::Look } else { Order::LookAtAll };
+    let looking = Box::pin(begin(request, Handle(id, request.client.id), look(request.attempt)));
+    let _room = request.reserve(size_of_val(&*looking))?;
+    looking.await.map(drop)
 }
 
 /// The same for an order that follows from another.

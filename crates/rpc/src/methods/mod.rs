@@ -35,8 +35,10 @@ pub(crate) use self::claims::Claims;
 #[cfg(feature = "fuzzing")]
 pub use self::claims::live_claims;
 pub(crate) use self::copies::Filters;
+pub(crate) use self::cursors::not_found as filter_not_found;
 pub(crate) use self::feed::{Feeds, Notice};
-pub(crate) use self::fill::not_filled;
+pub(crate) use self::fill::{is_the_nodes_failure, not_filled};
+pub(crate) use self::filters::{filter_read_by, recall};
 pub(crate) use self::marks::Marks;
 pub(crate) use self::submit::{SubmitMetrics, unknown_outcome};
 pub(crate) use self::subscribe::{Subscriber, Subscriptions};
@@ -82,7 +84,11 @@ pub(crate) async fn dispatch(
         holders::GREET => Ok(holders::greet(request.api)),
         holders::stock::ASK => holders::stock::answer(request.api, params),
         usage::NOTE => usage::note(request.api, params),
-        FILL => admitted(request, method, params).await.map_err(|it| fill::explain(request, it)),
+        FILL => admitted(request, method, params).await.inspect_err(|error| {
+            if is_the_nodes_failure(error) {
+                request.hand_back();
+            }
+        }),
         _ => admitted(request, method, params).await,
     }
 }

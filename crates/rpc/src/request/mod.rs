@@ -4,6 +4,7 @@
 //! is a consistent snapshot.
 
 mod chain;
+mod retries;
 mod rights;
 mod sharing;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
+use alloy_primitives::U128;
 use forewarn_ledger::Ledger;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -90,6 +92,8 @@ struct Held {
     results: usize,
     aside: Option<Aside>,
     awaiting: Vec<oneshot::Sender<Fate>>,
+    /// The filters that have heard of this second try.
+    recalled: Vec<U128>,
 }
 
 impl<'a> Request<'a> {
@@ -119,7 +123,13 @@ impl<'a> Request<'a> {
             untaken: AtomicU32::new(0),
             over_quota: Default::default(),
             sharing: None,
-            held: Mutex::new(Held { hold, results: 0, aside: None, awaiting: Vec::new() }),
+            held: Mutex::new(Held {
+                hold,
+                results: 0,
+                aside: None,
+                awaiting: Vec::new(),
+                recalled: Vec::new(),
+            }),
         }
     }
 
@@ -142,7 +152,7 @@ impl<'a> Request<'a> {
         };
         let calls = body.calls();
         if let Err(error) = self.take_on(&body).await {
-            return Reply::refusal_of(&body, &error, self.client.budget.hold());
+            return self.refuse(body, &error);
         }
         self.take_turn(calls).await;
         let is_only = |method| matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == method));
@@ -159,35 +169,38 @@ impl<'a> Request<'a> {
         self.api.calls.increment(calls.len() as u64);
         self.batch = (calls.len() > 1).then(Batch::default);
         self.strict = calls.iter().any(Call::needs_current_head);
-        let writer = match &body {
+        let (writer, is_for_another) = match &body {
             Body::Single(call) => {
-                let answer = self.answer(call).await;
-                let mut writer = ReplyWriter::for_answers([&answer]);
+                let answers = [self.answer(call).await];
+                let is_for_another = self.is_for_another(calls, &answers, asks_id);
+                let (mut writer, [answer]) = (ReplyWriter::for_answers(&answers), answers);
                 if !call.is_notification() {
-                    writer.answer(call.id(), answer);
+                    writer.answer(call.id(), answer.map_err(|it| self.explain(call, it)));
                 }
-                writer
+                (writer, is_for_another)
             }
-            _ => self.answer_batch(calls).await,
+            _ => {
+                let answers = self.answer_batch(calls).await;
+                let is_for_another = self.is_for_another(calls, &answers, asks_id);
+                (self.write_batch(calls, answers, is_for_another), is_for_another)
+            }
         };
         self.slow_a_storm(calls.len()).await;
         let mut held = self.held.into_inner();
         let awaiting = std::mem::take(&mut held.awaiting);
-        let mut handed_back = self.untaken.into_inner() as usize;
-        if handed_back > 0
-            && !(self.attempt.request.is_some() && self.api.backend.status().is_behind)
-        {
-            handed_back = 0;
-        }
-        let payments = || calls.iter().filter(|call| call.pays()).count();
-        let has_done_nothing = || awaiting.is_empty() && payments() == handed_back;
-        // A balancer takes a while to notice, and its client may be asking after a payment.
-        let may_retry = || self.attempt.request.is_some() || asks_id || is_only(methods::FILL);
-        let is_behind = self.is_behind.into_inner() || handed_back > 0;
-        let is_unfit = self.ledger.is_err() || is_behind && has_done_nothing();
-        let is_for_another = is_unfit && may_retry();
         let mut reply = writer.finish(held);
         (reply.awaiting, reply.is_for_another) = (awaiting, is_for_another);
+        reply
+    }
+
+    /// The reply to a request none of whose calls has run.
+    fn refuse(&self, body: Body, error: &Error) -> Reply {
+        let calls = body.calls();
+        let is_for_another = calls.iter().any(|call| self.hides_changes(call, error))
+            && self.may_be_retried(calls, false);
+        let hold = self.client.budget.hold();
+        let mut reply = Reply::refusal_of(body, |call| self.explain(call, error.clone()), hold);
+        reply.is_for_another = is_for_another;
         reply
     }
 
@@ -201,11 +214,6 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Has the reply say that another node may do better, as it does when this one is behind.
-    pub fn hand_back(&self) {
-        self.is_behind.store(true, std::sync::atomic::Ordering::Relaxed);
-    }
-
     pub fn note_untaken(&self) {
         self.untaken.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
     }
@@ -216,7 +224,7 @@ impl<'a> Request<'a> {
     }
 
     async fn take_on(&self, body: &Body<'_>) -> Result<()> {
-        if let Body::TooMany(count, _) = body {
+        if let Body::TooMany(count, ..) = body {
             self.step_aside_if(true).await;
             let limit = self.api.limits.batch_calls_max;
             let message = format_args!("batch too large: {count} calls, limit {limit}");
@@ -241,19 +249,36 @@ impl<'a> Request<'a> {
         }
     }
 
-    async fn answer_batch(&mut self, calls: &[Call<'_>]) -> ReplyWriter {
+    async fn answer_batch(&mut self, calls: &[Call<'_>]) -> Vec<Result<Json>> {
         self.sharing = Sharing::of(calls, self.poll_room());
         let answers = join_all(calls.iter().map(|call| {
             let sharing = self.sharing.as_ref().filter(|_| !call.pays());
             self.answer(call).inspect(move |_| sharing.iter().for_each(|it| it.note(None)))
         }));
         // Tokio's fairness budget would make a long batch poll its calls many times over.
-        let answers = unconstrained(answers).await;
+        unconstrained(answers).await
+    }
+
+    fn write_batch(
+        &self,
+        calls: &[Call],
+        answers: Vec<Result<Json>>,
+        is_for_another: bool,
+    ) -> ReplyWriter {
+        // All are fills then, and viem gives a single error to each.
+        if is_for_another && calls.len() > 1 && calls[0].fills() {
+            let mut errors = answers.into_iter().filter_map(Result::err);
+            let cause = errors.find(methods::is_the_nodes_failure);
+            let cause = cause.unwrap_or_else(|| Error::unavailable("the node is behind; retry"));
+            let mut writer = ReplyWriter::default();
+            writer.answer("null", Err(methods::not_filled(cause)));
+            return writer;
+        }
         let (mut writer, mut opened) = (ReplyWriter::for_answers(&answers), false);
         for (call, answer) in calls.iter().zip(answers).filter(|(call, _)| !call.is_notification())
         {
             writer.punctuation(if opened { "," } else { "[" });
-            writer.answer(call.id(), answer);
+            writer.answer(call.id(), answer.map_err(|it| self.explain(call, it)));
             opened = true;
         }
         writer.punctuation(if opened { "]" } else { "" });
@@ -262,7 +287,13 @@ impl<'a> Request<'a> {
 
     pub async fn answer(&self, call: &Call<'_>) -> Result<Json> {
         let (method, params) = call.open()?;
-        self.permit(&method, call.known)?;
+        if let Err(refusal) = self.permit(&method, call.known) {
+            // Every node would refuse it, so there is no use in handing it back.
+            if self.is_named_second() {
+                Box::pin(methods::recall(self, call)).await?;
+            }
+            return Err(refusal);
+        }
         let answer = methods::dispatch(self, &method, params).await;
         call.known.filter(|_| !call.pays()).map_or(Ok(()), |it| self.permit_still(it))?;
         // A revert's data is as large as the contract likes.

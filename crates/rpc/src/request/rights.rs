@@ -10,8 +10,8 @@ use super::{Origin, Request};
 use crate::clients::{Kind, Verdict};
 use crate::error::{Error, Result};
 use crate::limits::INLINE_READS_MAX;
+use crate::methods;
 use crate::methods::table::{Class, Method};
-use crate::methods::{self, FILL};
 use crate::protocol::Call;
 
 /// A refusal costs about as much as a cheap answer, so a client that asks again at once must be slowed.
@@ -47,7 +47,6 @@ impl Request<'_> {
             Err(_) if kind == Kind::Payments && self.attempt.is_second => {
                 Err(methods::unknown_outcome())
             }
-            Err(error) if name == FILL && error.is_limit() => Err(methods::not_filled(error)),
             verdict => verdict,
         }
     }
