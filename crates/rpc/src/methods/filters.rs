@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::cursors::{
     Cursor, Handle, Order, Outcome, Place, Poll, SILENCE_MAX, Topic, first_keeper, not_found,
 };
+use super::holders::traffic::LastWord;
 use super::logs::{self, Portion};
 use super::{holders, keeper};
 use crate::api::{Api, read_block};
@@ -351,15 +352,27 @@ async fn settle(api: Arc<Api>, id: Handle, poll: Poll, mut fate: oneshot::Receiv
         }
     };
     // Silence ends the filter, unless a balancer's second try has taken this poll's place.
-    if fate != Fate::Unknown {
-        let (order, began) =
-            (Order::Settle { poll, is_sent: fate == Fate::Received }, Instant::now());
-        while give(&api, id, order).await.is_err_and(|it| it.is_limit())
-            && began.elapsed() < SETTLE_WAIT
-            && !api.closing.is_cancelled()
-        {
-            sleep(SILENCE_WAIT).await;
+    match fate {
+        Fate::Unknown => api.holders.traffic.close(poll),
+        _ => {
+            let word = LastWord { id, poll, is_sent: fate == Fate::Received };
+            api.holders.traffic.owe(word);
+            repeat(&api, word, SETTLE_WAIT).await;
         }
+    }
+}
+
+/// Gives a poll's last word to keepers that may be busy or stopping. If this node stops first, it stays owed.
+pub(super) async fn repeat(api: &Api, LastWord { id, poll, is_sent }: LastWord, wait: Duration) {
+    let began = Instant::now();
+    while let Err(error) = give(api, id, Order::Settle { poll, is_sent }).await {
+        if api.closing.is_cancelled() {
+            return;
+        }
+        if !error.is_limit() && !error.is_unavailable() || began.elapsed() > wait {
+            break;
+        }
+        sleep(SILENCE_WAIT).await;
     }
     api.holders.traffic.close(poll);
 }

@@ -4,6 +4,9 @@
 //! start from the same cursors, and the second would repeat changes. Nothing on that disk can show it.
 //! So no cursor moves until a majority of the other members has durably noted which run took them.
 //! The file names those members, since majorities of two different lists need not overlap.
+//!
+//! It also has the last words of polls that no keeper has taken, since the other nodes may have stopped first.
+//! Any order may be given twice, so those need no such note.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +20,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::copies::{Filters, Saved};
+use super::filters::repeat;
+use super::holders::traffic::LastWord;
 use crate::api::Api;
 use crate::args::Plain;
 use crate::error::{Error, Result};
@@ -47,26 +52,43 @@ pub(crate) struct Handover {
     id: u64,
     #[serde(rename = "witnesses")]
     arbiters: Vec<NodeId>,
+    #[serde(default)]
+    owed: Vec<LastWord>,
 }
 
 /// Gives up all filters, so that no cursor moves after it has been written down.
 pub(crate) fn leave(api: &Api) -> Option<Vec<u8>> {
-    let filters = api.filters.hand_over()?;
+    let (filters, owed) = (api.filters.hand_over(), api.holders.traffic.owed());
+    let filters = filters.or_else(|| (!owed.is_empty()).then(Saved::default))?;
     let arbiters = api.backend.members().into_iter().filter(|it| *it != api.id).collect();
-    let handover = Handover { id: rand::random(), arbiters };
+    let handover = Handover { id: rand::random(), arbiters, owed };
     serde_json::to_vec(&Left { handover, left_ms: Moment::now().wall_ms, filters }).ok()
 }
 
-/// Returns what to [`confirm`]. What is old or cannot be read is dropped, and those filters are not found.
+/// Returns what to [`resume`]. What is old or cannot be read is dropped, and those filters are not found.
 pub(crate) fn take(filters: &Filters, left: &[u8]) -> Option<Handover> {
     let Left { handover, left_ms, filters: saved } = serde_json::from_slice(left).ok()?;
     let age = Duration::from_millis(Moment::now().wall_ms.checked_sub(left_ms)?);
     (age < AGE_MAX).then(|| filters.take_over(saved)).map(|()| handover)
 }
 
+/// Goes on where the last run stopped.
+pub(crate) fn resume(api: Arc<Api>, handover: Handover) -> impl Future<Output = ()> {
+    // At once, since a keeper may inquire, and this run may stop too.
+    handover.owed.iter().for_each(|word| api.holders.traffic.owe(*word));
+    async move {
+        confirm(&api, &handover).await;
+        // Until it has caught up, it does not know the keepers.
+        while api.backend.ledger().is_none() {
+            sleep(PAUSE).await;
+        }
+        join_all(handover.owed.iter().map(|word| repeat(&api, *word, AGE_MAX))).await;
+    }
+}
+
 /// Frees the filters that were taken if no other run has had them, and otherwise ends them.
-pub(crate) async fn confirm(api: Arc<Api>, handover: Handover) {
-    let is_first = timeout(AGE_MAX, is_first(&api, handover)).await.unwrap_or(false);
+async fn confirm(api: &Api, handover: &Handover) {
+    let is_first = timeout(AGE_MAX, is_first(api, handover)).await.unwrap_or(false);
     if !is_first {
         tracing::warn!(
             "ended the clients' filters: no majority confirms that no other run has had them"
@@ -75,7 +97,7 @@ pub(crate) async fn confirm(api: Arc<Api>, handover: Handover) {
     api.filters.confirm(is_first);
 }
 
-async fn is_first(api: &Api, Handover { id, arbiters }: Handover) -> bool {
+async fn is_first(api: &Api, &Handover { id, ref arbiters, .. }: &Handover) -> bool {
     let run = rand::random::<u64>();
     let ask = async |node: NodeId| {
         let answer = api.relay.call(node, ARBITRATE, (id, run), ANSWER_WAIT).await?.ok()?;

@@ -1,7 +1,7 @@
 //! Keeps a copy of each filter on each member that runs, however seldom the filter is polled.
 //!
 //! Members that have filters greet each other, and so learn who has restarted, joined or gone. The first of a
-//! filter's [`keepers`] that still has its copy then [spreads](super::keeper::spread) it again.
+//! filter's [`keepers`] that still has its copy, and reaches a majority, then [spreads](super::keeper::spread) it again.
 
 pub(super) mod stock;
 pub(super) mod traffic;
@@ -42,7 +42,8 @@ const PASSES_MAX: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Greeting {
     run: u32,
-    is_serving: bool,
+    /// It serves, and a majority answers it.
+    can_spread: bool,
 }
 
 /// The members that are live.
@@ -114,7 +115,10 @@ fn rank(id: U128, node: NodeId) -> (bool, u64) {
 }
 
 fn own_greeting(api: &Api) -> Greeting {
-    Greeting { run: api.filters.run, is_serving: api.backend.ledger().is_some() }
+    let members = api.backend.members();
+    let live = members.iter().filter(|&&it| it == api.id || api.holders.is_live(it)).count();
+    let can_spread = api.backend.ledger().is_some() && 2 * live > members.len();
+    Greeting { run: api.filters.run, can_spread }
 }
 
 pub(super) fn greet(api: &Api) -> Json {
@@ -151,7 +155,7 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
         let (members, own) = (members(), own_greeting(api));
         let greeting = |node| if node == api.id { Some(own) } else { api.holders.greeting(node) };
         let view = View::from_iter(members.iter().filter_map(|&it| Some((it, greeting(it)?))));
-        (own.is_serving && 2 * view.len() > members.len()).then_some(view)
+        (own.can_spread && 2 * view.len() > members.len()).then_some(view)
     };
     let (mut last, mut looked, mut retried) = (View::new(), Instant::now(), Instant::now());
     let (mut failed, mut passes_left) = (HashSet::new(), 0);
@@ -186,6 +190,6 @@ fn is_due(node: NodeId, id: U128, holders: &[Holder], view: &View) -> bool {
     let sound =
         holders.iter().filter(|it| view.get(&it.node).is_some_and(|live| live.run == it.run));
     let is_whole = holders.len() == view.len() && sound.clone().count() == view.len();
-    let able = sound.map(|it| it.node).filter(|it| view[it].is_serving);
+    let able = sound.map(|it| it.node).filter(|it| view[it].can_spread);
     !is_whole && able.min_by_key(|&it| rank(id, it)).is_none_or(|it| it == node)
 }

@@ -139,8 +139,8 @@ pub async fn serve(
     let left = timeout(HANDOVER_WAIT, spawn_blocking(move || own.take_filters())).await;
     let taken = left.ok().and_then(|left| handover::take(&filters, &left.ok()??));
     let (api, mut shutdown) = (Api::start(backend.clone(), limits, filters)?, pin!(shutdown));
-    let _confirming =
-        taken.map(|it| AbortOnDropHandle::new(tokio::spawn(handover::confirm(api.clone(), it))));
+    let _resuming =
+        taken.map(|it| AbortOnDropHandle::new(tokio::spawn(handover::resume(api.clone(), it))));
     let _holders = AbortOnDropHandle::new(tokio::spawn(holders::run(api.clone())));
     let is_open = tokio::select! {
         () = &mut shutdown => false,

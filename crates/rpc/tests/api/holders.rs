@@ -247,6 +247,32 @@ async fn a_keeper_that_reaches_only_the_polled_node_is_passed_over() {
 }
 
 #[tokio::test]
+async fn others_spread_a_filter_whose_maker_reaches_no_majority() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.script().version = Versions::SIXTH;
+    cluster.script().broken = vec![[4, 1], [4, 2], [4, 3]];
+    let id = json!([cluster.nodes[4].ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    await_spread(&cluster, &[1, 2, 3]).await;
+    crash(&mut cluster, 4).await;
+    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
+}
+
+#[tokio::test]
+async fn a_poll_whose_last_word_reaches_nobody_before_a_stop_gives_it_after_the_start() {
+    let (mut cluster, id) = start(3, 0).await;
+    let (reply, gate) = poll_slowly(&cluster, &id).await;
+    // As if the others had stopped first.
+    cluster.script().partitioned = true;
+    gate.wait().await;
+    assert_eq!(values(&reply.await.unwrap()[0]["result"]), [1]);
+    cluster.nodes[1].stop().await.unwrap().unwrap();
+    cluster.script().partitioned = false;
+    cluster.nodes[1] = cluster.run(1, Limits::default(), async {}).await;
+    assert_eq!(poll(&cluster.nodes[0], &id).await, Ok(json!([])));
+}
+
+#[tokio::test]
 async fn a_replica_gets_past_any_minority_of_keepers_that_it_cannot_reach() {
     let cluster = Cluster::start(10).await;
     // It is no member, and so greets none.

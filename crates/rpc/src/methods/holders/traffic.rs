@@ -3,10 +3,11 @@
 //! Each order costs every member a message or two. So they wait here, where waiting ends no filter, and not at
 //! their keepers, where they would be repeated.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -25,8 +26,16 @@ const ANSWER_WAIT: Duration = Duration::from_millis(900);
 pub struct Traffic {
     firsts: Semaphore,
     laters: Semaphore,
-    /// By their tickets.
-    open: Mutex<HashSet<u64>>,
+    /// By their tickets, each with its last word once that is known.
+    open: Mutex<HashMap<u64, Option<LastWord>>>,
+}
+
+/// What has become of a poll's changes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LastWord {
+    pub id: Handle,
+    pub poll: Poll,
+    pub is_sent: bool,
 }
 
 impl Default for Traffic {
@@ -51,7 +60,15 @@ impl Traffic {
     }
 
     pub fn open(&self, poll: Poll) {
-        self.open.lock().insert(poll.ticket);
+        self.open.lock().insert(poll.ticket, None);
+    }
+
+    pub fn owe(&self, word: LastWord) {
+        self.open.lock().insert(word.poll.ticket, Some(word));
+    }
+
+    pub fn owed(&self) -> Vec<LastWord> {
+        self.open.lock().values().flatten().copied().collect()
     }
 
     pub fn close(&self, poll: Poll) {
@@ -60,7 +77,7 @@ impl Traffic {
 
     /// The answer to [`Order::Inquire`].
     pub fn answer(&self, poll: Poll) -> Outcome {
-        if self.open.lock().contains(&poll.ticket) { Outcome::Watched } else { Outcome::Done }
+        if self.open.lock().contains_key(&poll.ticket) { Outcome::Watched } else { Outcome::Done }
     }
 }
 
