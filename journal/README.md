@@ -167,6 +167,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | The fixes of 0.6.0 | Decision |
 |---|---|
 | [storage-answers](storage-answers.md) | Storage answers has, lacks or unknown |
+| [forced-terms](forced-terms.md) | Why each forced start has a higher term than all before it |
 | [holders](holders.md) | Who may hold what a command gives up |
 | [leads-about-answers](leads-about-answers.md) | What became of each lead about the core, the state, reads, the record and public bug reports |
 | [leads-about-recovery](leads-about-recovery.md) | What became of each suspected loss in recovery, access and design |

@@ -8,13 +8,14 @@ use forewarn_types::{Entry, LogId, Member, NodeId, Payload};
 use crate::election::{Campaign, Candidacy, PreVote};
 use crate::follower::Following;
 use crate::leader::Leadership;
+use crate::leap::TERM_SHOWN_MAX;
 use crate::message::Body;
 use crate::poll::Poll;
 use crate::writes::{Stored, Writes};
 use crate::{Boot, Config, Event, LogShape, LogWrite, Message, Output, Role, Status, Voter};
 
-/// More than 2,000 forced starts skip. A term never falls, so one wild message could otherwise use
-/// up all that there are.
+/// More than 2,000 forced starts skip, beyond the terms from which they may leap. A term never falls, so one
+/// wild message could otherwise use up all that there are.
 const TERM_JUMP_MAX: u64 = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -164,8 +165,8 @@ impl Core {
         if body == Body::Dismissed && self.voter.dismissed_by.is_none() {
             self.ask_others();
         }
-        if term > self.term + TERM_JUMP_MAX
-            || !self.voter.heeds(now_ms, from, &body)
+        if term > self.term.max(TERM_SHOWN_MAX) + TERM_JUMP_MAX
+            || !self.voter.heeds(now_ms, from, term, &body)
             || self.doubts(&body)
         {
             return;

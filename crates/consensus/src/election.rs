@@ -11,7 +11,7 @@ use forewarn_types::{LogId, Members, NodeId};
 use crate::core::{Core, Seat};
 use crate::message::{Answer, Body};
 use crate::muster::Muster;
-use crate::{Doubt, Force, Shown, Wait};
+use crate::{Doubt, Shown, Wait};
 
 /// Timeouts double with each election that brings no leader, so that slow disks can finish one.
 /// The longest must outlast a term's two syncs on a disk that is only just not stalled.
@@ -38,7 +38,7 @@ pub(crate) struct Campaign {
     /// Nodes that are not asked, but have held a pre-vote with a better log: its end, and when that lapses.
     strangers: BTreeMap<NodeId, (LogId, u64)>,
     /// The latest entry that such a node was found to have committed. Only a forced start goes on without it.
-    elsewhere: Option<(LogId, NodeId)>,
+    pub elsewhere: Option<(LogId, NodeId)>,
     pub doubts: Vec<Doubt>,
 }
 
@@ -225,9 +225,8 @@ impl Core {
         let Ok(Some(muster)) = self.possible_muster(pre_vote) else { return };
         let since_ms = *self.campaign.patient_since_ms.get_or_insert(self.now_ms);
         if self.now_ms >= self.config.canvass_ms.max(since_ms + muster.patience_ms) {
-            let leap =
-                if muster.forced { Force::TERM_LEAP + self.draw(Force::TERM_LEAP) } else { 0 };
-            self.request_votes(term + leap, Some(muster));
+            let term = if muster.forced { self.forced_term(term, pre_vote) } else { term };
+            self.request_votes(term, Some(muster));
         }
     }
 
@@ -408,7 +407,7 @@ impl Core {
     }
 
     /// A number up to `max`, by SplitMix64's finaliser.
-    fn draw(&self, max: u64) -> u64 {
+    pub(crate) fn draw(&self, max: u64) -> u64 {
         let mut x = self.voter.nonce ^ self.now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

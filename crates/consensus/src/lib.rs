@@ -55,6 +55,7 @@ mod election;
 mod follower;
 mod io;
 mod leader;
+mod leap;
 mod learner;
 mod membership;
 mod message;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use forewarn_types::{LogId, Member, NodeId, planted};
 
+use crate::leap::TERM_SHOWN_MAX;
 use crate::message::{Answer, Body};
 use crate::{DiskReport, Force, Message, Origin};
 
@@ -63,6 +64,10 @@ pub struct Order {
     pub running: Vec<NodeId>,
     /// The last entry in the archives. No log leads unless it [covers](crate::LogShape::covers) that.
     pub archived: LogId,
+    /// The highest term in the archives, with that of their orders. The start leaps past it.
+    pub used_term: u64,
+    /// The start also leaps past the term for this time. None while a node may run 0.5.0, which refuses such terms.
+    pub wall_ms: Option<u64>,
     /// If any, they take the places of the lost: the new leader's first change does both at once.
     pub promoted: Vec<Member>,
 }
@@ -83,7 +88,8 @@ impl Order {
 
 impl From<Force> for Order {
     fn from(force: Force) -> Self {
-        Self { force, running: Vec::new(), archived: LogId::default(), promoted: Vec::new() }
+        let (running, archived, used_term, wall_ms, promoted) = Default::default();
+        Self { force, running, archived, used_term, wall_ms, promoted }
     }
 }
 
@@ -124,7 +130,7 @@ impl Voter {
         let is_spared = self.order(now_ms).is_some_and(|order| !order.names(self.id));
         let disk = disk.filter(|it| !(self.is_retired || it.is_stuck && is_spared));
         let (term, body) = match message.body {
-            _ if !self.heeds(now_ms, from, &message.body) => return None,
+            _ if !self.heeds(now_ms, from, message.term, &message.body) => return None,
             Body::Dismissed => {
                 self.retire();
                 return Some(Reply::Dismissed);
@@ -158,7 +164,7 @@ impl Voter {
         self.has_unread && !self.order(now_ms).is_some_and(|order| order.names(self.id))
     }
 
-    pub(crate) fn heeds(&mut self, now_ms: u64, from: NodeId, body: &Body) -> bool {
+    pub(crate) fn heeds(&mut self, now_ms: u64, from: NodeId, term: u64, body: &Body) -> bool {
         match body {
             // A node that is behind cannot know who has been removed, so one peer's word may come from a
             // removed node's keys. One that has really been removed asks every member, and all tell it.
@@ -167,7 +173,9 @@ impl Voter {
             // before that.
             Body::RequestVote { forced: true, last, .. } => {
                 let is_kept = |it: &Order| {
-                    *last >= it.archived || planted("forced-start-ignores-the-archive")
+                    let used = it.used_term.min(TERM_SHOWN_MAX);
+                    (*last >= it.archived || planted("forced-start-ignores-the-archive"))
+                        && (used == 0 || Force::came_between(used, term))
                 };
                 let is_ordered =
                     self.order(now_ms).map_or(planted("vote-without-the-order"), is_kept);

@@ -18,7 +18,7 @@ use forewarn_recovery::{ARCHIVE_IDS, archive_id, is_archive};
 use forewarn_rejoin::{History, PathList, Place, Places};
 use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Member, NodeId, Payload, certificate_stamp};
+use forewarn_types::{Entry, LogId, Member, Moment, NodeId, Payload, Versions, certificate_stamp};
 
 use crate::{Node, open_place};
 
@@ -213,7 +213,15 @@ impl Node {
         // A start sees for itself whether its archives will do.
         let may_copy = may_lack && (replica.is_none() || self.reaches(end, lost)?);
         let force = Force { members: members.into(), lost: lost.into() };
-        let order = Order { force, running: running.into(), archived, promoted: promoted.into() };
+        let is_dated = replica.is_some_and(|it| it.ledger.cluster().version() >= Versions::SIXTH);
+        let order = Order {
+            force,
+            running: running.into(),
+            archived,
+            used_term: term.max(self.owed.term()),
+            wall_ms: is_dated.then(|| Moment::now().wall_ms),
+            promoted: promoted.into(),
+        };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));
         replica.inspect(|it| it.replication.force(order, self.site.recovery.has_unread()));
         if !may_copy || self.places().all.is_empty() {

@@ -87,6 +87,14 @@ impl Owed {
         *self.told_at.lock() = Some(Instant::now());
     }
 
+    /// That of the last order that is noted. Only a forced start with a later term puts it back.
+    pub fn term(&self) -> u64 {
+        match &*self.noted.lock() {
+            Some(Note::Sound(it)) => it.last.term,
+            _ => 0,
+        }
+    }
+
     pub fn note(&self, decrees: Decrees) {
         let mut noted = self.noted.lock();
         let old = match &*noted {
@@ -155,6 +163,7 @@ impl Owed {
                     Some(Command::CallSystem(state.rulebook().bars()?.next_call()?, head))
                 });
             }
+            let was_told = own.told_at.lock().is_some_and(|it| it.elapsed() < ORDER_LASTS);
             let mut noted = own.noted.lock();
             let is_over = |note: &mut Note| match &*note {
                 Note::Sound(it)
@@ -164,9 +173,18 @@ impl Owed {
                 {
                     false
                 }
-                Note::Sound(it) => {
-                    it.last <= last_decree(state, &log) && it.retirement(state).is_none()
+                Note::Sound(it) if it.retirement(state).is_some() => false,
+                // The chain has gone on without them, and a later forced start would put them over newer orders.
+                Note::Sound(it)
+                    if !was_told && leader.led_term().is_some_and(|term| term < it.last.term) =>
+                {
+                    tracing::error!(
+                        "an archive had later orders than this chain, and no forced start has put them back. \
+                         Check `forewarn orders`, and give those that it lacks again"
+                    );
+                    true
                 }
+                Note::Sound(it) => it.last <= last_decree(state, &log),
                 Note::Unread => {
                     leader.led_term() == Some(log.shape().last().term) && !note.is_due(state, &log)
                 }
@@ -188,7 +206,6 @@ impl Owed {
                 }
             }
             drop(noted);
-            let was_told = own.told_at.lock().is_some_and(|it| it.elapsed() < ORDER_LASTS);
             if leads_since.is_some_and(|it| was_told || it.elapsed() > NOTES_PATIENCE) {
                 let ending =
                     |state: &_| self::is_unended(state, &log).then_some(Command::EndForcedStart);

@@ -9,7 +9,7 @@ const NONCE: u64 = 7;
 const LAST: LogId = LogId { term: 1, index: 2 };
 
 enum Node {
-    Starting(Voter),
+    Starting(Box<Voter>),
     Running(Box<Core>),
 }
 
@@ -22,7 +22,7 @@ fn both(has_unread: bool) -> [Node; 2] {
     let boot = Boot { nonce: NONCE, term: 1, log, applied: 0, commit_mark: None, copied: false };
     [
         Node::Running(Core::new(Default::default(), voter.clone(), boot, 0).into()),
-        Node::Starting(voter),
+        Node::Starting(voter.into()),
     ]
 }
 
