@@ -114,14 +114,19 @@ impl History {
             .into_iter()
             .filter(|it| it.saved.beginning().after >= newest.saved.beginning().after)
         {
+            // Terms alone may mislead: before version 6, a forced start could draw one below a given-up history's.
+            let mut both = [&other, &newest];
+            both.sort_by_key(|it| it.saved.notes().at_ms);
+            let [earlier, later] = both;
             ensure!(
-                Force::came_between(other.last.term, newest.last.term),
+                Force::came_between(earlier.last.term, later.last.term),
                 "it holds two histories, as when every node has gone back to a snapshot. Move aside the \
-                 head of the one that was given up: {}.*, up to block {}, or {}.*, up to block {}",
-                other.saved.head_files(),
-                other.last_block(),
-                newest.saved.head_files(),
-                newest.last_block()
+                 head of the one that was given up: {}.*, up to block {}, or {}.*, up to block {}. The first \
+                 was written earlier",
+                earlier.saved.head_files(),
+                earlier.last_block(),
+                later.saved.head_files(),
+                later.last_block()
             );
         }
         Ok(Some(newest))
