@@ -1,5 +1,5 @@
 # W18: a summary that left periods out was believed
-Status: fixed. A cluster that 0.5.0 restored must finalize its upgrade
+Status: fixed
 
 **Found by** the archive tester, the backup tester, and the tester who followed others' leads.
 
@@ -31,7 +31,9 @@ Status: fixed. A cluster that 0.5.0 restored must finalize its upgrade
 - A hole that 0.5.0 merged into the middle of a summary of over 256 periods, if it is under about 1% of the summary.
 - A lost period that 0.5.0 left out of a later shard, and not out of shard 0.
 
-No check is cheap enough: in a year's summary one period in twenty is absent from a shard by chance. So such summaries are not kept. A restore inherits none from a head that 0.5.0 wrote, or if a period whose loss was accepted has been put back. `finalize-upgrade` gives up all those of a cluster that 0.5.0 restored with old blocks left in place. Until then that cluster can still meet these two cases, for which a test is expected to fail. Not reading them from the upgrade on was rejected: none could be made again before the finalizing.
+No check is cheap enough: in a year's summary one period in twenty is absent from a shard by chance. So such summaries are not kept. A restore inherits none from a head that 0.5.0 wrote, or if a period whose loss was accepted has been put back. `finalize-upgrade` gives up all those of a cluster that 0.5.0 restored with old blocks left in place. Until then that cluster believes what they find, but not their silence, wherever one of these cases could hide: in any shard but 0, and for a key in a summary of over 256 periods. Up to 64 pieces stand in, and a wider search gets an error that names `finalize-upgrade`. So a payment that was made is still found by its nonce. That was first rejected, since none can be made again before the finalizing. But the other choice was a wrong answer.
+
+`a_period_that_the_earlier_release_left_out_of_later_shards_alone_misleads_nobody` gave wrong answers without this. The test that was expected to fail asked that the cluster's state drop those summaries, which it cannot do beside 0.5.0's nodes. It now asks that the state names their periods. The archives' fixer, a model, checked that.
 
 Their tests are in `crates/cluster/tests/heirs.rs`. `going_back/spoilt.rs` restores places that 0.5.0 has spoilt. Those are too small to have either case.
 

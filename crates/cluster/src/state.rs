@@ -213,6 +213,13 @@ impl ClusterState {
             && self.archives.inherits_thinning(|it| self.has_ordered(it))
     }
 
+    /// How many of its first periods 0.5.0 has let it inherit. Their summaries may leave some out with no sign, and
+    /// are given up at version 6.
+    pub fn unvouched_periods(&self) -> u64 {
+        let ancestor = self.archives.ancestors().last();
+        ancestor.filter(|_| self.version() < Versions::SIXTH).map_or(0, |it| it.periods)
+    }
+
     /// Whether the records show it, since the founding.
     fn has_ordered(&self, command: &Command) -> bool {
         let (text, founded_at) = (command.to_string(), self.nodes.founded_at);

@@ -85,3 +85,12 @@ fn a_hole_that_a_merge_has_copied_misleads_nobody_and_is_found() {
     }
     assert_eq!(node.refusals(&model, 3000), 0);
 }
+
+#[test]
+fn a_period_that_the_earlier_release_left_out_of_later_shards_alone_misleads_nobody() {
+    let (model, node, shelf) = grown(12, 60);
+    let made = shelf.made_with(&node, &shelf.widest(), (0, &[7, 20]));
+    shelf.shards.lock().extend(made.into_iter().skip(1));
+    shelf.unvouched.store(30, Relaxed);
+    assert_eq!(node.refusals(&model, 3000), 0);
+}
