@@ -144,10 +144,11 @@ fn an_inherited_order_also_ends_if_a_forced_start_puts_the_upgrade_back() {
 }
 
 #[test]
-#[should_panic(expected = "known bug W18-before-finalizing")]
-fn a_cluster_that_the_earlier_release_restored_reads_no_inherited_summary_before_version_6() {
+fn a_cluster_that_the_earlier_release_restored_vouches_for_no_inherited_summary_before_version_6() {
     let mut heir = thinned();
+    assert_eq!(heir.state.unvouched_periods(), 0);
     heir.bequeath(None, false);
-    let is_read = heir.holding().summaries.whole().any(|it| it.maker.is_some());
-    assert!(!is_read, "known bug W18-before-finalizing: they may leave periods out in silence");
+    assert_eq!((heir.summarised(), heir.state.unvouched_periods()), (8, 8));
+    heir.raise();
+    assert_eq!((heir.summarised(), heir.state.unvouched_periods()), (0, 0));
 }
