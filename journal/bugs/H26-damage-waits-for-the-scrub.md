@@ -24,3 +24,5 @@ Each had the alarm `archive-failing`. A pass of the scrub takes months at full s
 **Cost.** None on a payment's path.
 
 **On the way,** a test of an emptied archive failed, since all its nodes' looks fell just after its wait. A roll call had seen by then that the place was replaced, and said nothing. It now has the place looked at at once. The test is unchanged.
+
+**A later seed** found that an unreadable shard, left over under the name of one to be made, stopped the summaries for good. It is now written again: `a_summary_is_made_though_an_unreadable_shard_was_left_under_its_name`.

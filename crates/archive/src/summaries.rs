@@ -184,7 +184,10 @@ pub(crate) fn work(visit: &Visit, target: &Archive, holding: &Holding) -> Result
         };
         let inputs = inputs.iter().map(read).collect::<Result<Vec<_>>>()?;
         let bytes = shop.index.make(&summary, shard, &inputs)?;
-        let is_there = target.shard(&summary, shard)?.as_ref() == Some(&bytes);
+        let is_there = match target.shard(&summary, shard) {
+            Err(Error::Unreadable(..)) => false,
+            read => read?.as_ref() == Some(&bytes),
+        };
         if !is_there {
             target.put_shard(&summary, shard, bytes.clone())?;
         }

@@ -76,3 +76,14 @@ fn a_head_is_written_again_though_its_last_entries_are_damaged() {
     stores[0].shelf().objects.retain(|it, _| !it.contains("/heads/"));
     world.run_until(|it| gives_all(it, 0));
 }
+
+#[test]
+fn a_summary_is_made_though_an_unreadable_shard_was_left_under_its_name() {
+    let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(9, 3, 10));
+    let mut is_rewritten = false;
+    stores[0].shelf().mishap = Some(Box::new(move |verb, name, _| {
+        is_rewritten |= verb == Verb::Put && name.ends_with(".shard");
+        (name.ends_with(".shard") && !is_rewritten).then_some(Mishap::Refused)
+    }));
+    world.run_until(|it| it.state.archives().iter().any(|it| it.1.summaries.periods() == 8));
+}
