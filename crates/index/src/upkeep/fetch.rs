@@ -54,7 +54,7 @@ impl Index {
     /// Takes the archive's periods for frozen, if the log cannot give the blocks that would lead to them.
     fn adopt(&self, chain: &dyn Chain) -> Result<bool> {
         let (view, base) = (self.view(), chain.base());
-        let is_archived = base >= self.beginning().after.block;
+        let is_archived = base > self.beginning().after.block;
         let archive = self.archive().ok().filter(|_| is_archived && self.is_cut_off(base));
         let Some((archive, tip)) = archive.and_then(|it| Some((it, it.tip()?))) else {
             return Ok(false);
@@ -98,7 +98,7 @@ impl Index {
     fn begin_anew(&self, chain: &dyn Chain) -> Result<bool> {
         let Beginning { period, after } = self.beginning();
         let (base, first) = (chain.base(), after.block + 1);
-        if self.periods() >= period || base >= after.block || self.head() < first {
+        if self.periods() >= period || base > after.block || self.head() < first {
             return Ok(false);
         }
         let edge = chain.read(first..=first)?[0].parent;

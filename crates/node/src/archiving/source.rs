@@ -31,7 +31,12 @@ impl Own {
     }
 
     fn entry_of(&self, block: u64) -> io::Result<u64> {
-        if block == 0 { Ok(0) } else { self.log.index_of_block(block).map_err(Error::other) }
+        // A log may begin just after the last block that was given up.
+        match self.ledger.cluster().archives().beginning().unwrap_or_default().after {
+            given_up if block == given_up.block => Ok(given_up.index),
+            _ if block == 0 => Ok(0),
+            _ => self.log.index_of_block(block).map_err(Error::other),
+        }
     }
 
     fn hash(&self, block: u64) -> io::Result<[u8; 32]> {

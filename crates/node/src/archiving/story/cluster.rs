@@ -106,6 +106,12 @@ impl Cluster {
         self.own.ledger.store().flush().unwrap();
     }
 
+    pub fn grow_in_a_new_segment(&mut self, rng: &mut StdRng) {
+        self.chain.log.set_segment_bytes(1);
+        self.grow(1, rng);
+        self.chain.log.set_segment_bytes(2 * self.model.period_bytes);
+    }
+
     /// An operator's.
     pub fn order(&mut self, command: Command) -> Result<(), String> {
         self.commit(Orderer::Operator, command)

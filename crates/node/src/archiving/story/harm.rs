@@ -149,7 +149,7 @@ impl Story {
         {
             return;
         }
-        println!("  but for the periods before {left:?}");
+        println!("  but for the periods before {left:?}, of {trimmed} that are trimmed");
         let places = cluster.upkeep.places.clone();
         let kept = Vec::from_iter((0..left.unwrap_or(0)).map(|it| cluster.folder_of(it)));
         for store in &places {

@@ -58,7 +58,9 @@ impl Story {
             } else if self.rng.random() {
                 let store = self.new_store();
                 self.backups.insert(store.number, self.clusters[nth].tag.clone());
-                let is_vouched = self.clusters[nth].back_up(&store, 0, &mut self.rng);
+                let mut run = || self.clusters[nth].back_up(&store, 0, &mut self.rng);
+                // The donor may drop its genesis state meanwhile, and the command then asks another.
+                let is_vouched = run().or_else(|_| run());
                 assert!(is_vouched.expect("a cluster at rest gives a new backup"));
                 self.renew_promise(store.number, backups::HOME);
             }
@@ -111,6 +113,7 @@ impl Story {
         cluster.upkeep.places[place] = new;
         // An ancestor may have thinned the other.
         cluster.excuse_thinning();
+        self.restart(nth);
     }
 
     pub fn back_up(&mut self, nth: usize, weather: Option<Weather>) {

@@ -1,11 +1,16 @@
 //! Fixed stories, for what a seed has found that needs real blocks to show.
 
+use std::time::Instant;
+
 use forewarn_archive::Saved;
+use forewarn_cluster::Command;
+use forewarn_cluster::archives::Beginning;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::backups::HOME;
-use super::cluster::Cluster;
+use super::cluster::{Cluster, REAL_PATIENCE};
+use super::copies::Lack;
 use super::restores::restore;
 use super::store::Store;
 
@@ -32,4 +37,32 @@ fn a_backup_without_its_heads_is_not_given_the_periods_of_another_cluster_in_its
         let salvaged = Saved::salvage(&store.objects(), HOME).unwrap();
         assert_eq!((salvaged.cluster(), salvaged.end().block), (&*own.tag, own.model.head()));
     }
+}
+
+#[test]
+fn a_new_node_whose_log_begins_just_where_history_does_fills_an_archive() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(1), Store::new(0));
+    let mut cluster = Cluster::found(format!("{:016x}", 1), vec![store.clone()], rng);
+    cluster.grow(400, rng);
+    cluster.await_index();
+    // The log gets a segment that begins there.
+    let period = cluster.model.periods() + 1;
+    while cluster.model.periods() < period {
+        cluster.grow(1, rng);
+    }
+    let after = cluster.own.log.end();
+    cluster.grow_in_a_new_segment(rng);
+    cluster.grow(400, rng);
+    cluster.order(Command::BeginHistory(Beginning { period, after })).unwrap();
+    cluster.own.ledger.store().flush().unwrap();
+    cluster.own.log.trim(after).unwrap();
+    (0..period).for_each(|it| cluster.copies.excuse(it, Lack::Objects));
+
+    let mut cluster = cluster.restart(false, rng);
+    let began = Instant::now();
+    while cluster.state().archives().iter().all(|it| it.1.periods() < cluster.model.periods()) {
+        assert!(began.elapsed() < REAL_PATIENCE, "{:?}", cluster.alarms());
+        cluster.tick();
+    }
+    cluster.must_answer(10, rng);
 }
