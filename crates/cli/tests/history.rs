@@ -327,6 +327,26 @@ fn thin(cluster: &mut Cluster, archive: &Path, periods: u64) {
 }
 
 #[test]
+fn an_annex_of_more_periods_than_a_search_asks_is_searched_once_the_archive_may_go() {
+    let (mut cluster, archive) = Cluster::with_folder();
+    cluster.fill(36);
+    cluster.await_metric(0, "forewarn_archive_safe_periods", 70);
+    let through = cluster.metric(0, r#"forewarn_archive_last_block{archive="1"}"#).to_string();
+    succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
+    cluster.pay(500);
+    thin(&mut cluster, &archive, 68);
+    cluster.answers.retain(|it| !["eth_getBalance", "debug_traceTransaction"].contains(&it.0.0));
+    cluster.devnet.stop();
+    let leave = |it: &mut Upkeep| (it.archive, it.archive_is_durable) = Default::default();
+    (0..NODES).for_each(|id| cluster.configure(id, leave));
+    cluster.devnet.open(&[]);
+    cluster.await_calm();
+    fs::remove_dir_all(&archive).unwrap();
+    cluster.restart(|_, _| {});
+    cluster.await_answers(0);
+}
+
+#[test]
 fn thinning_passes_a_period_that_was_put_back_and_a_thin_archive_can_be_checked() {
     let (mut cluster, archive) = Cluster::with_folder();
     let whole = ["blocks", "index"].into_iter().flat_map(|it| objects(&archive, 3, it));

@@ -2,7 +2,7 @@
 
 use forewarn_types::NodeId;
 
-use super::{Archives, Holding, Keeping};
+use super::{ArchiveId, Archives, Holding, Keeping, SealId, Summaries};
 use crate::Nodes;
 
 /// How far archives stand in for one node's log. Each is a last block, or 0. Blocks whose loss is
@@ -35,10 +35,18 @@ impl Archives {
     }
 
     /// For one node's own use: the same, and an archive of which the log knows nothing.
-    pub fn with(&self, id: super::ArchiveId, tip: Option<super::SealId>) -> Self {
+    pub fn with(&self, id: ArchiveId, tip: Option<SealId>) -> Self {
         let mut all = self.clone();
         all.holdings.insert(id, Holding { tip, is_volume: true, ..Holding::new(self.beginning) });
         all
+    }
+
+    /// Gives such an archive its summaries, if it has any.
+    pub fn summarised(mut self, id: ArchiveId, summaries: Option<Summaries>) -> Self {
+        if let Some((holding, summaries)) = self.holdings.get_mut(&id).zip(summaries) {
+            holding.summaries = summaries;
+        }
+        self
     }
 
     pub fn volume_of(&self, node: NodeId) -> Option<&Holding> {
@@ -94,7 +102,7 @@ impl Archives {
 #[test]
 fn a_volume_whose_seal_few_others_have_is_outvoted() {
     let volume = |(node, digest): (u8, u8)| {
-        let tip = Some(super::SealId { period: 3, last_block: 9, digest: [digest; 32] });
+        let tip = Some(SealId { period: 3, last_block: 9, digest: [digest; 32] });
         let nodes = [(node.into(), Keeping::Own)].into();
         (forewarn_types::tagged::Raw([node; 16]), Holding { nodes, tip, ..Holding::default() })
     };

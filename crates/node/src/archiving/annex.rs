@@ -2,12 +2,15 @@
 //! lost their write sets, and those before a lost one, go to its *annex*.
 //!
 //! ```text
-//! data/log/annex/       an archive of the first periods, with no head, checkpoint or summary
+//! data/log/annex/       an archive of the first periods, with no head or checkpoint
 //! data/log/annex/tip    "FWANNEX" and the version (1), a `Note`, CRC-32 of both
+//! data/log/annex/made   see `annex/summaries.rs`
 //! ```
 //!
 //! A replica cannot tell the cluster's log what it holds. So the note does. The node reads the annex to answer
 //! clients, and to fill an archive once it has one. A peer that lacks history reads a member's note, and then its annex.
+
+mod summaries;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -39,6 +42,7 @@ pub struct Annex {
     dir: PathBuf,
     place: Mutex<Place>,
     held: Mutex<Option<(Reached, Note)>>,
+    made: Mutex<Option<summaries::Made>>,
     /// Other members' annexes, while this node lacks history.
     lent: Mutex<Vec<(Reached, Note)>>,
     /// The period that cannot be repaired, and why.
@@ -49,8 +53,8 @@ impl Annex {
     pub fn of(log_dir: &Path) -> io::Result<Self> {
         let dir = std::path::absolute(log_dir.join("annex"))?;
         let place = Place::new(dir.clone().into()).into();
-        let (held, lent, damage) = Default::default();
-        Ok(Self { dir, place, held, lent, damage })
+        let (held, made, lent, damage) = Default::default();
+        Ok(Self { dir, place, held, made, lent, damage })
     }
 
     pub fn reached(&self) -> Option<Reached> {
@@ -65,7 +69,9 @@ impl Annex {
     pub fn beside<'a>(&self, state: &'a Archives) -> Cow<'a, Archives> {
         let lent = Vec::from_iter(self.lent.lock().iter().map(|it| it.1));
         let notes = lent.into_iter().filter(|it| it.1 == state.beginning()).chain(self.note(state));
-        notes.fold(Cow::Borrowed(state), |all, it| Cow::Owned(all.with(it.0, it.2)))
+        notes.fold(Cow::Borrowed(state), |all, it| {
+            Cow::Owned(all.with(it.0, it.2).summarised(it.0, self.summaries(&it)))
+        })
     }
 
     /// Or 0.
@@ -94,6 +100,7 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
     if archiver.upkeep.archive.is_empty() && archiver.upkeep.scrub_rate.as_u64() > 0 {
         archiver.repeat(Archiver::scrub_annex)?;
     }
+    summaries::start(archiver)?;
     archiver.repeat(Archiver::find_annexes)
 }
 
@@ -194,7 +201,7 @@ impl Archiver {
         let known = self.annex.beside(state.archives());
         known
             .get(&archive)
-            .filter(|it| task == Task::Add || it.has(period))
+            .filter(|it| task != Task::Repair || it.has(period))
             .ok_or(Error::Overtaken)?;
         let visit = Visit {
             job: Job { archive, task, period, step: 0 },
@@ -206,6 +213,10 @@ impl Archiver {
                 Ok(())
             },
         };
-        visit.run().and_then(|(finding, why)| why.map_or(Ok(finding), Err))
+        let finding = visit.run().and_then(|(finding, why)| why.map_or(Ok(finding), Err))?;
+        if let Finding::Unsummarised(_) = finding {
+            *self.annex.made.lock() = None;
+        }
+        Ok(finding)
     }
 }

@@ -143,6 +143,9 @@ impl Archiver {
         let given_up = state.archives().beginning().unwrap_or_default().after.block;
         let base = self.safe_base(&state, given_up).filter(|_| self.formers.are_needed());
         let Some(base) = base else { return };
+        if self.annex_lacks_summaries() {
+            return;
+        }
         // The index follows a log that has grown backwards by fetching each piece, perhaps from a former archive.
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
         let first = state.archives().beginning().unwrap_or_default().period;

@@ -142,8 +142,8 @@ impl IndexArchive for Reads {
 
     fn summaries(&self) -> Vec<Shards> {
         let state = self.0.cluster();
-        let holdings =
-            self.0.readable(&state).filter_map(|it| state.archives().get(&it.for_jobs.id()));
+        let known = self.0.known(state.archives());
+        let holdings = self.0.readable(&state).filter_map(|it| known.get(&it.for_jobs.id()));
         holdings.flat_map(|it| it.summaries.all.clone()).collect()
     }
 
@@ -201,10 +201,11 @@ impl Summariser for Own {
     }
 
     fn is_kept(&self, archive: ArchiveId, summary: &Summary) -> bool {
+        // The log knows nothing of an annex.
         let state = self.ledger.cluster();
         state
             .archives()
             .get(&archive)
-            .is_some_and(|it| it.summaries.all.iter().any(|it| it.summary == *summary))
+            .is_none_or(|it| it.summaries.all.iter().any(|it| it.summary == *summary))
     }
 }
