@@ -17,8 +17,8 @@ mod suspects;
 pub use error::{Error, Result};
 pub use forewarn_check::Difference;
 pub use live::{
-    Alarm, Arrival, Auditor, Cluster, Message, inherit_retirements, read_wrong_block,
-    write_wrong_block,
+    Alarm, Arrival, Auditor, Cluster, Message, add_wrong_block, inherit_retirements,
+    read_wrong_block, write_wrong_block,
 };
 pub use offline::{
     Archived, Record, Report, Start, Stopped, check_store, clear_scratch, is_genesis_state, replay,

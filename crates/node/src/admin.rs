@@ -134,6 +134,7 @@ impl Node {
             }
             Request::Force { members, lost, running, archived, promoted, decrees } => {
                 decrees.iter().try_for_each(|it| self.note_decrees(it))?;
+                self.take_archived_halt(*archived, lost)?;
                 self.force(members, lost, running, promoted, *archived).map(Value::from)
             }
             Request::Archived { lost, absent } => self.archived(lost, absent).map(|it| json!(it)),

@@ -119,6 +119,14 @@ pub fn write_wrong_block(disk: &Disk, dir: &Path, block: Option<u64>) -> io::Res
     write(disk, dir, &Record::default(), &record)
 }
 
+/// Has a node's next start halt for that block, unless its folder shows that the halt was cleared.
+pub fn add_wrong_block(disk: &Disk, dir: &Path, block: u64) -> io::Result<()> {
+    let saved = read(disk, dir)?;
+    let mut record = saved.clone();
+    record.halt.confirm(Difference { block, what: String::new() });
+    write(disk, dir, &saved, &record)
+}
+
 /// The second is one that 0.4.0 could not read when it tried.
 const OLD_FILES: [&str; 2] = ["alarm", "alarm.lost"];
 const OLD_MAGIC: Magic = *b"FWALARMS\x01";

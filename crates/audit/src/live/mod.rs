@@ -52,7 +52,7 @@ pub use alarm::Alarm;
 use alloy_primitives::B256;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
-pub use findings::{read_wrong_block, write_wrong_block};
+pub use findings::{add_wrong_block, read_wrong_block, write_wrong_block};
 use forewarn_block::Block;
 use forewarn_check::Groundwork;
 use forewarn_cluster::Command;

@@ -2,6 +2,7 @@
 
 mod checks;
 mod damage;
+mod halts;
 mod orders;
 mod places;
 mod rot;

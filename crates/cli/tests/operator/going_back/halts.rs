@@ -1,0 +1,33 @@
+//! A halt that only an archive still knows of.
+
+use super::*;
+
+#[test]
+fn a_forced_start_from_an_archive_brings_back_its_halt() {
+    let mut old = Old::start();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    let wrong = block_of(&old.receipts[3]);
+    let Old { devnet, archive, .. } = &mut old;
+    devnet.stop();
+    for id in NODES {
+        fs::write(devnet.node_dir(id).join(format!("data/halted-{wrong}")), "").unwrap();
+        devnet.start_node(id);
+    }
+    let objects = forewarn_archive::folder(archive, std::time::Duration::from_secs(20)).unwrap();
+    eventually("a head has the halt", || {
+        forewarn_archive::Saved::find(&objects).ok()?.pop()?.ok()?.notes().wrong_block
+    });
+    NODES.for_each(|id| devnet.end_node(id, Signal::KILL));
+    for id in NODES {
+        fs::remove_dir_all(devnet.node_dir(id).join("data")).unwrap();
+        devnet.start_node(id);
+    }
+    let resume = || devnet.command(&["resume", "--lost", "0"]).status().unwrap();
+    eventually("the start is forced", || resume().success().then_some(()));
+    for id in NODES {
+        devnet.wait_until_serving(id);
+        assert!(alarm(devnet, id).unwrap_or_default().contains("commits are halted"), "node {id}");
+    }
+    run(devnet, "clear-halt");
+    devnet.client(0).send(&Wallet::new(1).pay(PAYEE, 1));
+}
