@@ -113,7 +113,8 @@ impl Recovery {
                 ensure!(
                     end >= applied,
                     "entry {applied} is committed, but in no member's log{unread}. To give it up, stop \
-                     this node, move its data aside, and start it again"
+                     this node, move its data aside, and start it again. But if every member says so, and no \
+                     archive has a checkpoint, move nothing: restore a backup"
                 );
                 // If the cluster has the same entry, the store is of another history, and is kept for the operator.
                 let is_foreign =
