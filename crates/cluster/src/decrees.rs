@@ -59,11 +59,15 @@ impl Decrees {
         self.given_up.is_some()
     }
 
-    /// With the retired programs and the removed nodes of all, since those do not date them.
+    /// With the retired programs and the removed nodes of all, since those do not date them. A copy that went
+    /// through 0.5.0 lacks the later fields, and loses a tie.
     pub fn latest(all: impl IntoIterator<Item = Self>) -> Option<Self> {
         all.into_iter().reduce(|one, other| {
-            let (earlier, mut later) =
-                if one.last > other.last { (other, one) } else { (one, other) };
+            let (earlier, mut later) = if (one.last, one.version) > (other.last, other.version) {
+                (other, one)
+            } else {
+                (one, other)
+            };
             later.disabled_paths.add(&earlier.disabled_paths);
             later.removed.extend(earlier.removed);
             later
@@ -82,6 +86,21 @@ impl Decrees {
     pub fn owed_call(&self, state: &ClusterState) -> Option<&SystemCall> {
         let is_due = state.version() < Versions::SIXTH && state.has_just_reinstated();
         self.last_bar.as_ref().filter(|it| is_due && it.number > state.rulebook().calls())
+    }
+
+    /// Whether every node must have version 6 to give the last `disallow` again, if the entries up to `kept` stay.
+    pub fn owes_last_bar(&self, kept: LogId) -> bool {
+        let is_later = |it: &Bars| it.last_entry() > kept.index;
+        self.last > kept && self.last_bar.is_some() && self.bars.as_ref().is_some_and(is_later)
+    }
+
+    pub fn forget_last_bar(&mut self) {
+        self.last_bar = None;
+    }
+
+    /// For a chain that has gone back to that `block`. Its next ones were never named in an order to drop write sets.
+    pub fn thin_at_most(&mut self, block: u64) {
+        self.given_up.iter_mut().for_each(|(through, _)| *through = block.min(*through));
     }
 
     pub fn replicas(&self) -> &Members {

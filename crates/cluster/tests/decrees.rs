@@ -122,3 +122,16 @@ fn an_earlier_allow_does_not_cancel_a_later_bar() {
     order(&mut state, Orderer::Operator, Command::Reinstate(decrees.into()));
     assert_eq!(state.rulebook().bars().unwrap().next_call().unwrap().accounts, allow.accounts);
 }
+
+#[test]
+fn an_order_to_drop_write_sets_is_put_back_only_for_the_blocks_that_were_kept() {
+    let (mut kept, mut later) = Default::default();
+    order(&mut later, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+    let mut wanted = later.clone();
+    order(&mut wanted, Orderer::Operator, Command::DropWriteSets(40));
+    order(&mut later, Orderer::Operator, Command::DropWriteSets(90));
+    let mut decrees = later.decrees(LogId::default());
+    decrees.thin_at_most(40);
+    order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.into()));
+    assert_eq!(kept.archives(), wanted.archives());
+}

@@ -34,6 +34,7 @@ pub(crate) fn prepare(ledger: &Ledger, command: &mut Command) -> Result<(), Decl
         Command::CancelRules(head) => head,
         Command::Reinstate(decrees) => {
             decrees.version = decrees.version.min(Some(Versions::SUPPORTED.newest));
+            decrees.thin_at_most(ledger.head_number());
             decrees.head.insert(ledger.head_rules())
         }
         _ => return Ok(()),

@@ -1,6 +1,8 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
+mod versions;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::ConnectionRefused;
@@ -207,11 +209,14 @@ impl<'a> Resumption<'a> {
         Ok(())
     }
 
-    fn check_bars(&self, census: &Census) -> Result<(), Declined> {
+    fn check_bars(&mut self, census: &Census) -> Result<(), Declined> {
         let logs = census.voters().into_iter().filter_map(|id| census.reports[&id].last_entry);
         let Archived { term, index, .. } = self.furthest();
         let ends = logs.map(|it| LogId { term: it.term, index: it.index });
         let kept = ends.fold(LogId { term, index }, LogId::max);
+        if let Some(decrees) = &mut self.decrees {
+            versions::check(census, decrees, kept, self.args.lose_later_orders)?;
+        }
         match self.decrees.as_ref().is_some_and(|it| it.may_lack_bars(kept)) {
             true if !self.args.lose_later_orders => Err(Declined::ForGood(
                 "the allowlist was changed after the last block that is left, and `disallow` orders among those \
