@@ -1,6 +1,6 @@
 # What became of the leads about recovery, access and design
 
-Three models read and tested 0.5.0, and ended their reports with suspicions that they had not shown. Later testers added four. *Tried* means on real processes, with no fix needed.
+Three models read and tested 0.5.0, and ended their reports with suspicions that they had not shown. Later testers added more. *Tried* means on real processes, with no fix needed.
 
 | From | Lead | Outcome |
 |---|---|---|
@@ -33,3 +33,7 @@ Three models read and tested 0.5.0, and ended their reports with suspicions that
 | Later | After `accept-loss --period`, a cold start of snapshots ignores the archive | Tried, also with snapshots from seconds after the order. The start waits, and a forced one keeps every archived receipt |
 | Later | A forced start trips over a gap that was given up | Tried, with a gap of 25 periods. It keeps every archived receipt |
 | This check | An archive's head knows a replica that nobody else does | Reproduced, and [fixed](bugs/L31-unknown-replica-is-slow-to-call.md) |
+| Later | A forced start forgets the halt that a head notes | Reproduced, and [fixed](bugs/L-forced-start-forgets-an-archived-halt.md) |
+| Later | An order to drop write sets that is put back covers new blocks | [Fixed](bugs/L27-reinstated-thinning-covers-new-blocks.md), by reading |
+| Later | Every store is past every log, and each node advises moving its data aside | Reproduced. [The advice is fixed](bugs/H27-every-store-is-past-every-log.md), and the wait is open |
+| Later | A running node whose state is damaged holds up a cold start | Reproduced, and [open](bugs/H27-damaged-node-holds-up-a-cold-start.md) |

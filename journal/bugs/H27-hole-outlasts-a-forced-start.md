@@ -31,4 +31,4 @@ All four failed before. The store is flushed first, since a running node may hav
 
 Seed 74 failed beside seed 90, and was the test's mistake: a returning disk was rewritten only up to its first hole, a fault that nobody drew.
 
-**Replaced set-ups.** `a_forced_start_passes_an_old_entry_…` failed once, since the holder's store had last been saved within 256 blocks of the hole. No stop saves a store, so where it stood was chance. That test and those of `holes.rs` now save it first.
+**Replaced set-ups.** `a_forced_start_passes_an_old_entry_…` failed once, since the holder's store had last been saved within 256 blocks of the hole. No stop saves a store, so where it stood was chance. That test and those of `holes.rs` now save it first. Another model checked the change.

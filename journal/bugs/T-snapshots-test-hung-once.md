@@ -7,6 +7,6 @@ Status: fixed, in the test. The cause is inferred, since that run's logs were no
 
 **Evidence.** Those steps alone, at a load of 220, failed 3 times in 1,400 with `sh: cannot open …/full`. With a script for each node, none of 1,400 did.
 
-**Fix.** Each node has its own script. The assertions are the same.
+**Fix.** Each node has its own script. The assertions are the same. Another model checked the change.
 
 **Wrong guesses.** A slow `syncfs` in a start: it took at most 20 ms at that load. A kill that tears the log's end, so that a full disk votes as a fourth empty one: not ruled out, but it needs the kill to split one small write.

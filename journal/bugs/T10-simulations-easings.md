@@ -28,7 +28,7 @@ Status: restored, but for the last table
 
 ## Seeds beyond CI's hundred
 
-6,000 seeds of `bad_volumes_break_no_promise`, 6,100 of `bases_on_bad_volumes_break_no_promise` and 1,200 of `bases_break_no_promise_in_storms_and_forced_starts` were run. Two showed bugs: [one is fixed](H5-truncation-into-a-bad-sector.md), and [one is open](H5-store-vouches-for-an-old-file.md). The other three that fail wait for a forced start, as the manual says that they do. No excuse was added, since one that goes by the node's own alarm would also pass a wrong alarm.
+6,000 seeds of `bad_volumes_break_no_promise`, 6,100 of `bases_on_bad_volumes_break_no_promise` and 1,200 of `bases_break_no_promise_in_storms_and_forced_starts` were run. Two showed bugs: [one](H5-truncation-into-a-bad-sector.md) and [the other](H5-store-vouches-for-an-old-file.md) are fixed. The other three that fail wait for a forced start, as the manual says that they do. No excuse was added, since one that goes by the node's own alarm would also pass a wrong alarm.
 
 | Seed | The wait |
 |---|---|
