@@ -94,3 +94,12 @@ fn a_period_that_the_earlier_release_left_out_of_later_shards_alone_misleads_nob
     shelf.unvouched.store(30, Relaxed);
     assert_eq!(node.refusals(&model, 3000), 0);
 }
+
+#[test]
+#[should_panic(expected = "known bug wide-search-needs-a-summary")]
+fn a_search_of_over_64_old_periods_is_answered_while_their_summary_is_made_again() {
+    let (model, node, shelf) = grown(8, 150);
+    assert_eq!(node.refusals(&model, 300), 0);
+    shelf.shards.lock().clear();
+    assert_eq!(node.refusals(&model, 300), 0, "known bug wide-search-needs-a-summary");
+}
