@@ -15,11 +15,13 @@ The message has the words that stop `fallback`, unless the node serves nothing.
 A request with a fill has HTTP 503 only if viem would still read code 3 from it. A batch of fills alone gets one error for all. A mixed batch gets HTTP 200, since one error with code 3 would tell its `eth_call`s that they had reverted.
 So does a second try, whose 503 the shipped balancer replaces with text. That way was found by reading.
 
+A sound payment would then have failed at a rise of the base fee, since a fill priced by the head and estimated by the next block. It now pays the higher of the two.
+
 **Where no node can help.** viem signs by itself whenever the last error that it sees is not a node's answer to the fill: nothing answered, or the node refused the request before it read the body.
 Under `fallback`, a node that serves nothing could stop viem with the same words, but then no payment would get past it to a sound node. It refuses viem's own reads too, so harm needs the last node down and an outage that ends between the fill and those reads.
 The manual's examples sign with random signatures, which need no fill.
 
-**Tests**, seen to fail first: the two in `crates/rpc/tests/api/fill_errors.rs`, and in `tests/clients/retries.test.mjs`, "viem signs nothing for a payer whose funds come just after its fills" and "viem's fallback shows a refused fill…".
+**Tests**, seen to fail first: the three in `crates/rpc/tests/api/fill_errors.rs`, and in `tests/clients/retries.test.mjs`, "viem signs nothing for a payer whose funds come just after its fills" and "viem's fallback shows a refused fill…".
 "the manual's first example makes ten payments, though none of its fills is answered" holds the safe way. Tests that pinned the other codes were replaced. Another fixer checked that the new ones are as strict.
 
 **Cost.**

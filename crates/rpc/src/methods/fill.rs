@@ -15,7 +15,7 @@ use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, Signature, TxKind, U256, keccak256};
 use alloy_rpc_types_eth::TransactionRequest;
 use forewarn_evm::CallError;
-use forewarn_types::{Account, Key, TRANSACTION_GAS_MAX};
+use forewarn_types::{Account, BlockSpec, Key, TRANSACTION_GAS_MAX};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -120,7 +120,7 @@ async fn fill_for(
     &Payer { from, ref sender, head }: &Payer,
     mut call: TransactionRequest,
 ) -> Result<Option<Json>> {
-    let (api, spec) = (request.api, request.ledger()?.spec_now());
+    let (api, spec) = (request.api, spec_to_pay(request)?);
     let has_one_price = call.gas_price.is_some()
         || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
     let tip = call.max_priority_fee_per_gas.unwrap_or(0);
@@ -194,6 +194,15 @@ async fn fill_for(
         }
     }
     Ok(None)
+}
+
+/// The head's rules, with the next block's base fee if that is higher. The estimate goes by that one.
+fn spec_to_pay(request: &Request) -> Result<BlockSpec> {
+    let ledger = request.ledger()?;
+    let (spec, head) = (ledger.spec_now(), ledger.head_rules());
+    let time_ms = request.api.backend.time_ms().unwrap_or_default().max(head.time_ms);
+    let next = ledger.rules_after(Some(head.rules), time_ms).unwrap_or(head.rules);
+    Ok(BlockSpec { base_fee: spec.base_fee.max(next.base_fee), ..spec })
 }
 
 /// The transaction's bytes, and the answer that has them.

@@ -1,5 +1,6 @@
 //! viem must throw after a fill that fails, or it prepares the payment by itself and may sign equal bytes.
 
+use forewarn_cluster::{Command, RuleChange};
 use forewarn_ledger::testing::{BALANCE, Wallet};
 use forewarn_rpc::Limits;
 use serde_json::{Value, json};
@@ -57,4 +58,17 @@ async fn a_fill_is_handed_back_only_in_a_form_that_viem_would_throw() {
         assert_eq!([0, 1].map(|at| &reply[at]["error"]["code"]), codes);
     }
     assert_eq!(balanced(node, "c", "again", &fill(1, 1)).await.0, 200);
+}
+
+#[tokio::test]
+async fn a_rise_of_the_base_fee_that_no_block_has_yet_fails_no_fill() {
+    let cluster = Cluster::start(1).await;
+    let at_ms = cluster.commit([Wallet::new(1).register(1, 1)]).header.timestamp * 1000 + 100_000;
+    let change = RuleChange { base_fee: Some(0x1000), ..RuleChange::default() };
+    cluster.order(Command::ChangeRules(change, Some(at_ms), cluster.ledger().head_rules()));
+    for (time_ms, is_due) in [(at_ms - 1, false), (at_ms, true)] {
+        cluster.script().time_ms = Some(time_ms);
+        let filled = cluster.nodes[0].ask(FILL, fill(1, 1)["params"].take()).await;
+        assert_eq!(filled["tx"]["gasPrice"] == "0x1000", is_due, "{filled}");
+    }
 }
