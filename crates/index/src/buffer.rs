@@ -2,12 +2,19 @@
 //! newest posting back. One thread writes while any number read, and neither waits for the other, so
 //! a reader that loses its core cannot hold up the applier.
 
+#[cfg(test)]
+mod races;
+
 use std::iter;
+#[cfg(not(test))]
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use forewarn_types::{on_huge_pages, prefetch};
 
+#[cfg(test)]
+use self::races::Link as AtomicU32;
 use crate::posting::pile;
 use crate::sort::{BATCH, Sorter, deal, for_each_pile};
 use crate::{Kind, Posted, Posting};
