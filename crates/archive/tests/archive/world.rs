@@ -436,7 +436,7 @@ impl World {
         Rc::make_mut(&mut self.state).apply(self.entries, &order).unwrap();
         assert!(!self.state.would_change(&order).unwrap(), "a repeat counts: {order:?}");
         let saved = self.state.to_bytes();
-        assert!(saved.len() < 32 << 10, "the state has {} bytes", saved.len());
+        assert!(saved.len() < 16 << 10, "the state has {} bytes", saved.len());
         assert_eq!(ClusterState::from_bytes(&saved).unwrap().archives(), self.state.archives());
 
         let (mut copies, safe) = (BTreeSet::new(), self.safe_periods());
