@@ -92,6 +92,15 @@ fn a_cold_key_costs_one_read_even_if_its_neighbour_was_written() {
 
 #[test]
 fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
+    cost_without_whole_filters(false);
+}
+
+#[test]
+fn so_it_does_once_a_merge_that_was_cut_short_has_been_made_up_for() {
+    cost_without_whole_filters(true);
+}
+
+fn cost_without_whole_filters(closes_in_a_merge: bool) {
     const MEMORY_BYTES: usize = 150 << 10;
     const KEYS: u64 = 400_000;
     let (dir, reads) = (tempfile::tempdir().unwrap(), Reads::default());
@@ -104,17 +113,29 @@ fn a_cold_key_costs_little_more_once_whole_filters_no_longer_fit() {
 
     // Whole filters for these would take about half as much again as the filters' room.
     let (store, written) = (reads.open(dir.path(), MEMORY_BYTES), 50_000);
-    for block in 0..written / 100 {
-        let keys = (block * 100..block * 100 + 100).map(|of| field(of, 0));
+    let write = |block: u64| {
+        let keys = (block * 100..block * 100 + 100).map(|of| field(of % written, 0));
         let writes: Vec<_> =
             keys.map(|key| Write { key, old: old.clone(), new: new.clone() }).collect();
         store.apply(at(block + 1), &writes).unwrap();
-    }
+    };
+    (0..written / 100).for_each(write);
     store.flush().unwrap();
     // Half-merged runs keep their filters twice.
-    eventually("the merges have ended", || crate::compaction::is_idle(store.shared()));
+    let await_merges = |it: &Store| {
+        eventually("the merges have ended", || crate::compaction::is_idle(it.shared()))
+    };
+    match closes_in_a_merge {
+        true => (written / 100..)
+            .take_while(|_| store.shared().progress.lock().merges == 0)
+            .for_each(write),
+        false => await_merges(&store),
+    }
     drop(store);
     let store = reads.open(dir.path(), MEMORY_BYTES);
+    if closes_in_a_merge {
+        await_merges(&store);
+    }
     let cost = reads.each(KEYS / 100, |number| {
         let expected = if 100 * number < written { &new } else { &old };
         assert_eq!(&get(&store, &field(100 * number, 0)).unwrap(), expected);
