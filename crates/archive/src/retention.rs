@@ -217,9 +217,12 @@ impl Retention {
     pub fn pinned(&mut self, place: usize, outcome: Result<bool>) {
         let place = &mut self.places[place];
         place.lost_head.0 |= matches!(outcome, Ok(true));
-        let times = place.unpinned.take().map_or(0, |it| it.1).saturating_add(1);
-        // Only once, since a review is costly, and holds up the next checkpoint.
-        if let (Err(Error::Damaged(path) | Error::Unreadable(path, _)), 3) = (&outcome, times) {
+        let (before, times) = place.unpinned.take().unwrap_or_default();
+        let times = times.saturating_add(1);
+        // Once for each cause, since a review is costly, and holds up the next checkpoint.
+        if let Err(why @ (Error::Damaged(path) | Error::Unreadable(path, _))) = &outcome
+            && (times == 3 || times > 3 && why.to_string() != before)
+        {
             place.doubts_tail = path.ends_with(".tail");
             place.doubts_tip = !place.doubts_tail;
         }
@@ -445,7 +448,14 @@ fn next_job(
     if !holding.counts(view.state.nodes()) {
         return None;
     } else if lane == Task::Add.lane() {
-        return Some(job(Task::Add, holding.periods())).filter(|it| it.period < view.ready_periods);
+        // An index that is empty comes from the archive. So it cannot wait for one, to count what a lost one held.
+        let lost =
+            view.state.archives().iter().filter(|it| it.1.nodes.is_empty() && !it.1.is_volume);
+        let ready = match view.ready_periods {
+            0 if view.base_block > 0 => lost.map(|it| it.1.periods()).max().unwrap_or(0),
+            ready => ready,
+        };
+        return Some(job(Task::Add, holding.periods())).filter(|it| it.period < ready);
     } else if lane == Task::Thin.lane() {
         let limit = view.state.archives().thinning_limit();
         let is_due = limit.is_some() && limit != holding.thinning.stopped_at;

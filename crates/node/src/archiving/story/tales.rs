@@ -13,6 +13,7 @@ use super::cluster::{Cluster, REAL_PATIENCE};
 use super::copies::Lack;
 use super::restores::restore;
 use super::store::Store;
+use super::upkeep::TIMING;
 
 #[test]
 fn a_backup_without_its_heads_is_not_given_the_periods_of_another_cluster_in_its_place() {
@@ -64,5 +65,21 @@ fn a_new_node_whose_log_begins_just_where_history_does_fills_an_archive() {
         assert!(began.elapsed() < REAL_PATIENCE, "{:?}", cluster.alarms());
         cluster.tick();
     }
+    cluster.must_answer(10, rng);
+}
+
+#[test]
+fn nodes_without_an_index_take_up_periods_that_were_put_into_a_new_archive() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(1), Store::new(0));
+    let mut cluster = Cluster::found(format!("{:016x}", 1), vec![store.clone()], rng);
+    cluster.grow(600, rng);
+    cluster.come_to_rest();
+    assert!(cluster.trimmed_periods() > 1);
+    store.edit(|it| it.retain(|name, _| name.contains("/periods/") || name.contains("/seals/")));
+    cluster.upkeep.places[0] = Store::new(1);
+    cluster.run_for(2 * TIMING.look);
+    cluster.upkeep.places[0].edit(|it| it.extend(store.contents()));
+    let mut cluster = cluster.restart(false, rng);
+    cluster.come_to_rest();
     cluster.must_answer(10, rng);
 }
