@@ -59,9 +59,10 @@ impl Cluster {
                     .any(|it| it.contains("/seals/") || it.starts_with(&self.folder_of(period)));
                 assert!(
                     is_spoilt || lack <= self.copies.excused(period),
-                    "{} has no alarm, and store {} lacks period {period}",
+                    "{} has no alarm, and store {} lacks period {period}: {:?}",
                     self.tag,
-                    place.number
+                    place.number,
+                    self.state().archives()
                 );
             }
         }
@@ -102,10 +103,11 @@ impl Cluster {
         }
     }
 
-    /// Write sets that another history in the place needs have one for good.
+    /// Two stay for good: for write sets that another history needs, and for a chain too short after a loss.
     fn standing_alarms(&mut self) -> Vec<Alarm> {
         let mut all = self.alarms();
-        all.retain(|it| !it.to_string().contains("keeps write sets"));
+        let stays = ["keeps write sets", "cannot be restored from yet"];
+        all.retain(|alarm| !stays.iter().any(|it| alarm.to_string().contains(it)));
         all
     }
 

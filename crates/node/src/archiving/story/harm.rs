@@ -91,6 +91,14 @@ impl Story {
         self.note_harm(&store);
     }
 
+    /// Any can be made again, but then under the marks of now.
+    pub fn lose_shards(&mut self, nth: usize) {
+        for store in self.clusters[nth].upkeep.places.clone() {
+            store.edit(|it| it.retain(|name, _| !name.ends_with("-0.shard")));
+            self.note_harm(&store);
+        }
+    }
+
     pub fn take_snapshot(&mut self) {
         let store = self.stores_in_use().choose(&mut self.rng).unwrap().clone();
         println!("  of store {}", store.number);

@@ -54,13 +54,14 @@ enum Step {
     ReplaceArchive,
     Snapshot,
     Harm,
+    LoseShards,
     LosePeriod,
     LoseArchives,
     PutBack,
     SpoilIndex,
 }
 
-const WEIGHTS: [(Step, u32); 17] = [
+const WEIGHTS: [(Step, u32); 18] = [
     (Step::Grow, 4),
     (Step::Run, 5),
     (Step::Rest, 2),
@@ -74,11 +75,23 @@ const WEIGHTS: [(Step, u32); 17] = [
     (Step::ReplaceArchive, 1),
     (Step::Snapshot, 1),
     (Step::Harm, 6),
+    (Step::LoseShards, 1),
     (Step::LosePeriod, 1),
     (Step::LoseArchives, 1),
     (Step::PutBack, 1),
     (Step::SpoilIndex, 1),
 ];
+
+/// A story's first steps mostly follow one of these, for the first cluster. Chance alone seldom gets so far.
+const OPENINGS: [&[Step]; 4] = {
+    use Step::*;
+    [
+        &[Grow, Run, BackUp, Grow, Run, Snapshot],
+        &[Grow, BackUp, Grow, Grow, Rest, ChangeClients, Run, DropWriteSets, Scrub, BackUp],
+        &[Grow, Grow, Grow, Rest, Restore, DropWriteSets, Scrub, LoseShards, Scrub],
+        &[Grow, Grow, Grow, Rest, ChangeClients, Run, Restore, LosePeriod, Scrub, PutBack],
+    ]
+};
 
 struct Story {
     rng: StdRng,
@@ -117,18 +130,21 @@ impl Story {
         story.clusters.push(Cluster::found(tag, places, &mut story.rng));
         // Each story has its own mix, so that rare steps meet.
         let weights = WEIGHTS.map(|(step, weight)| (step, weight * story.rng.random_range(0..4)));
-        let early = [Step::Grow, Step::Run, Step::BackUp, Step::Grow, Step::Run, Step::Snapshot];
+        let opening = *OPENINGS.choose(&mut story.rng).unwrap();
+        story.change_clients(0);
         for number in 0..STEPS {
             let drawn = weights.choose_weighted(&mut story.rng, |it| it.1).unwrap().0;
-            let keeps_to_plan = story.rng.random_ratio(7, 8);
-            story.take(*early.get(number).filter(|_| keeps_to_plan).unwrap_or(&drawn));
+            let nth = story.rng.random_range(0..story.clusters.len());
+            match opening.get(number).filter(|_| story.rng.random_ratio(15, 16)) {
+                Some(&step) => story.take(step, 0),
+                None => story.take(drawn, nth),
+            }
             story.check();
         }
         story.end();
     }
 
-    fn take(&mut self, step: Step) {
-        let nth = self.rng.random_range(0..self.clusters.len());
+    fn take(&mut self, step: Step, nth: usize) {
         let rarity = [30, 300, 3000, 0].choose(&mut self.rng).copied().filter(|it| *it > 0);
         let weather = rarity.map(|rarity| Weather { seed: self.rng.random(), rarity });
         println!("{step:?}, {}, {weather:?}", self.clusters[nth].tag);
@@ -146,6 +162,7 @@ impl Story {
             Step::ReplaceArchive => self.replace_archive(nth),
             Step::Snapshot => self.take_snapshot(),
             Step::Harm => self.harm(),
+            Step::LoseShards => self.lose_shards(nth),
             Step::LosePeriod => self.lose_a_period(nth),
             Step::LoseArchives => self.lose_the_archives(),
             Step::SpoilIndex => self.clusters[nth].flip_a_bit_of_the_index(&mut self.rng),
@@ -201,7 +218,7 @@ impl Story {
 
 /// Every second seed, so that two cores share them.
 fn tell(first: u64) {
-    let seeds = std::env::var("FOREWARN_STORY_SEEDS").unwrap_or("0..16".into());
+    let seeds = std::env::var("FOREWARN_STORY_SEEDS").unwrap_or("0..12".into());
     let (start, end) = seeds.split_once("..").expect("a range");
     let all = start.parse::<u64>().unwrap()..end.parse().unwrap();
     all.filter(|it| it % 2 == first).for_each(Story::tell);

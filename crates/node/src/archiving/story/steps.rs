@@ -40,12 +40,22 @@ impl Story {
     /// Afterwards every archive passes `verify`, and every question has its answer.
     pub fn scrub(&mut self) {
         for nth in 0..self.clusters.len() {
+            self.clusters[nth].scrub();
+            self.clusters.iter().for_each(|it| _ = it.question(10, &mut self.rng));
             let cluster = &mut self.clusters[nth];
-            cluster.scrub();
             cluster.must_answer(30, &mut self.rng);
             let place = cluster.upkeep.places.choose(&mut self.rng).unwrap();
             // One that nobody keeps may be left over. The others must be there, to cover the periods.
-            let left_over = place.names(false).into_iter().filter(|it| it.ends_with(".shard"));
+            // Nor does the scrub read write sets that were spared for another history.
+            let is_thin = |name: &str| {
+                place.contents().contains_key(&format!(
+                    "{}.thin",
+                    name.rsplit_once('.').map_or(name, |it| it.0)
+                ))
+            };
+            let is_left_over =
+                |it: &String| it.ends_with(".shard") || !it.ends_with(".thin") && is_thin(it);
+            let left_over = place.names(false).into_iter().filter(is_left_over);
             left_over.for_each(|name| _ = place.edit(|it| it.remove(&name)));
             if let Err(error) = Promise::of(place, &cluster.tag) {
                 let is_too_short = matches!(error.downcast_ref(), Some(forewarn_audit::Error::NoCheckpointAfter(end)) if end + 512 > cluster.model.head());
