@@ -14,7 +14,9 @@
 | Error 5 is retried if the test's own sync took 1 s | **Not changed.** Sixteen clusters share that disk, and a node whose disk stalls is right to refuse. Watching only the scheduler would fail on other tests' writes |
 | A check's memory | A single check has tests of its three bounds: code, values and the keys of one round. They pass |
 | A wrong slot that a checker's block overwrites | Two tests in `halts.rs`, which pass. If the slot is in the cache, the node finds it. If only the store has it, the block may overwrite it unseen, and every block's state is then right |
-| The `shuttle` test of postings; a store that is closed in a merge; the bound of 32 KiB on the archives' state | **Open** |
+| The `shuttle` test of postings | `index/src/buffer/races.rs` runs the index's buffer against a reader in every order, and passes. That a block is added before its values is one thread's order in `Ledger::apply`, which it does not run |
+| A store that is closed in a merge | `so_it_does_once_a_merge_that_was_cut_short_has_been_made_up_for` closes one on purpose. A key costs under 1.1 reads once the next start's merges have ended. Nothing bounds it before |
+| The bound of 32 KiB on the archives' state | 16 KiB again, or 128 bytes for each archive. Only the test with 160 archives passes the first, since each now has five lanes, checkpoints and summaries |
 | The fault run's: `replay` on a flipped node, restarts that nothing explains, one run of all kinds | Put back with [T11](T11-the-judge-excused-too-much.md), and they pass |
 
 | Loose test | Now |

@@ -436,7 +436,9 @@ impl World {
         Rc::make_mut(&mut self.state).apply(self.entries, &order).unwrap();
         assert!(!self.state.would_change(&order).unwrap(), "a repeat counts: {order:?}");
         let saved = self.state.to_bytes();
-        assert!(saved.len() < 16 << 10, "the state has {} bytes", saved.len());
+        // Only one test has enough archives for more: the most that the state keeps.
+        let most = (128 * self.state.archives().iter().count()).max(16 << 10);
+        assert!(saved.len() < most, "the state has {} bytes", saved.len());
         assert_eq!(ClusterState::from_bytes(&saved).unwrap().archives(), self.state.archives());
 
         let (mut copies, safe) = (BTreeSet::new(), self.safe_periods());
