@@ -73,11 +73,11 @@ impl Cluster {
                     None => Lack::Objects,
                 }
             };
-            // It has an object of blocks and one of the index. An accepted loss may give it another seal.
+            // It has objects of blocks and of the index. An accepted loss may give it another seal.
             let all =
                 |are_seals| digests.iter().filter(move |it| it.1 == are_seals).map(|it| of(&it.0));
             match (all(true).min(), all(false).count()) {
-                (Some(seal), 2) => all(false).fold(seal, Lack::max),
+                (Some(seal), 2..) => all(false).fold(seal, Lack::max),
                 _ => Lack::Objects,
             }
         };
