@@ -14,6 +14,7 @@
 
 #![forbid(unsafe_code)]
 
+mod any_key;
 mod archive;
 pub mod backup;
 mod checkpoint;
@@ -41,6 +42,7 @@ mod visit;
 
 use std::io;
 
+pub use any_key::under_any_key;
 pub use archive::Archive;
 pub use checkpoint::{Checkpoint, Logged, Scan, Stored};
 pub use cipher::{SecretKey, encrypted};

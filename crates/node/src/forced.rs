@@ -20,6 +20,7 @@ use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Member, Moment, NodeId, Payload, Versions, certificate_stamp};
 
+use crate::archiving::{left_places, open_left};
 use crate::{Node, open_place};
 
 /// For one object. The operator's command waits longer.
@@ -60,7 +61,7 @@ impl Node {
         let numbers = (Archives::PER_NODE_MAX + 1..).map(|it| it.min(ARCHIVE_IDS.into()));
         let formers = numbers.zip(self.formers()).map(|(number, (location, may_be_empty))| Place {
             number,
-            opened: location.and_then(|it| open(&it)),
+            opened: location.and_then(|it| open_left(self, &it, DEADLINE)),
             may_be_empty,
         });
         self.these_places(named.chain(formers).collect())
@@ -76,7 +77,7 @@ impl Node {
             Ok(all) => all.into_iter().map(|it| (Ok(it), is_volume)).collect(),
             Err(error) => vec![(Err(error), is_volume)],
         };
-        let shared = crate::archiving::left_places(self);
+        let shared = left_places(self);
         [(volumes, true), (shared, false)].into_iter().flat_map(each).collect()
     }
 
@@ -159,7 +160,7 @@ impl Node {
         let mut all = self.histories(self.places(), lost)?;
         let attached = self.attached(absent, lost).into_iter().map(|dir| Place {
             number: ARCHIVE_IDS.into(),
-            opened: self.open(&dir.into()),
+            opened: open_left(self, &dir.into(), DEADLINE),
             may_be_empty: true,
         });
         all.extend(self.histories(self.these_places(attached.collect()), lost)?);

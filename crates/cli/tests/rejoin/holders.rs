@@ -258,3 +258,61 @@ fn an_order_that_is_repeated_after_the_start_adopts_no_volume_anew() {
     let _ = harness::admin::try_ask::<()>(&chain.devnet, id, &order);
     assert_eq!(restarts(), before);
 }
+
+#[test]
+fn a_forced_start_reads_a_former_archive_with_the_key_that_it_had() {
+    let with_key = |upkeep: &mut Upkeep, scratch: &Path, digit: &str| {
+        fs::write(scratch.join(digit), digit.repeat(64)).unwrap();
+        upkeep.archive_key_file = Some(scratch.join(digit));
+    };
+    let (mut chain, archived) = emptied(|upkeep, scratch| {
+        with_two_archives(upkeep, scratch);
+        with_key(upkeep, scratch, "1");
+    });
+    let old = chain.devnet.scratch().join("1");
+    fs::rename(&old, old.with_extension("away")).unwrap();
+    for id in 0..3 {
+        configure(&chain.devnet, id, |it| {
+            with_own_volume(it, chain.devnet.scratch());
+            with_key(it, chain.devnet.scratch(), "2");
+        });
+        chain.devnet.start_node(id);
+    }
+    let refusal = eventually("the archives are read", || {
+        Some(harness::fails(&mut chain.resume(LOST))).filter(|it| it.contains("--lost-archive 5"))
+    });
+    assert!(refusal.contains(&format!("the key file {}", old.display())), "{refusal}");
+    fs::rename(old.with_extension("away"), old).unwrap();
+    assert!(chain.force(LOST, &[]) >= archived);
+    chain.await_history(0);
+}
+
+#[test]
+fn a_replica_needs_a_former_archive_until_the_new_ones_have_its_history() {
+    let mut chain = Chain::start(4, with_two_archives);
+    chain.devnet.add_replica(4);
+    chain.devnet.end_node(4, Signal::TERM);
+    configure(&chain.devnet, 4, |it| {
+        (it.segment, it.archive_after) = (ByteSize::kib(256), ByteSize::mib(1));
+        with_two_archives(it, chain.devnet.scratch());
+    });
+    chain.devnet.start_node(4);
+    chain.devnet.wait_until_serving(4);
+    chain.outgrow(&[0, 1, 2, 3, 4]);
+    let new = chain.devnet.scratch().join("new");
+    let change = |chain: &mut Chain, id| {
+        chain.devnet.end_node(id, Signal::TERM);
+        configure(&chain.devnet, id, |it| with_two_archives(it, &new));
+        chain.devnet.start_node(id);
+        chain.devnet.wait_until_serving(id);
+    };
+    change(&mut chain, 4);
+    assert!(chain.devnet.problems().contains("archive-moving"), "the replica has forgotten it");
+    chain.await_history(4);
+    (0..4).for_each(|id| change(&mut chain, id));
+    chain.await_calm();
+    for name in ["one", "other"] {
+        fs::remove_dir_all(chain.devnet.scratch().join(name)).unwrap();
+    }
+    chain.await_history(4);
+}

@@ -6,21 +6,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use std::{fs, io};
 
+use forewarn_archive::{Objects, SecretKey, under_any_key};
 use forewarn_cluster::archives::{ArchiveId, Archives};
 use forewarn_config::Location;
 use forewarn_disk::Disk;
 use forewarn_log::LogReader;
 use forewarn_rejoin::{PathList, Volume, linked_folder};
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{Position, alarm};
+use forewarn_types::{Position, alarm, certificate_stamp};
 use parking_lot::Mutex;
 
 use super::Archiver;
-use super::places::Reached;
+use super::places::{Reached, open_place};
 use crate::Node;
 
 pub struct Formers {
@@ -89,6 +92,21 @@ fn noted_places(node: &Node) -> io::Result<BTreeSet<String>> {
 pub fn left_places(node: &Node) -> io::Result<Vec<Location>> {
     let noted = noted_places(node)?.into_iter().flat_map(|it| Location::parse(&it));
     Ok(noted.filter(|it| !node.config.upkeep.shared_archives().contains(it)).collect())
+}
+
+fn keys_among(noted: &BTreeSet<String>) -> Vec<Option<PathBuf>> {
+    let paths = noted.iter().filter_map(|it| it.strip_prefix(KEY));
+    paths.map(|it| (!it.is_empty()).then(|| it.into())).collect()
+}
+
+/// Opens a former archive or a lost member's volume, which may have any key that the node has used.
+pub fn open_left(node: &Node, at: &Location, deadline: Duration) -> io::Result<Arc<dyn Objects>> {
+    let present = node.config.upkeep.archive_key_file.as_ref().map(|it| node.folder.dir().join(it));
+    let earlier = keys_among(&noted_places(node)?).into_iter().filter(|it| *it != present);
+    let files = [present.clone()].into_iter().chain(earlier);
+    let keys = files.map(|it| it.as_deref().map(SecretKey::read).transpose()).collect();
+    let cluster = certificate_stamp(node.authority.as_bytes());
+    Ok(under_any_key(open_place(at, None, deadline)?, &cluster, keys))
 }
 
 impl Shared {
@@ -204,9 +222,7 @@ impl Formers {
     }
 
     pub fn keys(&self) -> Vec<Option<PathBuf>> {
-        let noted = self.shared.noted.lock();
-        let paths = noted.iter().filter_map(|it| it.strip_prefix(KEY));
-        paths.map(|it| (!it.is_empty()).then(|| it.into())).collect()
+        keys_among(&self.shared.noted.lock())
     }
 
     pub fn note_present(&self) -> io::Result<()> {

@@ -105,10 +105,20 @@ impl Archiver {
         reach.into_iter().filter(|it| it.1 != Keeping::Own).map(|it| it.0).chain(ahead).collect()
     }
 
+    /// The archives that the log has this node reach. A replica tells the log nothing, so its places count as they are.
+    fn used<'a>(&self, state: &'a ClusterState) -> BTreeMap<ArchiveId, &'a Holding> {
+        let found = Vec::from_iter(self.reached.lock().iter().flatten().map(|it| it.for_jobs.id()));
+        let is_used = |(id, it): &(&ArchiveId, &Holding)| match state.nodes().get(self.id) {
+            Some(_) => it.nodes.contains_key(&self.id),
+            None => found.contains(id),
+        };
+        state.archives().iter().filter(is_used).map(|(id, it)| (*id, it)).collect()
+    }
+
     /// Until then a shared archive that was left is not touched. It may have been left because it hangs.
     fn lacks_something(&self) -> bool {
         let (state, base) = (self.own.ledger.cluster(), self.own.log.base());
-        let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
+        let own = self.used(&state).into_iter();
         let is_a_fault =
             |it: &Alarm| matches!(it.code(), Code::ArchiveDamaged | Code::ArchiveFailing);
         !holds(base, own.map(|it| it.1.last_block()).max().unwrap_or(0))
@@ -147,13 +157,14 @@ impl Archiver {
             return;
         }
         // The index follows a log that has grown backwards by fetching each piece, perhaps from a former archive.
-        let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
+        let own = self.used(&state).into_iter();
         let first = state.archives().beginning().unwrap_or_default().period;
         let held = own.map(|it| it.1.periods()).fold(self.annexed_periods().max(first), u64::max);
         if base.block > 0 && self.own.ledger.index().first_period() > held {
             return;
         }
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
+        // A replica leaves that to the members.
         let own = state.archives().iter().filter(|it| it.1.nodes.contains_key(&self.id));
         let mut own = own.filter(|it| it.1.counts(state.nodes()));
         if let Some((&archive, holding)) = own.find(|it| holds(base, it.1.last_block())) {
@@ -211,7 +222,7 @@ impl Archiver {
 
     /// The log's base, if all between block `given_up` and it is safe in the archives that the node's places have now.
     fn safe_base(&self, state: &ClusterState, given_up: u64) -> Option<Position> {
-        let logged = state.archives().reach_of(self.id);
+        let logged = self.used(state);
         let is_logged = |it: &Reached| logged.contains_key(&it.for_jobs.id());
         let is_current = self.has_caught_up.load(Relaxed)
             && self.reached.lock().iter().all(|it| it.as_ref().is_some_and(is_logged));

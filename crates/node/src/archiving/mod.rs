@@ -43,7 +43,7 @@ use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Moment, Niceness, NodeId, Position, alarm, certificate_stamp};
 use formers::Formers;
-pub use formers::left_places;
+pub use formers::{left_places, open_left};
 use lending::Lenders;
 pub use places::open_place;
 use places::{Place, Reached};
@@ -289,8 +289,10 @@ impl Archiver {
             self.formers.note_present()?;
             Archive::reach_as_heir(objects, &self.cluster, state.archives(), Raw(rand::random()))
         });
-        // A replica never learns when it could do without one. A full disk is no reason not to archive.
-        if found.is_ok() && state.nodes().get(self.id).is_some() {
+        // A replica's place may be one that no member fills. A full disk is no reason not to archive.
+        let is_member = state.nodes().get(self.id).is_some();
+        let is_filled = |id| state.archives().get(&id).is_some_and(|it| it.tip.is_some());
+        if found.as_ref().is_ok_and(|it| is_member || is_filled(it.for_jobs.id())) {
             let _ = self.formers.note_use(self.upkeep.shared_archives().get(number));
         }
         self.reached.lock()[number] = found.as_ref().ok().cloned();
