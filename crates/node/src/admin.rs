@@ -145,7 +145,8 @@ impl Node {
             }
             Request::ForcedAfter(term) => {
                 let log = &replica()?.log;
-                let first = log.shape().forced().find(|it| it.term > *term);
+                let base = log.base().index;
+                let first = log.shape().forced().find(|it| it.term > *term && it.index > base);
                 let kept = crate::forced::kept_by(first, log);
                 kept.map(|it| json!(it)).map_err(|it| Declined::ForNow(it.to_string()))
             }

@@ -292,7 +292,8 @@ pub fn run(args: &Args) -> Result<()> {
         return Ok(());
     }
     let before = has_forced.then(|| terms.into_values().fold(term, u64::max));
-    match retry("asking what is kept", LEADER_PATIENCE, || cluster.ask_kept(before))? {
+    let kept = retry("asking what is kept", LEADER_PATIENCE, || cluster.ask_kept(before))?;
+    match kept {
         Some((term, block)) if before.is_some_and(|it| it < term) => print(format_args!(
             "the blocks up to {block} are kept. Any later ones from before this start are given up, \
              with their receipts. So are later orders that no archive knew of: check `forewarn orders`"
@@ -303,6 +304,14 @@ pub fn run(args: &Args) -> Result<()> {
              any later ones that there were then were given up"
         )),
         None => {}
+    }
+    let named = kept.map_or(0, |(term, _)| term);
+    let earlier = retry("asking what is kept", LEADER_PATIENCE, || cluster.ask_earlier(named))?;
+    if !earlier.is_empty() {
+        print(format_args!(
+            "earlier forced starts went on after the blocks {earlier:?}. Each gave up any later ones that \
+             there were then, and new blocks have their numbers"
+        ));
     }
     cluster.await_promoted(&promoted, &lost_members)
 }
@@ -372,6 +381,22 @@ impl Cluster {
                 self.ask(&leader, &Request::LastForced)
             }
             first => first,
+        }
+    }
+
+    /// The last block that was kept by each forced start in the leader's log before the `named` term. The run that
+    /// forced one may have been interrupted before it could say.
+    fn ask_earlier(&self, named: u64) -> Result<Vec<u64>, Error> {
+        let ((leader, _), mut after, mut blocks) = (self.find_leader()?, 0, Vec::new());
+        loop {
+            match self.ask::<Option<(u64, u64)>>(&leader, &Request::ForcedAfter(after)) {
+                Ok(Some((term, block))) if after < term && term < named => {
+                    after = term;
+                    blocks.push(block);
+                }
+                Ok(_) | Err(Error::Declined(Declined::ForGood(_))) => return Ok(blocks),
+                Err(error) => return Err(error),
+            }
         }
     }
 

@@ -430,3 +430,24 @@ fn a_run_that_sees_two_forced_starts_names_what_the_first_kept() {
         false => assert!(!said.contains("are kept"), "{said}{error}"),
     }
 }
+
+/// The first run may have been interrupted before it could say so.
+#[test]
+fn a_run_that_forces_again_names_what_the_earlier_starts_kept() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill([4]);
+    let mut kept = Vec::<u64>::new();
+    for _ in 0..3 {
+        cluster.pay(1);
+        cluster.kill(0..4);
+        cluster.run(0..4);
+        let said = eventually("the start is forced", || {
+            let output = cluster.nodes.command(&["resume", "--lost", "4"]).output().unwrap();
+            output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        });
+        let earlier = format!("earlier forced starts went on after the blocks {kept:?}");
+        assert_eq!(said.contains(&earlier), !kept.is_empty(), "{said}");
+        let (block, _) = said.split_once("up to ").unwrap().1.split_once(" are kept").unwrap();
+        kept.push(block.parse().unwrap());
+    }
+}
