@@ -9,7 +9,7 @@ Status: fixed
 
 Archives that 0.5.0 has left this way are found too. A head counts as given up only if the other has a later forced start *and* was written later. Otherwise the archive "holds two histories": a forced start refuses, and says which head is older. A cold start counts that archive as silent, and goes on.
 
-**What is left.** Before `finalize-upgrade` the clock is not used. So if every `remembered` file went back too, the term can still fall short. Until the live chain has a head in that archive, nothing then shows the old one to be given up.
+**What is left.** Before `finalize-upgrade` the clock is not used. So if every `remembered` file went back too, the term can still fall short. Until the live chain has a head in that archive, nothing then shows the old one to be given up. The expected-to-fail test `undated-forced-term`, in `crates/consensus/src/leap/tests.rs`, shows the cause.
 
 **Tests.** `a_history_that_was_given_up_unseen_never_outranks_the_live_one` and `the_operator_chooses_between_heads_whose_terms_and_dates_disagree`, in `crates/cli/tests/rejoin/leaps.rs`.
 

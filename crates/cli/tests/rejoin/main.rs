@@ -13,6 +13,7 @@ mod history;
 mod holders;
 mod holes;
 mod last_copies;
+mod leaps;
 mod links;
 mod members;
 mod missing;

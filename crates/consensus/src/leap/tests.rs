@@ -90,3 +90,11 @@ fn a_node_votes_only_for_a_term_that_is_a_leap_past_the_archives() {
         assert_eq!(voter.status().term == term, is_joined);
     }
 }
+
+/// An order has no time before version 6.
+#[test]
+#[should_panic(expected = "known bug undated-forced-term")]
+fn forced_starts_that_know_nothing_of_each_other_are_in_order_before_the_upgrade_too() {
+    let [earlier, later] = [1, 2].map(|it| request(it, &order(), LogId::default(), vec![]).term);
+    assert!(Force::came_between(earlier, later), "known bug undated-forced-term");
+}
