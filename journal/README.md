@@ -172,7 +172,8 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [leads-about-answers](leads-about-answers.md) | What became of each lead about the core, the state, reads, the record and public bug reports |
 | [leads-about-recovery](leads-about-recovery.md) | What became of each suspected loss in recovery, access and design |
 | [shared-filters](shared-filters.md) | The members share each filter |
-| [seeded-story](seeded-story.md) | A place's life, drawn from a seed |
+| [seeded-story](seeded-story.md) | A ledger's life, drawn from a seed |
+| [leads-about-archives](leads-about-archives.md) | What became of each lead about archives and backups |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What the fixes of 0.6.0 cost |
 
 ## Bugs
