@@ -48,6 +48,8 @@ const SILENCE_WAIT: Duration = Duration::from_secs(1);
 const TURN_WAIT: Duration = Duration::from_secs(3);
 /// For how long a poll's last word is repeated to keepers that are busy.
 const SETTLE_WAIT: Duration = Duration::from_secs(60);
+/// The same for a second try's first order. With its last wait, that is under a balancer's timeout.
+const RECALL_WAIT: Duration = Duration::from_secs(30);
 const TURN_PAUSE: Duration = Duration::from_millis(10);
 const TURN_PAUSE_MAX: Duration = Duration::from_millis(320);
 const NO_CHANGES: &[u8] = b"[]";
@@ -110,11 +112,26 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
 
 /// Has the filter's keeper carry out a call's first order.
 async fn begin(request: &Request<'_>, id: Handle, order: Order) -> Result<Outcome> {
-    let outcome = send(request.api, id, order, Some(request.client)).await?;
-    if order.is_look() {
-        request.note_recalled(id.0);
+    let (api, began) = (request.api, Instant::now());
+    let recalls = order.is_look() && request.has_yet_to_recall(id.0);
+    loop {
+        match send(api, id, order, Some(request.client)).await {
+            // The order may have been carried out, and a third try at another node would then end the filter.
+            Err(error)
+                if recalls
+                    && (error.is_limit() || error.is_unavailable())
+                    && began.elapsed() < RECALL_WAIT
+                    && !api.closing.is_cancelled() =>
+            {
+                sleep(SILENCE_WAIT).await;
+            }
+            Ok(outcome) if recalls => {
+                request.note_recalled(id.0);
+                return Ok(outcome);
+            }
+            outcome => return outcome,
+        }
     }
-    Ok(outcome)
 }
 
 /// The filter whose changes the `call` may take.

@@ -21,9 +21,11 @@ impl Request<'_> {
 
     /// The filter now has again whatever a first try took.
     pub fn note_recalled(&self, filter: U128) {
-        if self.attempt.is_second {
-            self.held.lock().recalled.push(filter);
-        }
+        self.held.lock().recalled.push(filter);
+    }
+
+    pub fn has_yet_to_recall(&self, filter: U128) -> bool {
+        self.is_named_second() && !self.held.lock().recalled.contains(&filter)
     }
 
     /// Whether its sender can tell a filter which try came before this one.
@@ -35,8 +37,7 @@ impl Request<'_> {
     pub(super) fn hides_changes(&self, call: &Call, error: &Error) -> bool {
         self.is_named_second()
             && *error != methods::filter_not_found()
-            && methods::filter_read_by(call)
-                .is_some_and(|it| !self.held.lock().recalled.contains(&it))
+            && methods::filter_read_by(call).is_some_and(|it| self.has_yet_to_recall(it))
     }
 
     /// What the client is told of a call that has failed.

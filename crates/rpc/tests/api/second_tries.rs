@@ -58,3 +58,27 @@ async fn one_that_reaches_too_few_copies_does_not_say_to_poll_again() {
     // The balancer goes on to another node.
     assert_eq!(values(&balanced(&cluster.nodes[1], "a", "again", &poll).await.1["result"]), [1]);
 }
+
+/// Its order may have been carried out, and a third try at another node would then end the filter.
+#[tokio::test]
+async fn one_whose_filters_nodes_are_slow_waits_for_them() {
+    let cluster = Cluster::start(3).await;
+    cluster.script().version = Versions::SIXTH;
+    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
+    let poll = call(1, CHANGES, id.clone());
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    assert_eq!(values(&balanced(&cluster.nodes[0], "a", "first", &poll).await.1["result"]), [1]);
+
+    cluster.script().cut_off = vec![2];
+    let heal = async {
+        // By then a try that does not wait has given up too.
+        for _ in 0..2 {
+            assert_error(&cluster.nodes[2].error(CHANGES, id.clone()).await, -32005, "poll again");
+        }
+        cluster.script().cut_off.clear();
+    };
+    let ((status, reply), ()) =
+        tokio::join!(balanced(&cluster.nodes[2], "a", "again", &poll), heal);
+    assert_eq!(status, 200);
+    assert_eq!(values(&reply["result"]), [1]);
+}
