@@ -1,5 +1,7 @@
 //! At the end of a run with archives: restores a cluster from them, and records what it has.
 
+use std::time::{Duration, Instant};
+
 use alloy_primitives::{B256, U64};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
@@ -39,7 +41,7 @@ pub(super) async fn record(
     trimmed_to: u64,
     last: (u64, B256),
 ) -> Result<()> {
-    let cluster = match injector.restore(trimmed_to.max(clients.corner.opening.block)).await? {
+    let cluster = match restore(injector, trimmed_to.max(clients.corner.opening.block)).await? {
         Ok(block) => {
             let examined = timeout(2 * COMEBACK, examine(clients, block, last)).await;
             Ok(examined.context("the restored cluster does not answer every read")?)
@@ -48,6 +50,28 @@ pub(super) async fn record(
     };
     clients.ports.recorder.put(Event::Restored(Restored { trimmed_to, cluster }));
     Ok(())
+}
+
+/// An archive's own fault may outlast the clients, and `restore` rightly fails meanwhile. The
+/// nodes have stopped, so no wait repairs what an archive lacks.
+async fn restore(injector: &mut Injector, needed: u64) -> Result<Result<u64, String>> {
+    let until = Instant::now() + COMEBACK;
+    loop {
+        let complaints = match injector.restore(needed).await? {
+            Ok(block) => return Ok(Ok(block)),
+            Err(complaints) => complaints,
+        };
+        let (places, all) = (injector.places(), complaints.join("; "));
+        let shows_absence = |complaint: &String| {
+            complaint.contains("Connection refused")
+                || places.iter().any(|it| complaint.contains(&format!("cannot open {it}: No such")))
+        };
+        if !complaints.iter().all(shows_absence) || until < Instant::now() {
+            return Ok(Err(all));
+        }
+        eprintln!("An archive is away, so the restore waits: {all}");
+        sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// Asks until it has every answer. The caller bounds it.

@@ -13,7 +13,7 @@ const REACHED: &str = "goes on from block ";
 impl Injector {
     /// The nodes have stopped. One archive may be behind, so it takes the first that reaches block `needed`.
     /// Returns the last block that the new cluster has, or what each archive lacked.
-    pub async fn restore(&mut self, needed: u64) -> Result<Result<u64, String>> {
+    pub async fn restore(&mut self, needed: u64) -> Result<Result<u64, Vec<String>>> {
         let (places, mut complaints) = (self.places(), Vec::new());
         let seats = &self.nodes[..self.founders];
         let hosts =
@@ -43,11 +43,11 @@ impl Injector {
             self.start_founders().await?;
             return Ok(Ok(block));
         }
-        Ok(Err(complaints.join("; ")))
+        Ok(Err(complaints))
     }
 
     /// A single folder is a volume in which each member has its own archive.
-    fn places(&self) -> Vec<String> {
+    pub fn places(&self) -> Vec<String> {
         match &self.nodes[0].archives[..] {
             [volume] if !volume.contains("://") => {
                 let own = |at: usize| format!("{volume}/node-{}", self.nodes[at].id);
