@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Origin, Request};
-use crate::clients::{Kind, Verdict};
+use super::{Origin, RECOVERING, Request};
+use crate::clients::{Client, Kind, Verdict};
 use crate::error::{Error, Result};
 use crate::limits::INLINE_READS_MAX;
 use crate::methods;
@@ -42,7 +42,7 @@ impl Request<'_> {
             }
             _ => (Kind::Reads, ""),
         };
-        match self.client.require(method.roles, name).and_then(|()| self.charge(kind, advice)) {
+        match self.require(self.client, method).and_then(|()| self.charge(kind, advice)) {
             // The first try may have been let through.
             Err(_) if kind == Kind::Payments && self.attempt.is_second => {
                 Err(methods::unknown_outcome())
@@ -59,7 +59,16 @@ impl Request<'_> {
         }
         // One whose roles have changed goes on as another.
         let successor = roll.clients().find(|it| it.id == self.client.id);
-        successor.unwrap_or(self.client).require(method.roles, method.name)
+        self.require(successor.unwrap_or(self.client), method)
+    }
+
+    /// A recovering node admits by an access that may be old, so it may have taken a sound key for
+    /// a client that has ended since, such as the anonymous one.
+    fn require(&self, client: &Client, method: &Method) -> Result<()> {
+        client.require(method.roles, method.name).map_err(|refusal| match self.ledger {
+            Err(RECOVERING) if client.has_ended() => Error::unavailable(RECOVERING),
+            _ => refusal,
+        })
     }
 
     fn charge(&self, kind: Kind, advice: &str) -> Result<()> {

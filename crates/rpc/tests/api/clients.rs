@@ -11,7 +11,7 @@ use forewarn_rpc::Limits;
 use futures::{SinkExt, StreamExt};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Barrier;
 use tokio::time::{sleep, timeout};
@@ -304,6 +304,30 @@ async fn a_recovering_node_serves_its_monitor_and_sends_a_key_that_it_lacks_else
     cluster.script().recovering = true;
     assert_eq!(metrics(&format!("/{key}")).await, 200);
     assert_eq!([metrics("").await, metrics("/fwk_new").await], [401, 503]);
+}
+
+#[tokio::test]
+async fn a_sound_key_that_a_recovering_node_took_for_anonymous_is_not_told_that_it_has_ended() {
+    let cluster = Cluster::start(1).await;
+    cluster.script().recovering = true;
+    cluster.order(close());
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let body = payments(&mut Wallet::new(0), 1).to_string();
+    let head = format!(
+        "POST /{key} HTTP/1.1\r\nhost: node\r\nconnection: close\r\nexpect: 100-continue\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // It asks for the body once it has admitted the head.
+    timeout(PATIENT, stream.peek(&mut [0])).await.unwrap().unwrap();
+    cluster.script().recovering = false;
+    assert_eq!(node.get("/metrics").await.status(), 401);
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    timeout(PATIENT, stream.read_to_string(&mut reply)).await.unwrap().unwrap();
+    assert!(reply.contains("-32002") && reply.contains("recovering"), "{reply}");
 }
 
 #[tokio::test]
