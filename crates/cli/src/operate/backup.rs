@@ -277,11 +277,19 @@ impl Cluster {
                     "node {id} is at block {own}, and the cluster at {}",
                     head.unwrap_or_default()
                 )),
-                None => Declined::ForGood(format!(
-                    "{} a backup:\n{}",
-                    wanted.map_or("no node can give".into(), |id| format!("node {id} cannot give")),
-                    survey.problems().join("\n")
-                )),
+                None => {
+                    let who = wanted.map(|id| format!("node {id} cannot give"));
+                    let who = who.unwrap_or("no node can give".into());
+                    let why = format!("{who} a backup:\n{}", survey.problems().join("\n"));
+                    // One that restarts is silent for a moment, and then has no data open.
+                    let is_up = |id| {
+                        survey.reports().any(|it| it.0.id == id && it.1.role != Role::Recovering)
+                    };
+                    match wanted.is_some_and(|id| !failed.contains(&id) && !is_up(id)) {
+                        true => Declined::ForNow(why),
+                        false => Declined::ForGood(why),
+                    }
+                }
             };
             Err(why.into())
         })

@@ -79,6 +79,8 @@ struct Resumption<'a> {
     ends: BTreeMap<NodeId, Archived>,
     decrees: Option<Decrees>,
     has_forced: bool,
+    /// Why named members may be running unseen, if that stopped the latest attempt.
+    doubt: Option<String>,
 }
 
 impl Args {
@@ -104,7 +106,18 @@ impl<'a> Resumption<'a> {
             ends: BTreeMap::new(),
             decrees: None,
             has_forced: false,
+            doubt: None,
         }
+    }
+
+    /// A node that starts, restarts or is busy looks silent for a moment. So only a silence that outlasts the
+    /// command's patience is a refusal.
+    fn persist<T>(&mut self, attempt: impl Fn(&mut Self) -> Result<T, Error>) -> Result<T> {
+        let outcome = retry("resuming", LEADER_PATIENCE, || {
+            self.doubt = None;
+            attempt(self)
+        });
+        outcome.map_err(|error| self.doubt.take().map_or(error, |it| anyhow!("resuming: {it}")))
     }
 
     fn look(&mut self) -> (Survey, Census) {
@@ -143,9 +156,9 @@ impl<'a> Resumption<'a> {
             let stays = |id: &&NodeId| !lost.contains(id) || census.voters().contains(id);
             promotion::check_size(members.iter().filter(stays).count())?;
             // What would stop the start anyway must not end the replicas' service first.
-            let is_needed = retry("resuming", LEADER_PATIENCE, || match self.look() {
+            let is_needed = self.persist(|this| match this.look() {
                 (survey, _) if survey.leader().is_some() => Ok(false),
-                (survey, census) => self.weigh(&survey, &census).map(|()| true),
+                (survey, census) => this.weigh(&survey, &census).map(|()| true),
             });
             if is_needed.map_err(|error| anyhow!("{error:#}. {NO_ORDER}"))? {
                 self.cluster.restart_as_newcomers(&self.promoted, lifetime)?;
@@ -173,8 +186,12 @@ impl<'a> Resumption<'a> {
     /// Passes if a forced start would give up only what the operator has named. It changes nothing on any node.
     fn weigh(&mut self, survey: &Survey, census: &Census) -> Result<(), Error> {
         let absent = self.absent(census);
-        if !self.args.lost_are_stopped {
-            survey.check_stopped(census, &absent)?;
+        if !self.args.lost_are_stopped
+            && let Err(doubt) = survey.check_stopped(census, &absent)
+        {
+            self.doubt = Some(doubt);
+            let why = format!("waiting to hear whether any of the nodes {absent:?} runs");
+            return Err(Declined::ForNow(why).into());
         }
         if let Some((id, by)) = census.heard_among(&absent) {
             return Err(Declined::ForNow(format!(
@@ -270,7 +287,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
     let mut resumption = Resumption::new(&cluster, args);
     let lost_members = resumption.prepare()?;
-    let leader = retry("resuming", LEADER_PATIENCE, || resumption.attempt());
+    let leader = resumption.persist(Resumption::attempt);
     let (Archived { term, index, block }, Resumption { has_forced, terms, promoted, .. }) =
         (resumption.furthest(), resumption);
     if index > 0 && leader.is_err() && has_forced {
@@ -334,7 +351,7 @@ pub fn vouch_for_roster(dir: &Path) -> Result<()> {
 impl Survey {
     /// A machine that is silent or was not asked may run a node. So may one that refuses the connection, since a
     /// firewall can do that. Those are let pass only if they could find no majority.
-    fn check_stopped(&self, census: &Census, lost: &[NodeId]) -> Result<(), Declined> {
+    fn check_stopped(&self, census: &Census, lost: &[NodeId]) -> Result<(), String> {
         let (logged, replicas) = (census.logged(), census.all_replicas());
         let is_stopped = |id| {
             self.0.iter().any(|(host, answer)| {
@@ -356,17 +373,17 @@ impl Survey {
         if silent.is_empty() && unheard.len() < logged.majority() {
             return Ok(());
         } else if silent.is_empty() {
-            return Err(Declined::ForGood(format!(
+            return Err(format!(
                 "the nodes {unheard:?} are a majority, and may still give receipts behind a firewall that \
                  rejects connections. A forced start would then fork the chain. Make sure that they \
                  are stopped, and add --lost-are-stopped"
-            )));
+            ));
         }
-        Err(Declined::ForGood(format!(
+        Err(format!(
             "the nodes {silent:?} are silent, and may be part of a majority that still gives \
              receipts. A forced start would then fork the chain, and those receipts would be lost. \
              Repair the network, or make sure that they are stopped and add --lost-are-stopped"
-        )))
+        ))
     }
 }
 

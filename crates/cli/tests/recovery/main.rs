@@ -1,5 +1,6 @@
 //! Real clusters that stop, and start again on old or damaged disks. No receipt may be lost.
 
+mod absences;
 mod cluster;
 mod damage;
 mod disks;
