@@ -66,6 +66,18 @@ impl Chain {
         fs::rename(&was, &is).is_ok().then_some((was, is))
     }
 
+    /// The archives get new blocks. Then all five nodes are stopped, and go back to a snapshot from before those.
+    pub fn put_all_back(&mut self) {
+        (0..5).for_each(|id| self.devnet.end_node(id, Signal::KILL));
+        let (dir, saved) = (self.devnet.dir(), self.devnet.scratch().join("saved"));
+        succeeds(std::process::Command::new("cp").arg("-a").args([&dir, &saved]));
+        (0..5).for_each(|id| self.devnet.start_node(id));
+        (0..5).for_each(|id| self.devnet.wait_until_serving(id));
+        self.outgrow(&[0, 1, 2, 3, 4]);
+        (0..5).for_each(|id| self.devnet.end_node(id, Signal::KILL));
+        fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    }
+
     /// With new disks for the `lost`, all have the old receipts, and they archive and trim new blocks.
     fn goes_on(&mut self, lost: [u8; 2]) {
         for id in lost {
@@ -287,15 +299,8 @@ fn an_attached_volume_gives_its_old_blocks_though_a_log_ends_later() {
 #[test]
 fn members_that_were_all_put_back_wait_for_an_archive_that_is_ahead() {
     let mut chain = Chain::start(5, with_two_archives);
-    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
-    let (dir, saved) = (chain.devnet.dir(), chain.devnet.scratch().join("saved"));
-    succeeds(std::process::Command::new("cp").arg("-a").args([&dir, &saved]));
-    (0..5).for_each(|id| chain.devnet.start_node(id));
-    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
     let before = chain.head();
-    chain.outgrow(&[0, 1, 2, 3, 4]);
-    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
-    fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    chain.put_all_back();
     (0..5).for_each(|id| chain.devnet.start_node(id));
     eventually("they wait", || {
         assert_eq!(chain.devnet.client(0).role()?, "recovering");

@@ -216,14 +216,7 @@ fn the_bare_mount_point_of_a_former_archive_is_not_taken_for_an_empty_one() {
 #[test]
 fn members_that_were_put_back_and_name_no_archive_wait_for_a_former_one_that_is_ahead() {
     let mut chain = Chain::start(5, with_two_archives);
-    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
-    let (dir, saved) = (chain.devnet.dir(), chain.devnet.scratch().join("saved"));
-    succeeds(std::process::Command::new("cp").arg("-a").args([&dir, &saved]));
-    (0..5).for_each(|id| chain.devnet.start_node(id));
-    (0..5).for_each(|id| chain.devnet.wait_until_serving(id));
-    chain.outgrow(&[0, 1, 2, 3, 4]);
-    (0..5).for_each(|id| chain.devnet.end_node(id, Signal::KILL));
-    fs::remove_dir_all(&dir).and_then(|()| fs::rename(saved, dir)).unwrap();
+    chain.put_all_back();
     for id in 0..5 {
         configure(&chain.devnet, id, |it| it.archive.clear());
         chain.devnet.start_node(id);

@@ -88,6 +88,18 @@ impl Chain {
         receipt
     }
 
+    /// After a cold start every node is emptied, and started again. Returns a receipt that only the archives have.
+    fn leave_a_payment_to_the_archives(&mut self) -> serde_json::Value {
+        let receipt = self.archive_a_payment();
+        self.cut_power();
+        self.start_all();
+        self.await_all();
+        self.cut_power();
+        self.empty_all();
+        self.start_all();
+        receipt
+    }
+
     fn assert_has(&self, receipt: &serde_json::Value) {
         let (client, hash) = (self.devnet.client(0), json!([receipt["transactionHash"]]));
         let ask = || client.try_call("eth_getTransactionReceipt", hash.clone()).ok();
@@ -116,13 +128,7 @@ fn a_start_from_the_archives_keeps_orders_that_came_after_earlier_forced_starts(
 #[test]
 fn a_history_that_was_given_up_unseen_never_outranks_the_live_one() {
     let mut chain = Chain::give_up_the_archived_history(0);
-    let receipt = chain.archive_a_payment();
-    chain.cut_power();
-    chain.start_all();
-    chain.await_all();
-    chain.cut_power();
-    chain.empty_all();
-    chain.start_all();
+    let receipt = chain.leave_a_payment_to_the_archives();
     chain.force([0, 0], &[]);
     chain.assert_has(&receipt);
 }
@@ -131,13 +137,7 @@ fn a_history_that_was_given_up_unseen_never_outranks_the_live_one() {
 #[test]
 fn the_operator_chooses_between_heads_whose_terms_and_dates_disagree() {
     let mut chain = Chain::give_up_the_archived_history(-1_800);
-    let receipt = chain.archive_a_payment();
-    chain.cut_power();
-    chain.start_all();
-    chain.await_all();
-    chain.cut_power();
-    chain.empty_all();
-    chain.start_all();
+    let receipt = chain.leave_a_payment_to_the_archives();
     // A power cut may leave a head without its spare, or beside the one that it replaces.
     let mut refusals = 0;
     eventually("the advice leads to a start", || {
