@@ -14,6 +14,7 @@
 //! pages after each return, and the API's pools do before they idle. The figures are in journal/memory.md.
 
 mod arena;
+mod bulk;
 mod large;
 mod spares;
 
@@ -90,6 +91,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if layout.size() >= TIDYING_BYTES_MIN {
             tidy_if_due();
+            bulk::note_allocated(layout.size());
         }
         let brief = forewarn_types::is_brief().then(|| arena::allocate(layout));
         brief.flatten().unwrap_or_else(|| unsafe { Spares.alloc(layout) })
@@ -102,9 +104,11 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe {
-            if arena::owns(block) { arena::free(block) } else { Spares.dealloc(block, layout) }
+        if arena::owns(block) {
+            return unsafe { arena::free(block) };
         }
+        bulk::note_freed(layout.size());
+        unsafe { Spares.dealloc(block, layout) }
     }
 
     #[inline(never)]
