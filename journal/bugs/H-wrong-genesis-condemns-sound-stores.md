@@ -1,5 +1,5 @@
 # A wrong genesis state condemned sound stores, again and again
-Status: fixed, but for reads after a halt
+Status: fixed
 
 **Found by** the state tester, by reading, and then reproduced. A node without sums had a sound store, and an invented balance in its genesis state. Each read of it made the node copy a store, and none was answered.
 
@@ -13,6 +13,6 @@ The audit took a dropped genesis for a passing error, so the check of a retired 
 
 **Tests**, seen to fail first: `a_wrong_genesis_does_not_condemn_sound_stores_for_ever` and `to_the_audit_a_dropped_genesis_is_before_its_history`.
 
-**What is left,** by reading. After a halt, a read at an earlier block takes a key's first value from the genesis state, with no second record. If that node's genesis has gone wrong behind a right checksum since its last copy, so is the answer. `verify` finds it.
+Reads after a halt [have their own scan](W-wrong-genesis-is-served-after-a-halt.md).
 
 **Cost.** A rejoin of a cluster that has not trimmed its log scans the genesis state too.

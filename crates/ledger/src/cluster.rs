@@ -1,6 +1,7 @@
 //! The cluster's state as of the last applied entry. It is saved as the store's annex.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use forewarn_cluster::{ClusterState, Nodes, Order};
 use forewarn_log::LogReader;
@@ -32,7 +33,8 @@ impl Ledger {
         entry: &Entry,
         advance: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let (index, mut state) = (entry.id.index, self.cluster());
+        let (index, before) = (entry.id.index, self.cluster());
+        let mut state = before.clone();
         match &entry.payload {
             Payload::Command(bytes) => {
                 let order = Order::from_bytes(bytes).map_err(unreadable(index))?;
@@ -46,10 +48,16 @@ impl Ledger {
             }
             _ => return advance(),
         }
+        assert!(
+            checksum(&before) == self.0.cluster_checksum.load(SeqCst),
+            "the cluster's state has changed in this node's memory: test the machine's memory"
+        );
         check_version(&state)?;
-        self.store().set_annex(state.to_bytes());
+        let encoded = state.to_bytes();
+        self.store().set_annex(encoded.clone());
         advance()?;
-        self.0.thinned.store(thinned(&state), std::sync::atomic::Ordering::SeqCst);
+        self.0.cluster_checksum.store(crc32fast::hash(&encoded), SeqCst);
+        self.0.thinned.store(thinned(&state), SeqCst);
         self.0.cluster.send_replace(state);
         Ok(())
     }
@@ -63,6 +71,10 @@ pub(crate) fn load(store: &Store, log: &LogReader) -> Result<watch::Sender<Arc<C
     };
     state.set_nodes(nodes_at(log, index));
     check_version(&state).map(|()| watch::Sender::new(state.into()))
+}
+
+pub(crate) fn checksum(state: &ClusterState) -> u32 {
+    crc32fast::hash(&state.to_bytes())
 }
 
 pub(crate) fn thinned(state: &ClusterState) -> u64 {
@@ -83,4 +95,21 @@ fn check_version(state: &ClusterState) -> Result<()> {
 /// The bytes have passed a checksum. A node that skipped them would differ from the others for ever.
 fn unreadable(index: u64) -> impl FnOnce(DecodeError) -> Error {
     move |cause| Error::TooNew { index, cause }
+}
+
+#[test]
+#[should_panic(expected = "the cluster's state has changed in this node's memory")]
+fn no_order_is_applied_to_a_state_that_has_changed_in_memory() {
+    use forewarn_cluster::{Command, Orderer};
+
+    let mut chain = crate::testing::TestChain::default();
+    chain.ledger.0.cluster.send_modify(|state| {
+        let unordered =
+            Order { by: Orderer::Operator, at_ms: 0, command: Command::DropWriteSets(2) };
+        Arc::make_mut(state).apply(1, &unordered).unwrap();
+    });
+    let id = forewarn_types::LogId { term: 1, index: chain.ledger.position().index + 1 };
+    let command = Command::Announce(Versions::SUPPORTED);
+    let order = Order { by: Orderer::Node(0), at_ms: 0, command };
+    chain.commit_entries(&[Entry { id, payload: Payload::Command(order.to_bytes()) }]);
 }

@@ -14,6 +14,7 @@ use forewarn_store::Sparse;
 use forewarn_types::{Key, Value};
 use parking_lot::Mutex;
 
+use crate::first_state::FirstState;
 use crate::tags::Subject;
 use crate::{Error, Folders, Ledger, Order, Result};
 
@@ -27,7 +28,7 @@ pub(crate) struct Doubt {
     /// The last block that the audit doubts.
     audited: AtomicU64,
     /// Opened on first use.
-    genesis: Mutex<Option<Arc<Sparse>>>,
+    genesis: Mutex<Option<Arc<FirstState>>>,
     data_dir: PathBuf,
     disk: Disk,
 }
@@ -51,14 +52,14 @@ impl Doubt {
         self.corrected.store(number, SeqCst);
     }
 
-    fn genesis(&self) -> forewarn_store::Result<Arc<Sparse>> {
+    fn genesis(&self) -> forewarn_store::Result<Arc<FirstState>> {
         let mut genesis = self.genesis.lock();
         if let Some(open) = &*genesis {
             return Ok(open.clone());
         }
         let dir = Folders::new(&self.data_dir).genesis;
         let open = Sparse::open(&dir, self.disk.clone(), GENESIS_INDEX_BYTES)?;
-        Ok(genesis.insert(open.into()).clone())
+        Ok(genesis.insert(FirstState::new(open)).clone())
     }
 }
 
@@ -94,7 +95,11 @@ impl Ledger {
     /// several searches of the index, where the block's own word takes none.
     pub fn written_before(&self, key: &Key, number: u64, priority: Priority) -> Result<Value> {
         let written = self.last_write(key, number, priority)?;
-        match written.map_or_else(|| self.first_value(key, priority), Ok) {
+        let first = || match priority == Priority::Query && self.confirms_reads() {
+            true => self.confirmed_first_value(key),
+            false => self.first_value(key, priority),
+        };
+        match written.map_or_else(first, Ok) {
             // To the audit, that is a write from before this node's history. No later try would find it.
             Err(Error::Store(forewarn_store::Error::Hollow(_))) if priority != Priority::Query => {
                 Err(Error::Doubted { number: number - 1 })
@@ -105,8 +110,18 @@ impl Ledger {
 
     /// From the genesis.
     pub(crate) fn first_value(&self, key: &Key, priority: Priority) -> Result<Value> {
-        let value = self.0.doubt.genesis().and_then(|it| it.get_blocking(key, priority));
+        let value = self.0.doubt.genesis().and_then(|it| it.entries.get_blocking(key, priority));
         Ok(value.map_err(|error| self.store().notice(error))?)
+    }
+
+    /// The same for a client, who gets no other node's check of it.
+    fn confirmed_first_value(&self, key: &Key) -> Result<Value> {
+        let root = self.0.genesis_block.header.state_root;
+        let has_matched = self.0.doubt.genesis().and_then(|it| it.has_matched(root));
+        match has_matched.map_err(|error| self.store().notice(error))? {
+            true => self.first_value(key, Priority::Query),
+            false => Err(Error::Alone { key: *key, cause: Error::UnmatchedGenesis.into() }),
+        }
     }
 
     /// `None` if no block before `number` wrote the key.

@@ -29,6 +29,8 @@ pub enum Error {
     Alone { key: Key, cause: Box<Error> },
     #[error("no block has written it, and the store was made from this node's genesis")]
     OnlyGenesis,
+    #[error("only this node's genesis state has it, and no scan has matched that with its root")]
+    UnmatchedGenesis,
     #[error(
         "historical state before block {through} is not available: an operator has dropped the write \
          sets up to there"

@@ -3,8 +3,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -107,6 +107,8 @@ pub(crate) struct Shared {
     pub searches: crate::logs::Searches,
     decoding: [Mutex<()>; LARGE_DECODES_MAX],
     pub cluster: watch::Sender<Arc<ClusterState>>,
+    /// Of its encoding. The next order's result is saved, and other nodes may take that on trust.
+    pub cluster_checksum: AtomicU32,
     heads: watch::Sender<u64>,
     head_gauge: Gauge,
     transactions_applied: Counter,
@@ -180,6 +182,7 @@ impl Ledger {
         let state = State::start(store, disk, options.cache_bytes, witnessing)?;
         let old_bytes = options.blocks_bytes / OLD_BLOCKS_SHARE;
         let thinned = crate::cluster::thinned(&cluster.borrow());
+        let cluster_checksum = crate::cluster::checksum(&cluster.borrow()).into();
         let shared = Shared {
             genesis_block,
             genesis,
@@ -204,6 +207,7 @@ impl Ledger {
             old_thin: Mutex::new(OldBlocks::new(old_bytes / THIN_BLOCKS_SHARE)),
             links: (0..=options.blocks_bytes / BYTES_PER_LINK).map(|_| u64::MAX.into()).collect(),
             cluster,
+            cluster_checksum,
             heads: watch::Sender::new(position.block),
             head_gauge: metrics::gauge!("forewarn_head"),
             transactions_applied: metrics::counter!("forewarn_transactions_applied_total"),

@@ -19,6 +19,7 @@ mod error;
 mod events;
 mod extracts;
 mod find;
+mod first_state;
 mod folder;
 mod helpers;
 mod history;

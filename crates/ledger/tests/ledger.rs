@@ -267,6 +267,25 @@ fn doubted_old_values_are_not_served() {
 }
 
 #[test]
+fn after_a_halt_a_genesis_value_is_served_only_if_that_state_matches_its_root() {
+    for (held, served) in [(5, Some(slot(5))), (4, None)] {
+        let (chain, key) = (chain_with_wrong_old_values(TestChain::OPTIONS), register_slot(1));
+        let (dir, disk) =
+            (chain.data_dir().join("genesis"), forewarn_disk::Disk::cached().unwrap());
+        let genesis = forewarn_store::Store::open(&dir, disk, Default::default()).unwrap();
+        let rot = Write { key, old: slot(0), new: slot(held) };
+        genesis.apply(genesis.position(), &[rot]).unwrap();
+        genesis.flush().unwrap();
+        drop(genesis);
+        chain.ledger.confirm_reads(|| {});
+        chain.ledger.doubt_through(3);
+        let read = |key| chain.ledger.at(2).unwrap().value(&key);
+        assert_eq!(read(key).ok(), served);
+        assert_eq!(read(register_slot(2)).unwrap(), slot(6));
+    }
+}
+
+#[test]
 fn old_values_before_a_correction_are_not_served_even_after_a_restart() {
     let mut chain = chain_with_wrong_old_values(TestChain::OPTIONS);
     let bytes = seal_correction(chain.ledger.spec(), &chain.ledger.head(), Lattice::default());

@@ -14,6 +14,27 @@ pub struct Tie {
     pub corrected: u64,
 }
 
+/// It may lie in memory for months, and other nodes take a copy on trust. So it has a checksum there too.
+#[derive(Clone)]
+pub struct Annex {
+    bytes: Bytes,
+    checksum: u32,
+}
+
+impl Annex {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { checksum: crc32fast::hash(&bytes), bytes }
+    }
+
+    pub fn sound(&self) -> Bytes {
+        assert!(
+            crc32fast::hash(&self.bytes) == self.checksum,
+            "the store's annex has changed in this node's memory: test the machine's memory"
+        );
+        self.bytes.clone()
+    }
+}
+
 /// Each with the index from which it holds, ascending. Only those that a save could still need.
 pub struct Dated<T>(Vec<(u64, T)>);
 
@@ -43,12 +64,12 @@ impl<T: Clone> Dated<T> {
 impl Store {
     /// As of the last position applied. Empty if none was ever set.
     pub fn annex(&self) -> Bytes {
-        self.shared().annexes.lock().at(self.position().index)
+        self.shared().annexes.lock().at(self.position().index).sound()
     }
 
     /// Makes `annex` part of the next [`Self::apply`]. For the thread that calls that.
     pub fn set_annex(&self, annex: Bytes) {
-        self.shared().annexes.lock().set_next(self, annex);
+        self.shared().annexes.lock().set_next(self, Annex::new(annex));
     }
 
     /// As of the last position applied. A genesis has none, and nor has a store of an earlier release.
@@ -67,4 +88,20 @@ impl Store {
         *self.shared().ties.lock() = Dated::new(Some(tie));
         self.shared().unsaved.lock().touch();
     }
+}
+
+#[test]
+fn an_annex_that_has_changed_in_memory_is_neither_saved_nor_copied() {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    let dir = tempfile::tempdir().unwrap();
+    Store::create(dir.path(), crate::Salt::random()).unwrap();
+    let disk = forewarn_disk::Disk::cached().unwrap();
+    let store = Store::open(dir.path(), disk, Default::default()).unwrap();
+    store.shared().annexes.lock().0[0].1.bytes = "flipped".into();
+    let snapshot = crate::Snapshot::new(store.shared().clone());
+    assert!(catch_unwind(AssertUnwindSafe(|| snapshot.annex())).is_err());
+    store.shared().unsaved.lock().touch();
+    let _ = catch_unwind(AssertUnwindSafe(|| store.shared().save()));
+    assert_eq!(crate::manifest::Manifest::read(dir.path()).unwrap().annex, "");
 }

@@ -97,7 +97,7 @@ impl Shared {
             salt: self.salt,
             position: version.flushed,
             runs: version.runs.iter().map(summarise).collect(),
-            annex: self.annexes.lock().at(version.flushed.index),
+            annex: self.annexes.lock().at(version.flushed.index).sound(),
             legacy: if tie.is_some() { Legacy::default() } else { saved.manifest.legacy.clone() },
             tie,
         };

@@ -17,7 +17,7 @@ use forewarn_types::wire::DecodeError;
 use metrics::gauge;
 use parking_lot::{Condvar, Mutex, RwLock};
 
-use crate::annex::Dated;
+use crate::annex::{Annex, Dated};
 use crate::buffer::Buffer;
 use crate::crowding::Crowding;
 use crate::filter::Directory;
@@ -93,7 +93,7 @@ pub struct Shared {
     pub saved: Mutex<Saved>,
     /// Held while the runs change, and never during a sync. Taken after `saved`.
     pub unsaved: Mutex<Unsaved>,
-    pub annexes: Mutex<Dated<bytes::Bytes>>,
+    pub annexes: Mutex<Dated<Annex>>,
     pub ties: Mutex<Dated<Option<Tie>>>,
     pub before_save: std::sync::OnceLock<Box<dyn Fn(Position) + Send + Sync>>,
     /// A flushed buffer. Reusing it saves the applier a page fault for every 50 writes.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use forewarn_types::{Key, Position, Value};
 
+use crate::annex::Annex;
 use crate::entries::{ABSENT, decode_value};
 use crate::merge::Merge;
 use crate::prefix::{ALL_PREFIXES, prefix_range};
@@ -16,14 +17,14 @@ use crate::{Result, findable, workers};
 /// About how much of the state one thread takes at a time.
 const TASK_BYTES: u64 = 16 << 20;
 /// A scan waits for each read, and a busy disk gives it few turns, so each turn brings all it can.
-const SCAN_CHUNK_BYTES_MIN: usize = 256 << 10;
+pub(crate) const SCAN_CHUNK_BYTES_MIN: usize = 256 << 10;
 
 #[derive(Clone)]
 pub struct Snapshot {
     shared: Arc<Shared>,
     position: Position,
     runs: Vec<Run>,
-    pub annex: bytes::Bytes,
+    annex: Annex,
     pub tie: Option<crate::Tie>,
 }
 
@@ -80,6 +81,10 @@ impl Snapshot {
 
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    pub fn annex(&self) -> bytes::Bytes {
+        self.annex.sound()
     }
 
     /// Visits every live entry on up to `threads` threads, and returns each thread's tally.

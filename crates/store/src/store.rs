@@ -10,7 +10,7 @@ use forewarn_disk::{Disk, DiskModel};
 use forewarn_types::{Key, Position, Write};
 use parking_lot::Mutex;
 
-use crate::annex::Dated;
+use crate::annex::{Annex, Dated};
 use crate::buffer::{Batch, Buffer};
 use crate::filter::Directory;
 use crate::manifest::Manifest;
@@ -97,7 +97,7 @@ impl Store {
             changed: Default::default(),
             closing: Default::default(),
             closed: Default::default(),
-            annexes: Dated::new(manifest.annex.clone()).into(),
+            annexes: Dated::new(Annex::new(manifest.annex.clone())).into(),
             ties: Dated::new(manifest.tie).into(),
             before_save: Default::default(),
             unsaved: Unsaved::new(&manifest).into(),

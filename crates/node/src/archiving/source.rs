@@ -50,7 +50,7 @@ pub fn scan(
 ) -> Result<Stored> {
     snapshot.try_for_each(take).map_err(Error::other)??;
     let corrected = snapshot.tie.map_or(0, |tie| tie.corrected);
-    Ok(Stored { position: snapshot.position(), cluster: snapshot.annex.clone(), corrected })
+    Ok(Stored { position: snapshot.position(), cluster: snapshot.annex(), corrected })
 }
 
 impl Source for Own {
