@@ -13,4 +13,4 @@ The applier compares all of them first. A search that finds no write compares th
 
 A mismatch ends the process. Reading the block again would serve that one client, but the node would go on with memory that it knows to be bad.
 
-**What no node can tell** without doing everything twice: a flip while a block is being decoded or applied, or in a call or a reply under way. The small tables that lead to blocks, such as the filter of a block's written keys, have no checksum either.
+**What no node can tell** without doing everything twice: a flip while a block is being decoded or applied, or in a call or a reply under way. The tables that lead to recent blocks [are covered apart](flipped-bit-in-work-under-way.md).

@@ -83,3 +83,19 @@ fn only_so_much_of_the_code_that_is_read_is_kept() {
     }
     assert_eq!(state.writes.len(), CODE_KEPT_BYTES_MAX / CODE_BYTES);
 }
+
+#[test]
+#[should_panic(expected = "known bug flipped-bit-in-work-under-way")]
+fn a_bit_that_flips_between_two_calls_of_a_trace_gives_the_second_no_wrong_value() {
+    use crate::testing::{TestChain, register_slot};
+
+    let (key, word) = (register_slot(1), alloy_primitives::U256::from);
+    let chain = TestChain::new([(key, Value::slot(word(6)))], TestChain::OPTIONS);
+    let mut state = Overlay::new(chain.ledger.at(0).unwrap());
+    let first = state.get(&key).unwrap();
+    state.writes.get_mut(&key).unwrap().new = Value::slot(word(6 ^ 1));
+    assert!(
+        state.get(&key).is_err() || state.get(&key) == Ok(first),
+        "known bug flipped-bit-in-work-under-way"
+    );
+}

@@ -5,6 +5,8 @@
 //!
 //! The index is a hash table whose chains run from the newest transaction back, through the blocks
 //! themselves. A chain ends where it points into a block that has gone, so nothing is ever removed.
+//!
+//! All this may lie in memory for days. So a flipped bit in a filter is outvoted, and one in a place or a hash ends the node.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -30,13 +32,54 @@ struct Place {
     block: u64,
     index: u32,
     /// The start of its hash, so that a search passes it without a look into its block.
-    mark: [u8; 4],
+    mark: [u8; 3],
+    /// Of all the other bytes.
+    parity: u8,
+}
+
+impl Place {
+    fn new(block: u64, index: u32, mark: [u8; 3]) -> Self {
+        let [a, b, c] = mark;
+        let rest = u64::from(index) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
+        Self { block, index, mark, parity: parity(block ^ rest) }
+    }
+
+    fn sound(self) -> Self {
+        assert_unchanged(Self::new(self.block, self.index, self.mark).parity == self.parity);
+        self
+    }
+}
+
+/// A block's hash, and the parity of its bytes.
+struct Hash(B256, u8);
+
+impl Hash {
+    fn new(hash: B256) -> Self {
+        Self(hash, hash.iter().fold(0, |all, byte| all ^ byte))
+    }
+
+    fn sound(&self) -> B256 {
+        assert_unchanged(Self::new(self.0).1 == self.1);
+        self.0
+    }
+}
+
+fn parity(word: u64) -> u8 {
+    [32, 16, 8].into_iter().fold(word, |word, shift| word ^ word >> shift) as u8
+}
+
+fn assert_unchanged(is_so: bool) {
+    assert!(
+        is_so,
+        "a table of recent blocks has changed in this node's memory: test the machine's memory"
+    );
 }
 
 pub(crate) struct Kept {
     block: Arc<Block>,
-    /// A Bloom filter of the written keys' tags, with all of a tag's bits in one word.
-    written: Box<[u64]>,
+    /// A Bloom filter of the written keys' tags, with all of a tag's bits in one word. Each word is
+    /// there twice, and a bit counts if either has it.
+    written: Box<[[u64; 2]]>,
     /// Once published, what follows each transaction in its chain.
     links: Vec<Place>,
 }
@@ -46,11 +89,16 @@ impl Kept {
     pub fn new(block: Arc<Block>, tags: &[u64]) -> Self {
         const WRITES_PER_WORD: usize = 4;
         let words = block.writes.len() / WRITES_PER_WORD + 1;
-        let mut written = vec![0; words].into_boxed_slice();
+        let mut written = vec![[0; 2]; words].into_boxed_slice();
         for &tag in &tags[..block.writes.len()] {
-            written[word_of(tag, words)] |= bits_of(tag);
+            written[word_of(tag, words)].iter_mut().for_each(|word| *word |= bits_of(tag));
         }
         Self { links: Vec::with_capacity(block.transactions.len()), block, written }
+    }
+
+    fn may_have_written(&self, tag: u64, bits: u64) -> bool {
+        let [word, copy] = self.written[word_of(tag, self.written.len())];
+        (word | copy) & bits == bits
     }
 
     pub fn discard(self) {
@@ -68,7 +116,7 @@ fn chain_of(hasher: &DefaultHashBuilder, hash: &B256, chains: usize) -> usize {
     word_of(hasher.hash_one(hash), chains)
 }
 
-fn mark_of(hash: &B256) -> [u8; 4] {
+fn mark_of(hash: &B256) -> [u8; 3] {
     std::array::from_fn(|at| hash[at])
 }
 
@@ -101,7 +149,7 @@ pub(crate) struct Recent {
     blocks: VecDeque<Kept>,
     position: Position,
     /// Of the blocks up to the head.
-    hashes: VecDeque<B256>,
+    hashes: VecDeque<Hash>,
     /// The newest published transaction of each chain.
     chains: Box<[Place]>,
     /// Seeded at random, because clients can grind their hashes.
@@ -142,13 +190,13 @@ impl Recent {
         let own = block.transactions.iter().map(|it| chain_of(hasher, &it.hash, count));
         own.clone().for_each(|chain| prefetch(&chains[chain]));
         for ((index, chain), included) in (0..).zip(own).zip(&block.transactions) {
-            let place = Place { block: block.number(), index, mark: mark_of(&included.hash) };
+            let place = Place::new(block.number(), index, mark_of(&included.hash));
             links.push(mem::replace(&mut chains[chain], place));
         }
         if self.hashes.len() == HASHES_MAX {
             self.hashes.pop_front();
         }
-        self.hashes.push_back(block.hash);
+        self.hashes.push_back(Hash::new(block.hash));
 
         let mut evicted = Vec::new();
         let bytes_max = self.bytes_max >> u8::from(forewarn_types::is_memory_scarce());
@@ -185,25 +233,29 @@ impl Recent {
 
     pub fn block_hash(&self, number: u64) -> Option<B256> {
         let age = usize::try_from(self.position.block.checked_sub(number)?).ok()?;
-        self.hashes.iter().rev().nth(age).copied()
+        self.hashes.iter().rev().nth(age).map(Hash::sound)
     }
 
     pub fn block_number(&self, hash: &B256) -> Option<u64> {
-        let age = self.hashes.iter().rev().position(|known| known == hash)?;
+        let age = self.hashes.iter().rev().position(|known| known.0 == *hash)?;
+        self.hashes[self.hashes.len() - 1 - age].sound();
         Some(self.position.block - age as u64)
     }
 
     /// In the blocks from `from` on.
     pub fn transaction(&self, hash: &B256, from: u64) -> Option<(Arc<Block>, usize)> {
         let (mut place, first) =
-            (self.chains[chain_of(&self.hasher, hash, self.chains.len())], self.first());
+            (self.chains[chain_of(&self.hasher, hash, self.chains.len())].sound(), self.first());
         while place.block >= first.max(from).max(1) {
             let (kept, index) =
                 (&self.blocks[(place.block - first) as usize], place.index as usize);
-            if place.mark == mark_of(hash) && kept.block.transactions[index].hash == *hash {
-                return Some((kept.block.clone(), index));
+            if place.mark == mark_of(hash) {
+                if kept.block.transactions[index].hash == *hash {
+                    return Some((kept.block.clone(), index));
+                }
+                kept.block.sound_transaction(index);
             }
-            place = kept.links[index];
+            place = kept.links[index].sound();
         }
         None
     }
@@ -218,8 +270,67 @@ impl Recent {
         }
         let bits = bits_of(tag);
         let written = (self.blocks.range((from - first) as usize..))
-            .filter(|kept| kept.written[word_of(tag, kept.written.len())] & bits == bits)
+            .filter(|kept| kept.may_have_written(tag, bits))
             .find_map(|kept| Before::of(&kept.block, key));
         Ok(written.unwrap_or(Before::Unwritten { next: first + self.blocks.len() as u64 }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+    use crate::testing::{TestChain, Wallet, register_slot};
+
+    fn with_one_call() -> (TestChain, Arc<Block>) {
+        let mut chain = TestChain::default();
+        let block = chain.commit([Wallet::new(0).register(1, 7)]);
+        (chain, block)
+    }
+
+    /// It may end the node instead.
+    #[track_caller]
+    fn assert_is_not_false(answer: impl FnOnce() -> bool) {
+        assert!(catch_unwind(AssertUnwindSafe(answer)).unwrap_or(true));
+    }
+
+    #[test]
+    fn a_flipped_bit_of_a_filter_gives_no_later_value() {
+        let (chain, _) = with_one_call();
+        for (copy, bit) in (0..2).flat_map(|copy| (0..64).map(move |bit| (copy, bit))) {
+            let flip = || {
+                let written = &mut chain.ledger.0.recent.write().blocks[1].written;
+                written.iter_mut().for_each(|it| it[copy] ^= 1 << bit);
+            };
+            flip();
+            assert_eq!(
+                chain.ledger.at(0).unwrap().value(&register_slot(1)).unwrap(),
+                Value::Absent
+            );
+            flip();
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_of_a_hash_is_not_shown() {
+        let (chain, block) = with_one_call();
+        chain.ledger.0.recent.write().hashes[1].0[9] ^= 4;
+        assert_is_not_false(|| chain.ledger.block_hash(1) == Some(block.hash));
+        let flipped = chain.ledger.0.recent.read().hashes[1].0;
+        assert_is_not_false(|| chain.ledger.block_by_hash(flipped).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_flipped_bit_of_a_chain_hides_no_transaction() {
+        let flips: [fn(&mut Place); 2] = [|it| it.block ^= 1, |it| it.mark[2] ^= 8];
+        for flip in flips {
+            let (chain, block) = with_one_call();
+            let mut recent = chain.ledger.0.recent.write();
+            flip(recent.chains.iter_mut().find(|it| it.block == 1).unwrap());
+            drop(recent);
+            let hash = block.transactions[0].hash;
+            assert_is_not_false(|| chain.ledger.may_have_transaction_after(0, hash));
+        }
     }
 }
