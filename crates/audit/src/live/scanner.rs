@@ -1,7 +1,7 @@
 //! Scans the store against the state root once a read has met a value that the log can neither confirm nor
 //! contradict, as when it comes from a genesis that was dropped. A store that fails is copied from a peer.
 //!
-//! That is only where every block is checked before it is applied. Elsewhere the root itself may be wrong,
+//! That is only where every block is checked before it is applied, and none has caused a halt. Elsewhere the root itself may be wrong,
 //! and every node would give up a sound store. So such a store is kept, with an alarm, and confirms nothing.
 
 use std::time::{Duration, Instant};
@@ -43,11 +43,9 @@ fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
             tracing::info!("a value had no second record, and a scan finds its store right");
             ledger.note_scan(Scan::Matched);
         }
-        // A wrong block explains that, and the blocks before it must still be read.
-        Err(Error::State { .. }) if ledger.doubted_by_audit() != 0 => {
-            ledger.note_scan(Scan::Useless)
-        }
-        Err(Error::State { .. }) if is_root_checked => {
+        // A wrong block may explain that. So the store is kept, and the scan has shown nothing.
+        Err(Error::State { .. }) if ledger.doubted_by_audit() >= block.max(1) => {}
+        Err(Error::State { .. }) if is_root_checked && ledger.doubted_by_audit() == 0 => {
             tracing::error!("this node's store contradicts its state root");
             ledger.condemn_store();
         }
@@ -58,4 +56,64 @@ fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
         Err(error) => return Err(error),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::U256;
+    use forewarn_ledger::Poll;
+    use forewarn_ledger::testing::{TestChain, register_slot};
+    use forewarn_types::{Value, Write};
+
+    use super::*;
+
+    /// A trimmed node without sums, at block 2. Its peers have none either, and their stores hold whatever its own does.
+    fn among_stores_alike() -> TestChain {
+        let mut chain = TestChain::default();
+        (0..2).for_each(|_| drop(chain.commit([])));
+        forewarn_store::Checkpoint::hollow(&chain.data_dir().join("genesis")).unwrap();
+        chain.ledger.confirm_reads(|| {});
+        let is_majority = |_: &Value, poll| matches!(poll, Poll::All | Poll::Most).then_some(true);
+        chain.ledger.consult_peers(move |_, _, _| Box::new(is_majority));
+        chain.ledger.note_scan(Scan::Awaited);
+        chain
+    }
+
+    fn invent(ledger: &Ledger) {
+        let rot = Write { key: register_slot(1), old: Value::Absent, new: Value::slot(U256::ONE) };
+        ledger.store().apply(ledger.position(), &[rot]).unwrap();
+    }
+
+    fn read(ledger: &Ledger) -> Option<Value> {
+        ledger.at(1).unwrap().value(&register_slot(1)).ok()
+    }
+
+    #[test]
+    fn in_a_halt_and_after_it_a_majority_confirms_only_a_store_that_has_matched_the_root() {
+        for (doubted, is_wrong) in
+            [u64::MAX, 2, 1].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let TestChain { ledger, .. } = &among_stores_alike();
+            ledger.doubt_through(doubted);
+            if is_wrong {
+                invent(ledger);
+            }
+            scan(ledger, true).unwrap();
+            assert_eq!(read(ledger), (!is_wrong).then_some(Value::Absent), "{doubted}");
+            assert!(!ledger.is_unsound());
+            assert_eq!(ledger.root_alarm().is_some(), is_wrong && doubted == 1);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug W23-stores-that-are-wrong-alike")]
+    fn stores_that_go_wrong_alike_after_a_scan_give_no_wrong_read() {
+        let TestChain { ledger, .. } = &among_stores_alike();
+        scan(ledger, true).unwrap();
+        invent(ledger);
+        assert!(
+            read(ledger).is_none_or(|it| it.is_absent()),
+            "known bug W23-stores-that-are-wrong-alike"
+        );
+    }
 }
