@@ -1,5 +1,5 @@
 # Two followers with the same wrong value had a right block withdrawn
-Status: fixed where a second record shows the value to be wrong
+Status: fixed
 
 **Found by** the review of known issues.
 
@@ -13,6 +13,9 @@ Having the other followers outvote the two was rejected by reasoning: a check th
 **Test:** `two_followers_with_the_same_wrong_value_have_no_right_block_withdrawn`, which failed first. Its ledgers now confirm reads, as a node's do.
 `a_corrupt_follower_withdraws_and_rejoins_once_it_is_emptied` needed the follower not to find its own fault, and became `a_corrupt_follower_whose_check_differs_repairs_itself`. A model that wrote neither found both as strict. `state-damaged` keeps its tests with real nodes in `withdrawals.rs` and `rejoin/damage.rs`.
 
-**What is left.** Two nodes with no sums, which are wrong alike in a key that the transaction only reads. Asking the log for every such key could hold up the withdrawal of a wrong block for seconds.
+**Without sums.** That left two nodes which are wrong alike in a key that the transaction only reads. A checker now asks its peers and its log about every key that it has no second record of, up to 256, and begins no more after 3 s.
+`two_followers_without_sums_that_misread_one_key_have_no_right_block_withdrawn` fails without that. Its first form passed either way on a busy machine, since a sound follower always got the share first. So it stops those.
 
-**Cost.** None for a right block. A vote against a wrong one waits for one more run, and one round of reads.
+**What is left.** A wrong key beyond those bounds. Without them, a wide call could hold up the withdrawal of a wrong block for many seconds.
+
+**Cost.** None for a right block. A vote against a wrong one waits for one more run, and one round of reads. Without sums it also waits for those answers.

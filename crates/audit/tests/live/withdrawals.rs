@@ -133,3 +133,23 @@ fn two_followers_with_the_same_wrong_value_have_no_right_block_withdrawn() {
         assert_eq!(replicas.rule_on(&entry), Payload::Pass { through: 1 });
     }
 }
+
+#[test]
+fn two_followers_without_sums_that_misread_one_key_have_no_right_block_withdrawn() {
+    let mut replicas = Replicas::new();
+    // So that no sound follower passes it first.
+    [1, 4].into_iter().for_each(|id| replicas.stop(id));
+    let wrong = [2, 3].map(|id| replicas.chains[id].ledger.clone());
+    for ledger in &wrong {
+        // The call only reads this account. With no code it succeeds all the same.
+        let rot = Write { key: Key::Account(REGISTER), old: Value::Absent, new: Value::Absent };
+        ledger.store().apply(ledger.position(), &[rot]).unwrap();
+        ledger.confirm_reads(|| {});
+    }
+    let entry = replicas.seal(SOUND);
+    replicas.inherit(&entry, false);
+    await_that("both have checked it", || {
+        wrong.iter().all(|it| it.is_unsound()) || !replicas.rulings.1.is_empty()
+    });
+    assert_eq!(replicas.rulings.1.try_recv().ok(), None);
+}

@@ -1,7 +1,7 @@
 //! A thread that checks the pieces of one lane.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use forewarn_check::{Finding, Lineage, Subject, check_header};
 use forewarn_disk::Priority;
@@ -23,6 +23,10 @@ use crate::live::whole::{StateRoots, check_old_values, count, examine};
 
 /// After so many rounds of reads a transaction is still run to find its cold keys. Then it waits for each in turn.
 const GUESSING_ROUNDS: usize = 4;
+/// Before a vote against a transaction, others are asked about so many of its keys. After that time,
+/// those whose turn has not come are left out.
+const ASKED_KEYS_MAX: usize = 256;
+const ASKING_TIME: Duration = Duration::from_secs(3);
 
 pub(super) enum Outcome {
     Passed,
@@ -212,7 +216,13 @@ fn is_own_fault(
     {
         let _ = subject.check(lineage, machine, (applied, &mut state));
     }
-    // Only this one is worth a peer's word or the log's, where this node has no second record.
-    finding.doubted.inspect(|key| drop(ledger.confirm_at(applied, *key)()));
+    // Where this node has no second record, it takes a peer's word or the log's. A wrong block waits meanwhile.
+    let alone = state.read.iter().filter(|key| !ledger.state().has_second_record(key));
+    let asked = finding.doubted.iter().chain(alone).take(ASKED_KEYS_MAX);
+    let reads = Vec::from_iter(asked.map(|key| ledger.confirm_at(applied, *key)));
+    let began = Instant::now();
+    for read in reads.into_iter().take_while(|_| began.elapsed() < ASKING_TIME) {
+        drop(read());
+    }
     ledger.finds_own_fault(state.read)
 }
