@@ -13,13 +13,14 @@ use forewarn_block::{Block, Lattice};
 use forewarn_check::{Lineage, check_header, check_old, check_state_root};
 use forewarn_disk::Priority;
 use forewarn_evm::{Machine, StateView, Unavailable};
+use forewarn_ledger::Error::Doubted;
 use forewarn_ledger::Ledger;
 use forewarn_types::{Key, Value};
 use metrics::counter;
 
 use super::before::Before;
 use crate::execute::check_execution;
-use crate::{Difference, Result};
+use crate::{Difference, Error, Result};
 
 pub(super) fn count(outcome: &'static str) {
     counter!("forewarn_audit_blocks_total", "outcome" => outcome).increment(1);
@@ -47,8 +48,11 @@ pub(super) fn examine_with(
         return Err(Difference::of(block, "it replaces the state root").into());
     }
     // A machine keeps the memory of its largest transaction, so none outlives a block.
-    execute_again(ledger, &mut Machine::new(ledger.spec()), block)?;
-    roots.check(ledger, &Lineage::alone(block.clone()))
+    let executed = execute_again(ledger, &mut Machine::new(ledger.spec()), block);
+    if let Ok(()) | Err(Error::Ledger(Doubted { .. })) = executed {
+        roots.check(ledger, &Lineage::alone(block.clone()))?;
+    }
+    executed
 }
 
 /// `doubted` gets the key that differs.
@@ -64,13 +68,14 @@ pub(super) fn check_old_values(
     for write in &block.writes {
         match ledger.written_before(&write.key, block.number(), Priority::Audit) {
             // It was last written before this node's history.
-            Err(forewarn_ledger::Error::Doubted { .. }) => {}
+            Err(Doubted { .. }) => {}
             held => check_old(block, write, &held?).inspect_err(|_| *doubted = Some(write.key))?,
         }
     }
     Ok(())
 }
 
+/// A block whose word is in doubt, and was taken for want of history, can be found wrong but not right.
 pub(super) fn execute_again(
     ledger: &Ledger,
     machine: &mut Machine,
@@ -78,21 +83,39 @@ pub(super) fn execute_again(
 ) -> Result<()> {
     let lineage = Lineage::alone(block.clone());
     let view = Before::new(ledger, &lineage, Priority::Audit);
-    let mut before = Believing { claimed: ledger.old_values(block).collect(), view };
+    let claimed = ledger.old_values(block).collect();
+    let mut before = Believing { ledger, block, claimed, view, doubt: None };
     let verdict = check_execution(ledger.spec(), machine, &mut before, block);
     before.view.was_exact()?;
-    Ok(verdict?)
+    verdict?;
+    before.doubt.map_or(Ok(()), |doubt| Err(doubt.into()))
 }
 
 /// The state before a block, but for the keys that it writes, where its own word is taken.
 struct Believing<'a> {
+    ledger: &'a Ledger,
+    block: &'a Block,
+    /// Empty if that word is in doubt. It is then taken only for a key that this node's history has no write of.
     claimed: HashMap<Key, Value>,
     view: Before<'a>,
+    doubt: Option<forewarn_ledger::Error>,
 }
 
 impl StateView for Believing<'_> {
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
-        self.claimed.get(key).cloned().map_or_else(|| self.view.get(key), Ok)
+        if let Some(claimed) = self.claimed.get(key) {
+            return Ok(claimed.clone());
+        }
+        let Some(write) = self.block.write(key) else { return self.view.get(key) };
+        match self.ledger.written_before(key, self.block.number(), Priority::Audit) {
+            Ok(value) => Ok(value),
+            Err(doubt @ Doubted { .. }) => {
+                self.doubt = Some(doubt);
+                Ok(write.old.clone())
+            }
+            // The view keeps the error.
+            Err(_) => self.view.get(key),
+        }
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
@@ -133,5 +156,47 @@ impl StateRoots {
         }
         self.0 = Some((lineage.block().hash, lattice));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{Address, U256};
+    use forewarn_ledger::testing::{TestChain, Wallet};
+    use forewarn_types::Account;
+
+    use super::*;
+
+    const PAYEE: Address = Address::repeat_byte(7);
+
+    fn with_balance(wei: u64) -> TestChain {
+        let account = Account { balance: U256::from(wei), ..Account::default() };
+        TestChain::new([(Key::Account(PAYEE), Value::Account(account))], TestChain::OPTIONS)
+    }
+
+    /// What a halted follower that has dropped its genesis finds of a payment. The payee had 5 wei.
+    fn examine_payment(leaders_balance: u64, extra_gas: u64) -> Result<()> {
+        let (mut calls, writes) =
+            with_balance(leaders_balance).execute([Wallet::new(0).pay(PAYEE, 1)]);
+        calls[0].outcome.gas_used += extra_gas;
+        let mut follower = with_balance(5);
+        let block = follower.commit_results(calls, writes);
+        forewarn_store::Checkpoint::hollow(&follower.data_dir().join("genesis")).unwrap();
+        follower.ledger.doubt_through(u64::MAX);
+        examine(&follower.ledger, &block)
+    }
+
+    #[test]
+    fn in_a_halt_a_block_with_keys_from_before_the_log_can_be_found_wrong_but_not_right() {
+        let [wrong, right] = [1, 0].map(|extra_gas| examine_payment(5, extra_gas));
+        assert!(matches!(wrong, Err(Error::Difference(_))), "{wrong:?}");
+        assert!(matches!(right, Err(Error::Ledger(Doubted { .. }))), "{right:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug halt-on-a-trimmed-cluster")]
+    fn in_a_halt_a_wrong_old_value_from_before_the_log_is_found() {
+        let is_found = matches!(examine_payment(4, 0), Err(Error::Difference(_)));
+        assert!(is_found, "known bug halt-on-a-trimmed-cluster");
     }
 }
