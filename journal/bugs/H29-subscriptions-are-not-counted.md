@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `subscriptions_and_filters_count_in_the_budget_until_they_end`.
 
 **Cost.** A client has room for fewer than 16,384 subscriptions if each has over six terms. With both kinds full, which takes two clients, a node refuses large reads.
+`two_clients_that_fill_both_rooms_leave_a_third_room_for_a_large_read` is expected to fail.

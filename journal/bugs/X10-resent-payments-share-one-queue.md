@@ -10,3 +10,4 @@ Status: fixed
 **Test.** `one_clients_queue_of_searches_holds_up_no_other`, which came with the queue. No script shows it.
 
 **Cost.** Eight bytes for each call. One replica's clients still share a queue.
+No test shows that, nor that clients share a folder's 16 requests. Neither queue is told whose request it has, so a test could not name two clients.

@@ -9,6 +9,7 @@ Status: fixed for calls under revm
 A cued checker first reads the code of the cue's accounts together. The report proposed to rehearse all such calls, which would have put every payroll through four threads.
 
 **What is left** (reasoned). A cue may be lost, and a stand-in gets none. Nor is one sent for a call that ran as a program, or for many calls of under 64 levels each.
+For the last, `a_checker_is_told_the_keys_of_many_short_walks_that_only_the_leader_has_cached` is expected to fail.
 
 **Tests.** `a_checker_is_told_the_keys_of_a_long_walk_that_only_the_leader_has_cached` fails with the fix taken out. The checker's own reads have only the tester's script.
 

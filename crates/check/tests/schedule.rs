@@ -225,3 +225,18 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug check-that-ends-its-checkers")]
+fn a_share_whose_every_checker_dies_without_a_word_has_its_block_withdrawn() {
+    let (mut story, mut alive) = (Story::new(0), vec![2, 3, 4]);
+    for at in [10, 20, 30] {
+        let [stand_in] = story.stand_ins(at, &alive)[..] else { panic!("nobody stands in") };
+        alive.retain(|id| *id != stand_in);
+    }
+    // They start again, and it must not go round once more.
+    story.stand_ins(40, &[]);
+    story.stand_ins(50, &FOLLOWERS);
+    let wrong = story.schedule.wrong(story.now);
+    assert_eq!(wrong, Some(mark(1)), "known bug check-that-ends-its-checkers");
+}

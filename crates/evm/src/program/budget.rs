@@ -82,3 +82,16 @@ impl Budget {
         [(NODE, &self.node), (FUNCTION, function), (SHAPE, shape)]
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug X9-lessons-have-no-limit")]
+fn one_contracts_endless_new_functions_leave_another_its_first_trace() {
+    let (budget, shape) =
+        (Budget::new(), |it: u32| Shape { selector: it.to_be_bytes(), data_bytes: 4 });
+    let [flooded, other] = [1, 2].map(Address::repeat_byte);
+    // None of their paths is ever used.
+    for shape in (0..).map(shape).take(10_000).take_while(|it| budget.allows(*it, flooded)) {
+        budget.charge(shape, flooded, 100_000, true);
+    }
+    assert!(budget.allows(shape(0), other), "known bug X9-lessons-have-no-limit");
+}

@@ -125,3 +125,28 @@ fn a_checker_is_told_the_keys_of_a_long_walk_that_only_the_leader_has_cached() {
         assert!(links.skip(64).all(|it| told.contains(&slot(it))), "{length}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug X9-checker-reads-one-key-at-a-time")]
+fn a_checker_is_told_the_keys_of_many_short_walks_that_only_the_leader_has_cached() {
+    use forewarn_types::Value;
+
+    use crate::cluster::slot;
+
+    const CALLS: u64 = 20;
+    // Follows slots from the one that its data names, until one is empty.
+    let walk = hex!("5f35 5b 54 80 600257 00");
+    let links = |call: u64| (1..50).map(move |it| 0x100000 * call + it);
+    let lists = (1..=CALLS).flat_map(links).map(|it| (slot(it), Value::slot(U256::from(it + 1))));
+    let mut cluster = Cluster::with_state(&walk, 1, lists);
+    for call in 1..=CALLS {
+        cluster.send(0, |wallet| {
+            let first = U256::from(0x100000 * call + 1).to_be_bytes::<32>();
+            let raw = wallet.sign(CONTRACT.into(), U256::ZERO, &first);
+            check(wallet, raw)
+        });
+    }
+    cluster.settle_receipted();
+    let is_told = !cluster.rig.desk.foretold.is_empty();
+    assert!(is_told, "known bug X9-checker-reads-one-key-at-a-time");
+}

@@ -379,3 +379,17 @@ impl From<Holder> for (NodeId, u32, u64) {
         (node, run, copy)
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug H29-subscriptions-are-not-counted")]
+fn two_clients_that_fill_both_rooms_leave_a_third_room_for_a_large_read() {
+    let (filters, mut kept) = (Filters::new(0), Vec::new());
+    for room in [&filters.own_room, &filters.copies_room] {
+        for client in [1, 2].map(ClientId) {
+            let reserve = || room.reserve(client, 0, 64 << 10, &filters.budget).ok();
+            kept.extend(std::iter::from_fn(reserve));
+        }
+    }
+    let fits = filters.budget.share().hold().grow(1 << 20, crate::budget::Claim::Read);
+    assert!(fits, "known bug H29-subscriptions-are-not-counted");
+}
