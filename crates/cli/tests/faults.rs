@@ -32,12 +32,28 @@ fn changes_of_members_among_other_faults_break_no_promise() {
 
 #[test]
 #[ignore = "needs libfaketime"]
+fn wrong_clocks_among_every_other_kind_break_no_promise() {
+    let kinds = "kill,stop,stall,pause,partition,mute,deafen,bridge,roll-back,empty,flip,blackout,\
+                 amnesia,clock,boot-clock,resize,replace";
+    breaks_no_promise(&format!("--faults 17 --seed 1 --fault-kinds {kinds}"), 17);
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
 fn one_fault_of_every_kind_breaks_no_promise() {
     breaks_no_promise("--faults 27 --replicas 1 --seed 1", 27);
 }
 
 #[test]
 fn changes_of_rules_among_other_faults_break_no_promise() {
+    breaks_no_promise(
+        "--faults 14 --seed 1 --fault-kinds rules,rules,rules,kill,partition,roll-back,blackout",
+        5,
+    );
+}
+
+#[test]
+fn a_whole_round_of_changes_of_rules_among_other_faults_breaks_no_promise() {
     breaks_no_promise(
         "--faults 21 --seed 1 --fault-kinds rules,rules,rules,kill,partition,roll-back,blackout",
         5,
