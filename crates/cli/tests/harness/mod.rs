@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test executable uses a part")]
 
 pub mod admin;
+pub mod lines;
 mod pauses;
 mod ports;
 mod process;

@@ -8,23 +8,7 @@ mod limits;
 mod read_faults;
 mod repairs;
 
-use std::process::Command;
-
 use alloy_primitives::Address;
-use harness::{Devnet, Wallet, eventually, forewarn, succeeds};
+use harness::lines::{CLUSTER, from, run};
+use harness::{Devnet, Wallet, eventually, succeeds};
 use serde_json::json;
-
-/// The folder that has the authority's key.
-const CLUSTER: &str = "cluster";
-
-/// A command from an operator's folder. That, and its other paths, are in the test's own.
-fn from(devnet: &Devnet, folder: &str, line: &str) -> Command {
-    let mut command = forewarn(line.split(' '));
-    command.args(["--dir", folder]).current_dir(devnet.scratch());
-    command
-}
-
-#[track_caller]
-fn run(devnet: &Devnet, line: &str) -> String {
-    succeeds(&mut from(devnet, CLUSTER, line))
-}

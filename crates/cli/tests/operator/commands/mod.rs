@@ -4,23 +4,9 @@ mod access;
 mod page;
 mod room;
 
-use crate::harness::{fails, forewarn, write_genesis};
+use crate::harness::lines::{CLUSTER, from, run};
+use crate::harness::{fails, write_genesis};
 use crate::*;
-
-/// The folder that has the authority's key.
-const CLUSTER: &str = "cluster";
-
-/// A command from an operator's folder. That, and its other paths, are in the test's own.
-fn from(devnet: &Devnet, folder: &str, line: &str) -> Command {
-    let mut command = forewarn(line.split(' '));
-    command.args(["--dir", folder]).current_dir(devnet.scratch());
-    command
-}
-
-#[track_caller]
-fn run(devnet: &Devnet, line: &str) -> String {
-    succeeds(&mut from(devnet, CLUSTER, line))
-}
 
 /// Its standard error, if it fails.
 fn error_of(command: &mut Command) -> Option<String> {
