@@ -13,4 +13,13 @@ Status: fixed
 A longer time would only have put that off to a worse moment. Addresses work as before.
 
 **Open: the file needs `/etc/resolv.conf`.** The tester of this fix found that HAProxy does not start without one, even for a list of addresses, and says so. The file and the manual name the line to delete.
-HAProxy's `.if` cannot test for a file, and a fixed `nameserver` beside that line does not help. Its built-in resolver was rejected by reasoning, since 30 s without DNS would then drop every node. No test shows this, since hiding that file takes root.
+No configuration of HAProxy 2.6 was found that mends it:
+
+| Tried | Result |
+|---|---|
+| `.if` | It cannot test for a file |
+| A fixed `nameserver` beside that line | The missing file is still fatal |
+| HAProxy's built-in `resolvers default` | With no file that section does not exist, so it does not start either. With one, its node was dropped about 30 s after DNS fell silent. The shipped file still served after 49 s |
+| Resolvers only on request (reasoned) | An operator who lists names, and does not ask, has this page's first bug again |
+
+**Test**, expected to fail: "HAProxy takes the shipped file on a machine with no resolv.conf". It hides `/etc` in a mount namespace of its own.

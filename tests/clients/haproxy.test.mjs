@@ -2,11 +2,13 @@
 // cluster of its own, whose nodes it kills.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { connect as dial, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
 import { keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -70,6 +72,20 @@ test("it follows a node's name to a new address", async (t) => {
   host = 77;
   await until("the new address", async () => hasMoved);
   await until("an answer from there", () => rpc(balancer, "eth_blockNumber").catch(() => null));
+});
+
+test("known bug: HAProxy takes the shipped file on a machine with no resolv.conf", () => {
+  const shipped = fileURLToPath(new URL("../../packaging/haproxy.cfg", import.meta.url));
+  // Only this process sees the empty folder.
+  const check = (setUp) => {
+    const script = `program=$(command -v haproxy); mount -t tmpfs none /etc; ${setUp}; exec "$program" -c -f "$0"`;
+    return spawnSync("unshare", ["--map-root-user", "--mount", "sh", "-ec", script, shipped], { encoding: "utf8" });
+  };
+  const [sound, bare] = ["echo nameserver 127.0.0.1 >/etc/resolv.conf", "true"].map(check);
+  assert.equal(sound.status, 0, sound.stderr);
+  // Expected to fail, and so itself fails once the bug is gone.
+  assert.throws(() => assert.equal(bare.status, 0, "known bug H30-resolv-conf"), /known bug H30-resolv-conf/);
+  assert.match(bare.stderr, /resolv\.conf/);
 });
 
 test("a subscription works through it", async () => {
