@@ -139,3 +139,27 @@ fn an_introduction_that_was_meant_for_one_node_holds_up_no_other() {
     };
     assert!(is_held_up(dialled) && !is_held_up(other));
 }
+
+#[test]
+#[should_panic(expected = "known bug overheard-introduction")]
+fn an_introduction_that_is_overheard_and_repeated_holds_no_node_up() {
+    let authority = crate::Authority::generate().unwrap();
+    let [dialler, node] =
+        [0, 1].map(|id| crate::Keyring::new(id, authority.issue(id).unwrap()).unwrap());
+    let cluster = dialler.roots().trust.cluster;
+    let tls = introducing(&dialler.tls().client, (1, 7), &cluster);
+    let mut client = rustls::ClientConnection::new(tls, crate::certificate::node_name(1)).unwrap();
+    let mut flight = Vec::new();
+    client.write_tls(&mut flight).unwrap();
+    let hear = || {
+        let (ear, tls) = Ear::on(&node.tls().server);
+        let mut server = rustls::ServerConnection::new(tls).unwrap();
+        server.read_tls(&mut &flight[..]).unwrap();
+        server.process_new_packets().unwrap();
+        ear
+    };
+    let (_honest, repeated) = (hear(), hear());
+    let refusal = rustls::Error::AlertReceived(AlertDescription::CertificateRevoked);
+    let is_held_up = repeated.is_rebuff(&refusal, &node.subject(), &cluster);
+    assert!(!is_held_up, "known bug overheard-introduction");
+}

@@ -226,6 +226,18 @@ mod tests {
         assert_eq!(dates, [0, 3000, 3000, 2000, 4500].map(at));
     }
 
+    /// A machine that was frozen whole shows the same times, for bytes of any age.
+    #[test]
+    #[should_panic(expected = "known bug undated-at-a-pauses-end")]
+    fn a_late_repeat_that_comes_as_a_hold_up_ends_is_known_to_be_late() {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut beats = Beats::new(start, (start, start));
+        beats.beat(at(4000));
+        let earliest = beats.earliest_received(at(3900), at(4001));
+        assert!(earliest > at(2000), "known bug undated-at-a-pauses-end");
+    }
+
     #[test]
     fn bytes_are_as_old_as_the_hold_up_in_which_they_may_have_come() {
         let start = Instant::now();

@@ -96,3 +96,15 @@ fn those_who_take_all_that_they_can_leave_places_for_others() {
     drop(held);
     assert!(matches!(&*places.held.lock(), (0, all) if all.is_empty()));
 }
+
+#[test]
+#[should_panic(expected = "known bug many-addresses-fill-a-node")]
+fn a_hundred_addresses_that_take_all_that_they_can_leave_a_place_for_another() {
+    let places = Places::new(16_384);
+    let take = |host: u8| {
+        let holder = Holder::at([192, 0, 2, host].into());
+        Some(places.blank()).and_then(|mut it| it.charge(holder).then_some(it))
+    };
+    let _held = Vec::from_iter((0..100).flat_map(|host| std::iter::from_fn(move || take(host))));
+    assert!(take(100).is_some(), "known bug many-addresses-fill-a-node");
+}

@@ -170,6 +170,19 @@ async fn each_role_has_its_own_methods() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug pay-reads-balances")]
+async fn a_client_that_may_only_pay_learns_no_balance_of_another() {
+    let (cluster, [own, other]) = (closed(1).await, [0, 1].map(|it| Wallet::new(it).address));
+    let key = add(&cluster, "bank", &[Pay], [0, 0]);
+    // Returns the other's balance.
+    let code = format!("0x73{other:x}315f5260205ff3");
+    let trial = json!([{"from": own, "input": code, "gasPrice": "0x7"}, "latest"]);
+    let answer = ask(&cluster.nodes[0], &key, "eth_call", trial).await;
+    let balance = format!("0x{:064x}", forewarn_ledger::testing::BALANCE);
+    assert_ne!(answer["result"], balance, "known bug pay-reads-balances");
+}
+
+#[tokio::test]
 async fn a_quota_counts_each_call_and_runs_none_that_it_refuses() {
     let cluster = closed(1).await;
     let (node, mut wallet, began) = (&cluster.nodes[0], Wallet::new(0), Instant::now());

@@ -134,6 +134,18 @@ async fn a_poll_that_a_proxy_has_read_is_settled_by_a_reset_in_place_of_its_ackn
     }
 }
 
+/// The node gets the same packets as for a client that has read the reply.
+#[tokio::test]
+#[should_panic(expected = "known bug proxy-drops-a-reply")]
+async fn a_poll_whose_reply_a_proxy_has_dropped_loses_nothing_in_silence() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let id = json!([node.ask("eth_newFilter", json!([{}])).await]);
+    cluster.commit([Wallet::new(0).register(0, 1)]);
+    poll_and_reset(node, &id, "Via: a").await;
+    assert_ne!(poll(node, &id).await, Ok(json!([])), "known bug proxy-drops-a-reply");
+}
+
 #[tokio::test]
 async fn a_poll_that_a_client_has_read_is_not_given_again_after_a_reset() {
     let cluster = Cluster::start(1).await;

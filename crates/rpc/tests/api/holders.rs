@@ -273,6 +273,25 @@ async fn a_poll_whose_last_word_reaches_nobody_before_a_stop_gives_it_after_the_
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug late-last-word")]
+async fn a_filter_waits_for_a_node_that_has_stopped_with_a_polls_last_word() {
+    let (mut cluster, id) = start(3, 0).await;
+    let (reply, gate) = poll_slowly(&cluster, &id).await;
+    cluster.script().partitioned = true;
+    gate.wait().await;
+    assert_eq!(values(&reply.await.unwrap()[0]["result"]), [1]);
+    cluster.nodes[1].stop().await.unwrap().unwrap();
+    cluster.script().partitioned = false;
+    sleep(Duration::from_secs(6)).await;
+    // A new keeper counts the silence afresh.
+    for _ in 0..20 {
+        let answer = cluster.nodes[0].try_ask(CHANGES, id.clone()).await;
+        let is_ended = answer.is_err_and(|it| it["message"] == "filter not found");
+        assert!(!is_ended, "known bug late-last-word");
+    }
+}
+
+#[tokio::test]
 async fn a_replica_gets_past_any_minority_of_keepers_that_it_cannot_reach() {
     let cluster = Cluster::start(10).await;
     // It is no member, and so greets none.

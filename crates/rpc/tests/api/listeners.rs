@@ -70,6 +70,20 @@ async fn a_past_that_is_too_much_for_one_answer_comes_over_several_polls() {
     }
 }
 
+/// web3j begins so, and ends at any error.
+#[tokio::test]
+#[should_panic(expected = "known bug long-past-ends-web3j")]
+async fn a_listener_that_first_asks_for_all_logs_gets_a_past_of_any_length() {
+    let cluster = with_two_logs_a_query().await;
+    let node = &cluster.nodes[0];
+    log(&cluster, &mut Wallet::new(0), 1..=3);
+    let id = json!([node.ask("eth_newFilter", json!([{"fromBlock": "0x0"}])).await]);
+    let past = node.try_ask(ALL, id).await;
+    past.iter().for_each(|logs| assert!([1, 2, 3].starts_with(&values(logs))));
+    let is_too_long = past.is_err_and(|it| it.to_string().contains("more than 2"));
+    assert!(!is_too_long, "known bug long-past-ends-web3j");
+}
+
 #[tokio::test]
 async fn polls_go_on_from_the_answer_to_a_balancers_second_try() {
     let (cluster, mut wallet) = (Cluster::start(2).await, Wallet::new(0));
