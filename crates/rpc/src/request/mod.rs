@@ -68,6 +68,8 @@ pub(crate) struct Request<'a> {
     pub batch: Option<Batch>,
     /// Or why the request is not served.
     ledger: std::result::Result<Ledger, &'static str>,
+    /// It was admitted while the node was recovering, by an access that may be old.
+    is_client_doubted: bool,
     head: OnceCell<Option<Head>>,
     caught_up: OnceCell<bool>,
     /// Whether a call may need `head` to be current, in which case it must wait for a leader.
@@ -115,6 +117,7 @@ impl<'a> Request<'a> {
             refuses_stale: false,
             batch: None,
             ledger: api.backend.ledger().ok_or(RECOVERING),
+            is_client_doubted: false,
             head: OnceCell::new(),
             caught_up: OnceCell::new(),
             strict: false,
@@ -140,7 +143,7 @@ impl<'a> Request<'a> {
 
     /// Keeps the chain from a request that was admitted while the node was recovering.
     pub fn keep_recovering(&mut self) {
-        self.ledger = Err(RECOVERING);
+        (self.ledger, self.is_client_doubted) = (Err(RECOVERING), true);
     }
 
     /// Empty if the body holds only notifications.

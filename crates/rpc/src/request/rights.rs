@@ -42,13 +42,25 @@ impl Request<'_> {
             }
             _ => (Kind::Reads, ""),
         };
-        match self.require(self.client, method).and_then(|()| self.charge(kind, advice)) {
+        match self.permit_roles(method).and_then(|()| self.charge(kind, advice)) {
             // The first try may have been let through.
             Err(_) if kind == Kind::Payments && self.attempt.is_second => {
                 Err(methods::unknown_outcome())
             }
             verdict => verdict,
         }
+    }
+
+    /// A change of roles may have come since the request was admitted. Only the new ones refuse it for good.
+    fn permit_roles(&self, method: &'static Method) -> Result<()> {
+        self.require(self.client, method).or_else(|refusal| {
+            if !self.client.has_ended() {
+                return Err(refusal);
+            }
+            self.permit_still(method)?;
+            Err(self
+                .put_off("the client's roles have just changed, and this call has not run; retry"))
+        })
     }
 
     /// A read may have waited for this node to catch up, and so show blocks from after an order that ended its right.
@@ -62,13 +74,16 @@ impl Request<'_> {
         self.require(successor.unwrap_or(self.client), method)
     }
 
-    /// A recovering node admits by an access that may be old, so it may have taken a sound key for
-    /// a client that has ended since, such as the anonymous one.
+    /// A recovering node may not know of a role, or may have taken a sound key for a client that has ended
+    /// since, such as the anonymous one.
     fn require(&self, client: &Client, method: &Method) -> Result<()> {
-        client.require(method.roles, method.name).map_err(|refusal| match self.ledger {
-            Err(RECOVERING) if client.has_ended() => Error::unavailable(RECOVERING),
-            _ => refusal,
-        })
+        let verdict = client.require(method.roles, method.name);
+        verdict.map_err(|it| if self.is_client_doubted { self.put_off(RECOVERING) } else { it })
+    }
+
+    fn put_off(&self, cause: &'static str) -> Error {
+        self.hand_back();
+        Error::unavailable(cause)
     }
 
     fn charge(&self, kind: Kind, advice: &str) -> Result<()> {

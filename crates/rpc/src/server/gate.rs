@@ -125,18 +125,24 @@ impl Server {
             Some(client) if matches!(head.target, Target::Get(_)) => client
                 .require(&[ClientRole::Monitor], "this page")
                 .map(|()| client)
-                .map_err(|error| Response::refusal(StatusCode::FORBIDDEN, error).into()),
+                .map_err(|error| match is_current {
+                    true => Response::refusal(StatusCode::FORBIDDEN, error).into(),
+                    false => unsure(),
+                }),
             Some(client) => Ok(client),
         };
         (client.map(|client| Pass { client: client.clone(), is_current }), readers)
     }
 }
 
-/// Unless it `is_sure`, an order that this node has yet to apply may let the request in, and so may another node.
+/// An order that this node has yet to apply may let the request in, and so may another node.
+fn unsure() -> Box<Response> {
+    Response::refusal(StatusCode::SERVICE_UNAVAILABLE, Error::unavailable(RECOVERING)).into()
+}
+
 fn refuse(status: StatusCode, reason: &'static str, cause: &str, is_sure: bool) -> Box<Response> {
     if !is_sure {
-        return Response::refusal(StatusCode::SERVICE_UNAVAILABLE, Error::unavailable(RECOVERING))
-            .into();
+        return unsure();
     }
     counter!("forewarn_rpc_denied_total", "reason" => reason).increment(1);
     let refusal = Response::refusal(status, Error::unauthorized(cause));

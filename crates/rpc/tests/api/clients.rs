@@ -344,6 +344,59 @@ async fn a_sound_key_that_a_recovering_node_took_for_anonymous_is_not_told_that_
 }
 
 #[tokio::test]
+async fn a_recovering_node_refuses_no_role_that_it_may_not_have_heard_of() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Read], [0, 0]));
+    assert_eq!(ask(node, &key, "eth_chainId", json!([])).await["result"], "0x539");
+    cluster.script().recovering = true;
+    cluster.order(Command::ChangeClient("bank".into(), terms(&[Pay, Read, Monitor], [0, 0])));
+    let answer = reply(post(node, &key, &payments(&mut Wallet::new(0), 1))).await;
+    assert_error(&answer[0]["error"], -32002, "recovering");
+    assert_eq!(node.get(&format!("/{key}/metrics")).await.status(), 503);
+}
+
+/// The response to a request whose head is admitted before the node has applied what happens `meanwhile`.
+async fn overtaken(node: &Node, key: &str, body: &Value, meanwhile: impl FnOnce()) -> String {
+    let (body, mut response) = (body.to_string(), String::new());
+    let head = format!(
+        "POST /{key} HTTP/1.1\r\nhost: node\r\nconnection: close\r\nexpect: 100-continue\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut stream = sent(node, head.as_bytes()).await;
+    timeout(PATIENT, stream.peek(&mut [0])).await.unwrap().unwrap();
+    meanwhile();
+    assert_eq!(node.get("/metrics").await.status(), 401);
+    stream.write_all(body.as_bytes()).await.unwrap();
+    timeout(PATIENT, stream.read_to_string(&mut response)).await.unwrap().unwrap();
+    response
+}
+
+/// web3.py asks for it after each payment, and asks again only after HTTP 503.
+#[tokio::test]
+async fn a_call_for_the_chains_id_that_outlasts_a_recovery_is_not_told_that_its_key_has_ended() {
+    let cluster = Cluster::start(1).await;
+    cluster.script().recovering = true;
+    cluster.order(close());
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let response = overtaken(node, &key, &chain_id(), || cluster.script().recovering = false).await;
+    assert!(response.contains("HTTP/1.1 503") && response.contains("-32002"), "{response}");
+}
+
+#[tokio::test]
+async fn a_payment_that_a_change_of_roles_overtakes_is_refused_for_good_only_by_the_new_ones() {
+    let cluster = closed(1).await;
+    let (node, key) = (&cluster.nodes[0], add(&cluster, "bank", &[Pay], [0, 0]));
+    let payment = payments(&mut Wallet::new(0), 1);
+    for (roles, code) in [(&[Pay, Read][..], -32002), (&[Read], 4100)] {
+        let order = Command::ChangeClient("bank".into(), terms(roles, [0, 0]));
+        let response = overtaken(node, &key, &payment, || cluster.order(order)).await;
+        assert!(response.contains(&format!("\"code\":{code},")), "{response}");
+    }
+    assert_eq!(cluster.script().last_timeout, None, "a payment was taken");
+}
+
+#[tokio::test]
 async fn a_storm_with_no_quota_is_slowed_and_never_refused_while_another_client_pays_and_reads() {
     let (cluster, mut wallet) = (closed(1).await, Wallet::new(0));
     let [storm, bank] = ["storm", "bank"].map(|name| add(&cluster, name, &ClientRole::ALL, [0, 0]));
