@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import http from "node:http";
 import { connect as dial, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -86,6 +87,30 @@ test("known bug: HAProxy takes the shipped file on a machine with no resolv.conf
   // Expected to fail, and so itself fails once the bug is gone.
   assert.throws(() => assert.equal(bare.status, 0, "known bug H30-resolv-conf"), /known bug H30-resolv-conf/);
   assert.match(bare.stderr, /resolv\.conf/);
+});
+
+// After any other error viem prepares a payment by itself, and equal ones are made once.
+test("a request of fills alone that no node answers gets error 3, and no other request does", async (t) => {
+  const node = http.createServer(async (request, response) => {
+    const body = (await request.toArray()).join("");
+    if (body.includes("dies")) request.socket.destroy();
+    else if (body.includes("hands back")) response.writeHead(503).end("busy");
+    else if (!body.includes("hangs")) response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, result: "0x1" }));
+  });
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  t.after(() => node.close().closeAllConnections());
+  const own = await cluster.balance([{ id: 0, rpc: `http://127.0.0.1:${node.address().port}` }]);
+  const ask = async (fault, ...methods) => {
+    const calls = methods.map((method, id) => ({ jsonrpc: "2.0", id, method, params: [fault] }));
+    const response = await fetch(own, { method: "POST", body: JSON.stringify(calls[1] ? calls : calls[0], null, 1) });
+    return response.text();
+  };
+  const FILL = "eth_fillTransaction";
+  const fills = ["dies", "hands back", "hangs"].flatMap((fault) => [ask(fault, FILL), ask(fault, FILL, FILL)]);
+  const others = ["eth_sendRawTransaction", "eth_call", "eth_feeHistory"].map((method) => ask("dies", FILL, method));
+  for (const reply of await Promise.all(fills)) assert.match(reply, /"error":\{"code":3,"message":"not filled in: /);
+  for (const reply of await Promise.all(others)) assert.match(reply, /^The outcome is not known/);
+  assert.equal(await rpc(own, FILL, "works"), "0x1");
 });
 
 test("a subscription works through it", async () => {
