@@ -89,3 +89,18 @@ fn only_a_new_run_is_recorded_as_catching_up() {
     let brief = see(9_000, Role::Follower, 100);
     assert!(matches!(brief[..], [Event::Started { .. }, Event::CaughtUp { after: 8_880_000, .. }]));
 }
+
+/// The judge allows `undated` only from a node whose pause is in the record.
+#[test]
+#[should_panic(expected = "known bug unrecorded-pause")]
+fn a_node_that_keeps_a_report_waiting_for_seconds_is_recorded_as_paused() {
+    let mut watch = Watch::default();
+    let mut see = |start_ms: u64, end_ms: u64| {
+        let span = Span { node: 0, start: 1_000 * start_ms, end: 1_000 * end_ms };
+        let status = Status { role: Role::Follower };
+        Vec::from_iter(watch.see(span, &Report { status, uptime_millis: 60_000 + end_ms }))
+    };
+    assert!(see(100, 105).is_empty());
+    let is_recorded = see(305, 4_100).iter().any(|it| matches!(it, Event::Paused { .. }));
+    assert!(is_recorded, "known bug unrecorded-pause");
+}
