@@ -12,5 +12,6 @@ A copy of that file does no harm, since any order may be given twice.
 **Test**, seen to fail first: `a_poll_whose_last_word_reaches_nobody_before_a_stop_gives_it_after_the_start`.
 
 **What is left.** The filter still ends if it is polled for 5 s while the others serve and that node has yet to start.
+A keeper cannot tell that node from one that has crashed, and to wait longer would stall the filters of every crashed node. Test, expected to fail: `a_filter_waits_for_a_node_that_has_stopped_with_a_polls_last_word`.
 
 **Cost.** None.

@@ -50,3 +50,17 @@ All three causes are mended, with no new message.
 A credit is still lost with its node, or on its way back to a gateway that has had it before.
 `a_repeat_gets_the_credit_though_its_gateway_lost_the_leader_meanwhile` now passes. `no_broken_link_lets_two_repeats_succeed_or_keeps_one_waiting` demanded that some credits be lost. It now demands that none is, which a copy of it failed before the fix.
 The second cause has no test of its own. The cost is that a dead leader's clients may get `duplicate` 0.5 s later.
+
+## A second success 0.9 s after the first
+It was seen once, on a crowded machine, and its record was not at hand. Reading found no way to two successes inside the 2 s:
+
+| Way | Why not |
+|---|---|
+| A credit that was taken for lost arrives after all | It and the question behind it go in order, in one round of one term. Letters of an earlier round or term are dropped |
+| A replica's call succeeds by its tag, and the tag is released too | Only the replica that drew a tag releases it, and only once it has answered with an unknown outcome |
+| A source takes a late repeat for a first success | It and its gateway date the call by the same time and the same list |
+| A restarted node settles a block early | It counts from when it learnt of it in this run, or from an earlier run's note of the same hash |
+
+The 2 s count from when the repeat's node learnt of the commit, and not from the first success. So if the first reply is 1.1 s late, a repeat 0.9 s after it rightly gets the original answer. That fits a crowded machine, but is a guess.
+
+A repeat that comes as a hold-up ends is `undated`, since a machine that was frozen whole shows the same times for old bytes. Test, expected to fail: `a_late_repeat_that_comes_as_a_hold_up_ends_is_known_to_be_late`.
