@@ -9,6 +9,6 @@ Status: fixed, before any release
 
 **Test.** `an_order_to_drop_write_sets_is_put_back_only_for_the_blocks_that_were_kept` covers the rule, and not the leader's use of it.
 
-**Left.** A period whose loss was accepted is put back in the same way. If the chain ends before it, damage to the new period of that number raises no alarm.
+A period whose loss was accepted had [the same mistake](L27-reinstated-loss-covers-a-new-period.md).
 
 **Cost.** None.

@@ -54,7 +54,10 @@ impl Visit<'_> {
         let outcome = match (self.job.task, holding.checkpoints.offer) {
             (Task::Add, _) => visitor.add()?.map(left),
             (Task::Scrub | Task::Repair, _) => match visitor.repair()? {
-                Err(_) if self.state.lost().contains(&self.job.period) => Ok(Finding::Damaged),
+                // Its share of the shards serves the other periods.
+                Err(_) if self.state.lost().contains(&self.job.period) => Ok(or_given_up(
+                    summaries::scrub(self, target, holding).map(|_| Finding::Damaged),
+                )?),
                 Err(why) => Err(why),
                 Ok(seal) => Ok(or_given_up(summaries::scrub(self, target, holding).map(
                     |is_new| {

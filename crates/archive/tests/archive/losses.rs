@@ -260,3 +260,48 @@ fn an_accepted_loss_brings_the_checkpoint_that_a_restore_needs_and_an_alarm_unti
     world.run_for(2 * TIMING.patience);
     assert!(newest(&world) >= Some(first) && world.is_settled());
 }
+
+#[test]
+fn a_loss_is_put_back_only_for_the_periods_that_a_forced_start_kept() {
+    const LOST: [u64; 2] = [3, 30];
+    let lose_blocks = |world: &mut World, store: &Memory, period: u64| {
+        world.nodes.iter_mut().for_each(|it| it.log.first_period = world.ready_periods);
+        lose(store, |it| it.contains(&format!("/0000/{period:03}/")) && it.ends_with(".blocks"));
+    };
+    let (mut old, stores) = settled(1, 1);
+    for period in LOST {
+        lose_blocks(&mut old, &stores[0], period);
+        old.run_until(|it| order(it, Command::AcceptLoss(period)).is_ok());
+    }
+    let mut decrees = old.state.decrees(Default::default());
+    decrees.version = Some(Versions::SIXTH);
+
+    // Another archive was behind, and the chain goes on from there with other blocks.
+    let (mut world, stores) = World::in_memory(2, 5, (1, true), Chain::new(PERIODS, BLOCKS, 11));
+    world.ready_periods = LOST[1];
+    world.run_until(World::is_settled);
+    order(&mut world, Command::Reinstate(decrees.into())).unwrap();
+    world.ready_periods = PERIODS;
+    world.run_until(World::is_settled);
+    lose_blocks(&mut world, &stores[0], LOST[1]);
+    world.run_for(3 * TIMING.scrub);
+    assert!(world.alarms().contains(&Code::ArchiveDamaged), "its damage raises no alarm");
+    assert_eq!(world.state.archives().lost(), &LOST[..1]);
+}
+
+#[test]
+fn a_shard_is_repaired_though_the_period_with_which_it_is_scrubbed_is_lost() {
+    let (mut world, stores) = settled(1, 1);
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+    // A summary's last shard is read with its last period.
+    let (shard, _) = named(&stores[0], "/0-39-").pop_last().unwrap();
+    lose(&stores[0], |it| it.contains("/0000/039/") && it.ends_with(".blocks"));
+    world.run_until(|it| order(it, Command::AcceptLoss(39)).is_ok());
+    world.run_until(World::is_settled);
+    lose(&stores[0], |it| it == shard);
+    world.run_for(3 * TIMING.scrub);
+    assert!(
+        named(&stores[0], ".shard").contains_key(&shard) && world.is_settled(),
+        "it stays lost"
+    );
+}

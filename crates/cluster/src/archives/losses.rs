@@ -106,8 +106,11 @@ impl Archives {
         (self.thin_through, self.lost.clone())
     }
 
-    /// The state may go back, but what the archives have lost stays lost.
-    pub(crate) fn give_up(&mut self, (thin_through, lost): (u64, Vec<u64>)) {
+    /// The state may go back, but what the archives have lost stays lost. A period that none is known to have
+    /// stored is still in the nodes' logs, or is yet to be made, from other blocks.
+    pub(crate) fn give_up(&mut self, (thin_through, mut lost): (u64, Vec<u64>)) {
+        let stored = self.holdings.values().map(Holding::periods).max().unwrap_or(0);
+        lost.retain(|it| *it < stored);
         self.drop_write_sets(thin_through);
         self.holdings.values_mut().for_each(|it| it.suspects.retain(|it, _| !lost.contains(it)));
         self.lost.extend(lost);
