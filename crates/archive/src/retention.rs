@@ -508,7 +508,9 @@ fn checkpoint_task(holding: &Holding, first: u64, view: &View, timing: Timing) -
     }
     // Two are read, at no more than the rate of the periods' scrub.
     let wait_ms = timing.scrub.saturating_add(timing.scrub_gap.saturating_mul(2 * size));
-    (view.wall_ms.abs_diff(kept.read_ms) >= wait_ms).then_some(Task::Review)
+    // Each new one puts the review off. If they come too often for that, it falls due at fixed times.
+    let is_passed = wait_ms >= timing.checkpoint && view.wall_ms / wait_ms > kept.read_ms / wait_ms;
+    (is_passed || view.wall_ms.abs_diff(kept.read_ms) >= wait_ms).then_some(Task::Review)
 }
 
 /// How many nodes come before `id` for the job. The leader has payments to order, and a node cannot

@@ -113,3 +113,21 @@ fn the_older_one_moves_on_though_the_archive_always_lags_by_more_than_eight_peri
     // It bounds what may be thinned.
     assert!(kept(&world).older.unwrap().block > 2 * 60, "{:?}", kept(&world));
 }
+
+#[test]
+fn the_older_one_of_a_quiet_chain_is_read_though_new_ones_come_more_often_than_reviews() {
+    let (mut world, store) = start();
+    world.slow_scrub();
+    world.run_until(|it| kept(it).newest.is_some());
+    // The chain goes on a little, and fills no period.
+    world.unsealed = 1;
+    world.run_for(2 * TIMING.checkpoint);
+    let older = kept(&world).older.unwrap();
+    world.run_for(2 * TIMING.checkpoint);
+    assert_eq!(kept(&world).older, Some(older));
+    let is_its_state =
+        |it: &str| it.contains(&format!("/{}-", older.step)) && it.ends_with(".state");
+    store.shelf().objects.retain(|name, _| !is_its_state(name));
+    world.run_for(9 * TIMING.checkpoint);
+    assert_ne!(kept(&world).older, Some(older), "its damage is never found");
+}

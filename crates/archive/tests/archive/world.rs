@@ -41,6 +41,8 @@ pub struct World {
     pub ready_periods: u64,
     /// How many of the newest blocks are not checked.
     pub unchecked: u64,
+    /// How many blocks follow the periods that are ready.
+    pub unsealed: u64,
     pub state: Rc<ClusterState>,
     pub entries: u64,
     pub leader: Option<NodeId>,
@@ -177,6 +179,7 @@ impl World {
             state: Rc::default(),
             entries: 0,
             unchecked: 0,
+            unsealed: 0,
             made_right: BTreeSet::new(),
             leader: Some(1),
             latency_ms: vec![TICK_MS; stores.len()],
@@ -296,6 +299,7 @@ impl World {
 
     pub fn head(&self) -> u64 {
         self.truth[..self.ready_periods as usize].last().map_or(0, |it| it.0.last_block)
+            + self.unsealed
     }
 
     pub fn tick(&mut self) {
@@ -376,6 +380,12 @@ impl World {
     pub fn stop_scrub(&mut self) {
         self.timing =
             Timing { scrub: u64::MAX, scrub_gap: u64::MAX, checkpoint: u64::MAX, ..TIMING };
+        (0..self.nodes.len()).for_each(|it| self.restart(it));
+    }
+
+    /// As with a large state, whose review is due only after several new checkpoints.
+    pub fn slow_scrub(&mut self) {
+        self.timing = Timing { scrub: 3 * TIMING.checkpoint + TIMING.scrub, ..TIMING };
         (0..self.nodes.len()).for_each(|it| self.restart(it));
     }
 
