@@ -9,4 +9,4 @@ Status: fixed
 
 **Test.** `an_archive_that_is_left_at_the_upgrades_own_restart_keeps_an_alarm_while_it_is_needed`, which fails on the earlier program. It also failed on a first fix that read only the saved state, which was too old on two nodes.
 
-**Limit.** The state has no archive's place, so the node cannot read from that one, nor can a forced start. The alarm says to name it again.
+**Limit.** The state has no archive's place, so the node cannot read from that one. The alarm says to name it again, and so does [a forced start](L24-forced-start-passes-an-unset-archive.md).

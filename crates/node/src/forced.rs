@@ -20,7 +20,7 @@ use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Entry, LogId, Member, Moment, NodeId, Payload, Versions, certificate_stamp};
 
-use crate::archiving::{left_places, open_left};
+use crate::archiving::{left_places, left_unplaced, open_left};
 use crate::{Node, open_place};
 
 /// For one object. The operator's command waits longer.
@@ -92,6 +92,21 @@ impl Node {
         all.into_iter().map(|(number, it)| it.map_err(|it| refusal(number, it))).collect()
     }
 
+    /// Fails if the node has left an archive that it knows only by its id. That is numbered after the former ones.
+    fn check_unplaced(&self, read: &[History], lost: &[NodeId]) -> Result<(), Declined> {
+        let number = (Archives::PER_NODE_MAX + 1 + self.formers().len()).min(ARCHIVE_IDS.into());
+        let is_read = |id| read.iter().any(|it| it.archive() == id);
+        if lost.contains(&archive_id(number)) || left_unplaced(self).into_iter().all(is_read) {
+            return Ok(());
+        }
+        Err(Declined::ForGood(format!(
+            "node {} cannot find an archive that upkeep.archive named before the upgrade, or before the node \
+             came. It may hold later blocks than the members do. Name it there again, or give up what only \
+             it holds with --lost-archive {number}",
+            self.config.id
+        )))
+    }
+
     /// The volumes of those `absent` members that are beside this node's, unless they are among the `lost`.
     fn attached(&self, absent: &[NodeId], lost: &[NodeId]) -> Vec<PathBuf> {
         let is_lost = [1, ARCHIVE_IDS.into()].iter().any(|it| lost.contains(&archive_id(*it)));
@@ -158,6 +173,7 @@ impl Node {
             )));
         }
         let mut all = self.histories(self.places(), lost)?;
+        self.check_unplaced(&all, lost)?;
         let attached = self.attached(absent, lost).into_iter().map(|dir| Place {
             number: ARCHIVE_IDS.into(),
             opened: open_left(self, &dir.into(), DEADLINE),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use forewarn_archive::{Checkpoint, Error, Logged, Objects, Recorded, Saved};
 use forewarn_audit::{Archived, Progress, Record};
 use forewarn_block::{Block, Genesis};
+use forewarn_cluster::archives::ArchiveId;
 use forewarn_cluster::{ClusterState, Decrees};
 use forewarn_config::Upkeep;
 use forewarn_consensus::{Force, LogShape, Piece};
@@ -130,6 +131,10 @@ impl History {
             );
         }
         Ok(Some(newest))
+    }
+
+    pub fn archive(&self) -> ArchiveId {
+        self.saved.archive().id()
     }
 
     pub fn last_block(&self) -> u64 {

@@ -25,6 +25,7 @@ mod read_faults;
 mod shaped;
 mod trimmed_state;
 mod uneven;
+mod unread;
 mod volume_crashes;
 
 use std::fs;

@@ -19,6 +19,7 @@ use forewarn_disk::Disk;
 use forewarn_log::LogReader;
 use forewarn_rejoin::{PathList, Volume, linked_folder};
 use forewarn_types::alarm::Alarm;
+use forewarn_types::tagged::Raw;
 use forewarn_types::{Position, alarm, certificate_stamp};
 use parking_lot::Mutex;
 
@@ -61,6 +62,12 @@ fn unplaced(id: ArchiveId) -> String {
     format!("{UNPLACED}{:032x}", u128::from_be_bytes(id.0))
 }
 
+fn unplaced_among(noted: &BTreeSet<String>) -> BTreeSet<ArchiveId> {
+    let ids =
+        noted.iter().filter_map(|it| u128::from_str_radix(it.strip_prefix(UNPLACED)?, 16).ok());
+    ids.map(|it| Raw(it.to_be_bytes())).collect()
+}
+
 /// Alarms must not wait for the disk, so writers take turns by this lock.
 static WRITING: Mutex<()> = Mutex::new(());
 
@@ -92,6 +99,13 @@ fn noted_places(node: &Node) -> io::Result<BTreeSet<String>> {
 pub fn left_places(node: &Node) -> io::Result<Vec<Location>> {
     let noted = noted_places(node)?.into_iter().flat_map(|it| Location::parse(&it));
     Ok(noted.filter(|it| !node.config.upkeep.shared_archives().contains(it)).collect())
+}
+
+/// [`Archiver::unplaced`], also for a node that has yet to open its data.
+pub fn left_unplaced(node: &Node) -> BTreeSet<ArchiveId> {
+    // A note that cannot be read stands for a former archive already.
+    let noted = || unplaced_among(&noted_places(node).unwrap_or_default());
+    node.replica.get().map_or_else(noted, |it| it.archiver.unplaced())
 }
 
 fn keys_among(noted: &BTreeSet<String>) -> Vec<Option<PathBuf>> {
@@ -185,6 +199,12 @@ impl Formers {
         }
     }
 
+    /// What is left of those. `None` if nothing at all is noted.
+    pub fn earlier(&self) -> Option<BTreeSet<ArchiveId>> {
+        let noted = self.shared.noted.lock();
+        (!noted.is_empty()).then(|| unplaced_among(&noted))
+    }
+
     /// Takes which archive is in each present place, if that has answered. Only a member learns when it can do without
     /// any other.
     pub fn note_found(&self, found: &[Option<ArchiveId>], is_member: bool) -> io::Result<()> {
@@ -223,6 +243,12 @@ impl Formers {
 
     pub fn keys(&self) -> Vec<Option<PathBuf>> {
         keys_among(&self.shared.noted.lock())
+    }
+
+    /// Than the present one.
+    pub fn may_have_other_key(&self) -> bool {
+        let is_other = |it: &String| it.starts_with(KEY) && *it != self.shared.key;
+        self.has_unplaced() || self.shared.noted.lock().iter().any(is_other)
     }
 
     pub fn note_present(&self) -> io::Result<()> {

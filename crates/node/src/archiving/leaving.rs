@@ -27,7 +27,11 @@ const RETRY: Duration = Duration::from_secs(2);
 type Keyed = Vec<(Option<PathBuf>, Place)>;
 
 pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
-    archiver.formers.note_earlier(|| archiver.logged_shared());
+    // A node that has never had an archive would otherwise read the end of its log twice at every start.
+    let has_any = archiver.own.ledger.cluster().archives().iter().any(|it| !it.1.is_volume);
+    if has_any || !archiver.upkeep.archive.is_empty() {
+        archiver.formers.note_earlier(|| archiver.logged_shared());
+    }
     let all = archiver.formers.all().into_iter();
     let earlier = archiver.formers.keys().into_iter().filter(|it| *it != archiver.key_file);
     let keys = Vec::from_iter([archiver.key_file.clone()].into_iter().chain(earlier));
@@ -69,14 +73,17 @@ pub fn start(archiver: &Arc<Archiver>) -> io::Result<()> {
 }
 
 impl Archiver {
+    /// The shared archives that this node may need, and of which it has no place noted.
+    pub fn unplaced(&self) -> BTreeSet<ArchiveId> {
+        self.formers.earlier().unwrap_or_else(|| self.logged_shared())
+    }
+
     /// The shared archives that the log has this node reach, also past the store's last save, and any that has more
     /// than all those in use. Until its founding is applied, a restored cluster's state is the old one's.
     fn logged_shared(&self) -> BTreeSet<ArchiveId> {
         let Own { ledger, log, .. } = &self.own;
         let (mut read, state) = (ledger.position().index, ledger.cluster());
-        let is_own = state.nodes().founded_at == ledger.logged_founding();
-        let has_any = state.archives().iter().any(|it| it.1.tip.is_some() && !it.1.is_volume);
-        if !is_own || !has_any {
+        if state.nodes().founded_at != ledger.logged_founding() {
             return BTreeSet::new();
         }
         let used = state.archives().iter().filter(|it| !it.1.nodes.is_empty());

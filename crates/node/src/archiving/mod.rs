@@ -43,7 +43,7 @@ use forewarn_types::alarm::Alarm;
 use forewarn_types::tagged::Raw;
 use forewarn_types::{Moment, Niceness, NodeId, Position, alarm, certificate_stamp};
 use formers::Formers;
-pub use formers::{left_places, open_left};
+pub use formers::{left_places, left_unplaced, open_left};
 use lending::Lenders;
 pub use places::open_place;
 use places::{Place, Reached};
