@@ -77,7 +77,9 @@ impl Pins {
         let pinned = forewarn_archive::pin(&archive, holding, &archiver.own, notes);
         (self.tried, self.due) =
             (wanted, Instant::now() + if pinned.is_ok() { INTERVAL } else { RETRY });
-        if pinned.is_ok() && is_heeded(state.archives(), self.id) {
+        if pinned.is_ok()
+            && is_heeded(state.archives(), self.id, archiver.formers.may_have_other_key())
+        {
             archiver.pinned.lock()[place] = ordered;
         }
         archiver.machine.lock().pinned(place, pinned);
@@ -85,10 +87,13 @@ impl Pins {
 }
 
 /// Whether a restore could learn of an order from the heads of `node`'s archives, or has nothing to restore. A new
-/// archive has no head at first, while the one that it replaces has all history, and is no longer written.
-fn is_heeded(all: &Archives, node: NodeId) -> bool {
+/// archive has no head at first, while the one that it replaces has all history, and is no longer written. A restore
+/// has one key, so if that one `may_have_other_key`, the new one must be restorable by itself.
+fn is_heeded(all: &Archives, node: NodeId, may_have_other_key: bool) -> bool {
     let thin = all.thinned().map(|it| it.period);
-    let has_head = |it: &&Holding| it.has_checkpoint() || it.tip.map(|it| it.period) > thin;
+    let has_head = |it: &&Holding| {
+        it.has_checkpoint() || !may_have_other_key && it.tip.map(|it| it.period) > thin
+    };
     // Each other volume needs its owner's word too.
     let speaks_for = |it: &Holding| {
         it.nodes.contains_key(&node) || it.owner().and(all.volume_of(node)).is_some()
@@ -102,5 +107,35 @@ impl Archiver {
     pub fn archived_order(&self) -> Option<ArchivedOrder> {
         let index = self.pinned.lock().iter().copied().min()?;
         Some(ArchivedOrder { shared: self.upkeep.shared_archives().len(), index })
+    }
+}
+
+#[test]
+fn an_archive_that_is_being_filled_speaks_for_no_former_one_with_another_key() {
+    use forewarn_cluster::archives::{Finding, Job, Keeping, Task};
+    use forewarn_cluster::{ClusterState, Command, Nodes, Order, Orderer};
+    use forewarn_types::tagged::Raw;
+    use forewarn_types::{Member, Members};
+
+    let mut state = ClusterState::default();
+    let voters = Members((0..3).map(|id| Member::new(id, "h:1".into())).collect());
+    state.set_nodes(Nodes { founded_at: 1, voters });
+    let apply = |state: &mut ClusterState, id, command| {
+        state.apply(2, &Order { by: Orderer::Node(id), at_ms: 0, command }).unwrap()
+    };
+    let report = |state: &mut ClusterState, archive, id, task, finding| {
+        let job = Job { archive, task, period: 0, step: id as u64 };
+        apply(state, id, Command::NotePeriod(job, finding))
+    };
+    let seal = SealId { period: 0, last_block: 9, digest: [0; 32] };
+    let made = CheckpointId { step: 0, block: 9, bytes: 1, digest: [0; 32], needs_block: 9 };
+    for (archive, is_first) in [(Raw([1; 16]), true), (Raw([2; 16]), false)] {
+        let reach = Command::ReachArchives([(archive, Keeping::Durable)].into());
+        (0..3).for_each(|id| apply(&mut state, id, reach.clone()));
+        (0..2).for_each(|id| report(&mut state, archive, id, Task::Add, Finding::Whole(seal)));
+        assert_eq!([false, true].map(|it| is_heeded(state.archives(), 0, it)), [true, is_first]);
+        report(&mut state, archive, 0, Task::Make, Finding::Made(made));
+        report(&mut state, archive, 1, Task::Check, Finding::Sound);
+        assert!(is_heeded(state.archives(), 0, true));
     }
 }
