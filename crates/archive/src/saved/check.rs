@@ -67,7 +67,8 @@ impl Saved {
         Ok(())
     }
 
-    /// Reads every shard. Summaries that have all theirs must cover the periods that were `summarised`.
+    /// Reads every shard. Summaries that have all theirs must cover the periods that were `summarised`. An ancestor
+    /// that runs on may have merged those that were inherited with its later periods.
     pub fn check_summaries(&self, mut summarised: Range<u64>, shards: Shards) -> Result<()> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         let inherited = self.head.ancestors.iter().map(|it| (&*it.cluster, it.periods));
@@ -75,22 +76,31 @@ impl Saved {
             let (objects, top) = (&self.archive.objects, format!("{home}/summaries"));
             for folder in objects.folders(&top)?.iter().map(|it| format!("{top}/{it}")) {
                 for file in objects.list(&folder)? {
-                    if let Some(summary) = summary_of(&file).filter(|it| it.1 < periods) {
-                        all.entry((summary, home)).or_default().push(format!("{folder}/{file}"));
+                    if let Some(summary) = summary_of(&file).filter(|it| it.0 < periods) {
+                        let paths = all.entry((summary, home, periods)).or_default();
+                        paths.push(format!("{folder}/{file}"));
                     }
                 }
             }
         }
-        for (((first, last, _), _), paths) in all {
+        for (((first, last, _), _, periods), paths) in all {
+            // Damage to such a one is the ancestor's.
+            let is_merged = last >= periods;
+            if is_merged && !(first..periods.min(summarised.end)).contains(&summarised.start) {
+                continue;
+            }
             let (mut found, mut needed) = (0, 1);
             for path in paths {
                 // One that has been merged is deleted.
                 let Some(bytes) = self.archive.get(&path, 0..OBJECT_BYTES_MAX)? else { continue };
-                (found, needed) =
-                    (found + 1, shards(&bytes, 0, &bytes).ok_or_else(|| self.damage(&path))?);
+                match shards(&bytes, 0, &bytes) {
+                    Some(count) => (found, needed) = (found + 1, count),
+                    None if is_merged => {}
+                    None => return Err(self.damage(&path)),
+                }
             }
             if found >= needed && first <= summarised.start {
-                summarised.start = summarised.start.max(last + 1);
+                summarised.start = summarised.start.max(periods.min(last + 1));
             }
         }
         match summarised.next() {

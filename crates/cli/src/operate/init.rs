@@ -29,7 +29,7 @@ pub struct Args {
 pub struct NewCluster {
     /// Where to make the folders
     #[arg(long, value_name = "CLUSTER_DIR")]
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     /// One for each node, with commas between. PORT is the JSON-RPC port, 8545 unless given; peers
     /// use PORT+33 and operators PORT+66
     #[arg(long, required = true, value_delimiter = ',', num_args = 1.., value_name = "HOST[:PORT]")]

@@ -1,14 +1,18 @@
-//! `forewarn restore`. It writes nothing to the backup or the archive, which may be full or read-only.
+//! `forewarn restore`. The backup or the archive may be full or read-only.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use forewarn_archive::Saved;
 use forewarn_audit::{Archived, Record, Stopped};
 use forewarn_block::Genesis;
-use forewarn_config::{FolderLock, Location, Logging, NodeConfig, NodeFolder, Upkeep};
+use forewarn_config::{
+    FolderLock, Location, Logging, NodeConfig, NodeFolder, OperatorFolder, Upkeep,
+};
 use forewarn_disk::Disk;
+use forewarn_peers::Roots;
 use forewarn_rejoin::{PathList, Restore};
-use forewarn_types::{Members, Versions};
+use forewarn_types::{Members, Versions, certificate_stamp};
 
 use super::place::{Choice, absolute, holds_nothing, location};
 use crate::check;
@@ -161,6 +165,8 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         )),
         None => {}
     }
+    // The old cluster may run on, and drop write sets there before the new one starts.
+    let shared = stays.filter(|it| !it.is_backup() && former_volume.is_none());
     let (verifies, retirements) = (!args.no_verify || is_salvaged, source.retirements.as_deref());
     let restoration = Restoration {
         record,
@@ -174,10 +180,26 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         settings,
     };
     args.cluster.create(Origin::Backup(&restoration))?;
+    match shared.map_or(Ok(None), |it| make_way(it, args, head)) {
+        Ok(None) => {}
+        Ok(Some(file)) => say(format_args!(
+            "{file} keeps the old write sets for the new cluster. Delete it if you never start that"
+        )),
+        Err(error) => say(format_args!(
+            "cannot write to {dir}: {error:#}. If the old cluster drops write sets there before the new one \
+             has started, the new one loses them too"
+        )),
+    }
     print(format_args!(
         "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
     ));
     Ok(())
+}
+
+fn make_way(saved: &Saved, args: &RestoreArgs, head: u64) -> Result<Option<String>> {
+    let roots = Roots::load(&OperatorFolder::new(&args.cluster.dir).keys())?;
+    let heir = certificate_stamp(roots.cluster().as_bytes());
+    Ok(saved.make_way_for(args.choice.key.open(&args.from)?, &heir, head)?)
 }
 
 /// A separate copy of the ledger must not write to them unasked. The next archive is as secret as they were.

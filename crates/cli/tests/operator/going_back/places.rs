@@ -108,3 +108,23 @@ fn a_restored_cluster_lacks_just_the_write_sets_that_its_source_lacks() {
     fs::remove_file(object(&old.archive, 5, "blocks")).unwrap();
     assert!(fails(&mut check("verify", &old.archive)).contains("periods/0000/005"));
 }
+
+#[test]
+fn a_restored_cluster_keeps_the_write_sets_that_its_ancestor_drops_before_it_starts() {
+    let mut old = Old::start();
+    old.fill(20);
+    old.pay(600);
+    old.grow_until("forewarn_archive_safe_periods", 20);
+    let before = block_of(old.receipts.last().unwrap());
+    old.grow_until("forewarn_archive_checkpoint_block", before);
+    old.await_head();
+    let new = restored(&old.archive, "");
+    run(&old.devnet, &format!("drop-write-sets --through {}", block_of(&old.receipts[20])));
+    old.grow_until("forewarn_archive_thinned_periods", 2);
+    old.devnet.stop();
+    object(&old.archive, 0, "blocks");
+
+    let (new, early) = (started(new), json!([PAYEE, old.receipts[2]["blockNumber"]]));
+    let balance = || new.client(0).try_call("eth_getBalance", early.clone()).ok();
+    assert_eq!(eventually("it gives an old balance", balance), json!("0x3"));
+}
