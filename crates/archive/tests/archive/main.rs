@@ -14,5 +14,6 @@ mod replies;
 mod retention;
 mod storms;
 mod story;
+mod unreadable;
 mod volumes;
 mod world;

@@ -192,3 +192,25 @@ fn a_node_with_no_index_makes_that_of_the_newest_blocks_first() {
     assert!(node.index.holds(model.edge(model.head() - 50)).unwrap());
     assert!(node.index.holds(model.edge(1)).is_err());
 }
+
+#[test]
+#[should_panic(expected = "known bug summary-without-its-header")]
+fn unknown_hashes_are_answered_while_a_summary_that_lost_its_header_is_made_again() {
+    let mut model = Model::new(8, 2_000);
+    let mut node = Node::new(&model, 40 << 10);
+    while node.index.periods() < 600 {
+        model.grow(100, 10);
+        node.follow(&model, 100).unwrap();
+    }
+    node.index.flush_through(model.head()).unwrap();
+    let find = |node: &Node| {
+        node.index.find_any(Kind::Hash.tag(1), 1..=u64::MAX, |it| Ok::<_, Error>(Some(it)))
+    };
+    assert!(matches!(find(&node), Ok(None)));
+    node.files("hashes").iter().for_each(|it| node.memory.flip_bit(it, 20));
+    let mut node = node.reopen(&model, model.head());
+    let meanwhile = find(&node);
+    node.settle(&model).unwrap();
+    assert!(matches!(find(&node), Ok(None)));
+    assert!(matches!(meanwhile, Ok(None)), "known bug summary-without-its-header");
+}

@@ -16,6 +16,7 @@ mod cluster;
 mod copies;
 mod harm;
 mod heirs;
+mod leftovers;
 mod model;
 mod operator;
 mod restores;
