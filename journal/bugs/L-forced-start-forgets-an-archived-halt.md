@@ -5,8 +5,10 @@ Status: fixed
 
 **Cause.** A head notes the halt, but only `restore` and `verify` read that.
 
-**Fix.** A node that must copy the archive's end records that halt before it takes the order, unless its folder shows that it was cleared. It tells the others as it would any halt.
+**Fix.** A node takes that halt with the order, if the archive or its own log has the block, unless its folder shows that it was cleared. It tells the others as it would any halt.
 
-**Test.** `a_forced_start_from_an_archive_brings_back_its_halt`, which failed before.
+**A fix that fell short.** At first only a node that had to copy the archive's end read the halt, and only for an archived block. The tester of the operator's tools, a model, showed that the usual survivor has that end, since archives lag. A halt is in no entry, so such a node may have missed it all the same.
 
-**Cost.** One more read of the heads for such a node. A halt that was cleared in the moment before the loss must be cleared again.
+**Tests.** The three in `crates/cli/tests/operator/going_back/halts.rs`, which failed before.
+
+**Cost.** Every node reads the heads again every 5 s while the order stands, and takes no order while that fails. A halt that was cleared in the moment before the loss must be cleared again.

@@ -106,8 +106,8 @@ struct Node {
     /// Holds the node's voter until replication takes it over.
     voting: Arc<EarlyVoting>,
     owed: Arc<owed::Owed>,
-    /// This run has taken any halt that the archives note, for a forced start.
-    has_archived_halt: AtomicBool,
+    /// What the archives' heads last said of a halt, for a forced start.
+    archived_halt: Mutex<Option<archived_halt::Reading>>,
     replica_list: replica_list::ReplicaList,
     self_repair: self_repair::SelfRepair,
     pinned: volumes::Pinned,
@@ -223,7 +223,7 @@ impl Node {
         let started_ms = forewarn_types::Moment::now().wall_ms;
         Ok(Self {
             owed: owed::Owed::load(&folder),
-            has_archived_halt: false.into(),
+            archived_halt: Mutex::default(),
             had_served_here: machine::is_of_this_boot(&folder.settled_file()),
             replica_list: replica_list::ReplicaList::load(&folder),
             self_repair: self_repair::SelfRepair::load(&folder),

@@ -429,6 +429,11 @@ impl Auditor {
             .send(Event::Confirmed(Difference { block: self.ledger.head_number(), what }));
     }
 
+    /// Halts commits on every node for a block that was found wrong unheard, unless that halt has been cleared.
+    pub fn halt_for(&self, block: u64) {
+        let _ = self.events.send(Event::Confirmed(Difference { block, what: String::new() }));
+    }
+
     /// An operator accepts the chain as it is up to this node's head, which lifts a halt on every
     /// node. Returns the halt's cause, if there was one. Damage takes an emptied `data/` instead.
     pub fn clear_halt(&self) -> Option<String> {

@@ -31,3 +31,50 @@ fn a_forced_start_from_an_archive_brings_back_its_halt() {
     run(devnet, "clear-halt");
     devnet.client(0).send(&Wallet::new(1).pay(PAYEE, 1));
 }
+
+/// The members that are left have all that the archive has, and went down before the halt. The `wrong` block is
+/// chosen from the receipts.
+fn halts_members_that_missed_it(wrong: fn(&[Value]) -> &Value) {
+    let mut old = Old::start();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    old.pay(3);
+    let (wrong, head) = (block_of(wrong(&old.receipts)), block_of(old.receipts.last().unwrap()));
+    let Old { devnet, archive, .. } = &mut old;
+    for id in NODES {
+        let ask = json!([PAYEE, format!("{head:#x}")]);
+        eventually("it has all", || devnet.client(id).try_call("eth_getBalance", ask.clone()).ok());
+    }
+    devnet.stop();
+    let note = |devnet: &Devnet, id| devnet.node_dir(id).join(format!("data/halted-{wrong}"));
+    for id in NODES {
+        fs::write(note(devnet, id), "").unwrap();
+        devnet.start_node(id);
+    }
+    let objects = forewarn_archive::folder(archive, std::time::Duration::from_secs(20)).unwrap();
+    eventually("a head has the halt", || {
+        forewarn_archive::Saved::find(&objects).ok()?.pop()?.ok()?.notes().wrong_block
+    });
+    NODES.for_each(|id| devnet.end_node(id, Signal::KILL));
+    for id in 0..3 {
+        fs::remove_file(note(devnet, id)).unwrap();
+        devnet.start_node(id);
+    }
+    let resume = || devnet.command(&["resume", "--lost", "3,4"]).status().unwrap();
+    eventually("the start is forced", || resume().success().then_some(()));
+    for id in 0..3 {
+        devnet.wait_until_serving(id);
+        assert!(alarm(devnet, id).unwrap_or_default().contains("commits are halted"), "node {id}");
+    }
+    run(devnet, "clear-halt --emptied 3,4");
+    devnet.client(0).send(&Wallet::new(1).pay(PAYEE, 1));
+}
+
+#[test]
+fn an_archives_halt_comes_back_though_the_logs_reach_its_end() {
+    halts_members_that_missed_it(|receipts| &receipts[3]);
+}
+
+#[test]
+fn so_does_its_halt_for_a_block_that_only_the_logs_have() {
+    halts_members_that_missed_it(|receipts| receipts.last().unwrap());
+}
