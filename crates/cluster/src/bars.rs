@@ -87,9 +87,14 @@ impl Bars {
         self.set(call, OWED);
     }
 
-    /// Owes what `later` has of the calls after that `number`.
-    pub(crate) fn owe_after(&mut self, number: u64, later: &Self) {
-        self.taken.extend(later.taken.iter().filter(|it| *it.1 > number).map(|it| (*it.0, OWED)));
+    /// Owes each right that `later` has as taken, unless the same call took it here. A number alone would not show
+    /// that a call was made, since those repeat after a forced start.
+    pub(crate) fn owe_missed(&mut self, later: &Self) {
+        for (key, number) in &later.taken {
+            if self.taken.get(key) != Some(number) {
+                self.taken.insert(*key, OWED);
+            }
+        }
     }
 
     fn set(&mut self, call: &SystemCall, number: u64) {

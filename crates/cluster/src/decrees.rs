@@ -85,7 +85,7 @@ impl Decrees {
     /// Before version 6 a state owes no bars. So once it has these decrees, that call must be ordered again.
     pub fn owed_call(&self, state: &ClusterState) -> Option<&SystemCall> {
         let is_due = state.version() < Versions::SIXTH && state.has_just_reinstated();
-        self.last_bar.as_ref().filter(|it| is_due && it.number > state.rulebook().calls())
+        self.last_bar.as_ref().filter(|it| is_due && state.system_call() != Some(it))
     }
 
     /// Whether every node must have version 6 to give the last `disallow` again, if the entries up to `kept` stay.
@@ -132,6 +132,6 @@ impl Decrees {
     pub fn owe<'a>(&mut self, calls: impl IntoIterator<Item = &'a SystemCall>) {
         let mut lost = Bars::default();
         calls.into_iter().for_each(|it| lost.owe(it));
-        self.bars.get_or_insert_default().owe_after(0, &lost);
+        self.bars.get_or_insert_default().owe_missed(&lost);
     }
 }

@@ -123,10 +123,10 @@ impl Rulebook {
         self.bars = Some(self.known_bars());
     }
 
-    /// Owes the rights that `later` has seen taken since the last call.
+    /// Owes the rights that `later` has seen taken, and this has not.
     pub(crate) fn owe(&mut self, later: &Bars) {
         let mut bars = self.known_bars();
-        bars.owe_after(self.calls(), later);
+        bars.owe_missed(later);
         if bars.next_call().is_some() {
             self.bars = Some(bars);
         }

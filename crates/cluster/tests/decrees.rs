@@ -135,3 +135,31 @@ fn an_order_to_drop_write_sets_is_put_back_only_for_the_blocks_that_were_kept() 
     order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.into()));
     assert_eq!(kept.archives(), wanted.archives());
 }
+
+/// Calls' numbers repeat after a forced start, and a second may go back to the history that the first gave up.
+#[test]
+fn a_bar_is_given_again_though_the_kept_history_has_another_call_with_its_number() {
+    let barred = [Raw(Address::repeat_byte(2))];
+    for (is_raised, allows) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+        let mut kept = ClusterState::default();
+        if is_raised {
+            order(&mut kept, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+        }
+        bar(&mut kept, 1);
+        let mut later = kept.clone();
+        let (accounts, granted) = (vec![Raw(Address::ZERO)], Right::Send as u8);
+        let allow = SystemCall { accounts, granted, ..Default::default() };
+        (0..allows).for_each(|_| call(&mut kept, allow.clone()));
+        bar(&mut later, 2);
+        let decrees = later.decrees(LogId { term: 1 << 25, index: later.last_decree() });
+        order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.clone().into()));
+        let owed = |state: &ClusterState| {
+            let owed = state.rulebook().bars().and_then(|it| it.next_call());
+            owed.or(decrees.owed_call(state).cloned())
+        };
+        let again = owed(&kept).expect("the bar is dropped");
+        assert_eq!(again.accounts, barred);
+        call(&mut kept, again);
+        assert_eq!(owed(&kept), None);
+    }
+}
