@@ -140,3 +140,28 @@ fn a_node_whose_store_cannot_open_for_a_hole_names_the_way_on() {
     assert_eq!(chain.force(lost, &[]), damaged - 1);
     chain.all_pay(&left);
 }
+
+#[test]
+fn the_advice_for_a_hole_in_the_last_segment_keeps_the_blocks_before_it() {
+    let mut chain = Chain::start(5, |upkeep, _| upkeep.segment = ByteSize::mib(64));
+    let [holder, one, other, lost @ ..] =
+        [0, 1, 2, 3, 4].map(|it| (chain.devnet.leader() + it) % 5);
+    [one, other].into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.grow(10, 0);
+    let damaged = chain.head();
+    chain.grow(10, 0);
+    lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
+    chain.devnet.end_node(holder, Signal::TERM);
+    chain.save_store(holder);
+    chain.spoil_block(holder, damaged);
+    [holder, one, other].into_iter().for_each(|id| chain.devnet.start_node(id));
+    let said = eventually("it has advice", || {
+        Some(harness::fails(&mut chain.resume(lost))).filter(|it| it.contains("in no member's log"))
+    });
+    assert!(said.contains("move `data/store` aside"), "{said}");
+    chain.devnet.end_node(holder, Signal::KILL);
+    fs::rename(chain.data(holder).join("store"), chain.devnet.scratch().join("aside")).unwrap();
+    chain.devnet.start_node(holder);
+    assert_eq!(chain.force(lost, &[]), damaged - 1);
+    chain.all_pay(&[holder, one, other]);
+}

@@ -113,7 +113,7 @@ impl Recovery {
                 ensure!(
                     end >= applied,
                     "entry {applied} is committed, but in no member's log{unread}. To give it up, stop \
-                     this node, move its data aside, and start it again. But if every member says so, and no \
+                     this node, move `data/store` aside, and start it again. But if every member says so, and no \
                      archive has a checkpoint, move nothing: restore a backup"
                 );
                 // If the cluster has the same entry, the store is of another history, and is kept for the operator.

@@ -214,7 +214,8 @@ impl OpenLog {
             _ => Err(Failure::from(alarm!(
                 DataIncomplete,
                 "too little is left of entry {} to tell whether the members {:?} have a copy of it, \
-                 or a rival. To give up what follows it, stop this node, and move its data aside",
+                 or a rival. To give up all that only this node holds, before that entry too, stop it, and move its \
+                 data aside",
                 last.index,
                 Vec::from_iter(holders.iter().filter(|it| it.holds(last)).map(|it| it.log.id))
             ))),
