@@ -1,5 +1,5 @@
 # Every log has lost the same end, and every store is past it
-Status: the advice is fixed. The cluster still needs a backup or an archive
+Status: fixed
 
 **Found by** the core tester, a model, as a lead, and then shown by deleting the last files of all five logs. Each node said to move its data aside, which would have left no copy of anything.
 
@@ -7,6 +7,11 @@ Status: the advice is fixed. The cluster still needs a backup or an archive
 
 **Fix.** The alarm says to move nothing if every member has it and no archive has a checkpoint.
 
-**Not built.** A node that still has the genesis and its whole log could make a store from those. This takes a fault on every disk, so it is past what is tolerated.
+**Found again** by the next core tester, within the manual's own advice. Three survivors shared a recent hole, and each was told to move `data/store` aside. No forced start then brought them back, though each had the genesis and a sound log up to the hole.
 
-**Test.** `logs_that_all_end_before_their_stores_go_on_from_the_genesis` is expected to fail.
+**Fix.** Under an operator's order, a node with no store and a log from the first entry links its own genesis state, checks that against its root, and goes on from there. It does so only once no peer has given a store for 2 s, and its archives have had a turn.
+That store is what a donor which had never saved its own would give, so the usual rules decide the rest. With no order a node still waits, since a peer may only be slow to open its store.
+
+**Test.** `a_forced_start_goes_on_from_the_genesis_and_the_logs`. It replaces one that was expected to fail in the same way. The simulation's host has no genesis to link, so it does not cover this.
+
+**Cost.** Such a node applies its whole log again.

@@ -87,6 +87,8 @@ pub enum Action {
         donor: NodeId,
         applied: u64,
     },
+    /// Make a candidate of the node's own genesis state, and find [`Finding::Candidate`] if it has that.
+    LinkGenesis,
     /// Check the candidate against its block's state root, and make it the store.
     Install,
     /// Give up a store with an unreadable part, to make room for its replacement.

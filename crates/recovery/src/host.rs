@@ -64,6 +64,11 @@ pub trait Host {
 
     fn make_room(&self) {}
 
+    /// Returns the candidate's position, if it made one.
+    fn link_genesis(&self) -> Result<Option<Position>> {
+        Ok(None)
+    }
+
     fn take_back_parts(&self) -> Result<()> {
         Ok(())
     }

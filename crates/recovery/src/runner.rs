@@ -124,6 +124,9 @@ impl<H: Host> Runner<'_, H> {
                 let peer = all.find(|it| it.id() == peer).expect("it has answered");
                 return Ok(Finding::Base(peer.base_before(block).await?.into()));
             }
+            Action::LinkGenesis => {
+                return Ok(host.link_genesis()?.map_or(Finding::Nothing, Finding::Candidate));
+            }
             Action::MakeRoom => host.make_room(),
             Action::Discard(file, damage) => host.discard(&file, &damage)?,
             Action::Sleep { ms } => {

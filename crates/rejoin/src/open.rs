@@ -240,6 +240,15 @@ impl Host for Start<'_> {
         self.site.make_room(self.suspects.borrow().parts());
     }
 
+    fn link_genesis(&self) -> Result<Option<Position>> {
+        let (genesis, candidate) = (&self.site.folders.genesis, self.site.candidate());
+        if !forewarn_audit::is_genesis_state(genesis) {
+            return Ok(None);
+        }
+        folder::remove_all(&self.site.disk, &candidate)?;
+        Ok(Some(Checkpoint::link(genesis, &candidate).map_err(of_store)?.position))
+    }
+
     fn take_back_parts(&self) -> Result<()> {
         self.spares.borrow_mut().take_back(self.site)
     }

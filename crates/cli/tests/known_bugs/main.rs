@@ -9,6 +9,6 @@ mod read_faults;
 mod repairs;
 
 use alloy_primitives::Address;
-use harness::lines::{CLUSTER, from, run};
+use harness::lines::run;
 use harness::{Devnet, Wallet, eventually, succeeds};
 use serde_json::json;

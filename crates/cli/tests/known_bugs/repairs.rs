@@ -30,22 +30,3 @@ fn a_cold_start_does_not_wait_for_a_running_node_whose_state_is_damaged() {
     devnet.wait_until_serving(0);
     assert!(!waits, "known bug damaged-node-holds-up-a-cold-start");
 }
-
-#[test]
-#[should_panic(expected = "known bug every-store-is-past-every-log")]
-fn logs_that_all_end_before_their_stores_go_on_from_the_genesis() {
-    let mut devnet = Devnet::start(5, &[]);
-    devnet.client(0).send(&Wallet::new(0).pay(Address::ZERO, 1));
-    (0..5).for_each(|id| devnet.end_node(id, Signal::KILL));
-    // Such stores cannot open, so they are moved aside.
-    for id in 0..5 {
-        fs::remove_dir_all(devnet.node_dir(id).join("data/store")).unwrap();
-        devnet.start_node(id);
-    }
-    let has_started = eventually("it starts, or finds no store", || {
-        let output = from(&devnet, CLUSTER, "resume --lost 0").output().unwrap();
-        let finds_none = String::from_utf8_lossy(&output.stderr).contains("no peer answers. ");
-        (output.status.success() || finds_none).then_some(output.status.success())
-    });
-    assert!(has_started, "known bug every-store-is-past-every-log");
-}

@@ -18,6 +18,8 @@ pub struct Recourse {
     /// When the first attempt failed, of those since the archives last had a turn.
     pub(super) failing_since_ms: Option<u64>,
     turns: usize,
+    /// The archives have had a turn.
+    pub(super) were_asked: bool,
     /// An order's entry that only other nodes' archives hold. Those nodes copy it, and one of them leads.
     elsewhere: Option<LogId>,
 }
@@ -48,6 +50,7 @@ impl Recovery {
     }
 
     pub(super) fn asking_archives(&mut self, done: Action, outcome: Result<Finding>) -> Action {
+        self.recourse.were_asked |= done == Action::AskArchives;
         match (done, outcome) {
             (Action::AskLogs, _) => {
                 let is_stopped = !self.peers.iter().any(|it| it.standing.is_running());

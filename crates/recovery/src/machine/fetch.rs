@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use forewarn_types::{NodeId, Position, alarm};
 
-use super::{Phase, Recovery};
+use super::{PATIENCE_MS, Phase, Recovery};
 use crate::{
-    Action, Cause, Description, DonorName, Failure, Finding, Reach, Result, StoreView, is_archive,
+    Action, Cause, Description, DonorName, Failure, Finding, Reach, Result, StoreView, Survey,
+    is_archive,
 };
 
 /// A node this far behind copies the log from a follower, to spare the leader.
@@ -18,6 +19,7 @@ const FAR_BEHIND_SEGMENTS: u64 = 2;
 /// log reaches is dropped.
 const ATTEMPTS: u32 = 3;
 const DONOR_WAIT_MS_MAX: u64 = 300_000;
+const NO_DONOR: &str = "no peer answers";
 
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
@@ -153,6 +155,16 @@ impl Recovery {
                     None => self.plan(),
                 }
             }
+            (Action::Search { .. }, Ok(Finding::Donors(donors)))
+                if donors.is_empty() && self.may_begin_at_genesis() =>
+            {
+                Action::LinkGenesis
+            }
+            (Action::LinkGenesis, Ok(Finding::Candidate(_))) => {
+                tracing::warn!("no peer gives a store, so this node begins again from its genesis");
+                self.enter(Phase::Installing, Action::Install)
+            }
+            (Action::LinkGenesis, _) => self.fetch_failed(Failure::other(NO_DONOR)),
             (Action::Search { .. }, Ok(Finding::Donors(donors))) => match self.choose(donors) {
                 Ok(donor) => self.fetch_from(donor),
                 Err(failure) => self.fetch_failed(failure),
@@ -249,7 +261,7 @@ impl Recovery {
                 Some((id, _)) => {
                     format!("node {id} has stopped half way through a copy, and may return")
                 }
-                None => "no peer answers".into(),
+                None => NO_DONOR.into(),
             }));
         };
         *turns.entry(donor.0).or_default() += 1;
@@ -322,6 +334,22 @@ impl Recovery {
         } else {
             self.fail_attempt(None)
         }
+    }
+
+    /// Applying the whole log may take far longer than any copy. So it needs an operator's order, and comes last.
+    fn may_begin_at_genesis(&self) -> bool {
+        let has_tried_all = match self.settings.has_archives {
+            true => self.recourse.were_asked,
+            false => {
+                self.recourse.failing_since_ms.is_some_and(|it| self.now_ms >= it + PATIENCE_MS)
+            }
+        };
+        let Survey { genesis_is_whole, store, candidate, .. } = self.survey;
+        let has_no_other = store.is_none()
+            && candidate.is_none_or(|it| it.position.index == 0)
+            && self.fetch.gone.is_none();
+        let has_all = genesis_is_whole && self.log.base.index == 0 && self.last().index > 0;
+        self.order.is_some() && has_tried_all && has_no_other && has_all
     }
 
     /// One that an earlier attempt or run copied, if it is still worth installing.
