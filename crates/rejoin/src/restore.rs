@@ -256,6 +256,12 @@ fn is_outage(error: &forewarn_audit::Error) -> bool {
 fn apply_log(data: &Path, log: &LogReader) -> Result<Applied> {
     let last = log.end().index;
     let ledger = Ledger::open_to_apply(data, log.clone())?;
+    // The log may end at damage after its last block. The new entries would then be taken for applied.
+    ensure!(
+        ledger.position().index <= last,
+        "the state at block {} follows entries that cannot be read",
+        ledger.head_number()
+    );
     let mut report = Report::new("applying", "blocks", log.end().block);
     let (mut escrow, mut read) = (Escrow::default(), ledger.position().index);
     while read < last {

@@ -83,3 +83,33 @@ fn nodes_without_an_index_take_up_periods_that_were_put_into_a_new_archive() {
     cluster.come_to_rest();
     cluster.must_answer(10, rng);
 }
+
+#[test]
+fn a_restore_takes_no_state_that_is_past_the_entries_which_it_can_read() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(1), Store::new(0));
+    let mut old = Cluster::found(format!("{:016x}", 1), vec![store.clone()], rng);
+    // The last block ends a period, so the tail has only the archive's reports.
+    while old.model.periods() < 3 {
+        old.grow(1, rng);
+    }
+    old.await_index();
+    old.come_to_rest();
+    let backup = Store::new(1);
+    old.own.ledger.store().flush().unwrap();
+    assert!(old.back_up(&backup, 0, rng).unwrap());
+    let tails = backup.names(true).into_iter().filter(|it| it.ends_with(".tail"));
+    assert_eq!(tails.map(|it| backup.spoil(&it, Some("rot".into()))).count(), 1);
+
+    let (saved, head) =
+        (Saved::find(&backup.objects()).unwrap().remove(0).unwrap(), old.model.head());
+    let folder = restore(saved, Vec::new(), head, (false, false)).unwrap();
+    let (tag, places) = (format!("{:016x}", 2), vec![Store::new(2)]);
+    let mut heir = Cluster::start(tag, folder, old.model.up_to(head), places, rng);
+    let (applied, logged) = (heir.own.ledger.position(), heir.own.log.end());
+    assert!(
+        applied.index <= logged.index,
+        "its store is at {applied:?}, and its log at {logged:?}"
+    );
+    heir.assert_state_is_the_models();
+    heir.come_to_rest();
+}
