@@ -79,18 +79,18 @@ impl Archiver {
     }
 
     /// The shared archives that the log has this node reach, also past the store's last save, and any that has more
-    /// than all those in use. Until its founding is applied, a restored cluster's state is the old one's.
+    /// than all those in use. Until its founding is applied, the state is empty or an earlier cluster's, and only the log
+    /// counts.
     fn logged_shared(&self) -> BTreeSet<ArchiveId> {
         let Own { ledger, log, .. } = &self.own;
         let (mut read, state) = (ledger.position().index, ledger.cluster());
-        if state.nodes().founded_at != ledger.logged_founding() {
-            return BTreeSet::new();
-        }
+        let is_own = state.nodes().founded_at == ledger.logged_founding();
+        let state = if is_own { state } else { Arc::default() };
         let used = state.archives().iter().filter(|it| !it.1.nodes.is_empty());
         let most = used.map(|it| it.1.periods()).max().filter(|_| !self.upkeep.archive.is_empty());
         let is_ahead = |it: &Holding| !it.is_volume && most.is_some_and(|most| it.periods() > most);
         let ahead = state.archives().iter().filter(|it| is_ahead(it.1)).map(|it| *it.0);
-        if state.nodes().get(self.id).is_none() {
+        if is_own && state.nodes().get(self.id).is_none() {
             return ahead.collect();
         }
         let mut reach = state.archives().reach_of(self.id);
