@@ -92,13 +92,27 @@ impl Saved {
             Some(Err(Error::Damaged(_))) => long.has_given_up_the_end_of(short),
             has => matches!(has, Some(Ok(_))),
         };
-        // A halt ends the chain, so one that goes on has had it cleared.
-        let halt = other.notes().wrong_block.filter(|_| other.end().block >= self.end().block);
+        let halt = other.notes().wrong_block.filter(|_| !self.has_gone_on_from(other));
         let notes = &mut self.head.notes;
-        notes.wrong_block = notes.wrong_block.or(halt);
+        notes.wrong_block = notes.wrong_block.into_iter().chain(halt).min();
+        let own = notes.decrees.as_ref().map(|it| (it.last, it.time_ms));
         let both = [notes.decrees.take(), other.notes().decrees.clone()];
         notes.decrees = Decrees::latest(both.into_iter().flatten());
+        if let Some((latest, own)) =
+            notes.decrees.as_mut().zip(own).filter(|it| it.0.last == it.1.0)
+        {
+            latest.time_ms = latest.time_ms.max(own.1);
+        }
         Ok(is_shown)
+    }
+
+    /// A halt ends the chain, so one that goes on has had it cleared. An archive may end long before its chain, but
+    /// its head has the time of the newest block. In those of 0.5.0 only the writers' clocks show that.
+    fn has_gone_on_from(&self, other: &Self) -> bool {
+        let newest = |it: &Self| it.notes().decrees.as_ref()?.time_ms;
+        self.end().block > other.end().block
+            && self.notes().at_ms > other.notes().at_ms
+            && newest(self).zip(newest(other)).is_none_or(|(own, theirs)| own > theirs)
     }
 
     /// Whether it has all the periods of `short`, and what followed them is lost for good. An archive that was put
@@ -163,4 +177,38 @@ fn a_second_place_gives_its_orders_whatever_it_has_given_up_or_fails() {
     assert_eq!(last_order(place(rival.clone(), 4, None)).unwrap(), 5);
     assert!(matches!(last_order(place(rival, 9, None)), Err(Error::Rival(_))));
     assert!(matches!(last_order(Arc::<Memory>::default()), Err(Error::NoHistory)));
+}
+
+#[test]
+fn a_halt_is_taken_from_a_shorter_history_unless_the_chain_has_gone_on_since() {
+    use forewarn_cluster::archives::Holding;
+
+    use crate::testing::{Chain, Memory};
+    use crate::{Archive, Notes};
+
+    let chain = Chain::new(3, 2, 10);
+    // With the time of the chain's newest block, and that by the writer's clock.
+    let saved = |last: usize, wrong_block, (time_ms, at_ms)| {
+        let (memory, periods) = (Arc::<Memory>::default(), chain.objects("00000000000000ab"));
+        let holding = Holding { tip: Some(periods[last].0), ..Holding::default() };
+        memory.shelf().objects.extend(periods.into_iter().flat_map(|it| it.1));
+        let mut decrees = Decrees::default();
+        decrees.time_ms = time_ms;
+        let notes = Notes { decrees: Some(decrees), wrong_block, at_ms, ..Notes::default() };
+        let archive = Archive::reach(memory.clone(), "00000000000000ab", Default::default());
+        crate::pin(&archive.unwrap(), &holding, &chain, notes).unwrap();
+        Saved::find(&(memory as Arc<dyn Objects>)).unwrap().remove(0).unwrap()
+    };
+    let halted = saved(0, Some(3), (Some(50), 60));
+    let halt = |own, times| {
+        let mut longer = saved(2, own, times);
+        // As from two archives.
+        (0..2).for_each(|_| assert!(longer.heed(&halted).unwrap()));
+        longer.notes().wrong_block
+    };
+    assert_eq!(halt(None, (Some(40), 45)), Some(3));
+    assert_eq!(halt(None, (Some(40), 900)), Some(3));
+    assert_eq!(halt(None, (None, 45)), Some(3));
+    assert_eq!(halt(Some(5), (Some(50), 55)), Some(3));
+    assert_eq!(halt(None, (Some(70), 75)), None);
 }
