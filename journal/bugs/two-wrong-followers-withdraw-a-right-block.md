@@ -16,6 +16,12 @@ Having the other followers outvote the two was rejected by reasoning: a check th
 **Without sums.** That left two nodes which are wrong alike in a key that the transaction only reads. A checker now asks its peers and its log about every key that it has no second record of, up to 256, and begins no more after 3 s.
 `two_followers_without_sums_that_misread_one_key_have_no_right_block_withdrawn` fails without that. Its first form passed either way on a busy machine, since a sound follower always got the share first. So it stops those.
 
-**What is left.** A wrong key beyond those bounds. Without them, a wide call could hold up the withdrawal of a wrong block for many seconds.
+**Where the log cannot decide.** The tester of that fix broke it on five nodes, with sums too. The genesis shared the wrong file or was dropped, so a dispute only asked for a scan, and the checker voted all the same.
+The sound leader left, a wrong follower led, and a wrong result was receipted. Both tests had left the genesis sound.
+A checker with such a dispute now declines. Its scan then condemns the store, or settles the dispute. `two_followers_whose_logs_cannot_decide_a_misread_key_have_no_right_block_withdrawn` failed first.
+
+**What is left.** The comparison of a passed block's old values with the cache cannot wait for peers. So two such followers may still halt the cluster for a right block that writes their wrong key (reasoned).
+And a wrong key beyond those bounds. Without them, a wide call could hold up the withdrawal of a wrong block for many seconds.
 
 **Cost.** None for a right block. A vote against a wrong one waits for one more run, and one round of reads. Without sums it also waits for those answers.
+If every checker has a dispute, as when a leader with a wrong store contradicts followers without sums, payments wait for a scan. That is minutes for a large state.

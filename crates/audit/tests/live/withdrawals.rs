@@ -153,3 +153,32 @@ fn two_followers_without_sums_that_misread_one_key_have_no_right_block_withdrawn
     });
     assert_eq!(replicas.rulings.1.try_recv().ok(), None);
 }
+
+#[test]
+fn two_followers_whose_logs_cannot_decide_a_misread_key_have_no_right_block_withdrawn() {
+    for is_genesis_dropped in [false, true] {
+        let mut replicas = Replicas::new();
+        [1, 4].into_iter().for_each(|id| replicas.stop(id));
+        let rot = [Write { key: Key::Account(REGISTER), old: Value::Absent, new: Value::Absent }];
+        for chain in &replicas.chains[2..=3] {
+            let dir = chain.data_dir().join("genesis");
+            if is_genesis_dropped {
+                forewarn_store::Checkpoint::hollow(&dir).unwrap();
+            } else {
+                let disk = forewarn_disk::Disk::cached().unwrap();
+                let genesis = forewarn_store::Store::open(&dir, disk, Default::default()).unwrap();
+                genesis.apply(genesis.position(), &rot).unwrap();
+                genesis.flush().unwrap();
+            }
+            chain.ledger.store().apply(chain.ledger.position(), &rot).unwrap();
+            chain.ledger.confirm_reads(|| {});
+        }
+        let entry = replicas.seal(SOUND);
+        replicas.inherit(&entry, false);
+        await_that("both have scanned their stores", || {
+            let have_scanned = replicas.chains[2..=3].iter().all(|it| it.ledger.is_unsound());
+            have_scanned || !replicas.rulings.1.is_empty()
+        });
+        assert_eq!(replicas.rulings.1.try_recv().ok(), None);
+    }
+}

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use forewarn_check::{Finding, Lineage, Subject, check_header};
 use forewarn_disk::Priority;
 use forewarn_evm::{Machine, Programs, Runner};
+use forewarn_ledger::Error::Unconfirmed;
 use forewarn_ledger::Ledger;
 use forewarn_state::Reader;
 use metrics::{Counter, counter};
@@ -196,7 +197,7 @@ impl Worker {
     }
 }
 
-/// Whether a second record contradicts a value that this node has for the transaction. It then repairs itself, and
+/// Whether a second record disputes a value that this node has for the transaction. It then repairs or scans itself, and
 /// its word must not count: two followers that are wrong alike would have a right block withdrawn.
 fn is_own_fault(
     ledger: &Ledger,
@@ -216,13 +217,17 @@ fn is_own_fault(
     {
         let _ = subject.check(lineage, machine, (applied, &mut state));
     }
-    // Where this node has no second record, it takes a peer's word or the log's. A wrong block waits meanwhile.
-    let alone = state.read.iter().filter(|key| !ledger.state().has_second_record(key));
-    let asked = finding.doubted.iter().chain(alone).take(ASKED_KEYS_MAX);
+    if ledger.finds_own_fault(state.read.iter().copied()) {
+        return true;
+    }
+    // In a dispute, or with no second record, it takes a peer's word or the log's. A wrong block waits meanwhile.
+    let (covered, alone): (Vec<_>, Vec<_>) =
+        state.read.iter().partition(|key| ledger.state().has_second_record(key));
+    let asked = finding.doubted.iter().chain(covered).chain(alone.into_iter().take(ASKED_KEYS_MAX));
     let reads = Vec::from_iter(asked.map(|key| ledger.confirm_at(applied, *key)));
     let began = Instant::now();
-    for read in reads.into_iter().take_while(|_| began.elapsed() < ASKING_TIME) {
-        drop(read());
-    }
-    ledger.finds_own_fault(state.read)
+    let mut reads = reads.into_iter().take_while(|_| began.elapsed() < ASKING_TIME);
+    // That has asked for a scan, which decides.
+    let is_disputed = reads.any(|read| matches!(read(), Err(Unconfirmed { .. })));
+    is_disputed || ledger.is_unsound()
 }
