@@ -230,7 +230,8 @@ impl Node {
         // A start sees for itself whether its archives will do.
         let may_copy = may_lack && (replica.is_none() || self.reaches(end, lost)?);
         let force = Force { members: members.into(), lost: lost.into() };
-        let is_dated = replica.is_some_and(|it| it.ledger.cluster().version() >= Versions::SIXTH);
+        // In a cold start the store may be from before the raise.
+        let is_dated = self.cluster_version().max(self.folder.version()) >= Versions::SIXTH;
         let order = Order {
             force,
             running: running.into(),

@@ -451,3 +451,20 @@ fn a_run_that_forces_again_names_what_the_earlier_starts_kept() {
         kept.push(block.parse().unwrap());
     }
 }
+
+/// These stores have yet to be saved, so they do not show the cluster's version.
+#[test]
+fn a_forced_start_takes_its_term_from_the_clock_though_no_store_has_applied_anything() {
+    let mut cluster = Cluster::create(5);
+    cluster.run(0..5);
+    cluster.pay(1);
+    cluster.kill(0..5);
+    cluster.run(0..4);
+    eventually("the start is forced", || {
+        let output = cluster.nodes.command(&["resume", "--lost", "4"]).output().unwrap();
+        output.status.success().then_some(())
+    });
+    cluster.check();
+    let term = cluster.nodes.client(0).call("forewarn_status", json!([]))["term"].as_u64().unwrap();
+    assert!(term > 1 << 40, "the term {term} is only a leap above the last");
+}
