@@ -82,9 +82,10 @@ struct Applied {
 }
 
 /// Large sums take their room from the entries first, which miss it least: journal/smaller-buckets.md.
+/// With a larger share, a leader that gets no witnesses falls to 90% of `self` warming: journal/bugs/P18-hints-that-go-wrong.md.
 fn prints_bytes(bits: u8, room_bytes: usize) -> usize {
     let sums_bytes = size_of::<u64>() << bits;
-    (room_bytes / 10 * 3).min(room_bytes.saturating_sub(sums_bytes) / 3 * 2).min(4 * sums_bytes)
+    (room_bytes / 5).min(room_bytes.saturating_sub(sums_bytes) / 3 * 2).min(4 * sums_bytes)
 }
 
 impl Sums {
