@@ -10,6 +10,8 @@ use crate::report::{Report, Span};
 const SATURATED_HEAVY: &str = "--workload heavy --disk gp3 --rate 19000";
 const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
 const SATURATED_CHECKOUT: &str = "--workload checkout --disk gp3 --rate 23000";
+/// As an overload begins, a batch's receipts wait up to 8 s for its last call. They must not be counted later.
+const PAST_THE_ONSET: &str = "--warm-up 18";
 /// Begins the names of the runs that repeat others on `checkout`, and that are compared among themselves.
 const CHECKOUT: &str = "checkout-";
 /// And of those that repeat others without programs. Only then does the leader follow a hint's keys.
@@ -92,6 +94,7 @@ pub(super) fn add_runs(scenario: Scenario, runs: &mut Runs) {
             for (prefix, load) in
                 [("", SATURATED_HEAVY), (CHECKOUT, SATURATED_CHECKOUT), (REVM, &revm)]
             {
+                let load = &format!("{load} {PAST_THE_ONSET}");
                 add(&format!("{prefix}honest"), load, "self off hints");
                 for fault in FAULTS {
                     for (who, followers) in [("one", "--faulty-followers 1"), ("all", "")] {
