@@ -40,3 +40,7 @@ The first old run waited longest for the host's CPUs. No result was wrong, and o
 | CPU of a whole run, in s | 1,093, 1,021, 1,021 | 1,035, 985, 1,040 |
 
 The p99 through replicas may be worse, and so again may that of `bundles`. The fixes were timed together. A store that merges heavily, polls of shared filters, and the last change to reads of low priority were not timed.
+
+## Smaller prints
+
+A leader with no usable hints carries 3% more, and a follower at 120,000 a second makes up to 4% more reads. [P18](bugs/P18-hints-that-go-wrong.md#the-fix) has the runs.
