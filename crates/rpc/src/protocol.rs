@@ -209,6 +209,11 @@ impl<'a> Call<'a> {
         self.known.is_some_and(|method| method.name == FILL)
     }
 
+    /// Whether it may take a filter's changes.
+    pub fn reads_filter(&self) -> bool {
+        self.known.is_some_and(|it| matches!(it.name, "eth_getFilterChanges" | "eth_getFilterLogs"))
+    }
+
     pub fn polls(&self) -> bool {
         !self.pays() && self.method().is_ok_and(|method| method == "eth_getFilterChanges")
     }

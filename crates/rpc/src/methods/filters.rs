@@ -25,6 +25,7 @@ use super::cursors::{
 };
 use super::holders::traffic::LastWord;
 use super::logs::{self, Portion};
+use super::table::Method;
 use super::{holders, keeper};
 use crate::api::{Api, read_block};
 use crate::args::{Filter, Plain};
@@ -136,8 +137,7 @@ async fn begin(request: &Request<'_>, id: Handle, order: Order) -> Result<Outcom
 
 /// The filter whose changes the `call` may take.
 pub(crate) fn filter_read_by(call: &Call) -> Option<U128> {
-    let (method, params) = call.open().ok()?;
-    matches!(&*method, "eth_getFilterChanges" | "eth_getFilterLogs").then(|| id(params).ok())?
+    call.reads_filter().then(|| id(call.open().ok()?.1).ok())?
 }
 
 /// For a second try that is not to run: gives its filter back the changes that the first took.
@@ -249,6 +249,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
     };
     let _room = request.reserve(filter.terms() * size_of::<B256>())?;
     let (logs, last) = logs::whole(request, filter, None).await?;
+    permit_still(request, "eth_getFilterLogs")?;
     if let Some(from) = unread {
         let head = request.identify(head.max(last)).await?;
         take_changes(request, id, from, Place::after(last), head).await?;
@@ -259,6 +260,7 @@ pub(super) async fn all_logs(request: &Request<'_>, params: &Params<'_>) -> Resu
 pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (api, id) = (request.api, handle(request, params)?);
     let head = request.identify(request.current().await?).await?;
+    permit_still(request, "eth_getFilterChanges")?;
     let (deadline, mut pause) = (Instant::now() + TURN_WAIT, TURN_PAUSE);
     loop {
         let found = begin(request, id, Order::Look(request.attempt)).await?;
@@ -278,6 +280,11 @@ pub(super) async fn changes(request: &Request<'_>, params: &Params<'_>) -> Resul
         sleep(pause).await;
         pause = TURN_PAUSE_MAX.min(2 * pause);
     }
+}
+
+/// For when the last block of a call's answer is fixed, and its changes are not yet taken.
+fn permit_still(request: &Request, method: &str) -> Result<()> {
+    request.permit_still(Method::named(method).ok_or_else(|| Error::no_such_method(method))?)
 }
 
 /// The first changes from `from` on. `None` if another poll has taken them.

@@ -298,7 +298,9 @@ impl<'a> Request<'a> {
             return Err(refusal);
         }
         let answer = methods::dispatch(self, &method, params).await;
-        call.known.filter(|_| !call.pays()).map_or(Ok(()), |it| self.permit_still(it))?;
+        // A filter's reader has checked before it took the changes, which a refusal would now lose.
+        let is_done = call.pays() || answer.is_ok() && call.reads_filter();
+        call.known.filter(|_| !is_done).map_or(Ok(()), |it| self.permit_still(it))?;
         // A revert's data is as large as the contract likes.
         if let Err(error) = &answer {
             self.count(error.bytes(), error.bytes(), Claim::Read)?;

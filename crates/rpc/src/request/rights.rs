@@ -64,7 +64,7 @@ impl Request<'_> {
     }
 
     /// A read may have waited for this node to catch up, and so show blocks from after an order that ended its right.
-    pub(super) fn permit_still(&self, method: &'static Method) -> Result<()> {
+    pub fn permit_still(&self, method: &'static Method) -> Result<()> {
         let (roll, _) = self.api.roll();
         if !self.client.has_ended() {
             return Ok(());

@@ -653,3 +653,26 @@ async fn a_read_that_waits_for_its_node_to_catch_up_heeds_the_orders_that_it_app
         assert!(is_served || answer["error"]["code"] == 4100, "{answer}");
     }
 }
+
+#[tokio::test]
+async fn a_poll_that_is_refused_after_its_wait_takes_no_changes() {
+    let (cluster, mut wallet) = (closed(2).await, Wallet::new(0));
+    let change = |role| Command::ChangeClient("app".into(), terms(&[role], [0; 2]));
+    let key = add(&cluster, "app", &[Read], [0; 2]);
+    for method in ["eth_getFilterChanges", "eth_getFilterLogs"] {
+        let id =
+            json!([ask(&cluster.nodes[1], &key, "eth_newFilter", json!([{}])).await["result"]]);
+        cluster.hold(1, true);
+        cluster.commit([wallet.register(1, 1)]);
+        let release = async {
+            sleep(Duration::from_millis(200)).await;
+            cluster.order(change(Monitor));
+            cluster.hold(1, false);
+        };
+        let (answer, ()) = tokio::join!(ask(&cluster.nodes[1], &key, method, id.clone()), release);
+        assert_eq!(answer["error"]["code"], 4100, "{answer}");
+        cluster.order(change(Read));
+        let answer = ask(&cluster.nodes[1], &key, "eth_getFilterChanges", id).await;
+        assert_eq!(answer["result"].as_array().map(Vec::len), Some(1), "{method}: {answer}");
+    }
+}
