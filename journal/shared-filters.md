@@ -16,7 +16,7 @@ A filter's cursor lived on one node. A clean restart got a file, and a removal g
 | `copies.rs` | The acceptor. It does no I/O |
 | `keeper.rs` | The proposer. It keeps its ballot until it is outbid, so an order takes one round |
 | `holders.rs` | Gives copies to members that have joined or restarted |
-| `holders/stock.rs` | Fails a new run's health check until it has its copies |
+| `holders/stock.rs` | Fails the health check of a member that has started or [returned](bugs/P-returning-member-is-healthy-without-filters.md), until it has its copies |
 | `holders/traffic.rs` | Bounds the orders that a polled node has under way |
 
 **Nothing is on disk, so an acceptor can forget.** The acceptor is therefore the copy, named by a random number, and the record lists its holders. A copy that is made again is a stranger until a joint majority adds it.

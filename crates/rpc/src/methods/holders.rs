@@ -3,7 +3,7 @@
 //! Members that have filters greet each other, and so learn who has restarted, joined or gone. The first of a
 //! filter's [`keepers`] that still has its copy, and reaches a majority, then [spreads](super::keeper::spread) it again.
 
-pub(super) mod stock;
+pub(crate) mod stock;
 pub(super) mod traffic;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -36,7 +36,8 @@ const MEMORY: Duration = Duration::from_secs(3);
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
 const SPREADS_MAX: usize = 64;
-/// After a change of the live members, a spread that fails is tried so often without that pause.
+/// After a change of the live members, a spread that fails is tried without that pause, until so many passes
+/// have left no fewer to do.
 const PASSES_MAX: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,14 +47,19 @@ struct Greeting {
     can_spread: bool,
 }
 
+/// A greeting, and whether its node has its own copies.
+type Reply = (Greeting, bool);
+
 /// The members that are live.
 type View = BTreeMap<NodeId, Greeting>;
 
 pub(crate) struct Holders {
-    greeted: Mutex<HashMap<NodeId, (Greeting, Instant)>>,
+    greeted: Mutex<HashMap<NodeId, (Reply, Instant)>>,
     silent: Mutex<HashMap<NodeId, Instant>>,
     /// Those among whom this node has done its part of the spreading. Empty while it is at that.
     spread_to: Mutex<View>,
+    /// Those that have been left out of it, and not yet taken in again.
+    missed: Mutex<HashSet<NodeId>>,
     pub stock: stock::Stock,
     /// Questions in flight.
     pub asking: Semaphore,
@@ -62,11 +68,12 @@ pub(crate) struct Holders {
 
 impl Default for Holders {
     fn default() -> Self {
-        let (greeted, silent, spread_to, stock, traffic) = Default::default();
+        let (greeted, silent, spread_to, missed, stock, traffic) = Default::default();
         Self {
             greeted,
             silent,
             spread_to,
+            missed,
             stock,
             traffic,
             asking: Semaphore::new(HOLDER_CALLS_MAX),
@@ -80,7 +87,12 @@ impl Holders {
     }
 
     fn greeting(&self, node: NodeId) -> Option<Greeting> {
-        self.greeted.lock().get(&node).filter(|it| it.1.elapsed() < MEMORY).map(|it| it.0)
+        self.greeted.lock().get(&node).filter(|it| it.1.elapsed() < MEMORY).map(|it| it.0.0)
+    }
+
+    fn is_stocked(&self, node: NodeId) -> bool {
+        let answers = self.is_live(node) && !self.is_silent(node);
+        answers && self.greeted.lock().get(&node).is_some_and(|it| it.0.1)
     }
 
     /// Whether it is not worth waiting for.
@@ -122,7 +134,7 @@ fn own_greeting(api: &Api) -> Greeting {
 }
 
 pub(super) fn greet(api: &Api) -> Json {
-    Json::of(own_greeting(api))
+    Json::of((own_greeting(api), api.holders.stock.is_whole()))
 }
 
 /// Never returns.
@@ -147,7 +159,7 @@ pub(crate) async fn run(api: Arc<Api>) {
             sleep(PERIOD).await;
         }
     };
-    tokio::join!(greeting, keep_spread(&api, members), stock::take(&api));
+    tokio::join!(greeting, keep_spread(&api, members), stock::keep(&api));
 }
 
 async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
@@ -158,7 +170,7 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
         (own.can_spread && 2 * view.len() > members.len()).then_some(view)
     };
     let (mut last, mut looked, mut retried) = (View::new(), Instant::now(), Instant::now());
-    let (mut failed, mut passes_left) = (HashSet::new(), 0);
+    let (mut failed, mut tried, mut passes_left) = (HashSet::new(), HashSet::new(), 0);
     loop {
         sleep(PERIOD).await;
         let is_time = passes_left > 0 || looked.elapsed() > LOOK_PERIOD;
@@ -166,30 +178,44 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
         if now != last {
             passes_left = PASSES_MAX;
             api.holders.spread_to.lock().clear();
+            api.holders.missed.lock().extend(members().iter().filter(|it| !now.contains_key(it)));
         }
         if now != last || retried.elapsed() > RETRY_PERIOD {
             (failed, retried) = (HashSet::new(), Instant::now());
         }
-        let due =
-            |id, holders: &[Holder]| is_due(api.id, id, holders, &now) && !failed.contains(&id);
+        // One that is half spread may now be due from a member that has said that it owes nothing.
+        let due = |id, holders: &[Holder]| {
+            let is_unfinished = tried.contains(&id) && !is_whole(holders, &now);
+            (is_unfinished || is_due(api.id, id, holders, &now)) && !failed.contains(&id)
+        };
         let due = api.filters.with_holders(due);
-        passes_left = if due.is_empty() { 0 } else { passes_left.saturating_sub(1) };
+        let is_stuck = usize::from(due.len() >= tried.len());
+        passes_left = if due.is_empty() { 0 } else { passes_left.saturating_sub(is_stuck) };
+        tried = due.iter().filter(|_| passes_left > 0).map(|it| it.0).collect();
         let spreads = stream::iter(due).map(async |id| (id.0, keeper::spread(api, id).await));
         let outcomes: Vec<_> = spreads.buffer_unordered(SPREADS_MAX).collect().await;
         let rests = |is_whole: Option<bool>| is_whole.map_or(passes_left == 0, |it| !it);
         failed.extend(outcomes.into_iter().filter(|it| rests(it.1)).map(|it| it.0));
         if passes_left == 0 {
             api.holders.spread_to.lock().clone_from(&now);
+            api.holders.missed.lock().retain(|it| !now.contains_key(it));
         }
         (last, looked) = (now, Instant::now());
     }
 }
 
-/// Whether the `holders` are not the live members, and it is for this `node` to mend that.
+fn is_sound(holder: &Holder, view: &View) -> bool {
+    view.get(&holder.node).is_some_and(|live| live.run == holder.run)
+}
+
+/// Whether the `holders` are the live members.
+fn is_whole(holders: &[Holder], view: &View) -> bool {
+    holders.len() == view.len() && holders.iter().all(|it| is_sound(it, view))
+}
+
+/// Whether they are not, and it is for this `node` to mend that.
 fn is_due(node: NodeId, id: U128, holders: &[Holder], view: &View) -> bool {
-    let sound =
-        holders.iter().filter(|it| view.get(&it.node).is_some_and(|live| live.run == it.run));
-    let is_whole = holders.len() == view.len() && sound.clone().count() == view.len();
+    let sound = holders.iter().filter(|it| is_sound(it, view));
     let able = sound.map(|it| it.node).filter(|it| view[it].can_spread);
-    !is_whole && able.min_by_key(|&it| rank(id, it)).is_none_or(|it| it == node)
+    !is_whole(holders, view) && able.min_by_key(|&it| rank(id, it)).is_none_or(|it| it == node)
 }

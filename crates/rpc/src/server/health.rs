@@ -34,13 +34,13 @@ impl Progress {
 }
 
 impl Server {
-    /// Why a load balancer should send its clients elsewhere.
-    pub(super) fn problem(&self, status: &Status) -> Option<String> {
+    /// Why it is not healthy, or why a load balancer should send its clients elsewhere.
+    pub(super) fn problem(&self, status: &Status, for_balancer: bool) -> Option<String> {
         match self.stopping.load(Relaxed) && !status.refuses_payments() {
             true => Some("stopping".into()),
-            false => status
-                .problem(self.progress.is_late.load(Relaxed))
-                .or_else(|| self.api.holders.stock.is_awaited().then(|| "copying filters".into())),
+            false => status.problem(self.progress.is_late.load(Relaxed)).or_else(|| {
+                self.api.holders.stock.is_awaited(for_balancer).then(|| "copying filters".into())
+            }),
         }
     }
 
@@ -80,7 +80,7 @@ impl Server {
             let has_moved = std::mem::replace(&mut head, status.head) != status.head;
             self.progress.is_late.store(lateness.look(&status, now), Relaxed);
             let (is_well, mut unwell) =
-                (self.problem(&status).is_none(), self.progress.unwell.lock());
+                (self.problem(&status, true).is_none(), self.progress.unwell.lock());
             *unwell = (!is_well).then(|| unwell.unwrap_or(now));
             if has_moved || is_well {
                 served = now;

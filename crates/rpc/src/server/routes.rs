@@ -14,6 +14,7 @@ use super::response::{JSON, Response};
 use crate::attempt::Stamp;
 use crate::budget::{Claim, Hold};
 use crate::error::Error;
+use crate::methods::holders::stock;
 use crate::reply::{Reply, with_kept};
 use crate::request::{Origin, Request};
 use crate::seat::Seat;
@@ -57,10 +58,8 @@ impl Server {
                     .with("accept-encoding", "identity")
             }
             Target::Get(path) => {
-                if matches!(&*path, HEALTH | DRAIN | FOLLOWERS | LIVE)
-                    && self.api.backend.ledger().is_some()
-                {
-                    self.api.holders.stock.known().await;
+                if matches!(&*path, HEALTH | DRAIN | FOLLOWERS | LIVE) {
+                    stock::known(&self.api, &*path != HEALTH).await;
                 }
                 self.get(&path, hold)
             }
@@ -98,7 +97,7 @@ impl Server {
                 let problem = if path == READS {
                     self.problem_for_reads(&status)
                 } else {
-                    self.problem(&status)
+                    self.problem(&status, path == DRAIN || path == FOLLOWERS)
                 };
                 let code = match problem {
                     None if path == FOLLOWERS && status.role == Role::Leader => {

@@ -63,6 +63,7 @@ pub struct Script {
     pub last_arrival: Option<std::time::Instant>,
     pub leaderless: bool,
     pub unlinked: bool,
+    pub only_unlinked: Vec<NodeId>,
     pub behind: bool,
     pub recovering: bool,
     pub away: bool,
@@ -86,6 +87,8 @@ pub struct Script {
     pub messages: usize,
     /// The nodes that have been offered a copy of a filter.
     pub spread_to: HashSet<NodeId>,
+    /// Such offers are lost, from the first node of each pair to the second.
+    pub lost_spreads: Vec<[NodeId; 2]>,
     pub lag: u64,
     /// The newest block that any node has answered from.
     pub answered: u64,
@@ -248,7 +251,7 @@ impl Backend for Member {
             is_away: script.away,
             alarm: alarms.text(|_| true),
             alarms,
-            is_unlinked: script.unlinked,
+            is_unlinked: script.unlinked || script.only_unlinked.contains(&self.id),
             cluster_version: script.version,
             is_behind: script.behind,
             ..Status::default()
@@ -329,6 +332,9 @@ impl Backend for Member {
         script.refused_messages = script.refused_messages.saturating_sub(1);
         script.messages += usize::from(linked);
         let is_spread = String::from_utf8_lossy(&message).contains("Spread");
+        if is_spread && script.lost_spreads.contains(&[self.id, to]) {
+            return true;
+        }
         script.spread_to.extend(Some(to).filter(|_| is_spread && linked));
         drop(script);
         let handler = self.shared.handlers.get(usize::from(to)).filter(|_| linked);

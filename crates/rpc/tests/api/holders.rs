@@ -329,3 +329,74 @@ async fn members_that_lack_their_copies_are_healthy_while_no_majority_has_its_ow
     crash(&mut cluster, 2).await;
     assert!(cluster.nodes[2].get("/health").await.status().is_success());
 }
+
+async fn problem(cluster: &Cluster, node: usize, path: &str) -> Value {
+    cluster.nodes[node].get(path).await.json::<Value>().await.unwrap()["problem"].take()
+}
+
+/// Five members, of which 3 and 4 are back from a cut that has cost them their copies, and have been given none.
+async fn two_have_returned(maker: usize, broken: &[[NodeId; 2]]) -> Cluster {
+    let (cluster, _) = start(5, maker).await;
+    cluster.script().cut_off = vec![3, 4];
+    cluster.script().spread_to.clear();
+    cluster.script().only_unlinked = vec![3, 4];
+    sleep(Duration::from_secs(5)).await;
+    await_spread(&cluster, &[1, 2]).await;
+    // They stand for copies that wait behind thousands.
+    cluster.script().lost_spreads = (0..5).flat_map(|it| [[it, 3], [it, 4]]).collect();
+    cluster.script().broken = broken.into();
+    cluster.script().cut_off.clear();
+    cluster.script().only_unlinked.clear();
+    cluster
+}
+
+#[tokio::test]
+async fn members_that_return_from_a_cut_are_healthy_only_once_they_have_their_copies() {
+    let cluster = two_have_returned(0, &[]).await;
+    for node in [3, 4] {
+        eventually(async || problem(&cluster, node, "/health").await == "copying filters").await;
+        // It can serve, so its clients are not sent away.
+        assert_eq!(problem(&cluster, node, "/health?drain").await, Value::Null);
+    }
+    cluster.script().spread_to.clear();
+    cluster.script().lost_spreads.clear();
+    for node in [3, 4] {
+        eventually(async || problem(&cluster, node.into(), "/health").await.is_null()).await;
+        await_spread(&cluster, &[node]).await;
+    }
+}
+
+/// Links come back one by one, and an answer may be late.
+#[tokio::test]
+async fn a_member_that_lacks_its_copies_is_not_healthy_for_want_of_one_answer() {
+    let cluster = two_have_returned(0, &[[2, 3]]).await;
+    eventually(async || problem(&cluster, 3, "/health").await == "copying filters").await;
+}
+
+/// The first to get its copy is then the filter's first keeper, but it has said that it owes nothing.
+#[tokio::test]
+async fn a_member_finishes_a_spread_that_has_reached_only_one_of_two_that_returned() {
+    let cluster = two_have_returned(3, &[]).await;
+    cluster.script().spread_to.clear();
+    cluster.script().lost_spreads.retain(|it| it[1] == 4);
+    await_spread(&cluster, &[3]).await;
+    sleep(Duration::from_millis(1500)).await;
+    cluster.script().lost_spreads = vec![[3, 4]];
+    await_spread(&cluster, &[4]).await;
+}
+
+#[tokio::test]
+async fn most_members_are_healthy_at_once_after_all_have_been_cut_off() {
+    let (cluster, _) = start(3, 0).await;
+    cluster.script().partitioned = true;
+    cluster.script().leaderless = true;
+    sleep(Duration::from_secs(4)).await;
+    cluster.script().lost_spreads = (0..9).map(|it| [it / 3, it % 3]).collect();
+    cluster.script().leaderless = false;
+    for look in 0..20 {
+        cluster.script().partitioned = look < 5;
+        let problems = join_all((0..3).map(|it| problem(&cluster, it, "/health"))).await;
+        assert!(problems.iter().filter(|it| it.is_null()).count() >= 2, "{problems:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
