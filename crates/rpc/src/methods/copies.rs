@@ -4,7 +4,7 @@
 //! that is made again gets a new number, and counts for nothing until a [keeper](super::keeper) lists it. So a copy
 //! may be dropped at any time, and a node that has crashed needs no memory of what it promised.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use alloy_primitives::U128;
@@ -263,6 +263,16 @@ impl Filters {
             !kept.is_doubted && wanted(**id, share.map_or(&[], |it| &it.holders))
         });
         found.map(|(&id, kept)| Handle(id, kept.cursor.owner)).collect()
+    }
+
+    /// The copies that are not among the holders of their own record.
+    pub(super) fn unlisted(&self) -> HashSet<U128> {
+        let Ok(all) = self.kept() else { return HashSet::new() };
+        let is_unlisted = |share: &Share| share.holders.iter().all(|it| it.copy != share.copy);
+        all.iter()
+            .filter(|it| it.1.share.as_ref().is_some_and(is_unlisted))
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// Any question may come twice, or late. One that `is_poll` keeps the copy alive.

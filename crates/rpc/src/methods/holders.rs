@@ -171,6 +171,7 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
     };
     let (mut last, mut looked, mut retried) = (View::new(), Instant::now(), Instant::now());
     let (mut failed, mut tried, mut passes_left) = (HashSet::new(), HashSet::new(), 0);
+    let (mut unlisted, mut listed) = (HashSet::new(), Instant::now());
     loop {
         sleep(PERIOD).await;
         let is_time = passes_left > 0 || looked.elapsed() > LOOK_PERIOD;
@@ -183,9 +184,16 @@ async fn keep_spread(api: &Api, members: impl Fn() -> Vec<NodeId>) {
         if now != last || retried.elapsed() > RETRY_PERIOD {
             (failed, retried) = (HashSet::new(), Instant::now());
         }
+        // A copy that stays unlisted has missed a record, by which it may be for this node to spread it.
+        let mut stale = HashSet::new();
+        if listed.elapsed() > LOOK_PERIOD {
+            let before = std::mem::replace(&mut unlisted, api.filters.unlisted());
+            (stale, listed) = (&before & &unlisted, Instant::now());
+        }
         // One that is half spread may now be due from a member that has said that it owes nothing.
         let due = |id, holders: &[Holder]| {
-            let is_unfinished = tried.contains(&id) && !is_whole(holders, &now);
+            let is_unfinished =
+                stale.contains(&id) || tried.contains(&id) && !is_whole(holders, &now);
             (is_unfinished || is_due(api.id, id, holders, &now)) && !failed.contains(&id)
         };
         let due = api.filters.with_holders(due);

@@ -89,6 +89,8 @@ pub struct Script {
     pub spread_to: HashSet<NodeId>,
     /// Such offers are lost, from the first node of each pair to the second.
     pub lost_spreads: Vec<[NodeId; 2]>,
+    /// A filter's later records do not reach this node.
+    pub unwritten: Option<NodeId>,
     pub lag: u64,
     /// The newest block that any node has answered from.
     pub answered: u64,
@@ -332,7 +334,9 @@ impl Backend for Member {
         script.refused_messages = script.refused_messages.saturating_sub(1);
         script.messages += usize::from(linked);
         let is_spread = String::from_utf8_lossy(&message).contains("Spread");
-        if is_spread && script.lost_spreads.contains(&[self.id, to]) {
+        let is_unwritten =
+            script.unwritten == Some(to) && String::from_utf8_lossy(&message).contains("Write");
+        if is_unwritten || is_spread && script.lost_spreads.contains(&[self.id, to]) {
             return true;
         }
         script.spread_to.extend(Some(to).filter(|_| is_spread && linked));

@@ -400,3 +400,16 @@ async fn most_members_are_healthy_at_once_after_all_have_been_cut_off() {
         sleep(Duration::from_millis(50)).await;
     }
 }
+
+/// By the others' record it is for that member to spread the filter, and by its own it is for them.
+#[tokio::test]
+async fn a_filter_is_spread_though_its_first_keeper_has_missed_the_record_that_lists_it() {
+    let (mut cluster, _) = start(3, 0).await;
+    cluster.script().unwritten = Some(0);
+    crash(&mut cluster, 0).await;
+    await_spread(&cluster, &[0]).await;
+    eventually(async || problem(&cluster, 0, "/health").await.is_null()).await;
+    cluster.script().unwritten = None;
+    crash(&mut cluster, 1).await;
+    await_spread(&cluster, &[1]).await;
+}
