@@ -5,11 +5,13 @@
 //! the last write before the block, at several disk reads. A block's word for it is never taken.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use foldhash::{HashMap, HashSet};
+use forewarn_block::Block;
 use forewarn_check::Lineage;
 use forewarn_disk::Priority;
 use forewarn_evm::{StateView, Unavailable};
@@ -24,6 +26,15 @@ const CODE_KEPT_BYTES_MAX: usize = 4 << 20;
 /// Keys of one round of reads, and values that are kept.
 const MISSES_MAX: usize = 8192;
 const KNOWN_MAX: usize = 32_768;
+
+/// A block that the check of a later one needs. The audit never waits for an archive, so no later try
+/// would read one from before this node's history.
+pub(super) fn earlier_block(ledger: &Ledger, number: u64) -> Result<Arc<Block>> {
+    let is_gone = || (1..=ledger.audit_floor()).contains(&number);
+    ledger
+        .committed_block(number)
+        .map_err(|it| if is_gone() { Error::Doubted { number } } else { it })
+}
 
 pub(super) struct Before<'a> {
     ledger: &'a Ledger,
@@ -192,7 +203,7 @@ impl StateView for Before<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {
-        let read = || Ok(self.ledger.committed_block(number)?.hash);
+        let read = || Ok(earlier_block(self.ledger, number)?.hash);
         self.ledger.block_hash(number).map_or_else(read, Ok).map_err(|error| self.fail(error))
     }
 }

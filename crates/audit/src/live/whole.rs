@@ -18,7 +18,7 @@ use forewarn_ledger::Ledger;
 use forewarn_types::{Key, Value};
 use metrics::counter;
 
-use super::before::Before;
+use super::before::{Before, earlier_block};
 use crate::execute::check_execution;
 use crate::{Difference, Error, Result};
 
@@ -65,6 +65,10 @@ pub(super) fn check_old_values(
     if block.number() <= ledger.doubted_by_audit() {
         return Ok(());
     }
+    compare_old_values(ledger, block, doubted)
+}
+
+fn compare_old_values(ledger: &Ledger, block: &Block, doubted: &mut Option<Key>) -> Result<()> {
     for write in &block.writes {
         match ledger.written_before(&write.key, block.number(), Priority::Audit) {
             // It was last written before this node's history.
@@ -86,7 +90,12 @@ pub(super) fn execute_again(
     let claimed = ledger.old_values(block).collect();
     let mut before = Believing { ledger, block, claimed, view, doubt: None };
     let verdict = check_execution(ledger.spec(), machine, &mut before, block);
-    before.view.was_exact()?;
+    let read = before.view.was_exact();
+    if let Err(Doubted { .. }) = read {
+        // Only a later block has a word for that value, and it may be the wrong one. These need none.
+        compare_old_values(ledger, block, &mut None)?;
+    }
+    read?;
     verdict?;
     before.doubt.map_or(Ok(()), |doubt| Err(doubt.into()))
 }
@@ -131,9 +140,8 @@ pub(super) struct StateRoots(Option<(B256, Box<Lattice>)>);
 impl StateRoots {
     /// That of the lineage's block, and those of its ancestors since one whose lattice is known.
     pub fn check(&mut self, ledger: &Ledger, lineage: &Lineage) -> Result<()> {
-        let block = |number| {
-            lineage.get(number).cloned().map_or_else(|| ledger.committed_block(number), Ok)
-        };
+        let block =
+            |number| lineage.get(number).cloned().map_or_else(|| earlier_block(ledger, number), Ok);
         let last = lineage.block().number();
         let mut first = last;
         let mut lattice = loop {
@@ -161,13 +169,15 @@ impl StateRoots {
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, U256};
-    use forewarn_ledger::testing::{TestChain, Wallet};
+    use alloy_primitives::{Address, U256, hex};
+    use forewarn_ledger::Options;
+    use forewarn_ledger::testing::{TestChain, Wallet, contract};
     use forewarn_types::Account;
 
     use super::*;
 
     const PAYEE: Address = Address::repeat_byte(7);
+    const SHOP: Address = Address::repeat_byte(8);
 
     fn with_balance(wei: u64) -> TestChain {
         let account = Account { balance: U256::from(wei), ..Account::default() };
@@ -198,5 +208,53 @@ mod tests {
     fn in_a_halt_a_wrong_old_value_from_before_the_log_is_found() {
         let is_found = matches!(examine_payment(4, 0), Err(Error::Difference(_)));
         assert!(is_found, "known bug halt-on-a-trimmed-cluster");
+    }
+
+    /// Block 2 reads the payee's balance, which block 3 is the first to write. `spoiled` has a wrong old value.
+    fn examine_read(spoiled: Option<(u64, Key)>) -> Result<()> {
+        let code = [&hex!("73")[..], PAYEE.as_slice(), &hex!("3100")].concat();
+        let (mut follower, mut wallet) =
+            (TestChain::new(contract(SHOP, &code), TestChain::OPTIONS), Wallet::new(0));
+        let blocks = [SHOP, SHOP, PAYEE].map(|to| {
+            let (calls, mut writes) = follower.execute([wallet.sign(to.into(), U256::ONE, &[])]);
+            let number = follower.ledger.head_number() + 1;
+            for write in writes.iter_mut().filter(|it| spoiled == Some((number, it.key))) {
+                write.old =
+                    Value::Account(Account { balance: U256::from(9), ..Account::default() });
+            }
+            follower.commit_results(calls, writes)
+        });
+        forewarn_store::Checkpoint::hollow(&follower.data_dir().join("genesis")).unwrap();
+        follower.ledger.doubt_through(u64::MAX);
+        examine(&follower.ledger, &blocks[1])
+    }
+
+    #[test]
+    fn in_a_halt_a_block_that_only_reads_a_key_from_before_the_log_has_its_old_values_checked() {
+        let wrong = examine_read(Some((2, Key::Account(SHOP))));
+        assert!(matches!(wrong, Err(Error::Difference(_))), "{wrong:?}");
+        // A later block's fault is not put on this one.
+        for right in [None, Some((3, Key::Account(PAYEE)))].map(examine_read) {
+            assert!(matches!(right, Err(Error::Ledger(Doubted { .. }))), "{right:?}");
+        }
+    }
+
+    #[test]
+    fn a_check_that_needs_a_block_from_before_the_log_ends_in_doubt_and_is_not_tried_again() {
+        let options = Options { blocks_bytes: 8 << 20, ..TestChain::OPTIONS };
+        let (mut chain, mut wallet) = (TestChain::new([], options), Wallet::new(0));
+        chain.log.set_segment_bytes(1);
+        let [.., base, first] = [(); 3].map(|()| chain.commit([]));
+        chain.log.set_segment_bytes(u64::MAX);
+        while chain.ledger.recent_block(first.number()).is_some() {
+            // It logs 256 KiB.
+            chain.commit([wallet.sign(None.into(), U256::ZERO, &hex!("620400005fa0"))]);
+        }
+        chain.archive(|| {});
+        chain.ledger.doubt_through(u64::MAX);
+        let floor = chain.ledger.audit_floor();
+        assert!((base.number()..=first.number()).contains(&floor), "{floor}");
+        let verdict = examine(&chain.ledger, &chain.ledger.committed_block(floor + 1).unwrap());
+        assert!(matches!(&verdict, Err(Error::Ledger(it)) if !it.may_pass()), "{verdict:?}");
     }
 }
