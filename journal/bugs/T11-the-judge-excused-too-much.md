@@ -44,6 +44,21 @@ No promise broke in about 40 runs of thirteen mixes of faults, most with a seed 
 
 **Cost.** Each run with faults is 6 s longer. The run of all 27 kinds takes about four minutes on a crowded machine, in place of one of 17 kinds. One new run, with a restore, takes one to two.
 
+## The check of this change
+
+It changed the judge and every fault run's workload, and landed with no check. Later a model that wrote none of it compared the old code with the new, by reading. **One thing was weaker, and is back beside the new.**
+
+| Change | Verdict |
+|---|---|
+| 6 s of calm at the end | **Weaker in one way.** Traffic could mend a node before the closing reads, and no node was stopped and verified just after its return. `--no-calm` ends as before, and `nodes_that_have_only_just_come_back_are_read_stopped_and_found_sound` uses it. It has three faults; the longer runs keep the calm |
+| The runs of 17 kinds, and of 14 faults with rules, were replaced | They had been put back already |
+| Seven commands of rules, not six | The 14 faults no longer reach the last `disallow`. The run of 21 does all seven, among the same kinds of fault |
+| More clients | The old ones draw their seeds first, and do what they did. The injector's draws are the same |
+| `replay` on a node with no flips | As strict: a flipped node's complaint was excused, and so decided nothing. With no flips it is the same node |
+| The model takes each block's own base fee, and passes over `not authorized to send` | As strict: `rules-hold` judges both, and with no change of rules allows only the first fee and no such refusal |
+| Excuses for `duplicate`, `undated` and "one succeeds" | Each is the same or narrower |
+| The judge's own tests | An honest `null` is now earlier, since a later one breaks a promise. One doctored record breaks one more. No assertion is gone |
+
 ## Left
 
 | What | Why |

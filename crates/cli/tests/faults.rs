@@ -23,6 +23,11 @@ fn one_fault_of_each_kind_of_machine_disk_and_network_breaks_no_promise() {
 }
 
 #[test]
+fn nodes_that_have_only_just_come_back_are_read_stopped_and_found_sound() {
+    keeps("replayable", "--faults 3 --no-calm --fault-kinds empty,roll-back,blackout");
+}
+
+#[test]
 fn changes_of_members_among_other_faults_break_no_promise() {
     breaks_no_promise(
         "--faults 10 --seed 1 --fault-kinds resize,replace,blackout,roll-back,empty",

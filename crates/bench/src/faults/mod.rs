@@ -83,6 +83,9 @@ pub(crate) struct Flags {
     /// Have the paying clients do nothing but provoke one race.
     #[arg(long, requires = "faults", value_name = "RACE", help_heading = "Faults")]
     aim: Option<Aim>,
+    /// Stop the clients as soon as the last fault is undone, so that no later traffic mends a node before it is checked.
+    #[arg(long, requires = "faults", help_heading = "Faults")]
+    no_calm: bool,
     /// Another `forewarn`, of the next version. Nodes change executables at each start. Then the upgrade is
     /// finalized, and as many faults follow.
     #[arg(
@@ -175,6 +178,9 @@ async fn record(options: &Options, seed: u64, dir: &Path, recorder: &Arc<Recorde
                     injector.finalize_upgrade().await?;
                 }
                 injector.run(count, options.faults.kinds()).await?;
+                if options.faults.no_calm {
+                    return Ok(());
+                }
                 let (ended, paid) = (recorder.now(), &clients.paid);
                 injector
                     .calm_down(|at| paid.lock().expect("no panics").get(&at) > Some(&ended))
