@@ -9,6 +9,6 @@ Status: fixed, before any release
 
 A second key for `restore` would let the command succeed sooner, but an operator who left it out would still get the removed key back.
 
-**Test.** `an_archive_that_is_being_filled_speaks_for_no_former_one_with_another_key` covers the rule, and fails without it. The tester's script covers the nodes' use of it.
+**Test.** `an_archive_that_is_being_filled_speaks_for_no_former_one_with_another_key` covers the rule. The tester's script covers the nodes' use of it, and fails on the earlier program.
 
 **Cost.** For as long as such a move lasts, `remove-client` and the like fail after 20 s, though the order holds.

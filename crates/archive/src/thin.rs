@@ -21,12 +21,14 @@ use crate::archive::{BACKUP_HOME, Kind, Name, is_home};
 use crate::parallel::in_parallel;
 use crate::part::{self, OBJECT_BYTES, Row};
 use crate::seal::{Part, walk};
-use crate::{Archive, Error, Result, Saved, Seal, Visit, cipher, head};
+use crate::{Archive, Error, Objects, Result, Saved, Seal, Visit, cipher, head};
 
 const HASH_BYTES: usize = 32;
 /// A cluster that is restored from a checkpoint reads so many blocks before it, and so many pieces.
 const WHOLE_BLOCKS: u64 = crate::Checkpoint::BLOCKS_BEFORE;
 const WHOLE_PERIODS: u64 = 17;
+/// Before the tag of a cluster that was restored from the folder in which this file is.
+const HEIR: &str = "restored-";
 
 impl Name {
     pub(crate) fn thin(&self) -> Option<Self> {
@@ -75,6 +77,25 @@ impl Archive {
             digest,
         };
         Ok((name, part::blocks(table)?.into_iter().map(shift).collect()))
+    }
+}
+
+impl Saved {
+    /// Notes that the cluster `heir` is restored from this history, to `block`. While that shows no head, this one
+    /// then frees no write sets. Returns the note's path, if any period is inherited. `objects` are this place, open
+    /// for writing. It makes no folder, since the nodes may run as another user.
+    pub fn note_heir(
+        &self,
+        objects: &dyn Objects,
+        heir: &str,
+        block: u64,
+    ) -> Result<Option<String>> {
+        if self.periods_through(block)? <= self.beginning().period {
+            return Ok(None);
+        }
+        let path = format!("{}/{HEIR}{heir}", self.archive.home);
+        objects.replace(&path, "restored".into())?;
+        Ok(Some(format!("{objects}/{path}")))
     }
 }
 
@@ -160,6 +181,9 @@ fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
     if !homes.contains(&*target.home) {
         return Err(Error::Replaced(objects.to_string()));
     }
+    let mut notes =
+        BTreeSet::from_iter([objects.list(&target.home)?, objects.list(&target.home)?].concat());
+    notes.retain(|it| it.starts_with(HEIR));
     for home in homes.iter().filter(|it| is_home(it) || ***it == *target.home) {
         let is_own = **home == *target.home;
         let heads = match head::list_twice(&**objects, home) {
@@ -182,6 +206,7 @@ fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
             }
         }
         for (number, found) in heads {
+            notes.remove(&format!("{HEIR}{home}"));
             let is_needed = match found.head.map(|it| Saved::new(objects.clone(), home, it)) {
                 None => true,
                 Some(it) if is_own => needs_for_a_restore(&it, period)?,
@@ -192,7 +217,7 @@ fn needed_by(target: &Archive, period: u64) -> Result<Option<String>> {
             }
         }
     }
-    Ok(None)
+    Ok(notes.first().map(|it| format!("{objects}/{}/{it}", target.home)))
 }
 
 /// From its oldest checkpoint. The cluster's own head needs nothing that may be thinned.

@@ -180,7 +180,7 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         settings,
     };
     args.cluster.create(Origin::Backup(&restoration))?;
-    match shared.map_or(Ok(None), |it| make_way(it, args, head)) {
+    match shared.map_or(Ok(None), |it| note_heir(it, args, head)) {
         Ok(None) => {}
         Ok(Some(file)) => say(format_args!(
             "{file} keeps the old write sets for the new cluster. Delete it if you never start that"
@@ -196,10 +196,10 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-fn make_way(saved: &Saved, args: &RestoreArgs, head: u64) -> Result<Option<String>> {
+fn note_heir(saved: &Saved, args: &RestoreArgs, head: u64) -> Result<Option<String>> {
     let roots = Roots::load(&OperatorFolder::new(&args.cluster.dir).keys())?;
     let heir = certificate_stamp(roots.cluster().as_bytes());
-    Ok(saved.make_way_for(args.choice.key.open(&args.from)?, &heir, head)?)
+    Ok(saved.note_heir(&*args.choice.key.open(&args.from)?, &heir, head)?)
 }
 
 /// A separate copy of the ledger must not write to them unasked. The next archive is as secret as they were.

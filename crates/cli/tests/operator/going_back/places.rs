@@ -128,3 +128,17 @@ fn a_restored_cluster_keeps_the_write_sets_that_its_ancestor_drops_before_it_sta
     let balance = || new.client(0).try_call("eth_getBalance", early.clone()).ok();
     assert_eq!(eventually("it gives an old balance", balance), json!("0x3"));
 }
+
+/// It would be the operator's, and the nodes may run as another user.
+#[test]
+fn a_restore_makes_no_folder_in_the_archive() {
+    let mut old = Old::start();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    old.await_head();
+    old.devnet.stop();
+    let home = old.archive.join(old.tag());
+    let folders = || [&old.archive, &home].map(|it| files(it, Path::is_dir));
+    let before = folders();
+    restored(&old.archive, "");
+    assert_eq!(folders(), before);
+}

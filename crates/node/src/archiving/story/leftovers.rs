@@ -86,7 +86,7 @@ fn a_stopped_heir_passes_verify_though_its_ancestor_has_merged_the_summaries_tha
 fn thinning_spares_the_write_sets_of_a_restored_cluster_that_has_yet_to_start() {
     let (mut old, store, mut rng) = grown(40);
     let (folder, model) = old.restored(&store);
-    old.saved(&store).make_way_for(store.objects(), HEIR, model.head()).unwrap();
+    old.saved(&store).note_heir(&*store.objects(), HEIR, model.head()).unwrap();
     old.thin_two_periods(&mut rng);
     assert!(old.blocks_object(&store, 0).is_some(), "they are deleted");
     let mut heir = Cluster::start(HEIR.into(), folder, model, vec![store.clone()], &mut rng);
