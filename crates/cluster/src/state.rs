@@ -443,6 +443,11 @@ impl ClusterState {
             Command::EndForcedStart => {}
             Command::SetAccess(change) => next.access.change(change)?,
         }
+        if self.version() >= Versions::SIXTH
+            && next.archives.thinning_limit() != self.archives.thinning_limit()
+        {
+            next.archives.overtake_thinning();
+        }
         Ok(next)
     }
 }

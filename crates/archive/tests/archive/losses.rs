@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{Archive, Summariser, Visit};
-use forewarn_cluster::archives::{Ancestor, Beginning, Bridge, Inheritance, Job, Keeping, Task};
+use forewarn_cluster::archives::{
+    Ancestor, Beginning, Bridge, Finding, Inheritance, Job, Keeping, Task,
+};
 use forewarn_cluster::{ClusterState, Command, Order, Orderer};
 use forewarn_types::Versions;
 use forewarn_types::alarm::Code;
@@ -304,4 +306,54 @@ fn a_shard_is_repaired_though_the_period_with_which_it_is_scrubbed_is_lost() {
         named(&stores[0], ".shard").contains_key(&shard) && world.is_settled(),
         "it stays lost"
     );
+}
+
+/// Whether thinning goes on, if a newer checkpoint is confirmed while a job that met the old limit is reported.
+fn thins_after_a_late_report(is_finalized: bool) -> bool {
+    let (mut world, _) = World::in_memory(1, 5, (1, true), Chain::new(PERIODS, BLOCKS, 10));
+    let holding = |it: &World| it.state.archives().iter().next().unwrap().1.clone();
+    let apply = |world: &mut World, id, command| {
+        world.entries += 1;
+        let order = Order { by: Orderer::Node(id), at_ms: world.now_ms, command };
+        Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();
+    };
+    world.stop_scrub();
+    if is_finalized {
+        (1..=5).for_each(|id| apply(&mut world, id, Command::Announce(Versions::SUPPORTED)));
+        order(&mut world, Command::RaiseVersion(Versions::SIXTH)).unwrap();
+    }
+    world.ready_periods = 10;
+    world.run_until(World::is_settled);
+    order(&mut world, Command::DropWriteSets(5 * BLOCKS)).unwrap();
+    world.run_until(|it| holding(it).thinning.stopped_at.is_some());
+    let (archive, mut step) = (*world.state.archives().iter().next().unwrap().0, 0);
+    world.run_until(|it| {
+        // A restore needs 17 periods and 512 blocks.
+        let has_passed =
+            it.state.archives().thinning_limit().unwrap().checkpoint >= 18 * BLOCKS + 512;
+        if !has_passed {
+            step = holding(it).lane(Task::Thin).step;
+            it.ready_periods = PERIODS.min(holding(it).periods() + 1);
+        }
+        has_passed
+    });
+    let (late, limit) = (
+        Job { archive, task: Task::Thin, period: 0, step },
+        world.state.archives().thinning_limit(),
+    );
+    apply(&mut world, 2, Command::NotePeriod(late, Finding::Sound));
+    world.run_for(10 * TIMING.patience);
+    assert_eq!(world.state.archives().thinning_limit(), limit);
+    holding(&world).thinning.periods > 0
+}
+
+#[test]
+fn a_report_of_an_old_limit_does_not_stop_thinning_at_the_new_one() {
+    assert!(thins_after_a_late_report(true));
+}
+
+#[test]
+#[should_panic(expected = "known bug thinning-stops-at-an-old-limit")]
+fn a_report_of_an_old_limit_does_not_stop_thinning_before_the_upgrade_either() {
+    assert!(thins_after_a_late_report(false), "known bug thinning-stops-at-an-old-limit");
 }

@@ -121,9 +121,13 @@ impl Archives {
     pub(crate) fn drop_write_sets(&mut self, through: u64) {
         if through > self.thin_through {
             self.thin_through = through;
-            // A job under way would report that it had reached the limit.
-            self.holdings.values_mut().for_each(|it| it.lanes[Task::Thin.lane()].step += 1);
+            self.overtake_thinning();
         }
+    }
+
+    /// For a new limit. A job under way would report that it had reached that one.
+    pub(crate) fn overtake_thinning(&mut self) {
+        self.holdings.values_mut().for_each(|it| it.lanes[Task::Thin.lane()].step += 1);
     }
 
     pub(crate) fn accept_loss(&mut self, period: u64, nodes: &Nodes) -> Outcome {
