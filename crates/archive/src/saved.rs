@@ -167,22 +167,6 @@ impl Saved {
         Ok(left)
     }
 
-    /// Begins the folder of the cluster `heir`, which is restored to `block`, as its first node would. Until it has a
-    /// head, no other cluster in this place then deletes the write sets that it has inherited. Returns the file that
-    /// shows that, if it has inherited any. `objects` are this place, open for writing.
-    pub fn make_way_for(
-        &self,
-        objects: Arc<dyn Objects>,
-        heir: &str,
-        block: u64,
-    ) -> Result<Option<String>> {
-        if self.periods_through(block)? <= self.beginning().period {
-            return Ok(None);
-        }
-        Archive::reach(objects.clone(), heir, self.head.id)?;
-        Ok(Some(format!("{objects}/{heir}/archive")))
-    }
-
     /// The entries that follow `block`'s, an object at a time. Those before any damage come before its error.
     pub fn entries_after(&self, block: u64) -> impl Iterator<Item = Result<Vec<Recorded>>> + use<> {
         let lost = self.beginning().after.block;
