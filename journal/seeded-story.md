@@ -22,6 +22,8 @@ CI runs 12 seeds. An earlier form with 16 took 75 s of CPU in all. A seed fixes 
 
 About 2,700 stories were run while it grew, many with the same seeds. The last 289 passed on its present form. Three more ended when the crowded machine could give no thread.
 
+Another 761 seeds, from 10000 on, then ran once each, on four builds as fixes came in. That makes 1,050, and not the thousands that were wanted. Three failed, for the last two bugs below, and pass with their fixes. Four ended when the machine had no contexts left for asynchronous reads, and passed once it had.
+
 | Bug | Kind |
 |---|---|
 | [A backup without its heads got another cluster's chain](bugs/L26-salvage-takes-another-clusters-chain.md) | Wrong answer |
@@ -29,13 +31,15 @@ About 2,700 stories were run while it grew, many with the same seeds. The last 2
 | [Work that met damage waited for the scrub](bugs/H26-damage-waits-for-the-scrub.md) | Stall |
 | [Cached seals outlived an accepted gap](bugs/H31-cached-seals-outlive-a-bridge.md) | Lasting errors |
 | [An empty index and a new archive waited for each other](bugs/H26-index-and-archive-wait-for-each-other.md) | Stall |
+| [A lost period hid a lost shard](bugs/H-lost-period-hides-a-lost-shard.md) | Lasting errors |
+| [An unverified restore took a state past its log](bugs/L29-restore-takes-a-state-past-its-log.md) | A cluster that cannot run |
 
-It also met these, which stay. The story's operator deletes the object, or the story does not draw the case.
+It also met these, [which stay](bugs/H-archive-leftovers.md). The story's operator deletes the object, or the story does not draw the case.
 
 - A marker, a last copy of a head, or a kept checkpoint's object that can never be read keeps an alarm up.
 - `verify` fails for a damaged shard that nobody keeps, or for damaged write sets that thinning has spared. The nodes repair neither.
-- A stopped, restored cluster fails `verify` once its running ancestor has merged the summaries that it inherited.
-- A review of the checkpoints is put off by each new one. If reviews are over a day apart, a quiet chain's older checkpoint is never read.
+
+Two more are fixed, and have tests of their own: [`verify` of a stopped, restored cluster](bugs/H-verify-of-a-stopped-heir-misses-merged-summaries.md), which the story still excuses, and [the older checkpoint's review](bugs/H-older-checkpoint-is-never-reviewed.md).
 
 ## Which old bugs it finds
 
