@@ -344,12 +344,16 @@ impl Recovery {
                 self.recourse.failing_since_ms.is_some_and(|it| self.now_ms >= it + PATIENCE_MS)
             }
         };
-        let Survey { genesis_is_whole, store, candidate, .. } = self.survey;
+        let Survey { store, candidate, .. } = self.survey;
         let has_no_other = store.is_none()
             && candidate.is_none_or(|it| it.position.index == 0)
             && self.fetch.gone.is_none();
-        let has_all = genesis_is_whole && self.log.base.index == 0 && self.last().index > 0;
-        self.order.is_some() && has_tried_all && has_no_other && has_all
+        self.order.is_some() && has_tried_all && has_no_other && self.can_replay()
+    }
+
+    /// Whether it has the genesis, and a log from the first entry.
+    pub(super) fn can_replay(&self) -> bool {
+        self.survey.genesis_is_whole && self.log.base.index == 0 && self.last().index > 0
     }
 
     /// One that an earlier attempt or run copied, if it is still worth installing.

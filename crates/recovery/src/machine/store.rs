@@ -114,7 +114,8 @@ impl Recovery {
                     end >= applied,
                     "entry {applied} is committed, but in no member's log{unread}. To give it up, stop \
                      this node, move `data/store` aside, and start it again. But if every member says so, and no \
-                     archive has a checkpoint, move nothing: restore a backup"
+                     archive has a checkpoint, {}",
+                    way_on_without_stores(self.can_replay().then_some(self.log.last_block))
                 );
                 // If the cluster has the same entry, the store is of another history, and is kept for the operator.
                 let is_foreign =
@@ -144,5 +145,16 @@ impl Recovery {
         if self.outlook.unnoted == 0 {
             self.outlook.ballot = self.sound_ballot;
         }
+    }
+}
+
+/// `replayable` is the block to which the genesis and the log lead. A backup may reach further than that.
+fn way_on_without_stores(replayable: Option<u64>) -> String {
+    match replayable {
+        None => "move nothing: restore a backup".into(),
+        Some(block) => format!(
+            "restore a backup that has block {block}, and move nothing. If none has it, move every member's \
+             store aside: `forewarn resume --lost` then goes on from the genesis and the log, up to that block"
+        ),
     }
 }
