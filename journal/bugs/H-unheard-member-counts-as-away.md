@@ -40,3 +40,4 @@ The member cannot tell that cut from the other node's death. The cut is itself a
 
 **Tests.** `members_that_have_only_just_returned_do_not_count_as_away` in `crates/cli/tests/recovery/snapshots.rs`, which fails without the fix, and `a_silent_member_is_noted_with_an_entry_from_within_its_silence`.
 `members_that_report_follower_after_a_long_pause_do_not_count_as_away` fails without the leases.
+`a_member_that_one_record_counts_as_away_after_a_cut_does_not_report_follower` shows what is left, and is expected to fail.

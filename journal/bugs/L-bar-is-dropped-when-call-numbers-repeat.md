@@ -11,4 +11,5 @@ Status: fixed, but for the refusals below
 
 **Cost.** Across two histories, a right may be taken a second time.
 
-**Left open, by reading.** A head has only the last 4,096 rights, and before version 6 only the last order's. The refusals for the rest (`may_lack_bars`, `owes_last_bar`, `has_bars_after`) still compare indexes and numbers, and may not come if the kept history is one that was given up. They would need to know where the histories parted. To refuse after every earlier forced start would stop clusters that lose nothing.
+**Left open.** A head has only the last 4,096 rights, and before version 6 only the last order's. The refusals for the rest (`may_lack_bars`, `owes_last_bar`, `has_bars_after`) still compare indexes and numbers, and may not come if the kept history is one that was given up. They would need to know where the histories parted. To refuse after every earlier forced start would stop clusters that lose nothing.
+The three tests in `crates/cluster/tests/two_histories.rs` show it for `may_lack_bars` and `has_bars_after`, and are expected to fail.

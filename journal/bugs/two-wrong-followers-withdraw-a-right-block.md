@@ -1,5 +1,5 @@
 # Two followers with the same wrong value had a right block withdrawn
-Status: fixed
+Status: fixed, but for what is left
 
 **Found by** the review of known issues.
 
@@ -20,8 +20,9 @@ Having the other followers outvote the two was rejected by reasoning: a check th
 The sound leader left, a wrong follower led, and a wrong result was receipted. Both tests had left the genesis sound.
 A checker with such a dispute now declines. Its scan then condemns the store, or settles the dispute. `two_followers_whose_logs_cannot_decide_a_misread_key_have_no_right_block_withdrawn` failed first.
 
-**What is left.** The comparison of a passed block's old values with the cache cannot wait for peers. So two such followers may still halt the cluster for a right block that writes their wrong key (reasoned).
-And a wrong key beyond those bounds. Without them, a wide call could hold up the withdrawal of a wrong block for many seconds.
+**What is left.** A wrong key beyond those bounds. Without them, a wide call could hold up the withdrawal of a wrong block for many seconds.
+`a_checker_that_misreads_one_of_over_256_keys_does_not_vote_against_a_right_block` is expected to fail. The bound of 3 s has no test.
+Two such followers may also [halt the cluster](two-wrong-followers-halt-for-a-right-block.md).
 
 **Cost.** None for a right block. A vote against a wrong one waits for one more run, and one round of reads. Without sums it also waits for those answers.
-If every checker has a dispute, as when a leader with a wrong store contradicts followers without sums, payments wait for a scan. That is minutes for a large state.
+If every checker has a dispute, as when a leader with a wrong store contradicts followers without sums, [payments wait for a scan](wrong-leader-holds-up-its-withdrawal.md). That is minutes for a large state.

@@ -121,3 +121,61 @@ fn conclude(block: u64, result: Result<()>) -> Option<Result<(), Difference>> {
     count(outcome);
     verdict
 }
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::U256;
+    use forewarn_disk::Disk;
+    use forewarn_evm::Programs;
+    use forewarn_ledger::testing::{TestChain, Wallet, register_slot};
+    use forewarn_store::{Checkpoint, Store};
+    use forewarn_types::Payload;
+
+    use super::*;
+    use crate::live::lookout;
+
+    /// A right block writes a slot that is wrong in a follower's cache, store and genesis. That follower asks
+    /// another, which is wrong alike, and so is played by the same ledger.
+    fn second_opinion(is_genesis_dropped: bool) -> Option<Event> {
+        let mut leader = TestChain::default();
+        let (calls, writes) = leader.execute([Wallet::new(0).register(1, 7)]);
+        let entry = leader.seal(calls, writes);
+
+        let (mut follower, disk) = (TestChain::default(), Disk::cached().unwrap());
+        let (ledger, dir, key) = (follower.ledger.clone(), follower.data_dir(), register_slot(1));
+        let rot = [Write { key, old: Value::Absent, new: Value::slot(U256::ONE) }];
+        if is_genesis_dropped {
+            Checkpoint::hollow(&dir.join("genesis")).unwrap();
+        } else {
+            let genesis =
+                Store::open(&dir.join("genesis"), disk.clone(), Default::default()).unwrap();
+            genesis.apply(genesis.position(), &rot).and_then(|()| genesis.flush()).unwrap();
+        }
+        ledger.store().apply(ledger.position(), &rot).unwrap();
+        ledger.state().load_blocking(key, Priority::Needed).unwrap();
+        ledger.confirm_reads(|| {});
+
+        let Payload::Block { number, bytes } = &entry.payload else { panic!() };
+        let (events, found) = bounded(1);
+        lookout::check(&ledger, &ledger.decode(*number, bytes).unwrap(), &events);
+        let Ok(Event::Found { question, .. }) = found.try_recv() else { panic!("nobody is asked") };
+        follower.commit_entries(&[entry]);
+        let recall = Recall::open(&dir, disk, ledger.clone(), Programs::new(ledger.spec()));
+        let (examiner, _) =
+            Examiner::new(ledger, recall.into(), Makers::open(3, &dir).into(), events);
+        examiner.answer(2, question)
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug two-wrong-followers-halt-for-a-right-block")]
+    fn two_followers_whose_genesis_shares_their_wrong_value_halt_for_no_right_block() {
+        let halts =
+            matches!(second_opinion(false), Some(Event::Examined { difference: Some(_), .. }));
+        assert!(!halts, "known bug two-wrong-followers-halt-for-a-right-block");
+    }
+
+    #[test]
+    fn a_follower_that_has_dropped_its_genesis_does_not_second_a_wrong_value() {
+        assert!(second_opinion(true).is_none());
+    }
+}

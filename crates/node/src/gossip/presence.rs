@@ -102,6 +102,8 @@ impl Presence {
 
 #[cfg(test)]
 mod tests {
+    use forewarn_disk::Disk;
+    use forewarn_recovery::Place;
     use forewarn_types::Member;
 
     use super::*;
@@ -145,5 +147,30 @@ mod tests {
         let mut presence = started();
         let mut is_away = |&now_ms: &u64| round(&mut presence, now_ms, &[1, 2], now_ms.min(9_000));
         assert_eq!((250..20_000).step_by(250).find(&mut is_away), Some(10_750));
+    }
+
+    /// Nodes 0 and 4 hear all but each other for 6 s, and nothing commits.
+    #[test]
+    #[should_panic(expected = "known bug H-unheard-member-counts-as-away")]
+    fn a_member_that_one_record_counts_as_away_after_a_cut_does_not_report_follower() {
+        let (dir, applied) = (tempfile::tempdir().unwrap(), LogId { term: 1, index: 9 });
+        let place = Place { id: 4, path: dir.path().join("remembered"), ..Place::default() };
+        let read = || NodeRecord::read(Disk::cached().unwrap(), place.clone()).unwrap();
+        let members = Members((0..5).map(|id| Member::new(id, String::new())).collect());
+        let (record, mut presence) = (read(), started());
+        for now_ms in (250..=6_000).step_by(250) {
+            for peer in 1..4 {
+                presence.hear(now_ms, peer, now_ms, applied, false);
+                record.hear_disk(now_ms, peer, record.told());
+            }
+            presence.review(now_ms, &members, applied, applied);
+            record.write(now_ms, applied, &members).unwrap();
+        }
+        // As a muster reads it, after a power cut.
+        let counts_as_away = read().past.missed.get(&0).is_some_and(|recent| applied <= *recent);
+        assert!(
+            !counts_as_away || presence.is_away(6_000, false),
+            "known bug H-unheard-member-counts-as-away"
+        );
     }
 }

@@ -231,3 +231,6 @@ fn is_own_fault(
     let is_disputed = reads.any(|read| matches!(read(), Err(Unconfirmed { .. })));
     is_disputed || ledger.is_unsound()
 }
+
+#[cfg(test)]
+mod tests;
