@@ -14,8 +14,8 @@ That store is what a donor which had never saved its own would give, so the usua
 
 **Test.** `a_forced_start_goes_on_from_the_genesis_and_the_logs`. It replaces one that was expected to fail in the same way. The simulation's host has no genesis to link, so it does not cover this.
 
-**The alarm** still sent every such cluster to a backup, which may be far older than the logs. A node with the genesis and its whole log now names the block that those lead to.
+**The alarm** still sent every such cluster to a backup, which may be far older than the logs: a tester, a model, followed it and lost 390 of 410 receipts. A node with the genesis and its whole log now names the block that those lead to.
 A backup that has that block comes first, since it may reach further and have later orders. With none, the forced start keeps more. A trimmed node's advice is as before.
-Followed once on five nodes with the same hole, it kept the blocks that it named.
+Followed once on five nodes with the same hole, it kept the blocks that it named. `a_forced_start_from_the_genesis_is_advised_only_where_it_can_work` tests the words.
 
 **Cost.** Such a node applies its whole log again.

@@ -153,8 +153,37 @@ fn way_on_without_stores(replayable: Option<u64>) -> String {
     match replayable {
         None => "move nothing: restore a backup".into(),
         Some(block) => format!(
-            "restore a backup that has block {block}, and move nothing. If none has it, move every member's \
-             store aside: `forewarn resume --lost` then goes on from the genesis and the log, up to that block"
+            "the genesis and the log lead to block {block}. If a backup has that block, move nothing, and \
+             restore that. Otherwise move every member's store aside, and run `forewarn resume --lost`"
         ),
+    }
+}
+
+#[test]
+fn a_forced_start_from_the_genesis_is_advised_only_where_it_can_work() {
+    use forewarn_types::{Entry, LogId, Payload, Position};
+
+    let advice = |genesis_is_whole, base| {
+        let settings = super::Settings {
+            id: 0,
+            members: Default::default(),
+            remembered: LogId::default(),
+            segment_bytes: 1,
+            blocks_before: 0,
+            short_log_bytes: 0,
+            has_archives: false,
+        };
+        let (mut machine, position) = (Recovery::new(0, settings), Position { index: 9, block: 8 });
+        let ids = (1..=5).map(|index| LogId { term: 1, index });
+        ids.for_each(|id| machine.log.shape.push(&Entry { id, payload: Payload::NoOp }));
+        (machine.log.base.index, machine.log.last_block) = (base, 4);
+        machine.survey.store = Some(crate::StoreView { position, bytes: 1, is_whole: true });
+        machine.survey.genesis_is_whole = genesis_is_whole;
+        let repair = Action::RepairLog { claim: Claim::default(), applied: 0, with_peers: true };
+        machine.reach_store(repair).unwrap_err().to_string()
+    };
+    assert!(advice(true, 0).contains("lead to block 4. If a backup has that block, move nothing"));
+    for said in [advice(false, 0), advice(true, 2)] {
+        assert!(said.ends_with("move nothing: restore a backup"), "{said}");
     }
 }
