@@ -133,19 +133,37 @@ impl Saved {
         })
     }
 
+    /// The same, or where it stood after them if `period` is among lost ones, whose starts went with them.
+    fn start_from(&self, mut period: u64) -> Result<Position> {
+        loop {
+            match self.start_of(period) {
+                Err(Error::Damaged(_)) if self.has_lost(period) && period < self.periods() => {
+                    period += 1;
+                }
+                found => return found,
+            }
+        }
+    }
+
+    /// The period after the last one before `end` whose loss was accepted, or 0.
+    pub fn period_after_losses(&self, end: u64) -> u64 {
+        let lost = self.notes().decrees.iter().flat_map(|it| it.lost_periods());
+        lost.filter(|it| **it < end).max().map_or(0, |it| it + 1)
+    }
+
     /// The last block before the period or the tail that has entry `index`, and the last block of that. It reads only
     /// seals.
     pub fn blocks_around_entry(&self, index: u64) -> Result<(u64, u64)> {
         let mut unsure = self.beginning().period..self.periods();
         while !unsure.is_empty() {
             let middle = unsure.start.midpoint(unsure.end);
-            match self.start_of(middle + 1)?.index < index {
+            match self.start_from(middle + 1)?.index < index {
                 true => unsure.start = middle + 1,
                 false => unsure.end = middle,
             }
         }
         let is_sealed = unsure.start < self.periods();
-        let end = if is_sealed { self.start_of(unsure.start + 1)? } else { self.end() };
+        let end = if is_sealed { self.start_from(unsure.start + 1)? } else { self.end() };
         Ok((self.start_of(unsure.start)?.block, end.block))
     }
 
@@ -351,5 +369,24 @@ impl fmt::Display for Saved {
         let digest =
             blake3::Hash::from(self.head.marks.last().map(|it| it.digest).unwrap_or_default());
         write!(out, "{}/{}", self.archive.home, &digest.to_hex()[..8])
+    }
+}
+
+#[test]
+fn entries_on_both_sides_of_lost_periods_are_found() {
+    use crate::testing::{Chain, Memory};
+
+    const TAG: &str = "00000000000000ab";
+    let (chain, memory, lost) = (Chain::new(12, 4, 10), Arc::<Memory>::default(), 2..9);
+    let periods = (0..).zip(chain.objects(TAG));
+    let holding = Holding { tip: periods.clone().last().map(|it| it.1.0), ..Holding::default() };
+    memory.shelf().objects.extend(periods.filter(|it| !lost.contains(&it.0)).flat_map(|it| it.1.1));
+    let archive = Archive::reach(memory, TAG, Default::default()).unwrap();
+    let saved = lost.fold(Saved::periods_of(&archive, &holding), Saved::without);
+    for period in [0, 1, 9, 10, 11] {
+        let (first, last) = (4 * period, 4 * period + 4);
+        for index in chain.position(first).index + 1..=chain.position(last).index {
+            assert_eq!(saved.blocks_around_entry(index).unwrap(), (first, last));
+        }
     }
 }

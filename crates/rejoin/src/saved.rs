@@ -109,12 +109,18 @@ impl History {
             .and_then(|all| all.into_iter().map(|it| it.and_then(with_last)).collect());
         let mut all: Vec<Self> = all.map_err(Failure::other)?;
         all.sort_by_key(|it| it.last);
-        let Some(newest) = all.pop() else { return Ok(None) };
+        let Some(mut newest) = all.pop() else { return Ok(None) };
         // One that begins earlier is only what a lost archive had, before its blocks were given up.
-        for other in all
-            .into_iter()
-            .filter(|it| it.saved.beginning().after >= newest.saved.beginning().after)
-        {
+        all.retain(|it| it.saved.beginning().after >= newest.saved.beginning().after);
+        for other in all {
+            // A head with no checkpoint, as in an archive that is being filled, has not been compared yet.
+            if newest.saved.checkpoints().is_empty() {
+                let mut both = newest.saved.clone();
+                if both.heed(&other.saved).map_err(Failure::other)? {
+                    newest.saved = both;
+                    continue;
+                }
+            }
             // Terms alone may mislead: before version 6, a forced start could draw one below a given-up history's.
             let mut both = [&other, &newest];
             both.sort_by_key(|it| it.saved.notes().at_ms);
@@ -186,13 +192,17 @@ impl History {
         for nth in newest_first.clone().cycle().skip(failures).take(newest_first.len()) {
             found = found.or_else(|_| Ok((nth, base_for(&saved, nth)?)));
         }
-        let (checkpoint, base) = found.map_err(unread(id))?;
+        let (checkpoint, base) = match found {
+            // A node that has a store needs only entries.
+            Err(Error::Damaged(_)) => (saved.checkpoints().len() - 1, Base::default()),
+            found => found.map_err(unread(id))?,
+        };
         Ok(SavedDonor { id, saved, checkpoint, base, ahead: VecDeque::new(), rest })
     }
 }
 
 /// The cluster's state goes back to the checkpoint's, so the nodes must hold each period that had not been
-/// recorded by then, and store it again.
+/// recorded by then, and store it again. Those up to a lost one are left out, as no log leads across that.
 fn base_for(saved: &Saved, nth: usize) -> Result<Base, Error> {
     let Some(&id) = saved.checkpoints().get(nth) else { return Ok(Base::default()) };
     let Checkpoint { stored, logged, .. } = Checkpoint::open(saved.archive(), id)?;
@@ -201,7 +211,9 @@ fn base_for(saved: &Saved, nth: usize) -> Result<Base, Error> {
     }
     let state = ClusterState::from_bytes(&stored.cluster)?;
     let recorded = state.archives().get(&saved.archive().id()).and_then(|it| it.tip);
-    base_before(saved, id.block, recorded.map_or(0, |it| it.period), &logged)
+    let needed = saved.periods_through(id.block.saturating_sub(BLOCKS_BEFORE))?;
+    let period = recorded.map_or(0, |it| it.period).max(saved.period_after_losses(needed));
+    base_before(saved, id.block, period, &logged)
 }
 
 /// The base for a store at `block`: the start of a period, and no later than that of `period`. `logged` is
@@ -226,7 +238,7 @@ impl SavedDonor {
         // A log that had begun anew, and could not get this far, would lead to no store at all.
         let block = self.saved.checkpoints()[self.checkpoint].block;
         for entries in self.saved.entries_after(self.base.after.block) {
-            if entries.map_err(unread(self.id))?.iter().any(|it| it.block() > Some(block)) {
+            if entries.map_err(|it| self.explain(it))?.iter().any(|it| it.block() > Some(block)) {
                 break;
             }
         }
@@ -268,7 +280,8 @@ impl SavedDonor {
     }
 
     fn read(&mut self, first: u64) -> Result<Vec<Entry>, Error> {
-        if self.next_index(0)? != Some(first) {
+        // What comes next may be lost, and far from what is wanted.
+        if self.next_index(0).ok().flatten() != Some(first) {
             self.seek(self.block_before_entry(first)?);
             self.next_index(first)?;
         }
@@ -279,6 +292,17 @@ impl SavedDonor {
             has_room
         };
         Ok(std::iter::from_fn(|| self.ahead.pop_front_if(&mut fits)).collect())
+    }
+
+    fn explain(&self, error: Error) -> Failure {
+        let has_losses = self.saved.period_after_losses(u64::MAX) > 0;
+        match error {
+            Error::Damaged(_) if has_losses => unread(self.id)(format!(
+                "{error}. If that period was given up, this node copies from a member that has a state from \
+                 after it. If none has, only --lost-archive ends the wait, and gives up the later blocks"
+            )),
+            error => unread(self.id)(error),
+        }
     }
 
     fn has_no_log<T>(&self) -> Result<T> {
@@ -301,7 +325,7 @@ impl Peer for SavedDonor {
     }
 
     async fn entries(&mut self, first: u64, _: bool) -> Result<Vec<Entry>> {
-        self.read(first).map_err(unread(self.id))
+        self.read(first).map_err(|error| self.explain(error))
     }
 
     async fn newest_term(&mut self) -> Result<u64> {
@@ -346,3 +370,6 @@ impl Peer for SavedDonor {
 fn unread<E: std::fmt::Display>(id: NodeId) -> impl Fn(E) -> Failure {
     move |error| Failure::other(format_args!("cannot copy from {}: {error}", DonorName(id)))
 }
+
+#[cfg(test)]
+mod tests;

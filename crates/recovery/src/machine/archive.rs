@@ -5,6 +5,9 @@
 //! | Has no store that opens | A checkpoint that its log has passed, and the entries between | Peers have failed to give one for [`PATIENCE_MS`], though all answer and none has caught up |
 //! | Lacks the entry that a forced start must reach | Entries up to there, and a checkpoint if it needs one | At once if its store opens, and otherwise once peers have failed for as long |
 //!
+//! An archive may have lost a period that this log needs, while a peer's log began after it and has reached the entry.
+//! So a node whose store opens turns to its peers after each attempt that leaves it short.
+//!
 //! Only an order makes a log longer. An archive may end in a history that the cluster has left, and the
 //! operator's command has asked every node about that.
 
@@ -20,6 +23,8 @@ pub struct Recourse {
     turns: usize,
     /// The archives have had a turn.
     pub(super) were_asked: bool,
+    /// An archive has been copied from since the peers last had a turn.
+    was_tried: bool,
     /// An order's entry that only other nodes' archives hold. Those nodes copy it, and one of them leads.
     elsewhere: Option<LogId>,
 }
@@ -42,6 +47,9 @@ impl Recovery {
         (is_due && self.settings.has_archives).then(|| {
             self.recourse.failing_since_ms = None;
             self.vote_while_waiting();
+            if std::mem::take(&mut self.recourse.was_tried) && self.is_whole() {
+                return self.fetch_if_far_behind();
+            }
             self.enter(
                 Phase::AskingArchives,
                 if lacks { Action::AskArchives } else { Action::AskLogs },
@@ -61,6 +69,7 @@ impl Recovery {
             }
             (_, Ok(Finding::Archives(all))) => match self.choose_archive(all) {
                 Ok(archive) => {
+                    self.recourse.was_tried = true;
                     let first = self.fetch_from(archive);
                     self.enter(Phase::Fetching, first)
                 }

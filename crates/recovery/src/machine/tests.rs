@@ -215,3 +215,28 @@ fn an_archive_is_asked_for_state_only_once_every_member_of_a_stopped_cluster_has
     assert_eq!(asked_at(Standing::Recovering, &[1, 2, 3]), None);
     assert_eq!(asked_at(Standing::Follower, &[1, 2, 3, 4]), None);
 }
+
+#[test]
+fn a_node_whose_archive_fails_to_lead_to_an_orders_entry_turns_to_its_peers_and_back() {
+    let (mut scene, archive) = (Scene::new(60, LogId::default()), crate::archive_id(1));
+    scene.survey = Survey { genesis_is_whole: true, store: Some(COPIED), ..scene.survey };
+    let force = Force { members: Vec::new(), lost: vec![4] };
+    scene.order = Some(Order { archived: id(900), ..force.into() });
+    for _ in 0..2 {
+        scene.until(|it| *it == Action::AskArchives).unwrap();
+        let offer = (archive, Description::default(), id(900));
+        scene.end_with(Ok(Finding::Archives(vec![Ok(offer)])));
+        assert!(matches!(scene.next_copy(), Action::CopyLog { donor, .. } if donor == archive));
+        scene.fail(Cause::Other);
+        let next = scene.until(|it| matches!(it, Action::Search { .. } | Action::AskArchives));
+        assert!(matches!(next, Some(Action::Search { .. })), "it asks only the archive");
+        // Its log began after what the archive has lost.
+        let [base, position] = [700, 900].map(|index| Position { index, block: index });
+        let peer = Description { base, position, ..Description::default() };
+        while let Action::Search { .. } = scene.machine.action() {
+            scene.end_with(Ok(Finding::Donors(vec![(1, peer)])));
+        }
+        assert!(matches!(scene.next_copy(), Action::FetchState { donor: 1, .. }));
+        scene.fail(Cause::Other);
+    }
+}
