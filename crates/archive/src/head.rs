@@ -19,7 +19,7 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, Beginning, CheckpointId, Holding, SealId};
 use forewarn_cluster::{Access, Decrees};
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{Position, Version, tagged};
+use forewarn_types::{NodeId, Position, Version, tagged};
 
 use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
 use crate::backup::gaps::{Gaps, Lack};
@@ -237,8 +237,12 @@ pub fn pin(
     let ordered = |it: &Head| it.notes.access.as_ref().map(|it| it.0);
     let gist =
         |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block, ordered(it));
-    let is_current =
-        |it: &Found| it.damaged.is_none() && it.head.as_ref().map(gist) == Some(gist(own));
+    // A node that is behind must not take a new member out again.
+    let names_members = |it: &Head| members(own).is_subset(&members(it));
+    let is_current = |it: &Found| {
+        it.damaged.is_none()
+            && it.head.as_ref().is_some_and(|it| gist(it) == gist(own) && names_members(it))
+    };
     let files = archive.objects.list(&format!("{}/heads", archive.home))?;
     let has_both = |number| COPIES.iter().all(|copy| files.contains(&format!("{number}.{copy}")));
     let current = found.last_key_value().filter(|it| is_current(it.1) && has_both(it.0));
@@ -280,6 +284,10 @@ pub fn pin(
         }
     }
     outcome
+}
+
+fn members(head: &Head) -> BTreeSet<NodeId> {
+    head.notes.decrees.iter().flat_map(|it| &it.members).flat_map(|it| it.ids()).collect()
 }
 
 /// Deletes a damaged head. `own` are checkpoints that a listing must show.

@@ -49,6 +49,9 @@ pub struct Decrees {
     /// The last system call, if it took rights, and the state keeps no bars.
     #[n(13)]
     pub(crate) last_bar: Option<SystemCall>,
+    /// They are not put back. A forced start asks them, since they may hold receipted blocks.
+    #[n(14)]
+    pub members: Option<Members>,
 }
 
 tagged_wire!(Decrees);
@@ -59,7 +62,7 @@ impl Decrees {
         self.given_up.is_some()
     }
 
-    /// With the retired programs and the removed nodes of all, since those do not date them. A copy that went
+    /// With the retired programs, the members and the removed nodes of all, since those do not date them. A copy that went
     /// through 0.5.0 lacks the later fields, and loses a tie.
     pub fn latest(all: impl IntoIterator<Item = Self>) -> Option<Self> {
         all.into_iter().reduce(|one, other| {
@@ -70,6 +73,12 @@ impl Decrees {
             };
             later.disabled_paths.add(&earlier.disabled_paths);
             later.removed.extend(earlier.removed);
+            for member in earlier.members.into_iter().flat_map(|it| it.0) {
+                let all = later.members.get_or_insert_default();
+                if let Err(place) = all.0.binary_search_by_key(&member.id, |it| it.id) {
+                    all.0.insert(place, member);
+                }
+            }
             later
         })
     }
@@ -105,6 +114,12 @@ impl Decrees {
 
     pub fn replicas(&self) -> &Members {
         &self.replicas.list
+    }
+
+    /// Those that are not known to have been removed since.
+    pub fn staying_members(&self) -> Members {
+        let all = self.members.iter().flat_map(|it| &it.0);
+        Members(all.filter(|it| !self.removed.contains(&it.id)).cloned().collect())
     }
 
     pub fn trust(&self) -> &Trust {

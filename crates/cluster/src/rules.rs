@@ -132,6 +132,21 @@ impl Rulebook {
         }
     }
 
+    /// Takes the revisions of a `later` state. If that is of another history, their numbers may be taken, and a block
+    /// heeds only a number above its parent's. They then follow those here, which blocks may still name.
+    pub(crate) fn go_on_with(&mut self, mut later: Vec<Revision>) {
+        if let Some(last) = self.revisions.last().filter(|it| !later.contains(it)) {
+            let mut number = last.rules.revision;
+            for Revision { rules, .. } in &mut later {
+                number = number.saturating_add(1);
+                rules.revision = number;
+            }
+            let room = REVISIONS_MAX.saturating_sub(later.len());
+            later.splice(..0, self.revisions.drain(self.revisions.len().saturating_sub(room)..));
+        }
+        self.revisions = later;
+    }
+
     /// For a chain that has gone back to `head` from a block time that was ahead of the clock's `now_ms`. What was
     /// in force `then_ms` holds at once, and only what was still to come stays scheduled.
     pub(crate) fn bring_forward(&mut self, then_ms: u64, now_ms: u64, head: Head) {

@@ -297,6 +297,7 @@ impl ClusterState {
             removed: removed.unwrap_or_default().1,
             version: Some(self.version()),
             last_bar,
+            members: None,
         }
     }
 
@@ -323,11 +324,14 @@ impl ClusterState {
             mut removed,
             version: _,
             last_bar: _,
+            members: _,
         } = later;
         (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
-        // These go on from its own, so every block so far still names one of them.
-        self.rulebook.revisions = revisions;
+        match self.version() >= Versions::SIXTH {
+            true => self.rulebook.go_on_with(revisions),
+            false => self.rulebook.revisions = revisions,
+        }
         // Nodes add to these two, and may have since.
         self.disabled_paths.add(&disabled_paths);
         if !trust.cluster.is_empty() {

@@ -4,7 +4,7 @@ use forewarn_cluster::{
     ClusterState, Command, Decrees, DisabledPaths, Head, Order, Orderer, Reason,
 };
 use forewarn_types::tagged::Raw;
-use forewarn_types::{Address, Allowed, Fork, LogId, Right, Rules, SystemCall, Versions};
+use forewarn_types::{Address, Allowed, Fork, LogId, NodeId, Right, Rules, SystemCall, Versions};
 
 fn order(state: &mut ClusterState, by: Orderer, command: Command) {
     let index = state.records().next_back().map_or(1, |it| it.stamp.index + 1);
@@ -162,4 +162,53 @@ fn a_bar_is_given_again_though_the_kept_history_has_another_call_with_its_number
         call(&mut kept, again);
         assert_eq!(owed(&kept), None);
     }
+}
+
+#[test]
+fn later_rules_hold_though_the_kept_history_has_other_revisions_with_their_numbers() {
+    let (senders, deployers) = (Allowed::Anyone, Allowed::Anyone);
+    let genesis = Rules {
+        revision: 0,
+        fork: Fork::Cancun,
+        base_fee: 0,
+        block_gas_limit: 1 << 30,
+        senders,
+        deployers,
+    };
+    // Each change is followed by a block, whose rules it returns.
+    let set_fee = |state: &mut ClusterState, rules, fee| {
+        let change = forewarn_cluster::RuleChange { base_fee: Some(fee), ..Default::default() };
+        let command = Command::ChangeRules(change, None, Head { time_ms: 0, rules });
+        order(state, Orderer::Operator, command);
+        state.rulebook().for_block(Some(rules), 0).unwrap()
+    };
+    let after = |fees: &[u64]| {
+        let mut state = ClusterState::default();
+        order(&mut state, Orderer::Operator, Command::RaiseVersion(Versions::SIXTH));
+        let head = fees.iter().fold(genesis, |rules, fee| set_fee(&mut state, rules, *fee));
+        (state, head)
+    };
+    let all: [(&[u64], &[u64]); 4] =
+        [(&[1], &[1, 2]), (&[1], &[2]), (&[1, 3, 4], &[1, 2]), (&[2, 3], &[2])];
+    for (kept, later) in all {
+        let ((mut state, head), decrees) = (after(kept), after(later).0.decrees(LogId::default()));
+        order(&mut state, Orderer::Operator, Command::Reinstate(decrees.into()));
+        let next = state.rulebook().for_block(Some(head), 0).unwrap();
+        assert_eq!(next.base_fee, 2, "{kept:?}, {later:?}");
+        assert!(state.rulebook().permits(Some(genesis), 0, Some(head)));
+        assert_eq!(set_fee(&mut state, next, 9).base_fee, 9);
+    }
+}
+
+#[test]
+fn the_members_of_all_heads_are_asked_but_for_those_that_any_knows_as_removed() {
+    let head = |index, members: &[NodeId], removed: &[NodeId]| {
+        let mut it = ClusterState::default().decrees(LogId { term: 1, index });
+        let member = |id: &NodeId| forewarn_types::Member::new(*id, "h:1".into());
+        it.members = Some(forewarn_types::Members(members.iter().map(member).collect()));
+        it.removed.extend(removed);
+        it
+    };
+    let both = Decrees::latest([head(1, &[0, 1, 5], &[2]), head(2, &[0, 2, 6], &[1])]).unwrap();
+    assert_eq!(Vec::from_iter(both.staying_members().ids()), [0, 5, 6]);
 }

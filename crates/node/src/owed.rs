@@ -284,6 +284,9 @@ pub(crate) fn is_given_up(decrees: &Decrees, state: &ClusterState, log: &LogRead
 pub(crate) fn decrees(state: &ClusterState, ledger: &Ledger, log: &LogReader) -> Decrees {
     let mut decrees = state.decrees(last_decree(state, log));
     decrees.time_ms = Some(ledger.head_rules().time_ms);
+    let mut members = state.nodes().voters.clone();
+    members.0.sort_by_key(|it| it.id);
+    decrees.members = Some(members);
     let shape = log.shape();
     decrees.removed.extend(shape.used_ids().filter(|id| !shape.voters().contains(*id)));
     decrees

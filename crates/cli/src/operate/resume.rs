@@ -18,7 +18,7 @@ use forewarn_peers::is_vacant;
 use forewarn_rejoin::{ARCHIVE_IDS, archive_id};
 use forewarn_types::alarm::Code;
 use forewarn_types::wire::Wire;
-use forewarn_types::{LogId, NodeId};
+use forewarn_types::{LogId, Members, NodeId};
 
 use super::keys::Lifetime;
 use super::{Cluster, ClusterDir, LEADER_PATIENCE, Survey, promotion, retry};
@@ -66,7 +66,7 @@ struct Resumption<'a> {
     args: &'a Args,
     /// The roster, and every node that has been heard of since.
     found: Roster,
-    /// By the operator's word, with the promoted.
+    /// By the operator's word, with the promoted and those that the archives name.
     members: Vec<NodeId>,
     promoted: Vec<Host>,
     lost_archives: Vec<NodeId>,
@@ -122,6 +122,10 @@ impl<'a> Resumption<'a> {
 
     fn look(&mut self) -> (Survey, Census) {
         self.decrees.iter().for_each(|it| self.found.learn_of_replicas(it.replicas()));
+        let unlisted = self.unlisted_members();
+        self.found.learn_of(&unlisted);
+        self.members.extend(unlisted.ids());
+        self.members.sort_unstable();
         let survey = self.cluster.survey_all(&mut self.found);
         let mut census = Census { members: self.members.clone(), ..self.cluster.census(&survey) };
         census.replicas.extend(self.archived_replicas());
@@ -131,6 +135,13 @@ impl<'a> Resumption<'a> {
     /// The members that are left may have missed their addition.
     fn archived_replicas(&self) -> Vec<NodeId> {
         self.decrees.iter().flat_map(|it| it.replicas().ids()).collect()
+    }
+
+    /// The operator's folder may have missed theirs too.
+    fn unlisted_members(&self) -> Members {
+        let mut all = self.decrees.as_ref().map(Decrees::staying_members).unwrap_or_default();
+        all.0.retain(|it| !self.members.contains(&it.id) && !self.found.retired.contains(&it.id));
+        all
     }
 
     /// Checks the arguments, and restarts the promoted as members. Returns the members that are named as lost.
@@ -201,10 +212,11 @@ impl<'a> Resumption<'a> {
             .into());
         }
         self.read_archives(survey, census)?;
-        if self.archived_replicas().iter().any(|id| !census.replicas.contains(id)) {
-            return Err(
-                Declined::ForNow("the archives name replicas, which are asked".into()).into()
-            );
+        if self.archived_replicas().iter().any(|id| !census.replicas.contains(id))
+            || !self.unlisted_members().0.is_empty()
+        {
+            let why = "the archives name more nodes, which are asked";
+            return Err(Declined::ForNow(why.into()).into());
         }
         let verdict = census.check(Stake::End(&self.ends), &self.args.lost);
         verdict.map_err(|it| Declined::ForNow(it.to_string()))?;

@@ -19,8 +19,8 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct Pins {
     id: NodeId,
     settings: String,
-    /// What the last try was for, with the halt and the last order.
-    tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>, u64),
+    /// What the last try was for, with the halt, the last order and the members.
+    tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>, u64, Vec<NodeId>),
     due: Instant,
     /// The last order that it has seen.
     decree: u64,
@@ -53,7 +53,8 @@ impl Pins {
         };
         let wrong_block = archiver.auditor.wrong_block();
         let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
-        let wanted = (holding.tip, holding.checkpoints.kept().collect(), wrong_block, ordered);
+        let (kept, members) = (holding.checkpoints.kept().collect(), state.nodes().ids().collect());
+        let wanted = (holding.tip, kept, wrong_block, ordered, members);
         let writer = holding.owner().or(leader);
         if std::mem::replace(&mut self.decree, state.last_decree()) != self.decree {
             let turns = holding.nodes.range(..=self.id).count() as u32;
