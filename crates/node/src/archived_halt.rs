@@ -5,21 +5,58 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use forewarn_admin::{Archived, Declined};
-use forewarn_archive::Saved;
+use forewarn_archive::{Notes, Saved};
 use forewarn_recovery::archive_id;
 use forewarn_replication::Force;
-use forewarn_types::NodeId;
+use forewarn_types::{LogId, NodeId, Versions};
 
 use crate::Node;
+use crate::forced::kept_by;
+use crate::replica::Replica;
 
 /// The order is repeated ten times a second, and the heads are not read for each.
 const READING_LASTS: Duration = Duration::from_millis(Force::LAPSE_MS);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Reading {
     end: Archived,
     at: Instant,
-    wrong_block: Option<u64>,
+    halts: Vec<Halt>,
+}
+
+/// A head names the block only by its number, which a forced start may give to a new one.
+#[derive(Clone, Copy)]
+struct Halt {
+    block: u64,
+    /// The latest that the head shows.
+    term: u64,
+    /// From version 6 an order follows each forced start, so the head shows all that came before the halt.
+    shows_starts: bool,
+}
+
+impl Halt {
+    fn noted(notes: &Notes, end: Archived) -> Option<Self> {
+        let ordered = notes.decrees.as_ref().map(|it| it.last.term);
+        Some(Self {
+            block: notes.wrong_block?,
+            term: end.term.max(ordered.unwrap_or(0)),
+            shows_starts: ordered.is_some() && notes.version >= Versions::SIXTH,
+        })
+    }
+
+    /// The first of a log's forced `starts` that is known to have come after the halt. If there is a leader, the
+    /// order has had its effect, so the last is its own.
+    fn next_start(&self, starts: impl Iterator<Item = LogId>, has_leader: bool) -> Option<LogId> {
+        let mut later = starts.filter(|it| it.term > self.term);
+        if self.shows_starts { later.next() } else { later.last().filter(|_| has_leader) }
+    }
+
+    /// Not if that is unknown.
+    fn is_given_up(&self, Replica { log, replication, .. }: &Replica) -> bool {
+        let has_leader = replication.status().leader.is_some();
+        let start = self.next_start(log.shape().forced(), has_leader);
+        matches!(kept_by(start, log), Ok(Some((_, kept))) if kept < self.block)
+    }
 }
 
 impl Node {
@@ -33,13 +70,18 @@ impl Node {
         if end.index == 0 && replica.is_none() {
             return Ok(());
         }
-        let known = *self.archived_halt.lock();
+        let known = self.archived_halt.lock().clone();
         let known = known.filter(|it| it.end == end && it.at.elapsed() < READING_LASTS);
-        let reading = known.map_or_else(|| self.read_halt(end, lost), Ok)?;
-        if let Some(block) = reading.wrong_block {
-            if let Some(replica) = replica.filter(|it| block <= it.log.end().block) {
+        let is_fresh = known.is_none();
+        let reading = known.map_or_else(|| self.read_halts(end, lost), Ok)?;
+        // First, so that a new block is never counted without the forced start that came before it.
+        let logged = replica.map_or(0, |it| it.log.end().block);
+        let kept =
+            reading.halts.iter().filter(|halt| !replica.is_some_and(|it| halt.is_given_up(it)));
+        if let Some(block) = kept.map(|it| it.block).min() {
+            if let Some(replica) = replica.filter(|_| block <= logged) {
                 replica.auditor.halt_for(block);
-            } else if block <= end.block && known.is_none() {
+            } else if block <= end.block && is_fresh {
                 // It has yet to open its data, or restarts to copy that block.
                 forewarn_audit::add_wrong_block(&self.disk, &self.folder.data(), block)
                     .map_err(failed)?;
@@ -50,19 +92,39 @@ impl Node {
     }
 
     /// A halt ends the chain, so only the heads with that `end` count.
-    fn read_halt(&self, end: Archived, lost: &[NodeId]) -> Result<Reading, Declined> {
-        let (places, mut blocks) = (self.places(), Vec::new());
+    fn read_halts(&self, end: Archived, lost: &[NodeId]) -> Result<Reading, Declined> {
+        let (places, mut halts) = (self.places(), Vec::new());
         for place in places.all.iter().filter(|it| !lost.contains(&archive_id(it.number))) {
             let objects = place.opened.as_ref().map_err(failed)?;
             for saved in Saved::find_in(objects, [&*places.cluster]).map_err(failed)? {
                 let saved = saved.map_err(failed)?;
-                blocks.extend(saved.notes().wrong_block.filter(|_| saved.end().index == end.index));
+                let halt = Halt::noted(saved.notes(), end);
+                halts.extend(halt.filter(|_| saved.end().index == end.index));
             }
         }
-        Ok(Reading { end, at: Instant::now(), wrong_block: blocks.into_iter().min() })
+        Ok(Reading { end, at: Instant::now(), halts })
     }
 }
 
 fn failed(error: impl Display) -> Declined {
     Declined::ForNow(format!("cannot learn whether the archived chain was halted: {error}"))
+}
+
+#[test]
+fn only_a_start_after_the_halt_can_have_given_up_its_block() {
+    let next = |version, ordered, has_leader| {
+        let mut decrees = forewarn_cluster::Decrees::default();
+        decrees.last.term = ordered;
+        let notes =
+            Notes { wrong_block: Some(9), version, decrees: Some(decrees), ..Notes::default() };
+        let halt = Halt::noted(&notes, Archived { term: 10, index: 1, block: 1 }).unwrap();
+        let starts = [10, 20, 30].map(|term| LogId { term, index: term });
+        halt.next_start(starts.into_iter(), has_leader).map(|it| it.term)
+    };
+    for has_leader in [false, true] {
+        let found = [1, 20, 30].map(|ordered| next(Versions::SIXTH, ordered, has_leader));
+        assert_eq!(found, [Some(20), Some(30), None]);
+    }
+    assert_eq!(next(5, 1, false), None);
+    assert_eq!(next(5, 1, true), Some(30));
 }

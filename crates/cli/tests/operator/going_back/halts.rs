@@ -78,3 +78,44 @@ fn an_archives_halt_comes_back_though_the_logs_reach_its_end() {
 fn so_does_its_halt_for_a_block_that_only_the_logs_have() {
     halts_members_that_missed_it(|receipts| receipts.last().unwrap());
 }
+
+/// An order that is repeated late meets the same heads and logs as the second start does here.
+#[test]
+fn a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number() {
+    let mut old = Old::start();
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    let wrong = block_of(old.receipts.last().unwrap()) + 3;
+    let Old { devnet, archive, .. } = &mut old;
+    devnet.stop();
+    let note = |devnet: &Devnet, id| devnet.node_dir(id).join(format!("data/halted-{wrong}"));
+    for id in NODES {
+        fs::write(note(devnet, id), "").unwrap();
+        devnet.start_node(id);
+    }
+    let objects = forewarn_archive::folder(archive, std::time::Duration::from_secs(20)).unwrap();
+    eventually("a head has the halt", || {
+        forewarn_archive::Saved::find(&objects).ok()?.pop()?.ok()?.notes().wrong_block
+    });
+    NODES.for_each(|id| devnet.end_node(id, Signal::KILL));
+    (0..3).for_each(|id| fs::remove_file(note(devnet, id)).unwrap());
+    let halted = devnet.scratch().join("halted");
+    succeeds(Command::new("cp").arg("-a").arg(&*archive).arg(&halted));
+    let force = |devnet: &mut Devnet| {
+        (0..3).for_each(|id| devnet.start_node(id));
+        let resume = || devnet.command(&["resume", "--lost", "3,4"]).status().unwrap();
+        eventually("the start is forced", || resume().success().then_some(()));
+        for id in 0..3 {
+            devnet.wait_until_serving(id);
+            assert!(!alarm(devnet, id).unwrap_or_default().contains("halted"), "node {id}");
+        }
+    };
+    force(devnet);
+    let mut wallet = Wallet::new(1);
+    while block_of(&devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1))) < wrong {}
+    (0..3).for_each(|id| devnet.end_node(id, Signal::KILL));
+    // The new chain may have replaced the head by now.
+    fs::remove_dir_all(&*archive).unwrap();
+    fs::rename(halted, archive).unwrap();
+    force(devnet);
+    devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1));
+}
