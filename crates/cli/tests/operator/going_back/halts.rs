@@ -79,9 +79,8 @@ fn so_does_its_halt_for_a_block_that_only_the_logs_have() {
     halts_members_that_missed_it(|receipts| receipts.last().unwrap());
 }
 
-/// An order that is repeated late meets the same heads and logs as the second start does here.
-#[test]
-fn a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number() {
+/// All are down. The head has a halt for the block that is returned, and nodes 0 to 2 have neither.
+fn halted_past_the_logs() -> (Old, u64) {
     let mut old = Old::start();
     old.grow_until("forewarn_archive_safe_periods", 2);
     let wrong = block_of(old.receipts.last().unwrap()) + 3;
@@ -98,6 +97,14 @@ fn a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number() {
     });
     NODES.for_each(|id| devnet.end_node(id, Signal::KILL));
     (0..3).for_each(|id| fs::remove_file(note(devnet, id)).unwrap());
+    (old, wrong)
+}
+
+/// An order that is repeated late meets the same heads and logs as the second start does here.
+#[test]
+fn a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number() {
+    let (mut old, wrong) = halted_past_the_logs();
+    let Old { devnet, archive, .. } = &mut old;
     let halted = devnet.scratch().join("halted");
     succeeds(Command::new("cp").arg("-a").arg(&*archive).arg(&halted));
     let force = |devnet: &mut Devnet| {
@@ -118,4 +125,17 @@ fn a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number() {
     fs::rename(halted, archive).unwrap();
     force(devnet);
     devnet.client(0).send_unrefused(&wallet.pay(PAYEE, 1));
+}
+
+/// The block that a halt names may only have shown the fault of an earlier one, which the start keeps.
+#[test]
+#[should_panic(expected = "the halt is dropped in silence")]
+fn a_forced_start_that_ends_before_an_archives_halt_tells_of_it() {
+    let (mut old, _) = halted_past_the_logs();
+    (0..3).for_each(|id| old.devnet.start_node(id));
+    let resume = || old.devnet.command(&["resume", "--lost", "3,4"]).output().unwrap();
+    let said =
+        eventually("the start is forced", || Some(resume()).filter(|it| it.status.success()));
+    let said = String::from_utf8(said.stdout).unwrap();
+    assert!(said.contains("halt"), "the halt is dropped in silence: {said}");
 }
