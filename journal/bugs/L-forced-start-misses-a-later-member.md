@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** One more head for each new member.
 
 **Left open.** `add-node` does not wait for that head, and one that 0.5.0 wrote names no member.
+
+`a_start_is_not_forced_past_a_later_member_though_the_head_names_no_members` is expected to fail for the second. The first has no test: it is a race between `add-node` and the head's writer, and no decision that a unit test can run differs once the command waits.

@@ -22,3 +22,5 @@ Status: fixed, but for the case with no state after the gap
 **Also tried**, just after a gap was accepted, with no fault: a move to a new archive, a cold start with two empty disks, and a restore after each once the chain had grown.
 
 **Left open.** If every member that is left ends before the gap, and the archive has no checkpoint 512 blocks after it, no state leads to the later blocks. The alarm now says so. While members are down, that checkpoint waits for their turns, and `archive-behind` lasts. By reading, a node that has fallen back to an older checkpoint from before the gap is offered the newer one again only after a restart.
+
+`a_checkpoint_400_blocks_after_a_lost_period_leads_to_the_later_blocks` is expected to fail, and its twin with 600 blocks passes. The archive has a state from after the gap, but offers it only with a log that begins in the lost period.

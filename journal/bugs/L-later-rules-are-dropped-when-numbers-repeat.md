@@ -12,3 +12,5 @@ Status: fixed from version 6 on
 **Cost.** None on a payment's path.
 
 **Left open.** Before version 6 every node must apply the order as 0.5.0 does, so a forced start there still drops them. A restore raises the version first.
+
+`later_rules_of_another_history_hold_before_the_upgrade_too` is expected to fail.

@@ -212,3 +212,26 @@ fn the_members_of_all_heads_are_asked_but_for_those_that_any_knows_as_removed() 
     let both = Decrees::latest([head(1, &[0, 1, 5], &[2]), head(2, &[0, 2, 6], &[1])]).unwrap();
     assert_eq!(Vec::from_iter(both.staying_members().ids()), [0, 5, 6]);
 }
+
+/// The fix changes how an order is applied, so it waits for version 6.
+#[test]
+#[should_panic(expected = "known bug repeated-revision")]
+fn later_rules_of_another_history_hold_before_the_upgrade_too() {
+    let (fork, senders, deployers) = (Fork::Cancun, Allowed::Anyone, Allowed::Anyone);
+    let rules =
+        Rules { revision: 0, fork, base_fee: 0, block_gas_limit: 1 << 30, senders, deployers };
+    let [(mut kept, head), (later, wanted)] = [1, 2].map(|fee| {
+        let mut state = ClusterState::default();
+        let change = forewarn_cluster::RuleChange { base_fee: Some(fee), ..Default::default() };
+        let command = Command::ChangeRules(change, None, Head { time_ms: 0, rules });
+        order(&mut state, Orderer::Operator, command);
+        let head = state.rulebook().for_block(Some(rules), 0).unwrap();
+        (state, head)
+    });
+    assert_eq!((head.revision, head.base_fee, wanted.base_fee), (wanted.revision, 1, 2));
+    order(&mut kept, Orderer::Operator, Command::Reinstate(later.decrees(LogId::default()).into()));
+    let fee_after = |parent| kept.rulebook().for_block(Some(parent), 0).unwrap().base_fee;
+    // They were put back, and a block whose parent had not used their number would heed them.
+    assert_eq!((fee_after(rules), kept.version()), (2, Versions::FIRST));
+    assert!(fee_after(head) != 1, "known bug repeated-revision: the earlier fee stays");
+}

@@ -1,6 +1,8 @@
 //! `forewarn resume`: the operator's word, without which a cluster does not start if it has
 //! four members, or has lost any.
 
+#[cfg(test)]
+mod tests;
 mod versions;
 
 use std::collections::btree_map::Entry;

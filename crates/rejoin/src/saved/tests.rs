@@ -1,3 +1,5 @@
+mod gap;
+
 use forewarn_archive::testing::{Chain, Memory};
 use forewarn_archive::{Archive, Notes, Source};
 use forewarn_cluster::archives::Holding;
