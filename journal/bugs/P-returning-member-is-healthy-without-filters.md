@@ -1,5 +1,5 @@
 # A member that was back from a cut or a pause passed its health check without its filters
-Status: fixed
+Status: fixed, except [after a short absence or a partial cut](N-healthy-after-a-short-absence-or-a-partial-cut.md)
 
 **Found by** a tester of clients. Two of five members were cut off, or paused, for 12 s. Once all passed `/health`, two others crashed, and 1,207 to 2,000 of 2,000 filters ended.
 

@@ -413,3 +413,55 @@ async fn a_filter_is_spread_though_its_first_keeper_has_missed_the_record_that_l
     crash(&mut cluster, 1).await;
     await_spread(&cluster, &[1]).await;
 }
+
+/// Whether member 4 fails `/health` once it is back from a cut of the links `broken`, during which node 1 has made a
+/// filter. The cut lasts for `time` before that, and the member keeps its leader throughout.
+async fn misses_its_copy(broken: &[[NodeId; 2]], time: Duration) -> bool {
+    let (cluster, _) = start(5, 1).await;
+    cluster.script().broken = broken.into();
+    // They stand for copies that wait behind thousands.
+    cluster.script().lost_spreads = (0..4).map(|it| [it, 4]).collect();
+    sleep(time).await;
+    cluster.nodes[1].ask("eth_newFilter", json!([{}])).await;
+    cluster.script().broken.clear();
+    for _ in 0..80 {
+        if problem(&cluster, 4, "/health").await == "copying filters" {
+            return true;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    false
+}
+
+/// A member takes a stall of the tests' one thread for a long pause, and asks for its copies. So a yes counts only
+/// from a try that had none.
+async fn holds_with_no_stall(condition: impl AsyncFn() -> bool) -> bool {
+    let is_stall = |since: Instant| since.elapsed() > Duration::from_millis(500);
+    loop {
+        let (mut looked, mut has_stalled) = (Instant::now(), false);
+        let watch = async {
+            loop {
+                sleep(Duration::from_millis(10)).await;
+                has_stalled |= is_stall(std::mem::replace(&mut looked, Instant::now()));
+            }
+        };
+        let holds = tokio::select! { holds = condition() => holds, holds = watch => holds };
+        if !holds || !(has_stalled || is_stall(looked)) {
+            return holds;
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug healthy-after-a-partial-cut")]
+async fn a_member_that_was_cut_from_all_but_its_leader_is_not_healthy_without_its_copies() {
+    let cut = async || misses_its_copy(&[[1, 4], [2, 4], [3, 4]], Duration::from_secs(5)).await;
+    assert!(holds_with_no_stall(cut).await, "known bug healthy-after-a-partial-cut");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug healthy-after-a-short-absence")]
+async fn a_member_that_was_briefly_away_is_not_healthy_without_a_filter_made_meanwhile() {
+    let cut = async || misses_its_copy(&[[0, 4], [1, 4], [2, 4], [3, 4]], Duration::ZERO).await;
+    assert!(holds_with_no_stall(cut).await, "known bug healthy-after-a-short-absence");
+}
