@@ -5,8 +5,8 @@ use std::rc::Rc;
 use forewarn_archive::testing::Chain;
 use forewarn_archive::{Checkpoint, Notes, Result, Saved};
 use forewarn_cluster::archives::Holding;
-use forewarn_cluster::{Command, Order, Orderer};
-use forewarn_types::Payload;
+use forewarn_cluster::{Command, Decrees, Order, Orderer};
+use forewarn_types::{Member, Members, NodeId, Payload};
 
 use crate::world::{CLUSTER, TIMING, World};
 
@@ -172,4 +172,30 @@ fn a_snapshots_head_whose_tail_lies_in_a_lost_period_is_no_other_history() {
     forewarn_archive::pin(archive, holding, &Chain::default(), notes).unwrap();
     let [Ok(only)] = &histories(&world, 0)[..] else { panic!("there is not just one") };
     assert_eq!(only.end().block, 120);
+}
+
+/// A forced start waits for every member that the heads name, and do not know as removed.
+#[test]
+#[should_panic(expected = "known bug former-member")]
+fn a_head_learns_of_a_members_removal_with_no_new_period_or_order() {
+    let (mut world, _) = World::in_memory(1, 5, (1, true), Chain::new(3, 3, 10));
+    world.pins = true;
+    world.run_until(|it| it.is_settled() && gives_all(it, 0));
+    let archive = &world.nodes[0].archives()[0];
+    let holding = world.state.archives().get(&archive.id()).unwrap();
+    let asked_after = |count: NodeId, removed: &[NodeId]| {
+        let mut decrees = world.state.decrees(Default::default());
+        decrees.members =
+            Some(Members((0..count).map(|id| Member::new(id, "h:1".into())).collect()));
+        decrees.removed.extend(removed);
+        let notes = Notes { decrees: Some(decrees), ..Notes::default() };
+        forewarn_archive::pin(archive, holding, &*world.chain, notes).unwrap();
+        let all = histories(&world, 0).into_iter();
+        let found = Decrees::latest(all.filter_map(|it| it.unwrap().notes().decrees.clone()));
+        Vec::from_iter(found.unwrap().staying_members().ids())
+    };
+    assert_eq!(asked_after(5, &[]), [0, 1, 2, 3, 4]);
+    assert_eq!(asked_after(6, &[]), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(asked_after(5, &[]), [0, 1, 2, 3, 4, 5], "a node that is behind took a member out");
+    assert_eq!(asked_after(5, &[5]), [0, 1, 2, 3, 4], "known bug former-member");
 }
