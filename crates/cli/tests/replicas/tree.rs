@@ -21,14 +21,18 @@ fn a_replica_that_no_follower_has_room_for_pays_and_reads_through_another() {
     let absent = devnet.follower();
     devnet.end_node(absent, Signal::KILL);
     (4..13).for_each(|id| devnet.add_replica(id));
-    let source =
-        eventually("it follows one", || Some(source_of(&devnet, 12)).filter(|it| *it >= 4));
-    devnet.client(12).send(&wallet.pay(PAYEE, 1));
+    // It need not be the last: one that is added in the middle of its search may get to a replica first.
+    let (id, source) = eventually("one follows another", || {
+        let sources = Vec::from_iter((4..13).map(|id| (id, source_of(&devnet, id))));
+        let fed = |follower| sources.iter().filter(|it| it.1 == follower).count();
+        sources.iter().rfind(|it| it.1 >= 4).copied().filter(|_| (0..4).all(|it| fed(it) <= 4))
+    });
+    devnet.client(id).send(&wallet.pay(PAYEE, 1));
     devnet.client(devnet.leader()).send(&wallet.pay(PAYEE, 1));
-    assert_eq!(devnet.client(12).balance(PAYEE, &json!("pending")), U256::from(2));
+    assert_eq!(devnet.client(id).balance(PAYEE, &json!("pending")), U256::from(2));
     devnet.signal(source, Signal::STOP);
-    devnet.client(12).send(&wallet.pay(PAYEE, 1));
-    assert_eq!(devnet.client(12).balance(PAYEE, &json!("pending")), U256::from(3));
+    devnet.client(id).send(&wallet.pay(PAYEE, 1));
+    assert_eq!(devnet.client(id).balance(PAYEE, &json!("pending")), U256::from(3));
     devnet.signal(source, Signal::CONT);
 }
 
