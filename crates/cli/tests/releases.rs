@@ -70,7 +70,7 @@ fn for_each_sample(check: impl Fn(Devnet, &[Value], bool)) {
     let samples = fs::read_dir(samples_dir()).unwrap().map(|file| file.unwrap().path());
     let samples: Vec<_> = samples.collect();
     let old = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
-    for release in old.iter().chain(&["0.5.0"]) {
+    for release in old.iter().chain(&["0.5.0", "0.6.0"]) {
         for name in [format!("{release}.tar.gz"), format!("{release}-archive.tar.gz")] {
             assert!(samples.iter().any(|sample| sample.ends_with(&name)), "{name}");
         }
