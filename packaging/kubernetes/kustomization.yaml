@@ -11,7 +11,7 @@ images:
   - name: forewarn
     # The image that you have built and pushed.
     newName: forewarn
-    newTag: 0.6.0
+    newTag: 0.7.0
 configMapGenerator:
   # Any setting of forewarn.toml, for every node. A change replaces the pods one at a time.
   - name: forewarn-settings

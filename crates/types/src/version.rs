@@ -26,8 +26,10 @@ impl Versions {
     pub const FIRST: Version = 5;
     /// The one that 0.6.0 adds.
     pub const SIXTH: Version = 6;
+    /// The one that 0.7.0 adds.
+    pub const SEVENTH: Version = 7;
     /// The one that the feature `next-version` adds, for tests.
-    pub const NEXT: Version = 7;
+    pub const NEXT: Version = 8;
     /// This executable's.
     pub const SUPPORTED: Self =
         Self { oldest: 5, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
