@@ -10,7 +10,7 @@ import pathlib
 import subprocess
 import sys
 
-LEADER = "../../../pipeline/src/leader/"
+LEADER = "../../../leader/src/"
 
 # A name, a file from crates/evm/src/program, the right code and the wrong. Most are right on the
 # traced transaction itself, so the check of a new path against revm does not see them.

@@ -30,7 +30,7 @@ fn apply_orders(bytes: &Bytes) {
 const DECODERS: [fn(&Bytes); 17] = [
     check::<Key>,
     check::<Value>,
-    check::<forewarn_pipeline::protocol::Forward>,
+    check::<forewarn_protocol::Forward>,
     check::<Entry>,
     check::<Refusal>,
     check::<forewarn_audit::Message>,
@@ -41,8 +41,8 @@ const DECODERS: [fn(&Bytes); 17] = [
     check::<forewarn_consensus::Message>,
     check::<forewarn_replication::Frame>,
     check::<forewarn_replica::Message>,
-    check::<forewarn_pipeline::protocol::Message>,
-    check::<forewarn_pipeline::protocol::Hint>,
+    check::<forewarn_protocol::Message>,
+    check::<forewarn_protocol::Hint>,
     |bytes| drop(tagged::read::<forewarn_consensus::LogShape>(&mut Reader::new(bytes))),
     forewarn_rejoin::decode_each,
 ];

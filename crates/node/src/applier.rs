@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use forewarn_audit::Arrival;
 use forewarn_block::{Block, Tip};
-use forewarn_pipeline::drive::{LeaderDriver, LeaderOptions};
+use forewarn_leader::drive::{LeaderDriver, LeaderOptions};
 use forewarn_replication::Role;
 use forewarn_replication::apply::{Applier, Audience, Event, Herald, Host};
 use forewarn_state::Urgency;

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use forewarn_audit::Auditor;
 use forewarn_block::Lattice;
+use forewarn_gateway::drive::{GatewayDriver, GatewayOptions};
 use forewarn_ledger::Ledger;
 use forewarn_log::{Log, LogReader};
-use forewarn_pipeline::drive::{GatewayDriver, GatewayOptions};
 use forewarn_recovery::{Opened, Standing};
 use forewarn_replication::{Events, Replication, Role, Shown, StartingNode};
 use forewarn_types::alarm::Alarm;

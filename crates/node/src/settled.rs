@@ -17,8 +17,8 @@ use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use forewarn_gateway::REPEAT_WINDOW;
 use forewarn_ledger::Ledger;
-use forewarn_pipeline::gateway::REPEAT_WINDOW;
 use forewarn_types::{Moment, Niceness};
 
 use crate::router::Router;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forewarn_cluster::Access;
+use forewarn_gateway::{Answer, Arrival, Batch};
 use forewarn_ledger::Ledger;
-use forewarn_pipeline::{Answer, Arrival, Batch};
 use forewarn_types::alarm::{Conditions, Effect};
 use forewarn_types::{Address, NodeId, Refusal};
 use futures::future::BoxFuture;

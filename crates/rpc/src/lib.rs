@@ -50,7 +50,7 @@ mod shape;
 pub use args::fuzzing::read_queries;
 pub use backend::{Backend, NodeStatus, PeerHandler, Role, Status};
 pub use fitness::Lateness;
-pub use forewarn_pipeline::{Answer, Arrival, Batch, SubmitError};
+pub use forewarn_gateway::{Answer, Arrival, Batch, SubmitError};
 pub use limits::Limits;
 #[cfg(feature = "fuzzing")]
 pub use methods::live_claims;

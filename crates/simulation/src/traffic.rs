@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forewarn_check::Mark;
-use forewarn_pipeline::protocol::Message;
+use forewarn_protocol::Message;
 use forewarn_types::NodeId;
 use forewarn_types::wire::Wire;
 use rand::RngExt;

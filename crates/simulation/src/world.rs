@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use forewarn_consensus::{Boot, Bug, Config, Core, Event, Force, Role, Status};
 use forewarn_disk::simulated::{Faults, Snapshot, Tearing};
-use forewarn_pipeline::planted::PLANTED;
+use forewarn_protocol::planted::PLANTED;
 use forewarn_recovery::Opened;
 use forewarn_replication::apply::{Applier, Herald, Mailbox};
 use forewarn_types::{Entry, LogId, Member, Members, NodeId, Payload};

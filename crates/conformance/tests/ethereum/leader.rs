@@ -7,14 +7,14 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, keccak256};
 use forewarn_disk::Priority;
 use forewarn_evm::Programs;
-use forewarn_pipeline::cost::Tier;
-use forewarn_pipeline::leader::Cut;
-use forewarn_pipeline::protocol::{Hint, Reply};
-use forewarn_pipeline::testing::Rig;
-use forewarn_pipeline::warm::{Lessons, Order, Warmer};
+use forewarn_leader::Cut;
+use forewarn_leader::testing::Rig;
+use forewarn_protocol::cost::Tier;
+use forewarn_protocol::{Hint, Reply};
 use forewarn_state::State;
 use forewarn_store::Store;
 use forewarn_types::{BlockEnv, ChainSpec, Key, Refusal, Transaction};
+use forewarn_warm::{Lessons, Order, Warmer};
 
 const CACHE_BYTES: usize = 16 << 20;
 /// Until a hold ends, the made-up clock moves this much a step.

@@ -10,7 +10,7 @@ use alloy_trie::TrieAccount;
 use alloy_trie::root::{state_root_unhashed, storage_root_unhashed};
 use forewarn_block::{Block, Body, Genesis, Lattice};
 use forewarn_disk::Disk;
-use forewarn_pipeline::leader::Cut;
+use forewarn_leader::Cut;
 use forewarn_store::{Options, Salt, Store};
 use forewarn_types::{
     Account, BlockEnv, BlockSpec, ChainSpec, Fork, Key, Position, Refusal, Transaction, Value,

@@ -12,13 +12,13 @@ use alloy_eips::eip7702::Authorization;
 use alloy_primitives::{Address, B256, Signature, TxKind, U256, hex};
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_evm::{Checks, Machine, Programs};
-use forewarn_pipeline::cost::{Function, Tier};
-use forewarn_pipeline::leader::{Cut, Options};
-use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Reply, Round, Upward};
-use forewarn_pipeline::testing::{Desk, Rig};
-use forewarn_pipeline::warm::{Lessons, Order, Warmer};
+use forewarn_leader::testing::{Desk, Rig};
+use forewarn_leader::{Cut, Options};
+use forewarn_protocol::cost::{Function, Tier};
+use forewarn_protocol::{Forward, Hint, Hinting, Reply, Round, Upward};
 use forewarn_state::{Backing, State};
 use forewarn_types::{BlockEnv, Fork, Key, Position, Refusal, Transaction, Write};
+use forewarn_warm::{Lessons, Order, Warmer};
 use secp256k1::ecdsa::RecoverableSignature;
 use secp256k1::{Message, PublicKey, SecretKey};
 

@@ -7,8 +7,8 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{TxKind, U256, hex};
 use forewarn_conformance::traffic::SPEC;
 use forewarn_evm::ProgramId;
-use forewarn_pipeline::protocol::Hint;
-use forewarn_pipeline::testing::Rig;
+use forewarn_leader::testing::Rig;
+use forewarn_protocol::Hint;
 use forewarn_state::State;
 use forewarn_types::{Key, Transaction};
 

@@ -15,13 +15,13 @@ use crossbeam_channel::{Receiver, Sender};
 use forewarn_block::Block;
 use forewarn_disk::{Disk, DiskModel};
 use forewarn_evm::Programs;
+use forewarn_leader::drive::{Cluster, LeaderDriver, LeaderOptions};
 use forewarn_ledger::Ledger;
-use forewarn_pipeline::drive::{Cluster, LeaderDriver, LeaderOptions};
-use forewarn_pipeline::protocol::{Message, Reply};
-use forewarn_pipeline::warm::Lessons;
+use forewarn_protocol::{Message, Reply};
 use forewarn_state::Usage;
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, NodeId, Warming};
+use forewarn_warm::Lessons;
 use parking_lot::Mutex;
 
 use crate::check::{self, Summary};

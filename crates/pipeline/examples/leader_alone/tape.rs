@@ -20,12 +20,12 @@ use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::{Folders, Ledger};
 use forewarn_log::Log;
-use forewarn_pipeline::cost::{Function, Tier};
-use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Message, Round, Upward};
-use forewarn_pipeline::warm::{Lessons, Order, Surroundings, Warmer};
+use forewarn_protocol::cost::{Function, Tier};
+use forewarn_protocol::{Forward, Hint, Hinting, Message, Round, Upward};
 use forewarn_store::Store;
 use forewarn_types::wire::Wire;
 use forewarn_types::{BlockEnv, Entry, LogId, NodeId, Payload, Transaction};
+use forewarn_warm::{Lessons, Order, Surroundings, Warmer};
 
 use crate::{FOLLOWERS, TERM, fresh_ledger};
 

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use forewarn_disk::Priority;
+use forewarn_gateway::Checked;
 use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::cost::{Cost, Function};
-use forewarn_pipeline::gateway::Checked;
-use forewarn_pipeline::protocol::{Forward, Hint, Hinting, Recall, Round, Stranded, Upward};
+use forewarn_protocol::cost::{Cost, Function};
+use forewarn_protocol::{Forward, Hint, Hinting, Recall, Round, Stranded, Upward};
 use forewarn_state::{State, Use, Want};
 use forewarn_types::{Key, Transaction, Witnesses};
 use proptest::prelude::*;

@@ -1,7 +1,8 @@
 //! Equal bytes pay once, and one call is told so.
 
-use forewarn_pipeline::SubmitError::{Duplicate, Unavailable, Undated};
-use forewarn_pipeline::gateway::{ASK_INTERVAL, Checked, Gateway, Recalled};
+use forewarn_gateway::SubmitError::{Duplicate, Unavailable, Undated};
+use forewarn_gateway::{Checked, Gateway, Recalled};
+use forewarn_protocol::ASK_INTERVAL;
 use forewarn_types::NodeId;
 
 use crate::cluster::{Cluster, GATEWAYS, LEADER, ms, pay};

@@ -15,14 +15,14 @@ use bytes::Bytes;
 use forewarn_block::{Block, Genesis, GenesisHeader, Lattice, Tip};
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Machine, MemoryState, StateView};
-use forewarn_ledger::testing::{SPEC, Wallet, contract};
-use forewarn_pipeline::cost::Cost;
-use forewarn_pipeline::gateway::{
+use forewarn_gateway::{
     Batch, Call, Checked, Client, Committed, Effects, Gateway, SubmitError, Verdict,
 };
-use forewarn_pipeline::leader::Cut;
-use forewarn_pipeline::protocol::{Hint, Message, Upward};
-use forewarn_pipeline::testing::Rig;
+use forewarn_leader::Cut;
+use forewarn_leader::testing::Rig;
+use forewarn_ledger::testing::{SPEC, Wallet, contract};
+use forewarn_protocol::cost::Cost;
+use forewarn_protocol::{Hint, Message, Upward};
 use forewarn_state::{Simulated, State};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Account, BlockEnv, Key, NodeId, Position, Refusal, Transaction, Value};

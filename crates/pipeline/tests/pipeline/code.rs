@@ -1,9 +1,9 @@
 //! Transactions whose code is cold, and too much for the state to keep while they wait.
 
 use alloy_primitives::{Address, B256, U256, hex};
+use forewarn_gateway::Checked;
 use forewarn_ledger::testing::Wallet;
-use forewarn_pipeline::cost::{Function, Tier};
-use forewarn_pipeline::gateway::Checked;
+use forewarn_protocol::cost::{Function, Tier};
 use forewarn_types::{Account, Key, Value};
 
 use crate::cluster::{CONTRACT, Cluster, check, ms};

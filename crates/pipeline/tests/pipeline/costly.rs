@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use alloy_primitives::{U256, hex};
+use forewarn_gateway::Checked;
 use forewarn_ledger::testing::Wallet;
-use forewarn_pipeline::cost::{Cost, Function, Tier};
-use forewarn_pipeline::gateway::Checked;
+use forewarn_protocol::cost::{Cost, Function, Tier};
 
 use crate::cluster::{CONTRACT, Cluster, Id, call, check, ms};
 use crate::execution::burn;

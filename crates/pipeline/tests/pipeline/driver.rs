@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
+use forewarn_gateway::SubmitError;
+use forewarn_gateway::drive::{Arrival, GatewayDriver, GatewayOptions};
 use forewarn_ledger::testing::{REGISTER, TestChain, Wallet, contract};
-use forewarn_pipeline::SubmitError;
-use forewarn_pipeline::drive::{Arrival, GatewayDriver, GatewayOptions};
-use forewarn_pipeline::protocol::{Cue, Downward, Message, Reply};
+use forewarn_protocol::{Cue, Downward, Message, Reply};
 use forewarn_types::{Key, Refusal};
 use tokio::time::timeout;
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use alloy_primitives::{TxKind, U256, hex};
 use forewarn_evm::Programs;
 use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::cost::{Cost, Function, Tier};
-use forewarn_pipeline::protocol::Hint;
-use forewarn_pipeline::warm::{Lessons, Order, Warmer};
+use forewarn_protocol::Hint;
+use forewarn_protocol::cost::{Cost, Function, Tier};
 use forewarn_types::Refusal;
+use forewarn_warm::{Lessons, Order, Warmer};
 use proptest::prelude::*;
 
 use crate::cluster::{CONTRACT, Cluster, GATEWAYS, call, check, ms, pay};

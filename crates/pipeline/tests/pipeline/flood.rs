@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use forewarn_pipeline::gateway::Checked;
+use forewarn_gateway::Checked;
 
 use crate::cluster::{Cluster, GATEWAYS, Id, ms, pay};
 use crate::holds::pay_at;

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use alloy_primitives::U256;
+use forewarn_gateway::SubmitError::{self, Refused, Unavailable, Unknown};
+use forewarn_gateway::{Batch, Call, Client, Effects, Gateway, UNLED_MAX, Verdict};
 use forewarn_ledger::testing::Wallet;
-use forewarn_pipeline::SubmitError::{self, Refused, Unavailable, Unknown};
-use forewarn_pipeline::cost::Cost;
-use forewarn_pipeline::gateway::{Batch, Call, Client, Effects, Gateway, UNLED_MAX, Verdict};
-use forewarn_pipeline::protocol::{Downward, Hint, Hinting, Reply, Round, Upward, Wishes};
+use forewarn_protocol::cost::Cost;
+use forewarn_protocol::{Downward, Hint, Hinting, Reply, Round, Upward, Wishes};
 use forewarn_types::{NodeId, Refusal};
 
 use crate::cluster::{CONTRACT, check, ms, pay, slot};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::{U256, hex};
+use forewarn_gateway::{Batch, Call, Checked, Effects};
 use forewarn_ledger::testing::{Wallet, contract};
-use forewarn_pipeline::gateway::{Batch, Call, Checked, Effects};
-use forewarn_pipeline::protocol::Upward;
+use forewarn_protocol::Upward;
 use forewarn_types::{Account, Key, Refusal, Value};
 
 use crate::cluster::{CONTRACT, Caller, Cluster, GATEWAYS, LEADER, call, check, ms, pay};
@@ -121,12 +121,12 @@ fn a_withdrawn_copy_never_runs() {
         let mut cluster = Cluster::new(&[0], 1);
         cluster.reads_per_tick = reads_per_tick;
         let early = pay_at(1)(&mut cluster.wallets[0]);
-        let round = forewarn_pipeline::protocol::Round { term: 1, boot: 9, number: 1 };
+        let round = forewarn_protocol::Round { term: 1, boot: 9, number: 1 };
         let forwards = vec![crate::allowances::forward(0, &early)];
         let (node, arrivals) = (GATEWAYS as u16, &mut cluster.rig.desk.arrivals);
         arrivals.push_back((node, Upward { round, forwards, ..Upward::default() }));
         cluster.run_for(ms(ticks));
-        let round = forewarn_pipeline::protocol::Round { number: 2, ..round };
+        let round = forewarn_protocol::Round { number: 2, ..round };
         cluster.rig.desk.arrivals.push_back((node, Upward { round, ..Upward::default() }));
         cluster.reads_per_tick = 1;
         cluster.send(0, pay_at(0));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use forewarn_pipeline::gateway::Batch;
+use forewarn_gateway::Batch;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::U256;
-use forewarn_pipeline::gateway::Checked;
-use forewarn_pipeline::protocol::{Forward, Hinting, Round, Upward};
+use forewarn_gateway::Checked;
+use forewarn_protocol::{Forward, Hinting, Round, Upward};
 
 use crate::allowances::forward;
 use crate::cluster::{

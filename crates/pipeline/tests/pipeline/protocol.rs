@@ -2,8 +2,8 @@
 
 use alloy_primitives::{Address, B256, U256};
 use bytes::Bytes;
-use forewarn_pipeline::cost::{Cost, Function};
-use forewarn_pipeline::protocol::{
+use forewarn_protocol::cost::{Cost, Function};
+use forewarn_protocol::{
     Downward, Forward, HINT_KEYS_MAX, Hint, Hinting, Letter, Message, Recall, Reply, Round,
     Stranded, Upward, Wishes, Word,
 };
@@ -77,7 +77,7 @@ fn messages(number: u64, hash: B256, raw: Vec<u8>, keys: usize) -> [Message; 6] 
         }),
         Message::AskHead { term: number, question: !number },
         Message::Head { question: !number, number },
-        Message::Cue(forewarn_pipeline::protocol::Cue {
+        Message::Cue(forewarn_protocol::Cue {
             id: number,
             raw: vec![2, 3].into(),
             timestamp: !number,

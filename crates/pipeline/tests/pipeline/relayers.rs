@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use forewarn_pipeline::gateway::{Batch, Checked};
+use forewarn_gateway::{Batch, Checked};
 
 use crate::cluster::{Cluster, GATEWAYS, Id, ms, pay};
 use crate::holds::pay_at;

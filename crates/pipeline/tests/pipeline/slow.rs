@@ -1,7 +1,7 @@
 //! Transactions that take long, beside ordinary payments.
 
 use alloy_primitives::{U256, hex};
-use forewarn_pipeline::cost::{Function, Tier};
+use forewarn_protocol::cost::{Function, Tier};
 use forewarn_types::Refusal;
 
 use crate::cluster::{CONTRACT, Cluster, call, check, ms};

@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use bytes::Bytes;
+use forewarn_gateway::drive::HeadQuestion;
 use forewarn_ledger::Ledger;
 use forewarn_peers::{Connection, MESSAGE_BYTES_MAX, Peers, Service};
-use forewarn_pipeline::drive::HeadQuestion;
 use forewarn_replication::Replication;
 use forewarn_types::alarm::Alarm;
 use forewarn_types::wire::Wire;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, U64, keccak256};
 use bytes::Bytes;
-use forewarn_pipeline::{Answer, Committed};
+use forewarn_gateway::{Answer, Committed};
 use forewarn_types::{Key, Outline, Refusal, Transaction};
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::time::{self, sleep};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use forewarn_block::Block;
-use forewarn_pipeline::Committed;
+use forewarn_gateway::Committed;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Claim, Hold};

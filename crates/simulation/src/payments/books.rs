@@ -7,8 +7,8 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256};
 use forewarn_block::{Block, Escrow, Trail};
 use forewarn_evm::{Checks, Machine};
+use forewarn_gateway::Committed;
 use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::Committed;
 use forewarn_types::{Entry, Key, LogId, Payload, Refusal, Transaction, Write};
 
 use super::Replica;
@@ -82,7 +82,7 @@ impl Books {
         self.credited = &credited & &self.applied;
     }
 
-    pub fn submit(&mut self, checked: &forewarn_pipeline::gateway::Checked) -> Submission {
+    pub fn submit(&mut self, checked: &forewarn_gateway::Checked) -> Submission {
         let (transaction, sender) = (checked.transaction.clone(), checked.sender);
         *self.unrefused.entry(transaction.hash).or_default() += 1;
         Submission { transaction, sender, after: self.transactions() }

@@ -11,7 +11,7 @@ mod workload;
 use std::time::Duration;
 
 pub use books::Books;
-use forewarn_pipeline::leader::CAPACITY_ASSUMED;
+use forewarn_leader::CAPACITY_ASSUMED;
 pub use replica::Replica;
 pub use station::{Memory, Station};
 pub use term::Term;
@@ -66,7 +66,7 @@ pub enum WiringBug {
     /// A gateway answers from a block that is committed, and has yet to pass.
     TellHeld,
     /// One in the pipeline itself.
-    Pipeline(forewarn_pipeline::planted::Bug),
+    Pipeline(forewarn_protocol::planted::Bug),
     /// One in the log or in recovery, by its name there.
     Recovery(&'static str),
 }

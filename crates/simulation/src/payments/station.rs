@@ -12,16 +12,16 @@ use forewarn_block::Block;
 use forewarn_check::{Groundwork, Reads};
 use forewarn_disk::Priority;
 use forewarn_evm::Programs;
-use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::cost::Tier;
-use forewarn_pipeline::gateway::{
+use forewarn_gateway::{
     Batch, Call, Checked as Valid, Client, Committed, Effects, Gateway, Recalled, SubmitError,
     Verdict,
 };
-use forewarn_pipeline::protocol::{Downward, Hint, Upward};
-use forewarn_pipeline::warm::{Lessons, Order, Surroundings, Warmer, Warmth};
+use forewarn_ledger::testing::SPEC;
+use forewarn_protocol::cost::Tier;
+use forewarn_protocol::{Downward, Hint, Upward};
 use forewarn_state::{Backing, Confirmation, Simulated, State};
 use forewarn_types::{BlockEnv, Key, NodeId, Position, Value};
+use forewarn_warm::{Lessons, Order, Surroundings, Warmer, Warmth};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -10,12 +10,10 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_block::{Alone, Block, Tip};
 use forewarn_evm::Rehearser;
+use forewarn_leader::{Cut, Host, Job, Leader, Options, Premise, Preparer, Task, rehearse};
 use forewarn_ledger::testing::SPEC;
-use forewarn_pipeline::cost::{Costs, Tier};
-use forewarn_pipeline::leader::{
-    Cut, Host, Job, Leader, Options, Premise, Preparer, Task, rehearse,
-};
-use forewarn_pipeline::protocol::{Downward, Upward};
+use forewarn_protocol::cost::{Costs, Tier};
+use forewarn_protocol::{Downward, Upward};
 use forewarn_state::{Simulated, State, Use};
 use forewarn_types::{Key, NodeId, Value, Warming};
 use rand::RngExt;

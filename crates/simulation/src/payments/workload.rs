@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use alloy_primitives::{Address, U256, hex};
 use forewarn_block::{Genesis, GenesisHeader, Lattice};
 use forewarn_evm::MemoryState;
+use forewarn_gateway::Checked;
 use forewarn_ledger::testing::{SPEC, Wallet, contract};
-use forewarn_pipeline::gateway::Checked;
 use forewarn_types::{Account, Key, Transaction, Value, Write};
 
 const WALLETS: u64 = 16;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{env, thread};
 
 use forewarn_consensus::Bug;
-use forewarn_pipeline::planted;
+use forewarn_protocol::planted;
 use forewarn_types::NodeId;
 
 use crate::checkers::{Checked, Promise, Violation, require};
