@@ -33,7 +33,7 @@ pub use program::{
 pub use refusal::{check_funds, precheck, precheck_for_any_rules};
 pub use rehearsal::{Rehearsal, Rehearser};
 pub use sandbox::{
-    CallError, Frames, OpcodeOptions, PrestateOptions, Sandbox, Simulated, SimulationOptions,
-    Tracer, check_request,
+    CallError, Frames, OpcodeOptions, PrestateOptions, RulesAt, Sandbox, Simulated,
+    SimulationOptions, Tracer, check_request,
 };
 pub use view::{MemoryState, StateView, Unavailable};

@@ -4,6 +4,7 @@
 //! [`crate::Machine`] must keep: any sender, no fee, more gas, overridden state.
 
 mod estimate;
+mod gauge;
 mod halt;
 mod meter;
 mod overlay;
@@ -16,18 +17,20 @@ use alloy_consensus::TxType;
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
-use forewarn_types::{BlockEnv, BlockSpec, ChainSpec, Key, Rules, TRANSACTION_GAS_MAX, Value};
+use forewarn_types::{Account, BlockEnv, BlockSpec, ChainSpec, Key, Rules, Value};
 use revm::context::TxEnv;
 use revm::context::result::{
     EVMError, ExecutionResult, HaltReason, InvalidTransaction as Invalid, ResultAndState,
 };
 use revm::context_interface::either::Either;
+use revm::context_interface::transaction::AuthorizationTr;
 use revm::handler::MainnetContext;
 use revm::inspector::NoOpInspector;
 use revm::precompile::{PrecompileSpecId, Precompiles};
 use revm::{InspectEvm, Inspector};
 use revm_inspectors::access_list::AccessListInspector;
 
+pub use self::estimate::RulesAt;
 use self::halt::LastStep;
 use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
@@ -83,6 +86,7 @@ pub struct Sandbox<'v> {
     logs_before: u64,
     /// Whether its calls are those of a simulated block, which all see its base fee.
     is_simulating: bool,
+    runs: usize,
 }
 
 impl<'v> Sandbox<'v> {
@@ -106,6 +110,7 @@ impl<'v> Sandbox<'v> {
             gas_max,
             logs_before: 0,
             is_simulating: false,
+            runs: 0,
         }
     }
 
@@ -116,6 +121,11 @@ impl<'v> Sandbox<'v> {
 
     pub fn spec(&self) -> BlockSpec {
         self.spec.under(self.env.rules)
+    }
+
+    /// How often it has run the EVM.
+    pub fn runs(&self) -> usize {
+        self.runs
     }
 
     /// Values that the view would give, to save asking it. Call this before anything else.
@@ -151,7 +161,7 @@ impl<'v> Sandbox<'v> {
     pub fn call(&mut self, request: TransactionRequest) -> Result<Bytes> {
         let names_gas = request.gas.is_some();
         let tx = self.prepare(request, self.gas_max)?;
-        let result = self.run(tx.clone())?;
+        let result = self.run(tx.clone(), NoOpInspector)?;
         if let (false, ExecutionResult::Halt { reason: HaltReason::OutOfGas(_), .. }) =
             (names_gas, &result)
             && tx.gas_limit < self.gas_max
@@ -163,7 +173,7 @@ impl<'v> Sandbox<'v> {
 
     /// `eth_createAccessList`. A revert is part of the answer, not an error.
     pub fn access_list(&mut self, request: TransactionRequest) -> Result<AccessListResult> {
-        let mut tx = self.prepare(request, TRANSACTION_GAS_MAX)?;
+        let mut tx = self.prepare_to_sign(request, self.gas_max)?;
         tx.tx_type = tx.tx_type.max(TxType::Eip2930 as u8);
         for round in 0..ACCESS_LIST_ROUNDS_MAX {
             let mut inspector = AccessListInspector::new(tx.access_list.clone());
@@ -235,6 +245,25 @@ impl<'v> Sandbox<'v> {
         Ok(tx)
     }
 
+    /// The same for a transaction that may be signed ahead of its turn. Its nonce decides whether its sender's own
+    /// authorizations count, and where it creates a contract.
+    fn prepare_to_sign(&mut self, request: TransactionRequest, gas_max: u64) -> Result<TxEnv> {
+        if request.authorization_list.as_ref().is_some_and(Vec::is_empty) {
+            return Err(CallError::Failed("EIP-7702 transaction with empty auth list".into()));
+        }
+        let nonce = request.nonce;
+        let mut tx = self.prepare(request, gas_max)?;
+        let own = tx.authorization_list.iter().find(|it| it.authority() == Some(tx.caller));
+        let nonce = nonce.or(own.map(|it| it.nonce().saturating_sub(1)));
+        if let Some(nonce) = nonce.filter(|nonce| tx.nonce < *nonce && *nonce < u64::MAX) {
+            let key = Key::Account(tx.caller);
+            let sender = Account { nonce, ..self.state.read(&key)?.account() };
+            self.state.extend([(key, Value::Account(sender))]);
+            tx.nonce = nonce;
+        }
+        Ok(tx)
+    }
+
     fn affordable_gas(&mut self, tx: &TxEnv) -> Result<u64> {
         let balance = self.state.read(&Key::Account(tx.caller))?.account().balance;
         let gas = balance.saturating_sub(tx.value).checked_div(U256::from(tx.gas_price));
@@ -257,8 +286,11 @@ impl<'v> Sandbox<'v> {
     }
 
     /// A halt is an error, unless more gas could avoid it.
-    fn run(&mut self, tx: TxEnv) -> Result<ExecutionResult> {
-        match self.inspect(tx, NoOpInspector)?.result {
+    fn run<I>(&mut self, tx: TxEnv, inspector: I) -> Result<ExecutionResult>
+    where
+        I: for<'o> Inspector<Context<'o, 'v>>,
+    {
+        match self.inspect(tx, inspector)?.result {
             ExecutionResult::Halt { reason, .. } if !matches!(reason, HaltReason::OutOfGas(_)) => {
                 Err(CallError::Failed(self.state.meter.last_step.explain(reason.into())))
             }
@@ -271,6 +303,7 @@ impl<'v> Sandbox<'v> {
         I: for<'o> Inspector<Context<'o, 'v>>,
     {
         self.state.meter.check()?;
+        self.runs += 1;
         let ran = self.evm(&tx, (Watch::default(), inspector)).inspect_tx(tx.clone());
         self.state.meter.check()?;
         if let Err(EVMError::Transaction(

@@ -25,13 +25,15 @@ pub(super) struct Overlay<'v> {
     pub block_hashes: BTreeMap<u64, B256>,
     /// The view's block.
     height: u64,
+    /// Whether the blocks after it are ones to come, whose hashes will not be zero.
+    pub foresees: bool,
     pub meter: Meter<'v>,
 }
 
 impl<'v> Overlay<'v> {
     pub fn new(view: &'v mut dyn StateView, height: u64, meter: Meter<'v>) -> Self {
         let (values, wiped, block_hashes) = Default::default();
-        Self { view, values, wiped, block_hashes, height, meter }
+        Self { view, values, wiped, block_hashes, height, foresees: false, meter }
     }
 
     pub fn read(&mut self, key: &Key) -> Result<Value> {
@@ -40,6 +42,14 @@ impl<'v> Overlay<'v> {
 
     pub fn extend(&mut self, values: impl IntoIterator<Item = (Key, Value)>) {
         values.into_iter().for_each(|(key, value)| self.insert(key, value));
+    }
+
+    /// Returns what [`Self::extend`] needs to undo it.
+    pub fn replace(&mut self, values: &[(Key, Value)]) -> Result<Vec<(Key, Value)>> {
+        let old = values.iter().map(|(key, _)| Ok((*key, self.read(key)?)));
+        let old = old.collect::<Result<_>>()?;
+        self.extend(values.iter().cloned());
+        Ok(old)
     }
 
     fn insert(&mut self, key: Key, value: Value) {
@@ -102,6 +112,7 @@ impl StateView for Overlay<'_> {
     fn block_hash(&mut self, number: u64) -> Read<B256> {
         match self.block_hashes.get(&number) {
             Some(hash) => Ok(*hash),
+            None if number > self.height && self.foresees => Ok(keccak256(number.to_be_bytes())),
             // An overridden number makes blocks that do not exist look recent.
             None if number > self.height => Ok(B256::ZERO),
             None => self

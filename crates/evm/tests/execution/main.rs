@@ -1,5 +1,6 @@
 //! Execution, on states held in memory.
 
+mod estimates;
 mod refusals;
 mod rehearsals;
 mod repeats;

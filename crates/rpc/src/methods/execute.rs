@@ -58,8 +58,7 @@ pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<J
 /// A wallet signs with the answer, and one from an old head may be too little gas for the next block.
 pub(super) async fn estimate_gas(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse(request, params, strictly_at).await?;
-    let estimate = |sandbox: &mut Sandbox| sandbox.estimate_gas(call).map(Json::of_quantity);
-    run(request, &request.api.pools.calls, setting, estimate).await
+    estimate(request, call, setting).await.map(Json::of_quantity)
 }
 
 /// The gas for a transaction that is about to be signed, on the state after block `head`.
@@ -70,7 +69,22 @@ pub(super) async fn estimate_now(
 ) -> Result<u64> {
     let mut setting = Setting::at(request, head.into()).await?;
     setting.env = next_block(request, setting.env)?;
-    run(request, &request.api.pools.calls, setting, |sandbox| sandbox.estimate_gas(call)).await
+    estimate(request, call, setting).await
+}
+
+async fn estimate(
+    request: &Request<'_>,
+    call: TransactionRequest,
+    setting: Setting,
+) -> Result<u64> {
+    let (ledger, Setting { height, env, .. }) = (request.ledger()?.clone(), &setting);
+    let (is_next, rules) = (env.number > *height, env.rules);
+    let is_next = is_next && setting.block.as_ref().is_none_or(|it| it.time.is_none());
+    let estimate = move |sandbox: &mut Sandbox| {
+        let rules_at = |time: u64| ledger.rules_after(rules, time.saturating_mul(1000));
+        sandbox.estimate_gas(call, is_next.then_some(&rules_at))
+    };
+    run(request, &request.api.pools.calls, setting, estimate).await
 }
 
 pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {

@@ -136,11 +136,12 @@ async fn fill_for(
         true => call.gas_price = Some(price),
         false => call.max_fee_per_gas = Some(price),
     }
+    let nonce = *call.nonce.get_or_insert(sender.nonce);
+    call.authorization_list.take_if(|list| list.is_empty());
     let gas = match call.gas {
         Some(gas) => gas,
         None => execute::estimate_now(request, head, call.clone()).await?,
     };
-    let nonce = call.nonce.unwrap_or(sender.nonce);
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
     // Libraries add to what they are told.
     let wei = api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2;
@@ -168,13 +169,12 @@ async fn fill_for(
     let (to, value) = (call.to.unwrap_or(TxKind::Create), call.value.unwrap_or_default());
     let input = call.input.input().cloned().unwrap_or_default();
     // A payer's own code may spend nearly all of its funds, once the gas has been bought.
-    let has_code =
-        sender.has_code() || call.authorization_list.as_ref().is_some_and(|it| !it.is_empty());
+    let has_code = sender.has_code() || call.authorization_list.is_some();
     let mut nodes = api.backend.members();
     nodes.extend(request.ledger()?.cluster().replicas().ids());
     let residue = api.marks.residue(api.id, nodes, claims::are_complete(api));
     let claimant = Claimant { ticket: rand::random(), attempt: request.attempt };
-    (call.to, call.nonce, call.chain_id) = (Some(to), Some(nonce), Some(spec.chain_id));
+    (call.to, call.chain_id) = (Some(to), Some(spec.chain_id));
     for tried in 1..=TRIES_MAX {
         let mark = api.marks.next((from, nonce, to, value, &input));
         let mark = if is_ahead || has_code { mark.lowest_first() } else { mark };
@@ -221,7 +221,6 @@ fn complete(
     }
     call.gas = Some(gas);
     let given_type = call.transaction_type.take();
-    call.authorization_list.take_if(|list| list.is_empty());
     let tx = call
         .build_typed_tx()
         .map_err(|_| Error::invalid_params("its fields fit no type of transaction"))?;

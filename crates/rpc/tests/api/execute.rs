@@ -233,3 +233,22 @@ async fn an_estimate_finds_the_few_limits_that_a_nearly_empty_account_can_afford
         assert!(ask("eth_estimateGas", least - 1, None).await.is_err(), "{code}");
     }
 }
+
+#[tokio::test]
+async fn only_an_estimate_for_the_next_block_allows_for_later_ones() {
+    let cluster = Cluster::start(1).await;
+    let time = 4_000_000_000;
+    cluster.script().time_ms = Some(time * 1000);
+    // Stores the time, which it has already.
+    let state =
+        json!({PROBE.to_string(): {"code": "0x425f55", "state": {hex([0; 32]): word(time)}}});
+    let estimate = async |block, overrides| {
+        let params = json!([{"to": PROBE}, block, state, overrides]);
+        from_value::<U64>(cluster.nodes[0].ask("eth_estimateGas", params).await)
+            .unwrap()
+            .to::<u64>()
+    };
+    let (same, changed) = (21_000 + 2_200, 21_000 + 5_000);
+    assert!(estimate("latest", json!(null)).await > changed);
+    assert!((same..changed).contains(&estimate("latest", json!({"time": U64::from(time)})).await));
+}

@@ -255,3 +255,14 @@ async fn a_tip_above_its_fee_cap_is_refused_whether_or_not_gas_is_given() {
         assert_error(&error, 3, "max priority fee per gas higher than max fee per gas");
     }
 }
+
+#[tokio::test]
+async fn a_fill_is_estimated_with_the_nonce_that_it_gives() {
+    let cluster = Cluster::start(1).await;
+    let from = Wallet::new(0).address;
+    // Fails unless it is created at the address of nonce 3.
+    let input = format!("0x73{:x}3014601b57fe5b", from.create(3));
+    let with = |nonce| json!([{"from": from, "nonce": nonce, "input": input}]);
+    assert_eq!(cluster.nodes[0].ask(FILL, with("0x3")).await["tx"]["nonce"], "0x3");
+    assert_error(&cluster.nodes[0].error(FILL, with("0x2")).await, 3, "invalid opcode");
+}
