@@ -1,14 +1,18 @@
 //! One account, as a line of the state or an entry of `alloc` gives it.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::fmt;
+use std::marker::PhantomData;
+use std::ops::Deref;
 
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use forewarn_types::Account;
 use serde::Deserialize;
-use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use crate::slots::Slots;
 use crate::{is_remark, scalar};
 
 /// What geth's dumps and Besu's genesis files put beside the fields that matter.
@@ -20,7 +24,7 @@ pub(crate) struct AccountFields {
     pub balance: Option<U256>,
     pub nonce: Option<u64>,
     pub code: Option<Bytes>,
-    pub storage: Vec<(B256, U256)>,
+    pub storage: Slots,
     /// What a dump says of the storage and the code.
     pub root: Option<B256>,
     pub code_hash: Option<B256>,
@@ -37,16 +41,6 @@ impl AccountFields {
         }
     }
 
-    /// As Ethereum's trie gives it.
-    pub fn storage_root(&self) -> B256 {
-        let used = self.storage.iter().filter(|(_, word)| !word.is_zero());
-        let mut slots: Vec<_> = used.map(|(slot, word)| (keccak256(slot), *word)).collect();
-        slots.sort_unstable();
-        // Two values for one slot are refused later.
-        slots.dedup_by_key(|(hash, _)| *hash);
-        alloy_trie::root::storage_root(slots)
-    }
-
     /// Refuses a field that may be a typo, and an account that its own hashes show is not whole.
     pub fn check(&self) -> Result<(), String> {
         if self.code_hash.is_some_and(|hash| hash != self.account().code_hash) {
@@ -55,7 +49,9 @@ impl AccountFields {
                     .into(),
             );
         }
-        if self.root.is_some_and(|root| root != self.storage_root()) {
+        if let Some(root) = self.root
+            && root != self.storage.root().map_err(|error| error.to_string())?
+        {
             return Err("the storage does not match root, so slots are missing or changed: was it dumped with --nostorage, or without preimages?".into());
         }
         let Some(name) = &self.unknown else { return Ok(()) };
@@ -120,97 +116,151 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'de> Deserialize<'de> for AccountFields {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
+        Parser::<&RawValue>::new(Slots::default(), &Cell::new(0)).deserialize(deserializer)
     }
 }
 
-impl<'de> Visitor<'de> for AccountFields {
-    type Value = Self;
+/// A value's own text. It is borrowed from a line in memory, and boxed from one that streams.
+pub(crate) trait Raw<'de>: Deserialize<'de> + Deref<Target = RawValue> {}
+
+impl<'de, T: Deserialize<'de> + Deref<Target = RawValue>> Raw<'de> for T {}
+
+pub(crate) struct Parser<'a, R> {
+    fields: AccountFields,
+    slots_read: &'a Cell<u64>,
+    raw: PhantomData<R>,
+}
+
+impl<'a, R> Parser<'a, R> {
+    pub fn new(storage: Slots, slots_read: &'a Cell<u64>) -> Self {
+        Self {
+            fields: AccountFields { storage, ..Default::default() },
+            slots_read,
+            raw: PhantomData,
+        }
+    }
+}
+
+impl<'de, R: Raw<'de>> DeserializeSeed<'de> for Parser<'_, R> {
+    type Value = AccountFields;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_map(self)
+    }
+}
+
+impl<'de, R: Raw<'de>> Visitor<'de> for Parser<'_, R> {
+    type Value = AccountFields;
 
     fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str("an account, as a JSON object")
     }
 
-    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self, M::Error> {
+    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self::Value, M::Error> {
         while let Some(Text(name)) = map.next_key()? {
             // Go matches field names in any letter case, so geth's users have written them so.
             let is = |known: &str| name.eq_ignore_ascii_case(known);
             if is("storage") {
-                self.storage
-                    .append(&mut map.next_value::<Option<Storage>>()?.unwrap_or_default().0);
+                map.next_value_seed(Storage(&mut self))?;
             } else if is("address") {
-                set(&mut self.address, "address", &mut map, scalar::address)?;
+                set(
+                    &mut self.fields.address,
+                    "address",
+                    map.next_value::<Option<R>>()?,
+                    scalar::address,
+                )?;
             } else if is("balance") {
-                set(&mut self.balance, "balance", &mut map, scalar::quantity)?;
+                set(
+                    &mut self.fields.balance,
+                    "balance",
+                    map.next_value::<Option<R>>()?,
+                    scalar::quantity,
+                )?;
             } else if is("nonce") {
-                set(&mut self.nonce, "nonce", &mut map, scalar::small_quantity)?;
+                set(
+                    &mut self.fields.nonce,
+                    "nonce",
+                    map.next_value::<Option<R>>()?,
+                    scalar::small_quantity,
+                )?;
             } else if is("code") {
-                set(&mut self.code, "code", &mut map, scalar::bytes)?;
+                set(&mut self.fields.code, "code", map.next_value::<Option<R>>()?, scalar::bytes)?;
             } else if is("root") {
-                set(&mut self.root, "root", &mut map, scalar::word)?;
+                set(&mut self.fields.root, "root", map.next_value::<Option<R>>()?, scalar::word)?;
             } else if is("codeHash") {
-                set(&mut self.code_hash, "codeHash", &mut map, scalar::word)?;
+                set(
+                    &mut self.fields.code_hash,
+                    "codeHash",
+                    map.next_value::<Option<R>>()?,
+                    scalar::word,
+                )?;
             } else {
                 map.next_value::<IgnoredAny>()?;
                 if !is_remark(&name) && !REMARKS.into_iter().any(is) {
-                    self.unknown = Some(name.into_owned());
+                    self.fields.unknown = Some(name.into_owned());
                 }
             }
         }
         // Clients that keep no trie write zeros.
-        self.root.take_if(|root| root.is_zero());
-        self.code_hash.take_if(|hash| hash.is_zero());
-        Ok(self)
+        self.fields.root.take_if(|root| root.is_zero());
+        self.fields.code_hash.take_if(|hash| hash.is_zero());
+        Ok(self.fields)
     }
 }
 
 /// Reads one field's value. A null leaves the field out.
-fn set<'de, M: MapAccess<'de>, T>(
+fn set<T, E: Error>(
     field: &mut Option<T>,
     name: &str,
-    map: &mut M,
+    json: Option<impl Deref<Target = RawValue>>,
     parse: fn(&str) -> Result<T, String>,
-) -> Result<(), M::Error> {
-    let Some(json) = map.next_value::<Option<&RawValue>>()? else { return Ok(()) };
+) -> Result<(), E> {
+    let Some(json) = json else { return Ok(()) };
     let value =
-        parse(scalar::contents(json)).map_err(|why| M::Error::custom(format!("{name}: {why}")))?;
+        parse(scalar::contents(&json)).map_err(|why| E::custom(format!("{name}: {why}")))?;
     match field.replace(value) {
-        Some(_) => Err(M::Error::custom(format!("{name} is given twice"))),
+        Some(_) => Err(E::custom(format!("{name} is given twice"))),
         None => Ok(()),
     }
 }
 
-#[derive(Default)]
-struct Storage(Vec<(B256, U256)>);
+/// Adds the slots of a `storage` to its account. A null has none.
+struct Storage<'p, 'a, R>(&'p mut Parser<'a, R>);
 
-impl<'de> Deserialize<'de> for Storage {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
+impl<'de, R: Raw<'de>> DeserializeSeed<'de> for Storage<'_, '_, R> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_any(self)
     }
 }
 
-impl<'de> Visitor<'de> for Storage {
-    type Value = Self;
+impl<'de, R: Raw<'de>> Visitor<'de> for Storage<'_, '_, R> {
+    type Value = ();
 
     fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str("storage, as an object from slots to values")
     }
 
-    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self, M::Error> {
-        while let Some((Text(slot), json)) = map.next_entry::<_, &RawValue>()? {
+    fn visit_unit<E>(self) -> Result<(), E> {
+        Ok(())
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        let Parser { fields, slots_read, .. } = self.0;
+        while let Some((Text(slot), json)) = map.next_entry::<_, R>()? {
             let key = scalar::word(&slot)
                 .map_err(|why| M::Error::custom(format!("storage slot: {why}")))?;
             // A string is hex, as in geth. A bare JSON number can only be decimal.
             let value = if json.get().starts_with('"') {
-                scalar::word(scalar::contents(json)).map(Into::into)
+                scalar::word(scalar::contents(&json)).map(Into::into)
             } else {
                 scalar::quantity(json.get())
             };
-            self.0.push((
-                key,
-                value.map_err(|why| M::Error::custom(format!("storage value: {why}")))?,
-            ));
+            let value = value.map_err(|why| M::Error::custom(format!("storage value: {why}")))?;
+            fields.storage.push(key, value).map_err(M::Error::custom)?;
+            slots_read.set(slots_read.get() + 1);
         }
-        Ok(self)
+        Ok(())
     }
 }

@@ -66,13 +66,14 @@ pub fn import(
     assert!(!dir.exists(), "{} is in the way of an import", dir.display());
     let path = if let Some(StateSource::File(path)) = &state { Some(path.clone()) } else { None };
     let lattice = fill(dir, file, state, progress).map_err(|error| {
-        let _ = fs::remove_dir_all(dir);
-        match error {
+        let error = match error {
             Error::Store(forewarn_store::Error::Conflict(conflict)) => {
-                explain(&conflict, file, path.as_deref())
+                explain(&conflict, file, path.as_deref(), dir)
             }
             other => other,
-        }
+        };
+        let _ = fs::remove_dir_all(dir);
+        error
     })?;
     Ok(Genesis { spec: file.spec.clone(), header: file.header.clone(), lattice })
 }
@@ -88,8 +89,8 @@ fn fill(
         file.alloc.iter().map(|(address, _)| (*address, AtomicBool::new(false))).collect();
     if let Some(state) = state {
         let state = State::open(state)?;
-        let dump = state.root.map(|root| Dump::new(root, dir.join("dump"))).transpose()?;
-        state.read(&progress.bytes_read, || {
+        let dump = state.root.map(|root| Dump::new(root, dir)).transpose()?;
+        state.read(dir, &progress.bytes_read, || {
             let mut writer = AccountWriter::new(&importer, file, progress);
             let (is_in_state, dump) = (&is_in_state, &dump);
             move |_, address, fields: &AccountFields| {
@@ -206,6 +207,7 @@ impl State {
 
     fn read<V>(
         self,
+        scratch: &Path,
         bytes_read: &AtomicU64,
         new_visitor: impl Fn() -> V + Sync,
     ) -> Result<(), Error>
@@ -214,7 +216,7 @@ impl State {
     {
         // One input cannot feed more parsers than this.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
-        for_each_account(&self.name, self.lines, threads, bytes_read, new_visitor)
+        for_each_account(&self.name, self.lines, threads, scratch, bytes_read, new_visitor)
     }
 }
 
@@ -253,7 +255,7 @@ impl<'a> AccountWriter<'a> {
         {
             return Err(Error::EarlyDelegation(address));
         }
-        let has_storage = fields.storage.iter().any(|(_, word)| !word.is_zero());
+        let has_storage = fields.storage.has_values();
         let root = fields.root.or(has_storage.then_some(SOME_SLOTS));
         let mention @ (_, given, zeros, _) =
             (address, marked(account, has_storage), Zeros::of(fields), root);
@@ -282,10 +284,9 @@ impl<'a> AccountWriter<'a> {
             self.put_entry(Key::Code(account.code_hash), Value::code(code.clone()))?;
         }
         // Zeros go in too, so that a slot given both zero and another value is a conflict.
-        for (slot, word) in &fields.storage {
-            self.put_entry(Key::Slot(address, *slot), Value::slot(*word))?;
-        }
-        Ok(())
+        fields
+            .storage
+            .try_for_each(|slot, word| self.put_entry(Key::Slot(address, slot), Value::slot(word)))
     }
 
     fn put_entry(&mut self, key: Key, value: Value) -> Result<(), Error> {
@@ -304,7 +305,7 @@ impl Drop for AccountWriter<'_> {
 }
 
 /// The importer keeps no line numbers, so a file is read a second time to find them.
-fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Error {
+fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>, scratch: &Path) -> Error {
     const LINES_MAX: usize = 10;
     let [a, b] = &conflict.values;
     let (address, slot, what) = match conflict.key {
@@ -321,7 +322,14 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
     let gives = |mentioned: Address, fields: &AccountFields| {
         mentioned == address
             && match slot {
-                Some(slot) => fields.storage.iter().any(|(given, _)| *given == slot),
+                Some(slot) => {
+                    let mut is_given = false;
+                    let _ = fields.storage.try_for_each(|given, _| {
+                        is_given |= given == slot;
+                        Ok(())
+                    });
+                    is_given
+                }
                 None => {
                     fields.account() != Account::default() || Zeros::of(fields) != Zeros::default()
                 }
@@ -337,7 +345,7 @@ fn explain(conflict: &Conflict, file: &GenesisFile, state: Option<&Path>) -> Err
         && let Ok(state) = State::open(StateSource::File(path.into()))
     {
         let lines = Mutex::new(std::collections::BTreeSet::new());
-        let _ = state.read(&AtomicU64::new(0), || {
+        let _ = state.read(scratch, &AtomicU64::new(0), || {
             |line, address, fields: &AccountFields| {
                 if gives(address, fields) {
                     let mut lines = lines.lock();

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod account;
+mod bins;
 mod dump;
 mod file;
 mod import;
@@ -13,6 +14,7 @@ mod lines;
 pub mod predeploys;
 mod rules;
 mod scalar;
+mod slots;
 mod source;
 mod system;
 
@@ -57,7 +59,7 @@ pub enum Error {
          the chain has spent or cleared. Empty alloc, but for accounts that the chain never had"
     )]
     DumpOverlaps(alloy_primitives::Address),
-    #[error("cannot sort the dump's accounts on disk: {0}")]
+    #[error("cannot sort the state on disk: {0}")]
     Scratch(io::Error),
     #[error("account {0} delegates its code (EIP-7702), which needs \"pragueTime\": 0")]
     EarlyDelegation(alloy_primitives::Address),

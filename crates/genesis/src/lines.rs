@@ -1,28 +1,41 @@
 //! Parses JSON Lines of accounts on many threads, in bounded memory.
 //!
 //! The threads take turns at the input. Each reads a chunk of whole lines into a buffer of its
-//! own, and parses it while the next thread reads. There is no queue to bound.
+//! own, and parses it while the next thread reads. There is no queue to bound. A line that is too
+//! long for a chunk streams instead, with its slots on disk, and the other threads wait.
 
-use std::io::Read;
+use std::cell::Cell;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use alloy_primitives::Address;
 use parking_lot::Mutex;
+use serde::de::DeserializeSeed;
+use serde_json::value::RawValue;
 
-use crate::account::AccountFields;
+use crate::account::{AccountFields, Parser};
+use crate::slots::Slots;
 use crate::{Error, json_message};
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// A chunk that one long line has stretched past this is parsed without giving up the input, so
-/// that only one such chunk is ever in memory.
-const SHARED_CHUNK_BYTES_MAX: usize = 16 << 20;
-const LINE_BYTES_MAX: usize = 1 << 30;
+/// A longer line streams.
+const HELD_LINE_BYTES_MAX: usize = 16 << 20;
+/// Of a line that streams, between two slots. Any other value is held whole.
+const GAP_BYTES_MAX: usize = 1 << 30;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+/// What a chunk holds, with the number of its first line.
+enum Filled {
+    Lines(u64),
+    StartOfLine(u64),
+}
 
 struct Input<'a, R> {
     name: &'a str,
     reader: R,
-    /// The start of a line whose end has not been read.
+    /// What has been read past the last chunk.
     rest: Vec<u8>,
     next_line: u64,
     ended: bool,
@@ -35,6 +48,7 @@ pub(crate) fn for_each_account<V>(
     name: &str,
     reader: impl Read + Send,
     threads: usize,
+    scratch: &Path,
     bytes_read: &AtomicU64,
     new_visitor: impl Fn() -> V + Sync,
 ) -> Result<(), Error>
@@ -53,9 +67,18 @@ where
         let (mut visit, mut chunk) = (new_visitor(), Vec::new());
         loop {
             let mut turn = input.lock();
-            let Some(first_line) = turn.fill(&mut chunk)? else { return Ok(()) };
-            let _kept_turn = (chunk.len() > SHARED_CHUNK_BYTES_MAX).then_some(turn);
-            parse_chunk(name, first_line, &chunk, &mut visit)?;
+            match turn.fill(&mut chunk)? {
+                None => return Ok(()),
+                Some(Filled::Lines(first_line)) => {
+                    drop(turn);
+                    parse_chunk(name, first_line, &chunk, &mut visit)?;
+                }
+                Some(Filled::StartOfLine(line)) => {
+                    let (address, fields) =
+                        turn.stream(line, std::mem::take(&mut chunk), scratch)?;
+                    visit(line, address, &fields)?;
+                }
+            }
             chunk.clear();
             chunk.shrink_to(2 * CHUNK_BYTES);
         }
@@ -70,51 +93,105 @@ where
 }
 
 impl<R: Read> Input<'_, R> {
-    /// Fills the empty `chunk` with whole lines, and returns the number of the first.
-    fn fill(&mut self, chunk: &mut Vec<u8>) -> Result<Option<u64>, Error> {
+    /// Fills the empty `chunk` with whole lines, or with the start of a long one.
+    fn fill(&mut self, chunk: &mut Vec<u8>) -> Result<Option<Filled>, Error> {
         if self.ended {
             return Ok(None);
         }
         // Until this chunk is known to be whole, so that nobody reads on after an error.
         self.ended = true;
         chunk.append(&mut self.rest);
-        loop {
-            let start = chunk.len();
-            chunk.resize(start + CHUNK_BYTES, 0);
-            let read = self.read_fully(&mut chunk[start..])?;
-            chunk.truncate(start + read);
-            if read < CHUNK_BYTES {
-                break;
-            }
+        // From 0, since what follows a line that streamed may have whole lines.
+        let mut start = 0;
+        while self.read_more(chunk)? {
             if let Some(end) = memchr::memrchr(b'\n', &chunk[start..]) {
                 self.rest.extend(chunk.drain(start + end + 1..));
                 self.ended = false;
                 break;
             }
-            if chunk.len() > LINE_BYTES_MAX {
-                let message =
-                    "the line is over 1 GiB; repeat the address on several lines instead".into();
-                return Err(Error::Line { name: self.name.into(), line: self.next_line, message });
+            if chunk.len() > HELD_LINE_BYTES_MAX {
+                return Ok(Some(Filled::StartOfLine(self.next_line)));
             }
+            start = chunk.len();
         }
         let first_line = self.next_line;
         self.next_line += memchr::memchr_iter(b'\n', chunk).count() as u64;
-        Ok(Some(first_line))
+        Ok(Some(Filled::Lines(first_line)))
     }
 
-    /// Reads less than the whole buffer only at the end of the input.
-    fn read_fully(&mut self, buffer: &mut [u8]) -> Result<usize, Error> {
-        let mut filled = 0;
-        while filled < buffer.len() {
-            match self.reader.read(&mut buffer[filled..]) {
-                Ok(0) => break,
-                Ok(read) => filled += read,
-                Err(cause) if cause.kind() == std::io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(Error::Read { name: self.name.into(), cause }),
-            }
+    /// Adds a chunk's worth. Returns false if the input ended first.
+    fn read_more(&mut self, chunk: &mut Vec<u8>) -> Result<bool, Error> {
+        let read = self.reader.by_ref().take(CHUNK_BYTES as u64).read_to_end(chunk);
+        let read = read.map_err(|cause| Error::Read { name: self.name.into(), cause })?;
+        self.bytes_read.fetch_add(read as u64, Ordering::Relaxed);
+        Ok(read == CHUNK_BYTES)
+    }
+
+    /// Parses the line that begins with `start`, up to its end.
+    fn stream(
+        &mut self,
+        line: u64,
+        mut start: Vec<u8>,
+        scratch: &Path,
+    ) -> Result<(Address, AccountFields), Error> {
+        if start.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+            start.drain(..BYTE_ORDER_MARK.len());
         }
-        self.bytes_read.fetch_add(filled as u64, Ordering::Relaxed);
-        Ok(filled)
+        let (name, is_object, slots_read) =
+            (self.name, start.trim_ascii().starts_with(b"{"), Cell::new(0));
+        let parser = Parser::<Box<RawValue>>::new(Slots::on_disk(scratch)?, &slots_read);
+        let text = LongLine {
+            input: self,
+            piece: io::Cursor::new(start),
+            is_last_piece: false,
+            slots_read: &slots_read,
+            last_slot: (0, 0),
+        };
+        let mut json = serde_json::Deserializer::from_reader(BufReader::new(text));
+        let parsed = parser.deserialize(&mut json).and_then(|it| json.end().map(|()| it));
+        let parsed = parsed.map_err(|error| match error.is_io() {
+            true => io::Error::from(error).to_string(),
+            false => mistake(&error, is_object),
+        });
+        let account = parsed.and_then(whole);
+        self.ended = account.is_err();
+        self.next_line += 1;
+        account.map_err(|message| Error::Line { name: name.into(), line, message })
+    }
+}
+
+/// Reads an input up to the end of its line, and leaves it what follows.
+struct LongLine<'a, 'i, R> {
+    input: &'a mut Input<'i, R>,
+    piece: io::Cursor<Vec<u8>>,
+    is_last_piece: bool,
+    slots_read: &'a Cell<u64>,
+    /// The count when it last rose, and the bytes since.
+    last_slot: (u64, usize),
+}
+
+impl<R: Read> Read for LongLine<'_, '_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.piece.read(buffer)?;
+        if read > 0 || self.is_last_piece {
+            return Ok(read);
+        }
+        let (slots, (earlier, bytes)) = (self.slots_read.get(), self.last_slot);
+        self.last_slot = (slots, if slots == earlier { bytes + CHUNK_BYTES } else { 0 });
+        if self.last_slot.1 > GAP_BYTES_MAX {
+            return Err(io::Error::other(
+                "the line has over 1 GiB that is not an account's storage",
+            ));
+        }
+        self.piece.set_position(0);
+        let piece = self.piece.get_mut();
+        piece.clear();
+        self.is_last_piece = !self.input.read_more(piece).map_err(io::Error::other)?;
+        if let Some(end) = memchr::memchr(b'\n', piece) {
+            self.input.rest.extend(piece.drain(end..).skip(1));
+            self.is_last_piece = true;
+        }
+        self.piece.read(buffer)
     }
 }
 
@@ -140,18 +217,22 @@ fn parse_chunk(
 fn parse_line(line: &[u8]) -> Result<Option<(Address, AccountFields)>, String> {
     let line = str::from_utf8(line).map_err(|_| "not UTF-8 text; is the file compressed?")?;
     // Joining files leaves their byte order marks at the starts of lines.
-    let line = line.trim_start_matches('\u{feff}').trim_ascii();
+    let line = line.trim_start_matches(BYTE_ORDER_MARK).trim_ascii();
     if line.is_empty() {
         return Ok(None);
     }
-    let fields: AccountFields = serde_json::from_str(line).map_err(|error| {
-        let advice = if error.is_data() && line.starts_with('{') {
-            ""
-        } else {
-            "; each line must be one whole object"
-        };
-        format!("{} (column {}){advice}", json_message(&error), error.column())
-    })?;
+    let fields =
+        serde_json::from_str(line).map_err(|error| mistake(&error, line.starts_with('{')))?;
+    whole(fields).map(Some)
+}
+
+fn mistake(error: &serde_json::Error, is_object: bool) -> String {
+    let advice =
+        if error.is_data() && is_object { "" } else { "; each line must be one whole object" };
+    format!("{} (column {}){advice}", json_message(error), error.column())
+}
+
+fn whole(fields: AccountFields) -> Result<(Address, AccountFields), String> {
     let Some(address) = fields.address else {
         return Err(match (fields.root, fields.balance) {
             (Some(_), None) => "only the first line may hold a dump's root",
@@ -161,5 +242,5 @@ fn parse_line(line: &[u8]) -> Result<Option<(Address, AccountFields)>, String> {
         .into());
     };
     fields.check()?;
-    Ok(Some((address, fields)))
+    Ok((address, fields))
 }

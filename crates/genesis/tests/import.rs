@@ -394,3 +394,67 @@ fn nothing_adds_to_an_account_that_is_given_whole() {
     let empty = format!(r#"{{"address": "{A}", "root": "{}"}}"#, alloy_trie::EMPTY_ROOT_HASH);
     assert_eq!(load(BARE, empty), Ok(BTreeMap::new()));
 }
+
+/// A token's line in reth's form, with its address last, and the root of a state of it alone.
+fn token(holders: u64) -> (String, String) {
+    use alloy_trie::{TrieAccount, root};
+    let slots = || (1..=holders).map(|at| (U256::from(at).into(), U256::from(at)));
+    let storage_root = root::storage_root_unhashed(slots());
+    let root = root::state_root_unhashed([(
+        A,
+        TrieAccount { nonce: 1, storage_root, ..Default::default() },
+    )]);
+    let slots = Vec::from_iter((1..=holders).map(|at| format!(r#""0x{at:064x}":"0x{at:064x}""#)));
+    let line = format!(r#"{{"nonce":1,"storage":{{{}}},"address":"{A}"}}"#, slots.join(","));
+    (line, format!(r#"{{"root":"{root}"}}"#))
+}
+
+#[test]
+fn a_line_that_streams_is_read_and_checked_like_any_other() {
+    const HOLDERS: u64 = 140_000;
+    let (line, root) = token(HOLDERS);
+    assert!(line.len() > 18 << 20);
+    let account = (Key::Account(A), Value::Account(Account { nonce: 1, ..Account::default() }));
+    let expected: BTreeMap<_, _> = (1..=HOLDERS).map(|at| slot(at, at)).chain([account]).collect();
+    assert!(load(BARE, format!("{root}\n{line}")).unwrap() == expected);
+
+    let other =
+        |at: u8| format!("{{\"address\": \"{}\", \"nonce\": 1}}\r\n", Address::repeat_byte(at));
+    let mixed = format!("{}\u{feff}{line}\r\n{}{line}\n{}", other(1), other(2), other(3));
+    assert_eq!(load(BARE, mixed.clone()).unwrap().len(), expected.len() + 3);
+
+    let last = format!("{HOLDERS:064x}\"}}");
+    let twice = line.replace(&last, &format!("{HOLDERS:x}\", \"1\": \"2\"}}"));
+    for (state, words) in [
+        (format!("{root}\n{}", line.replace(&last, "1\"}")), "do not give the root"),
+        (
+            line.replace(r#""nonce":1"#, r#""nonce":1,"root":"0x01""#),
+            "line 1: the storage does not",
+        ),
+        (format!("\n{}", line.replace(&last, "z\"}")), "line 2: storage value"),
+        (line[..line.len() - 99].into(), "line 1: not valid JSON"),
+        (format!("{line} {}", other(1)), "line 1: not valid JSON"),
+        (mixed + "nonsense", "line 6: not valid JSON"),
+        (twice, "two values of slot"),
+    ] {
+        let error = load(BARE, state).map(drop).unwrap_err();
+        assert!(error.contains(words), "{words}: {error}");
+    }
+}
+
+#[test]
+fn a_line_of_over_a_gibibyte_loads_unless_that_has_no_slots() {
+    use std::io::{Read, repeat};
+    let load = |gaps: u64, gap_bytes: u64| {
+        let start =
+            Cursor::new(format!(r#"{{"address": "{A}", "nonce": 1, "storage": {{"0": "0""#));
+        let add = |text: Box<dyn Read + Send>, at| -> Box<dyn Read + Send> {
+            let slot = Cursor::new(format!(r#", "{at}": "{at}""#));
+            Box::new(text.chain(repeat(b' ').take(gap_bytes)).chain(slot))
+        };
+        let reader = Box::new((1..=gaps).fold(Box::new(start) as _, add).chain(&b"}}"[..]));
+        load_from(&parse(BARE).unwrap(), StateSource::Stream { name: "state".into(), reader })
+    };
+    assert_eq!(load(3, 350 << 20).unwrap().len(), 4);
+    assert!(load(1, u64::MAX).unwrap_err().contains("line 1: the line has over 1 GiB that is not"));
+}
