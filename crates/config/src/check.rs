@@ -170,7 +170,7 @@ pub fn check_members(members: &Members) -> Result<(), String> {
 
 fn check_cache(cache: ByteSize) -> Result<(), String> {
     if cache < CACHE_MIN {
-        return Err(format!("must be at least {CACHE_MIN}; give a unit, as in \"1GiB\""));
+        return Err(format!("must be at least {CACHE_MIN}"));
     }
     Ok(())
 }
@@ -199,7 +199,7 @@ pub fn parse_block_interval(text: &str) -> Result<Duration, String> {
 
 /// Parses a command line's cache size by the file's rules.
 pub fn parse_cache(text: &str) -> Result<ByteSize, String> {
-    let cache = text.parse()?;
+    let cache = crate::parse_size(text)?;
     check_cache(cache).map(|()| cache)
 }
 

@@ -13,6 +13,7 @@ mod operator;
 mod packing;
 mod render;
 mod settings;
+mod size;
 mod version;
 mod volumes;
 
@@ -30,6 +31,7 @@ pub use lock::FolderLock;
 pub use operator::{Host, OperatorFolder, Roster};
 pub use packing::KeysNote;
 pub use settings::{Cluster, Faults, Listen, LogFormat, Logging, NodeConfig, Upkeep};
+pub use size::parse_size;
 pub use volumes::{is_mount_point, is_unmounted};
 
 #[derive(Debug, thiserror::Error)]

@@ -15,7 +15,7 @@ use crate::{Limits, Location};
 pub struct NodeConfig {
     pub id: NodeId,
     /// Covers everything that holds state: entries, write buffers, indexes and filters.
-    #[serde(default = "default_cache")]
+    #[serde(default = "default_cache", deserialize_with = "crate::size::read")]
     pub cache: ByteSize,
     #[serde(default)]
     pub disk: DiskModel,
@@ -101,10 +101,13 @@ pub enum LogFormat {
 #[serde(deny_unknown_fields, default)]
 pub struct Upkeep {
     /// Bytes a second, from each peer or to the archive.
+    #[serde(deserialize_with = "crate::size::read")]
     pub copy_rate: ByteSize,
     /// Bytes a second read only to find damage. Zero turns that off.
+    #[serde(deserialize_with = "crate::size::read")]
     pub scrub_rate: ByteSize,
     /// The size at which a segment of the log is sealed.
+    #[serde(deserialize_with = "crate::size::read")]
     pub segment: ByteSize,
     /// See [`Self::own_archive`] and [`Self::shared_archives`].
     #[serde(deserialize_with = "crate::archive::one_or_more")]
@@ -116,6 +119,7 @@ pub struct Upkeep {
     /// The key that encrypts archives. A relative path starts at the node's folder.
     pub archive_key_file: Option<std::path::PathBuf>,
     /// A segment that is archived stays until this much of the log follows it.
+    #[serde(deserialize_with = "crate::size::read")]
     pub archive_after: ByteSize,
     /// How far back a bare hash is searched for, once the log is shorter than that.
     #[serde(with = "humantime_serde")]

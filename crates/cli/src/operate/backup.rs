@@ -361,6 +361,6 @@ fn is_donors(error: &anyhow::Error) -> bool {
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {
-    let rate: ByteSize = text.parse()?;
+    let rate = forewarn_config::parse_size(text)?;
     if rate < ByteSize::mb(1) { Err("must be at least 1MB".into()) } else { Ok(rate) }
 }
