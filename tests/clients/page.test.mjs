@@ -3,9 +3,14 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
+import { toEventSelector } from "viem";
+
 import { launch, lookUp } from "./support/browser.mjs";
-import { roles, until } from "./support/rpc.mjs";
+import { roles, rpc, until } from "./support/rpc.mjs";
 import { balancer, connect, deployToken, followers, newAccount, nodes, whilePaused } from "./support/setting.mjs";
+
+/** Logs what a Safe does when its call fails. */
+const SAFE_FAILS = `0x7f${toEventSelector("ExecutionFailure(bytes32,uint256)").slice(2)}5f5fa1`;
 
 const browser = await launch();
 after(() => browser.close());
@@ -63,9 +68,13 @@ test("looks a payment up by its hash or its signed bytes", async () => {
   const [overtaken, paid, zero] = [await sign(), await pay(7n), `0x${"0".repeat(64)}`];
   const accessList = [{ address: `0x${"4657".padStart(40, "0")}`, storageKeys: [zero] }];
   for (const [text, answer] of [
-    [paid, new RegExp(`^Paid, in block.*7 units of ${token.address} from .* to ${to}`, "is")],
+    [paid, new RegExp(`^Paid as listed here, in block.*7 units of ${token.address} from .* to ${to}`, "is")],
     [` "${paid.slice(2).toUpperCase()}" `, /^Paid/],
+    [await rpc(balancer, "eth_getRawTransactionByHash", paid), /^Paid.*7 units/s],
     [await pay(999n), /^Not paid: it reverted/],
+    // A call of a token that is not there succeeds.
+    [await client.writeContract({ ...token, address: to, functionName: "transfer", args: [to, 1n] }), /paid nobody/],
+    [await client.sendTransaction({ data: SAFE_FAILS, value: 1n }), /^Applied.*1 of its 1 operations failed/],
     [zero, /^Not found/],
     [overtaken, /used its nonce/],
     [await sign({ accessList }), /deadline has passed/],

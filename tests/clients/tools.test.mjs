@@ -9,7 +9,12 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { encodeFunctionData, http, keccak256, parseEther, toHex } from "viem";
-import { createBundlerClient, getUserOperationHash, toSmartAccount } from "viem/account-abstraction";
+import {
+  createBundlerClient,
+  getUserOperationHash,
+  toPackedUserOperation,
+  toSmartAccount,
+} from "viem/account-abstraction";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 
 import { launch, lookUp } from "./support/browser.mjs";
@@ -173,6 +178,32 @@ test("Alto bundles operations, and each pays once", LONG, async (context) => {
   await cluster.duringRestart(pay);
   context.diagnostic(`${paid} operations`);
   assert.equal(await client.getBalance({ address: to }), paid);
+});
+
+test("the page does not call an operation paid that failed in a bundle", LONG, async (context) => {
+  const [entryPoint, to, browser] = [await deploy("EntryPoint"), newAccount().address, await launch()];
+  context.after(() => browser.close());
+  const [account, page] = [await simpleAccount(entryPoint), await browser.newPage()];
+  await client.sendTransaction({ to: account.address, value: parseEther("1") });
+  await page.goto(url);
+  const bundle = async (value) => {
+    const operation = {
+      sender: account.address,
+      nonce: await account.getNonce(),
+      callData: await account.encodeCalls([{ to, value }]),
+      ...(await account.getFactoryArgs()),
+      ...{ callGasLimit: 100_000n, verificationGasLimit: 500_000n, preVerificationGas: 0n },
+      ...{ maxFeePerGas: 1n, maxPriorityFeePerGas: 1n },
+    };
+    const packed = toPackedUserOperation({ ...operation, signature: await account.signUserOperation(operation) });
+    const hash = await client.writeContract({ ...entryPoint, functionName: "handleOps", args: [[packed], to] });
+    assert.equal((await client.waitForTransactionReceipt({ hash })).status, "success");
+    return [hash, await client.request({ method: "eth_getRawTransactionByHash", params: [hash] })];
+  };
+  for (const text of await bundle(1n)) assert.match(await lookUp(page, text), /^Applied.*No operation failed/);
+  for (const text of await bundle(parseEther("2"))) {
+    assert.match(await lookUp(page, text), new RegExp(`^Applied.*1 of its 1 .*${account.address} failed`, "is"));
+  }
 });
 
 test("viem simulates and hears geth's words, and the page looks a payment up", LONG, async (context) => {
