@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { ContractFactory, JsonRpcProvider, NonceManager, Wallet, WebSocketProvider } from "ethers";
 
+import { startDevnet } from "./support/devnet.mjs";
 import { until } from "./support/rpc.mjs";
-import { balancer, followers, key, token, websocket } from "./support/setting.mjs";
+import { balancer, binary, followers, key, scratch, token, websocket } from "./support/setting.mjs";
 
 // By default ethers remembers a nonce for 250 ms, which is many blocks here.
 const provider = new JsonRpcProvider(balancer, undefined, { cacheTimeout: -1, pollingInterval: 50 });
@@ -37,6 +40,24 @@ test("pays back to back with its default cache, given a nonce manager", async (c
   const [signer, to] = [new NonceManager(new Wallet(key, cached)), newAddress()];
   for (let count = 0; count < 5; count++) await (await signer.sendTransaction({ to, value: 1 })).wait();
   assert.equal(await provider.getBalance(to), 5n);
+});
+
+test("keeps an authorization where gas is free only if it is given the type", async (context) => {
+  const [genesis, code, payee] = [join(scratch, "sponsored.json"), newAddress(), newAddress()];
+  const alloc = { [code]: { code: `0x5f5f5f5f600573${payee.slice(2)}5af100` }, [wallet.address]: { balance: "99" } };
+  writeFileSync(genesis, JSON.stringify({ config: { chainId: 5, pragueTime: 0, zeroBaseFee: true }, alloc }));
+  const free = await startDevnet(binary, join(scratch, "sponsored"), ["--genesis", genesis]);
+  const own = new JsonRpcProvider(free.nodes[0].rpc, undefined, { cacheTimeout: -1, pollingInterval: 50 });
+  context.after(() => own.destroy());
+  context.after(free.stop);
+  const paid = async (more) => {
+    const user = Wallet.createRandom(own);
+    const authorizationList = [await user.authorize({ address: code })];
+    const sent = await wallet.connect(own).sendTransaction({ to: user.address, value: 5, authorizationList, ...more });
+    return own.getBalance(payee, (await sent.wait()).blockNumber);
+  };
+  assert.equal(await paid({}), 0n);
+  assert.equal(await paid({ type: 4 }), 5n);
 });
 
 test("recognises reverts and refusals", async () => {
