@@ -93,6 +93,13 @@ impl fmt::Debug for Endpoint {
 }
 
 impl Endpoint {
+    /// As the URL names them.
+    pub(crate) fn host_and_port(&self) -> (&str, u16) {
+        let host = self.url.host.as_str();
+        let named = host.rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)));
+        named.unwrap_or((host, if self.url.is_tls { 443 } else { 80 }))
+    }
+
     /// The request that opens a WebSocket.
     pub fn handshake(&self) -> Result<ClientRequestBuilder> {
         let Url { host, path, authorization, .. } = &self.url;

@@ -43,6 +43,7 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Status {
     pub role: Role,
+    pub id: Option<u32>,
     pub term: Option<u64>,
 }
 

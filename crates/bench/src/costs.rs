@@ -4,32 +4,54 @@
 //! is NaN, and `null` in JSON.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use anyhow::Result;
 use serde::Serialize;
+use serde_json::json;
 
 use crate::client::{Client, Endpoint};
 use crate::cluster::{Role, Status};
+use crate::sampler::{Reading, Source};
 use crate::system::{self, Usage};
+
+const ROUND_TRIPS: usize = 10;
 
 /// Takes samples of a fixed list of nodes.
 pub(crate) struct Probe {
-    nodes: Vec<(Client, Option<u32>)>,
+    nodes: Vec<Target>,
+    /// By place: how long the benchmark has kept each stopped.
+    pub paused_us: Arc<[AtomicU64]>,
+    /// The places of those that it has stopped for good. They are not asked.
+    pub frozen: Vec<usize>,
+    reads_machines: bool,
+}
+
+struct Target {
+    client: Client,
+    pid: Option<u32>,
+    source: Option<Source>,
 }
 
 pub(crate) struct Sample {
     at: Instant,
     /// `None` for a node that does not answer as Forewarn.
     nodes: Vec<Option<NodeSample>>,
+    paused_us: Vec<u64>,
+    pub generator: Option<Reading>,
     generator_cpu_seconds: f64,
     machine_cpu_seconds: f64,
 }
 
 struct NodeSample {
     role: Role,
+    id: Option<u32>,
     term: Option<u64>,
     is_healthy: bool,
     usage: Option<Usage>,
+    reading: Option<Reading>,
     /// By name and labels, as Prometheus writes them.
     metrics: BTreeMap<String, f64>,
 }
@@ -37,30 +59,70 @@ struct NodeSample {
 impl Probe {
     /// Each node's endpoint and, if it is on this machine, its process.
     pub fn new<'a>(nodes: impl Iterator<Item = (&'a Endpoint, Option<u32>)>) -> Self {
-        Self { nodes: nodes.map(|(endpoint, pid)| (Client::new(endpoint), pid)).collect() }
+        let target = |(endpoint, pid)| Target { client: Client::new(endpoint), pid, source: None };
+        let nodes = Vec::from_iter(nodes.map(target));
+        let paused_us = nodes.iter().map(|_| AtomicU64::new(0)).collect();
+        Self { nodes, paused_us, frozen: Vec::new(), reads_machines: false }
     }
 
-    pub fn sample(&mut self) -> Sample {
-        let node = |(client, pid): &mut (Client, Option<u32>)| {
-            let (Status { role, term }, text) = (client.status()?, client.get("/metrics").ok()?);
-            let lines = text.lines().filter(|line| line.starts_with("forewarn_"));
-            let metrics = lines.filter_map(|line| {
-                let (name, value) = line.rsplit_once(' ')?;
-                Some((name.to_owned(), value.parse().ok()?))
-            });
-            let is_healthy = client.get("/health").is_ok_and(|it| it.contains(r#""healthy":true"#));
-            let mut node =
-                NodeSample { role, term, is_healthy, usage: None, metrics: metrics.collect() };
-            node.usage = pid.and_then(system::usage).or_else(|| node.stated_usage());
-            Some(node)
-        };
-        Sample {
-            at: Instant::now(),
-            nodes: self.nodes.iter_mut().map(node).collect(),
-            generator_cpu_seconds: system::usage(std::process::id())
-                .map_or(f64::NAN, |it| it.cpu_seconds),
-            machine_cpu_seconds: system::machine_cpu_seconds().unwrap_or(f64::NAN),
+    /// Later samples have a [`Reading`] of the generator, and of each node that is here or has a sampler.
+    pub fn read_machines(&mut self, nodes: &[Endpoint], sampler_port: Option<u16>) -> Result<()> {
+        self.reads_machines = true;
+        for (target, node) in self.nodes.iter_mut().zip(nodes) {
+            let sampler = sampler_port.map(|port| Source::beside(node, port)).transpose()?;
+            target.source = sampler.or(target.pid.map(Source::Here));
         }
+        Ok(())
+    }
+
+    /// The least time of a call to any node, which it can answer without asking others.
+    pub fn round_trip_ms(&mut self) -> f64 {
+        let mut least = f64::NAN;
+        for Target { client, .. } in &mut self.nodes {
+            let times = std::iter::from_fn(|| {
+                let asked = Instant::now();
+                client.call::<String>("eth_chainId", json!([])).ok()?;
+                Some(1e3 * asked.elapsed().as_secs_f64())
+            });
+            least = times.take(ROUND_TRIPS).fold(least, f64::min);
+        }
+        least
+    }
+
+    /// Asks all nodes at once, so that a slow one does not shift the others' samples.
+    pub fn sample(&mut self) -> Sample {
+        let at = Instant::now();
+        let generator = self.reads_machines.then(|| Reading::of(std::process::id())).flatten();
+        let generator_cpu_seconds =
+            system::usage(std::process::id()).map_or(f64::NAN, |it| it.cpu_seconds);
+        let machine_cpu_seconds = system::machine_cpu_seconds().unwrap_or(f64::NAN);
+        let paused_us = self.paused_us.iter().map(|it| it.load(Relaxed)).collect();
+        let nodes = std::thread::scope(|scope| {
+            let threads = self.nodes.iter_mut().enumerate().map(|(at, target)| {
+                (!self.frozen.contains(&at)).then(|| scope.spawn(|| target.sample()))
+            });
+            let threads = Vec::from_iter(threads).into_iter();
+            threads.map(|it| it?.join().expect("a sample does not panic")).collect()
+        });
+        Sample { at, nodes, paused_us, generator, generator_cpu_seconds, machine_cpu_seconds }
+    }
+}
+
+impl Target {
+    fn sample(&mut self) -> Option<NodeSample> {
+        let Self { client, pid, source } = self;
+        let Status { role, id, term } = client.status()?;
+        let text = client.get("/metrics").ok()?;
+        let lines = text.lines().filter(|line| line.starts_with("forewarn_"));
+        let metrics = lines.filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        });
+        let (metrics, reading) = (metrics.collect(), source.as_mut().and_then(|it| it.read().ok()));
+        let is_healthy = client.get("/health").is_ok_and(|it| it.contains(r#""healthy":true"#));
+        let mut node = NodeSample { role, id, term, is_healthy, usage: None, reading, metrics };
+        node.usage = pid.and_then(system::usage).or_else(|| node.stated_usage());
+        Some(node)
     }
 }
 
@@ -83,6 +145,38 @@ impl Sample {
     pub fn moved(&self, first: &Self, at: usize, name: &str, label: &str) -> f64 {
         let pair = first.nodes[at].as_ref().zip(self.nodes[at].as_ref());
         pair.map_or(0.0, |(before, after)| after.sum(name, label) - before.sum(name, label))
+    }
+
+    /// The same for each of its series called `name`, by their labels.
+    pub fn each_moved(&self, first: &Self, at: usize, name: &str) -> Vec<(&str, f64)> {
+        let Some((before, after)) = first.nodes[at].as_ref().zip(self.nodes[at].as_ref()) else {
+            return Vec::new();
+        };
+        let moved = after.series(name).map(|(series, value)| {
+            (&series[name.len()..], value - before.metrics.get(series).unwrap_or(&0.0))
+        });
+        moved.collect()
+    }
+
+    pub fn gauge(&self, at: usize, name: &str) -> Option<f64> {
+        self.nodes[at].as_ref()?.metrics.get(name).copied()
+    }
+
+    pub fn reading(&self, at: usize) -> Option<&Reading> {
+        self.nodes[at].as_ref()?.reading.as_ref()
+    }
+
+    pub fn seconds_since(&self, first: &Self) -> f64 {
+        (self.at - first.at).as_secs_f64()
+    }
+
+    pub fn paused_seconds(&self, first: &Self, at: usize) -> f64 {
+        (self.paused_us[at] - first.paused_us[at]) as f64 / 1e6
+    }
+
+    pub fn name(&self, at: usize) -> String {
+        let id = self.nodes[at].as_ref().and_then(|node| node.id);
+        id.map_or_else(|| format!("endpoint {at}"), |id| format!("node {id}"))
     }
 
     /// Each of a node's counters that has moved since `first`, and how far.
@@ -133,11 +227,14 @@ impl NodeSample {
 
     /// The sum of the series called `name` whose labels contain `label`.
     fn sum(&self, name: &str, label: &str) -> f64 {
-        let series = self.metrics.iter().filter(|(series, _)| {
-            let (own_name, labels) = series.split_once('{').unwrap_or((series, ""));
-            own_name == name && labels.contains(label)
-        });
+        let series = self.series(name).filter(|(series, _)| series[name.len()..].contains(label));
         series.fold(0.0, |sum, (_, value)| sum + value)
+    }
+
+    fn series(&self, name: &str) -> impl Iterator<Item = (&String, &f64)> + use<'_> {
+        let length = name.len();
+        let series = self.metrics.range(name.to_owned()..format!("{name}|"));
+        series.filter(move |(it, _)| it.as_bytes().get(length).is_none_or(|&next| next == b'{'))
     }
 }
 

@@ -20,6 +20,7 @@ pub mod load;
 pub mod model;
 mod network;
 mod outage;
+mod pauses;
 mod plan;
 mod plot;
 pub mod published;
@@ -27,6 +28,7 @@ mod reads;
 mod rejoin;
 mod report;
 mod run;
+mod sampler;
 mod scenario;
 pub mod scratch;
 mod system;
@@ -55,6 +57,9 @@ pub fn run(args: Args) -> Result<()> {
     let options = args.options("")?;
     if options.faults.are_given() {
         return faults::run(&options);
+    }
+    if let Some(address) = options.sampler {
+        return sampler::serve(address);
     }
     match options.print {
         Some(Printed::Genesis) => return Ok(genesis::write_genesis(None, stdout())?),

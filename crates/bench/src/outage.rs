@@ -6,13 +6,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::client::{Client, Endpoint};
 use crate::cluster::{Cluster, Role};
-use crate::network::{self, NODES_MAX, Network};
+use crate::network::Network;
 
 const WATCH_GAP: Duration = Duration::from_millis(25);
 
@@ -26,34 +26,14 @@ pub(crate) enum Fault {
 
 /// Does a fault to a cluster of our own.
 pub(crate) enum Outage {
-    Cut { network: Arc<Network>, _proxies: tokio::runtime::Runtime },
+    Cut(Arc<Network>),
     Restart,
 }
 
 impl Outage {
-    /// For a cut, this starts the nodes again behind proxies.
-    pub fn prepare(fault: Fault, cluster: &mut Cluster) -> Result<Self> {
-        if fault == Fault::Restart {
-            return Ok(Self::Restart);
-        }
-        let places = 0..cluster.nodes.len();
-        ensure!(places.end <= NODES_MAX, "a cut can be done to at most {NODES_MAX} nodes");
-        let (network, proxies) = (Arc::new(Network::default()), tokio::runtime::Runtime::new()?);
-        cluster.crash(places.clone())?;
-        for place in places {
-            let rpc = cluster.nodes[place].endpoint.address.port();
-            network::move_behind_proxy(&cluster.nodes[place].dir, rpc)?;
-            proxies.block_on(network.proxy(place, rpc))?;
-            cluster.revive(place)?;
-            network.runs_as(place, cluster.nodes[place].pid);
-        }
-        cluster.leader()?;
-        Ok(Self::Cut { network, _proxies: proxies })
-    }
-
     pub fn begin(&self, cluster: &Cluster) -> Result<()> {
         let places = 0..cluster.nodes.len();
-        let Self::Cut { network, .. } = self else { return cluster.crash(places) };
+        let Self::Cut(network) = self else { return cluster.crash(places) };
         let leader = cluster.leader()?;
         let away = places.clone().filter(|&at| at != leader).take((places.end - 1) / 2);
         let pairs = away.flat_map(|one| places.clone().flat_map(move |it| [(one, it), (it, one)]));
@@ -63,7 +43,7 @@ impl Outage {
 
     pub fn end(&self, cluster: &mut Cluster) -> Result<()> {
         match self {
-            Self::Cut { network, .. } => network.cut(Vec::new()),
+            Self::Cut(network) => network.cut(Vec::new()),
             Self::Restart => (0..cluster.nodes.len()).try_for_each(|at| cluster.revive(at))?,
         }
         Ok(())

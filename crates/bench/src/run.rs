@@ -7,16 +7,17 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::args::{Options, Variant};
-use crate::budget::Budget;
+use crate::budget::{Budget, Hardware, Paid};
 use crate::check::check;
 use crate::client::{Client, Endpoint};
 use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::hardship::{Hardship, Response};
 use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
-use crate::load::{Confirm, Load, Pace, Phase, SECOND_US, Stream};
+use crate::load::{Confirm, Fate, Load, Pace, Phase, SECOND_US, Stream};
 use crate::model::Saved;
-use crate::outage::{Outage, Watch};
+use crate::network::Proxies;
+use crate::outage::{Fault, Outage, Watch};
 use crate::reads::{Readers, Target};
 use crate::rejoin::Rejoin;
 use crate::report::{Report, Span};
@@ -97,8 +98,13 @@ fn measure_on(
     let (state_bytes, bytes_before) =
         (system::stored_bytes(&first.join("genesis")), system::stored_bytes(&first));
 
-    // Its proxies must last as long as the cluster.
-    let outage = options.outage.map(|fault| Outage::prepare(fault, &mut cluster)).transpose()?;
+    let between_sites = Duration::from_millis(options.sites.unwrap_or(0).into());
+    let has_proxies = options.sites.is_some() || options.outage == Some(Fault::Cut);
+    let proxies = has_proxies.then(|| Proxies::start(&mut cluster, between_sites)).transpose()?;
+    let outage = options.outage.map(|fault| match (fault, &proxies) {
+        (Fault::Cut, Some(proxies)) => Outage::Cut(proxies.network.clone()),
+        _ => Outage::Restart,
+    });
     let run = Run::new(options, world, Some(&mut cluster), outage.as_ref())?;
     let mut report = run.drive(&variant.name)?;
 
@@ -158,6 +164,8 @@ struct Run<'a> {
     nodes: Vec<Endpoint>,
     /// Those that get the payments.
     paid: Vec<Endpoint>,
+    /// With `--budget`, the least time of a call to the nearest node, before any load.
+    round_trip_ms: f64,
 }
 
 impl<'a> Run<'a> {
@@ -171,8 +179,13 @@ impl<'a> Run<'a> {
             Some(cluster) => cluster.nodes.iter().map(|it| (&it.endpoint, Some(it.pid))).collect(),
             None => options.endpoints.iter().map(|endpoint| (endpoint, None)).collect(),
         };
-        let probe = Probe::new(nodes.iter().copied());
+        let mut probe = Probe::new(nodes.iter().copied());
         let nodes: Vec<_> = nodes.into_iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        let mut round_trip_ms = f64::NAN;
+        if options.budget {
+            round_trip_ms = probe.round_trip_ms();
+            probe.read_machines(&nodes, options.sampler_port)?;
+        }
         let mut endpoints = nodes.clone();
         let rejoin = cluster.as_deref().zip(options.rejoin_at);
         let rejoin = rejoin
@@ -210,6 +223,7 @@ impl<'a> Run<'a> {
             customers,
             nodes,
             paid: endpoints,
+            round_trip_ms,
         })
     }
 
@@ -411,7 +425,9 @@ impl<'a> Run<'a> {
 
         let (mut samples, mut killed) = (Vec::new(), Ok(()));
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
-        let (mut stutter, mut starved) = (None, None);
+        let (mut stutter, mut starved, mut paused) = (None, None, Vec::new());
+        let pause_second = options.pause_at.map_or(0, |it| options.warm_up.saturating_add(it));
+        ensure!(pause_second < seconds, "--pause-at is past the load's end");
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
         self.customers.statements.iter_mut().for_each(Statements::start);
         let start_us = self.load.run(&phases, |second| {
@@ -427,6 +443,13 @@ impl<'a> Run<'a> {
                     let [running, frozen] = [60, 140].map(Duration::from_millis);
                     stutter = Some(Stutter::start(cluster.nodes[leader].pid, running, frozen));
                 });
+            }
+            if let Some((pauses, cluster)) = options.pause.zip(self.cluster.as_ref())
+                && second == pause_second
+            {
+                killed = pauses.start(cluster, &self.probe.paused_us).map(|it| paused = it);
+                let frozen = paused.iter().filter(|_| pauses.is_freeze());
+                self.probe.frozen = frozen.map(|&(place, _)| place).collect();
             }
             if let Some(cluster) = self.cluster.as_ref().filter(|_| options.starve) {
                 if second == steady_end {
@@ -449,7 +472,8 @@ impl<'a> Run<'a> {
             samples.push(self.probe.sample());
         })?;
         let away = watch.and_then(Watch::finish);
-        drop(stutter);
+        drop((stutter, paused));
+        self.probe.frozen.clear();
         self.customers.statements.iter_mut().for_each(Statements::stop);
         killed?;
         let tallies = readers.finish();
@@ -497,6 +521,26 @@ impl<'a> Run<'a> {
         Ok(Readers::start(nodes.iter().flat_map(each), &self.world.wallets))
     }
 
+    fn budget(&self, start_us: u64, samples: &[Sample], clients: &Outcomes) -> Option<Budget> {
+        let place = |paid| self.nodes.iter().position(|node| node == paid).expect("it is a node");
+        let (places, streams) =
+            (Vec::from_iter(self.paid.iter().map(place)), &self.load.settings().streams);
+        let due =
+            self.load.records_due(start_us..start_us + (samples.len() as u64 - 1) * SECOND_US);
+        let paid = due.filter(|it| it.fate == Fate::Receipted && it.earlier_tries == 0);
+        let paid = paid.filter(|it| streams[usize::from(it.stream)].is_main()).filter_map(|it| {
+            let ((sent, endpoint), block) = (it.sent?, it.inclusion?.block);
+            let node = places[usize::from(endpoint)];
+            Some(Paid { due: it.due_us, sent, answered: it.decided_us, block, node })
+        });
+        let hardware = Hardware {
+            round_trip_ms: self.round_trip_ms,
+            disk_ms: self.options.disk.latency_ms(),
+            between_sites_ms: self.options.sites.unwrap_or(0).into(),
+        };
+        Budget::of(samples, start_us, clients, &Vec::from_iter(paid), hardware)
+    }
+
     /// `samples` has one for each second of the span, and one for its end.
     fn span(&self, name: String, phase: &Phase, start_us: u64, samples: &[Sample]) -> Span {
         let seconds = samples.len() as u64 - 1;
@@ -518,7 +562,7 @@ impl<'a> Run<'a> {
             workload: phase.workload,
             rate: phase.rate,
             seconds,
-            budget: self.options.budget.then(|| Budget::between(first, last, &main)).flatten(),
+            budget: self.options.budget.then(|| self.budget(start_us, samples, &main)).flatten(),
             main,
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),

@@ -8,14 +8,21 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// `/proc` counts CPU time in hundredths of a second on every architecture.
-const TICKS_PER_SECOND: f64 = 100.0;
+pub(crate) const TICKS_PER_SECOND: f64 = 100.0;
 
 pub(crate) fn signal(pid: u32, signal: i32) {
     // SAFETY: `kill` touches no memory.
     unsafe { libc::kill(pid as i32, signal) };
+}
+
+/// For a thread that stands in for the host or the network, and so must keep time. It does nothing
+/// for a user who may not raise a priority, and whose nodes may not either.
+pub(crate) fn outrank_nodes() {
+    // SAFETY: `setpriority` touches no memory. On Linux, zero names the calling thread.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
 }
 
 /// Stops a process by turns, as an overcommitted host would, until it is dropped.
@@ -26,12 +33,27 @@ pub(crate) struct Stutter {
 
 impl Stutter {
     pub fn start(pid: u32, running: Duration, frozen: Duration) -> Self {
+        Self::by_turns(pid, move || [running, frozen], |_| {})
+    }
+
+    /// `turn` gives each time to run and to be frozen, and `tally` gets how long that really was.
+    pub fn by_turns(
+        pid: u32,
+        turn: impl Fn() -> [Duration; 2] + Send + 'static,
+        tally: impl Fn(Duration) + Send + 'static,
+    ) -> Self {
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
-            while stopped.recv_timeout(running) == Err(RecvTimeoutError::Timeout) {
+            outrank_nodes();
+            let lasts = |time| stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+            while let [running, frozen] = turn()
+                && lasts(running)
+            {
+                let start = Instant::now();
                 signal(pid, libc::SIGSTOP);
-                thread::sleep(frozen);
+                lasts(frozen);
                 signal(pid, libc::SIGCONT);
+                tally(start.elapsed());
             }
         });
         Self { stop: Some(stop), thread: Some(thread) }
@@ -68,10 +90,14 @@ pub(crate) fn widen_pipe(pipe: &impl std::os::fd::AsRawFd) {
 
 /// The cores that this process may use.
 pub(crate) fn cores() -> Vec<usize> {
+    cores_of(0)
+}
+
+pub(crate) fn cores_of(pid: u32) -> Vec<usize> {
     // SAFETY: a zeroed set is valid, its size is passed with it, and each index is within it.
     unsafe {
         let mut set = std::mem::zeroed();
-        libc::sched_getaffinity(0, size_of::<libc::cpu_set_t>(), &mut set);
+        libc::sched_getaffinity(pid as i32, size_of::<libc::cpu_set_t>(), &mut set);
         (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).collect()
     }
 }

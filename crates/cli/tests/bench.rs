@@ -3,6 +3,8 @@
 mod harness;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use harness::{Devnet, Ports, fails, forewarn, succeeds};
 use serde_json::Value;
@@ -75,6 +77,51 @@ fn a_budget_times_every_stage_of_a_hinted_payment_and_names_the_threads() {
     assert!(budget["leader_sent_bytes"].as_f64() > Some(100.0), "{budget}");
     let counters = report["phases"][2]["costs"]["leader_counters"].as_object().unwrap();
     assert!(counters.contains_key(r#"forewarn_cpu_microseconds_total{thread="executor"}"#));
+}
+
+fn row<'a>(rows: &'a Value, name: &str) -> &'a Value {
+    rows.as_array().unwrap().iter().find(|it| it["name"] == name).unwrap()
+}
+
+#[test]
+fn a_budget_shows_who_was_paused_and_the_distance_between_sites() {
+    let report = report("--budget --seconds 3 --sites 100 --pause follower:10/50");
+    assert_checked(&report);
+    let budget = &report["phases"][0]["budget"];
+    let machines = budget["machines"].as_array().unwrap();
+    assert_eq!(machines.iter().filter(|it| it["paused"].as_f64() > Some(0.0)).count(), 1);
+    // No site of five nodes can commit by itself.
+    assert!(budget["limit_ms"].as_f64() > Some(100.0), "{budget}");
+    let block = row(&budget["waits"]["parts"], "its block");
+    assert!(block["p50_ms"].as_f64() > Some(100.0), "{budget}");
+}
+
+#[test]
+fn a_sampler_gives_the_machines_times_of_nodes_that_others_started() {
+    let files = tempfile::tempdir().unwrap();
+    let [genesis, state] = ["genesis.json", "state.jsonl"].map(|name| files.path().join(name));
+    succeeds(bench("--write-genesis").arg(files.path()));
+    let [genesis, state] = [&genesis, &state].map(|path| path.to_str().unwrap());
+    let devnet = Devnet::start(5, &["--genesis", genesis, "--state", state]);
+    let urls = Vec::from_iter((0..5).map(|node| devnet.url(node))).join(",");
+    let ports = Ports::take();
+    let flags = format!("--endpoints {urls} --budget --sampler-port {}", ports.base());
+    assert!(fails(&mut bench(&flags)).contains("run `forewarn bench --sampler"));
+
+    let mut sampler = bench(&format!("--sampler 127.0.0.1:{}", ports.base()));
+    let mut sampler = sampler.stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(sampler.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let output = bench(&flags).output();
+    sampler.kill().and_then(|()| sampler.wait()).unwrap();
+    let output = String::from_utf8(output.unwrap().stdout).unwrap();
+    let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    let machines = report["phases"][0]["budget"]["machines"].as_array().unwrap();
+    assert_eq!(machines.len(), 6);
+    for machine in machines {
+        let shares = ["computing", "sending", "others", "disk", "stolen", "idle"];
+        let sum: f64 = shares.iter().map(|it| machine[it].as_f64().unwrap()).sum();
+        assert!(sum > 0.999, "{machine}");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod manner;
 mod presets;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -18,7 +19,9 @@ pub(crate) use self::presets::Variant;
 use crate::client::{Endpoint, EndpointParser};
 use crate::hardship::Half;
 use crate::load::{AfterRefusal, Confirm, Shard};
+use crate::network::SITES;
 use crate::outage::Fault;
+use crate::pauses::Pauses;
 use crate::reads::{Read, Target};
 use crate::scenario::Scenario;
 use crate::workload::Kind;
@@ -208,6 +211,17 @@ pub(crate) struct Options {
     /// From this second of the steady phase on, stop the leader's process for 140 ms in every 200.
     #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "endpoints", "search", "sweep", "overload"], value_name = "SECOND", help_heading = "Cluster")]
     pub slow_at: Option<u64>,
+    /// Stop `all` nodes, the `followers`, one `follower` or the `leader` at random, for about the first
+    /// number of ms in every so many, as in all:10/50. With 1/1 they stay stopped.
+    #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "outage", "slow_at", "halve_leader", "starve", "endpoints"], value_name = "WHO:MS/MS", help_heading = "Cluster")]
+    pub pause: Option<Pauses>,
+    /// Begin --pause this many seconds after the steady phase does, instead of with the warm-up.
+    #[arg(long, value_name = "SECOND", help_heading = "Cluster")]
+    pub pause_at: Option<u64>,
+    /// Put the nodes in three sites in turn, and add this round trip between sites. With --endpoints,
+    /// do that yourself: it only counts in --budget's limit.
+    #[arg(long, value_parser = value_parser!(u16).range(2..=1_000), conflicts_with = "rejoin_at", value_name = "MS", help_heading = "Cluster")]
+    pub sites: Option<u16>,
     /// Give the first leader half the speed of the others. With --endpoints, do that yourself.
     #[arg(long, conflicts_with_all = ["leader_cores", "search", "sweep"], value_name = "HALF", help_heading = "Cluster")]
     pub halve_leader: Option<Half>,
@@ -258,6 +272,12 @@ pub(crate) struct Options {
     /// The chain also carries transactions that touch none of this state, such as --faults' own.
     #[arg(long, requires = "endpoints", help_heading = "Another ledger")]
     pub other_traffic: bool,
+    /// For --budget, read each node's machine from the --sampler at this port of its host.
+    #[arg(long, value_name = "PORT", help_heading = "Another ledger")]
+    pub sampler_port: Option<u16>,
+    /// Only serve this machine's times to a generator's --sampler-port, at an address such as 0.0.0.0:8599.
+    #[arg(long, value_name = "ADDRESS", help_heading = "Another ledger")]
+    pub sampler: Option<SocketAddr>,
     /// Wait for this Unix time before sending, so that several generators start together.
     #[arg(long, value_name = "SECONDS", help_heading = "Another ledger")]
     pub start_at: Option<u64>,
@@ -271,7 +291,7 @@ pub(crate) struct Options {
     /// Report each second's figures too.
     #[arg(long, help_heading = "Results")]
     pub series: bool,
-    /// Show where each phase's time went, and each kind of thread's CPU time.
+    /// Show where each phase's time went, beside its limit, what each machine did, and why the last were last.
     #[arg(long, help_heading = "Results")]
     pub budget: bool,
     /// Draw p99 against offered load, as SVG, with a line for each run.
@@ -293,6 +313,15 @@ pub(crate) enum Disk {
 }
 
 impl Disk {
+    /// For a real device, about what local flash takes.
+    pub fn latency_ms(self) -> f64 {
+        match self {
+            Self::None => 0.1,
+            Self::Io2 => 0.5,
+            Self::Gp3 => 1.0,
+        }
+    }
+
     pub fn operations_per_second(self) -> Option<f64> {
         match self {
             Self::None => None,
@@ -414,6 +443,8 @@ impl Options {
         let mut all = vec![own];
         all.extend(self.hint_fault.iter().map(|kind| format!("--hint-fault {kind}")));
         all.extend(self.faulty_nodes().map(|id| format!("--hint-fault-nodes {id}")));
+        let sites = Vec::from_iter(SITES.into_iter().cycle().take(nodes as usize)).join(",");
+        all.extend(self.sites.map(|_| format!("--sites {sites}")));
         all.extend(self.devnet.clone());
         all.join(" ").split_whitespace().map(str::to_owned).collect()
     }

@@ -52,6 +52,10 @@ pub(crate) enum Scenario {
     Starved,
     /// The first leader has half the cores of the others, or half the time. A fitter one must lead.
     Fittest,
+    /// Calm; every node stopped at random for 10 ms in every 50; only the followers; and one, for longer.
+    Noisy,
+    /// Three sites, 30 ms apart.
+    Sites,
     /// Thousands of nonces arrive out of order, over few connections.
     Disorder,
     /// A bank sends again what an overload refused, after a short or a long delay.
@@ -84,7 +88,7 @@ impl Scenario {
     }
 
     fn is_about_machines(self) -> bool {
-        matches!(self, Self::Starved | Self::Fittest)
+        matches!(self, Self::Starved | Self::Fittest | Self::Noisy | Self::Sites)
     }
 
     fn is_about_neighbours(self) -> bool {
@@ -120,7 +124,9 @@ impl Scenario {
             match self.is_about_hints() {
                 true => hints::judge(self, report, reports, &mut judge),
                 false if self.is_about_neighbours() => neighbours::judge(report, &mut judge),
-                false if self.is_about_machines() => machines::judge(self, report, &mut judge),
+                false if self.is_about_machines() => {
+                    machines::judge(self, report, reports, &mut judge)
+                }
                 false => traffic::judge(self, report, &mut judge),
             }
             let unkept = report.checked.successes_not_applied as f64;
