@@ -439,7 +439,7 @@ impl Options {
     pub fn devnet_flags(&self) -> Vec<String> {
         let (nodes, cache, disk) = (self.nodes, self.cache().as_u64(), name_of(&self.disk));
         let warming = &self.warming[0];
-        let own = format!("--nodes {nodes} --cache {cache} --disk {disk} --warming {warming}");
+        let own = format!("--nodes {nodes} --cache {cache}B --disk {disk} --warming {warming}");
         let mut all = vec![own];
         all.extend(self.hint_fault.iter().map(|kind| format!("--hint-fault {kind}")));
         all.extend(self.faulty_nodes().map(|id| format!("--hint-fault-nodes {id}")));
