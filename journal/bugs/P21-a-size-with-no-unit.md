@@ -5,8 +5,8 @@ Status: fixed
 
 **Cause.** `ByteSize` takes a bare number. Only settings that had a minimum caught it.
 
-**Fix.** Every size in `forewarn.toml`, the environment and the operator's flags goes through `parse_size`, which needs a unit for all but zero. The manual always said that sizes take one, and `init` writes them.
+**Fix.** Every size in `forewarn.toml`, the environment and the operator's flags goes through `parse_size`, which needs a unit for a number from 1 to 65,535. The manual always said that sizes take one, and `init` writes them.
 
 **Test**, seen to fail first: `a_mistake_is_named_with_its_line` in `crates/config/tests/config.rs`.
 
-**Cost.** `cache = 1073741824`, which was read rightly, is refused too. The changelog has the step.
+**A wrong first fix** refused every bare number. That broke the benchmark, which gives its cache in bytes, and would have broken users' scripts for no gain.

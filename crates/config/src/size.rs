@@ -3,10 +3,14 @@
 use bytesize::ByteSize;
 use serde::de::{Deserialize, Deserializer, Error};
 
-/// Only zero needs no unit.
+/// From here on, a bare number can only be meant as bytes.
+const BARE_BYTES_MIN: f64 = 65_536.0;
+
 pub fn parse_size(text: &str) -> Result<ByteSize, String> {
     match text.trim().parse::<f64>() {
-        Ok(number) if number != 0.0 => Err(format!("give a unit, as in \"{}MiB\"", text.trim())),
+        Ok(number) if number != 0.0 && number < BARE_BYTES_MIN => {
+            Err(format!("give a unit, as in \"{}MiB\"", text.trim()))
+        }
         _ => text.trim().parse(),
     }
 }

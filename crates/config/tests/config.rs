@@ -43,6 +43,13 @@ fn a_written_file_reads_back_the_same() {
 }
 
 #[test]
+fn a_number_that_can_only_be_bytes_needs_no_unit() {
+    let text = example().to_string().replace("cache = \"1GiB\"", "cache = 1073741824");
+    assert_eq!(NodeConfig::parse(&text, false), Ok(example()));
+    assert_eq!(forewarn_config::parse_size("0"), Ok(ByteSize(0)));
+}
+
+#[test]
 fn the_largest_number_in_any_setting_is_refused_or_can_be_written_again() {
     let text = faulty().to_string();
     let mut accepted = Vec::new();
@@ -63,7 +70,7 @@ fn a_mistake_is_named_with_its_line() {
         ("cache = \"1GiB\"", "cahce = \"1GiB\"", "unknown field `cahce`"),
         ("cache = \"1GiB\"", "cache = \"lots\"", "lots"),
         ("cache = \"1GiB\"", "cache = 512", "give a unit"),
-        ("cache = \"1GiB\"", "cache = \" 1000000.5 \"", "give a unit"),
+        ("cache = \"1GiB\"", "cache = \" 1000.5 \"", "give a unit"),
         ("segment = \"256MiB\"", "segment = 8192", "give a unit"),
         ("archive_after = \"16GiB\"", "archive_after = \"16\"", "give a unit, as in \"16MiB\""),
         ("copy_rate = \"200MiB\"", "copy_rate = 200", "give a unit"),
