@@ -40,7 +40,7 @@ pub enum Request {
     RemoveMember(NodeId),
     /// The same, with the operator's word that its copy of history is gone, which counts only if it is silent.
     RemoveLost(NodeId),
-    /// Either of those, from version 6 on. Declined if, with only those members `working`, and less any that are
+    /// Either of those. Declined if, with only those members `working`, and less any that are
     /// restarting, one more site's loss would then stop payments.
     RemoveIfSitesHold {
         id: NodeId,

@@ -459,8 +459,7 @@ fn next_job(
     } else if lane == Task::Thin.lane() {
         let limit = view.state.archives().thinning_limit();
         let is_due = limit.is_some() && limit != holding.thinning.stopped_at;
-        return (is_due && !view.state.inherits_thinning())
-            .then(|| job(Task::Thin, holding.thinning.periods));
+        return is_due.then(|| job(Task::Thin, holding.thinning.periods));
     } else if lane == Task::Summarise.lane() {
         let work = holding.summaries.next(holding.periods());
         return work.map(|_| job(Task::Summarise, holding.summaries.batches));

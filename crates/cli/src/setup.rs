@@ -326,11 +326,9 @@ fn give_first_orders(
     at_ms: u64,
 ) -> Result<()> {
     let (mut orders, own) = (Vec::new(), Versions::SUPPORTED);
-    if own.newest > Versions::FIRST {
-        orders.extend(members.ids().map(|id| (Orderer::Node(id), Command::Announce(own))));
-        orders.push((Orderer::Operator, Command::RaiseVersion(own.newest)));
-        nodes.iter().try_for_each(|it| it.raise_version(own.newest))?;
-    }
+    orders.extend(members.ids().map(|id| (Orderer::Node(id), Command::Announce(own))));
+    orders.push((Orderer::Operator, Command::RaiseVersion(own.newest)));
+    nodes.iter().try_for_each(|it| it.raise_version(own.newest))?;
     if is_closed {
         let change = AccessChange { is_closed: Some(true), ..AccessChange::default() };
         orders.push((Orderer::Operator, Command::SetAccess(change)));
@@ -338,9 +336,6 @@ fn give_first_orders(
         nodes.iter().try_for_each(|it| forewarn_node::access::save(it, &closed))?;
     }
     orders.extend(commands.iter().map(|it| (Orderer::Operator, it.clone())));
-    if orders.is_empty() {
-        return Ok(());
-    }
     let (mut log, reader) = Log::open(&Folders::new(&nodes[0].data()).log, Disk::cached()?)?;
     let entry = |(index, (by, command))| Entry {
         id: LogId { term: 0, index },

@@ -18,7 +18,6 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, TxKind, U64, U256, hex, keccak256};
 use forewarn_ledger::testing::SPEC;
@@ -294,6 +293,10 @@ fn every_releases_node_folders_open_whole_and_go_on() {
             let log = fs::read_to_string(cluster.node_dir(id).join("node.log")).unwrap();
             assert!(!log.contains("damaged") && !log.contains("copying"), "{log}");
         }
+        for id in MEMBERS {
+            let status = cluster.client(id).call("forewarn_status", json!([]));
+            assert_eq!(status["clusterVersion"], 6, "it rises no further than it must");
+        }
         // The operator's old keys still work, and the old backup can be brought up to date.
         let backup = cluster.scratch().join("backup");
         let way_back = is_old.then(|| contents(&backup.join("data")));
@@ -337,7 +340,7 @@ fn a_releases_shared_archive_is_restored_and_goes_on() {
 }
 
 #[test]
-fn an_archive_that_an_annex_replaces_is_needed_until_the_upgrade_is_finalized() {
+fn an_archive_that_an_annex_replaces_is_let_go() {
     let mut cluster = unpack(&samples_dir().join("0.5.0-archive.tar.gz"));
     relocate(&cluster);
     let blocks = harness::objects(&cluster.scratch().join("archive"), "blocks");
@@ -363,13 +366,30 @@ fn an_archive_that_an_annex_replaces_is_needed_until_the_upgrade_is_finalized() 
         let has_annex = cluster.node_dir(1).join("data/log/annex/tip").exists();
         (has_annex && !has(&cluster, "history-incomplete")).then_some(())
     });
-    // It would let go within a few of its ticks.
-    let began = Instant::now();
-    while began.elapsed() < Duration::from_secs(3) {
-        assert!(has(&cluster, "archive-moving"), "{}", cluster.problems());
-    }
-    succeeds(&mut cluster.command(&["finalize-upgrade"]));
     eventually("it lets go", || (!has(&cluster, "archive-moving")).then_some(()));
+}
+
+#[test]
+fn an_old_cluster_waits_for_an_absent_member_until_it_starts_or_is_removed() {
+    for comes_back in [true, false] {
+        let mut cluster = unpack(&samples_dir().join("0.5.0.tar.gz"));
+        relocate(&cluster);
+        (1..5).for_each(|id| cluster.start_node(id));
+        eventually("the nodes name it", || {
+            let problems = cluster.problems();
+            (problems.matches("until the nodes [5] run this release").count() == 4).then_some(())
+        });
+        for id in 1..5 {
+            assert_eq!(cluster.client(id).role().as_deref(), Some("recovering"));
+        }
+        assert!(fails(&mut cluster.command(&["restart"])).contains("a finalized 0.6.0"));
+        match comes_back {
+            true => cluster.start_node(5),
+            false => drop(succeeds(&mut cluster.command(&["remove-node", "5"]))),
+        }
+        let answers = answers(&cluster);
+        check_going_on(&mut cluster, &answers);
+    }
 }
 
 fn restored(from: &Path) -> Devnet {

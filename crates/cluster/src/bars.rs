@@ -72,11 +72,6 @@ impl Bars {
         }
     }
 
-    /// That of the last call which took a right, or 0.
-    pub(crate) fn last_entry(&self) -> u64 {
-        self.entries.values().copied().max().unwrap_or(0)
-    }
-
     /// Whether the calls are known to have left nobody with the right to send.
     pub fn has_no_sender(&self) -> bool {
         self.senders.as_ref().is_some_and(BTreeSet::is_empty)

@@ -46,10 +46,8 @@ pub struct Decrees {
     /// The cluster's. A finalized upgrade stays so, or the rest could not be heeded.
     #[n(12)]
     pub version: Option<Version>,
-    /// The last system call, if it took rights, and the state keeps no bars.
-    #[n(13)]
-    pub(crate) last_bar: Option<SystemCall>,
     /// They are not put back. A forced start asks them, since they may hold receipted blocks.
+    // 0.6.0 used 13 at version 5.
     #[n(14)]
     pub members: Option<Members>,
 }
@@ -91,20 +89,14 @@ impl Decrees {
         lacks.then(|| Command::DisablePaths(self.disabled_paths.clone().into()))
     }
 
-    /// Before version 6 a state owes no bars. So once it has these decrees, that call must be ordered again.
-    pub fn owed_call(&self, state: &ClusterState) -> Option<&SystemCall> {
-        let is_due = state.version() < Versions::SIXTH && state.has_just_reinstated();
-        self.last_bar.as_ref().filter(|it| is_due && state.system_call() != Some(it))
-    }
-
-    /// Whether every node must have version 6 to give the last `disallow` again, if the entries up to `kept` stay.
-    pub fn owes_last_bar(&self, kept: LogId) -> bool {
-        let is_later = |it: &Bars| it.last_entry() > kept.index;
-        self.last > kept && self.last_bar.is_some() && self.bars.as_ref().is_some_and(is_later)
-    }
-
-    pub fn forget_last_bar(&mut self) {
-        self.last_bar = None;
+    /// The order that puts them back, unless that must wait. An old cluster rises by the same entry, since it
+    /// would heed only some of them.
+    pub fn reinstatement(&self, state: &ClusterState) -> Option<Command> {
+        let (mut all, oldest) = (self.clone(), Some(Versions::SUPPORTED.oldest));
+        if state.must_rise() && all.version < oldest {
+            all.version = Some(oldest.filter(|_| state.old_members().is_empty())?);
+        }
+        Some(Command::Reinstate(all.into()))
     }
 
     /// For a chain that has gone back to that `block`. Its next ones were never named in an order to drop write sets.

@@ -133,6 +133,31 @@ impl ClusterState {
         })
     }
 
+    /// Whether it is older than any that this executable serves at. It then rises by itself, but not while any
+    /// of [`Self::old_members`] could lead.
+    pub fn must_rise(&self) -> bool {
+        self.version() < Versions::SUPPORTED.oldest
+    }
+
+    /// Those that last ran an earlier release, or may be going back to one.
+    pub fn old_members(&self) -> Vec<NodeId> {
+        let is_old = |id: &NodeId| {
+            self.versions_of(*id).oldest < Versions::SUPPORTED.oldest
+                || self.leaves.of(*id).is_some()
+        };
+        self.nodes.ids().filter(is_old).collect()
+    }
+
+    /// The order that a leader must give, in the operators' name, before clients come. A forced start that
+    /// `is_unended` needs one, and any will do.
+    pub fn opening_order(&self, is_unended: bool) -> Option<Command> {
+        match self.must_rise() {
+            true => (self.old_members().is_empty())
+                .then_some(Command::RaiseVersion(Versions::SUPPORTED.oldest)),
+            false => is_unended.then_some(Command::EndForcedStart),
+        }
+    }
+
     pub fn leaves(&self) -> &Leaves {
         &self.leaves
     }
@@ -207,19 +232,6 @@ impl ClusterState {
         self.versioning.date(next_block);
     }
 
-    /// Whether the order to drop write sets may be another cluster's. It is not carried out, and ends at version 6.
-    pub fn inherits_thinning(&self) -> bool {
-        self.version() < Versions::SIXTH
-            && self.archives.inherits_thinning(|it| self.has_ordered(it))
-    }
-
-    /// How many of its first periods 0.5.0 has let it inherit. Their summaries may leave some out with no sign, and
-    /// are given up at version 6.
-    pub fn unvouched_periods(&self) -> u64 {
-        let ancestor = self.archives.ancestors().last();
-        ancestor.filter(|_| self.version() < Versions::SIXTH).map_or(0, |it| it.periods)
-    }
-
     /// Whether the records show it, since the founding.
     fn has_ordered(&self, command: &Command) -> bool {
         let (text, founded_at) = (command.to_string(), self.nodes.founded_at);
@@ -237,12 +249,6 @@ impl ClusterState {
         let oldest = self.records.front().filter(|_| self.records.len() == RECORDS_MAX);
         let last = self.records().rfind(|it| !matches!(it.stamp.by, Orderer::Node(_)));
         last.or(oldest).map_or(0, |it| it.stamp.index)
-    }
-
-    /// Whether the operators' last order put back those that were given up.
-    pub(crate) fn has_just_reinstated(&self) -> bool {
-        let words = Command::Reinstate(Box::default()).to_string();
-        self.records().any(|it| it.stamp.index == self.last_decree() && it.command == words)
     }
 
     /// No entry after this one has taken a right, but for that of the last system call.
@@ -275,10 +281,9 @@ impl ClusterState {
             #[cfg(feature = "next-version")]
                 labels: _,
         } = self.clone();
-        let (mut bars, mut last_bar) = (rulebook.known_bars(), None);
+        let mut bars = rulebook.known_bars();
         if rulebook.bars().is_none() {
             bars.forgotten_at = self.earlier_bars_end();
-            last_bar = self.system_call().filter(|it| it.revoked != 0).cloned();
         }
         let (bars, given_up) = (Some(bars), Some(archives.given_up()));
         let (revisions, time_ms, head) = (rulebook.revisions, None, None);
@@ -296,7 +301,6 @@ impl ClusterState {
             head,
             removed: removed.unwrap_or_default().1,
             version: Some(self.version()),
-            last_bar,
             members: None,
         }
     }
@@ -323,7 +327,6 @@ impl ClusterState {
             head,
             mut removed,
             version: _,
-            last_bar: _,
             members: _,
         } = later;
         (self.access, self.replicas, self.sites) = (access, replicas, sites);

@@ -62,6 +62,15 @@ fn a_start_is_refused_just_if_it_cannot_give_all_later_bars_again() {
     assert_eq!([0, 750, 1000].map(|it| barred_again(it, 5000)), [None, None, Some(4000)]);
 }
 
+fn reinstate(state: &mut ClusterState, decrees: &Decrees) {
+    let command = decrees.reinstatement(state).unwrap();
+    order(state, Orderer::Operator, command);
+}
+
+fn next_call(state: &ClusterState) -> Option<SystemCall> {
+    state.rulebook().bars()?.next_call()
+}
+
 fn bar(state: &mut ClusterState, byte: u8) {
     let accounts = vec![Raw(Address::repeat_byte(byte))];
     call(state, SystemCall { accounts, revoked: Right::Send as u8, ..Default::default() });
@@ -76,12 +85,11 @@ fn before_version_6_the_last_bar_is_given_again_and_a_start_that_gives_up_two_is
     let decrees = later.decrees(LogId { term: 1, index: 9 });
     assert_eq!([0, 1].map(|index| decrees.may_lack_bars(LogId { term: 1, index })), [true, false]);
 
-    assert_eq!(decrees.owed_call(&kept), None);
-    order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.clone().into()));
-    let owed = decrees.owed_call(&kept).unwrap().clone();
+    reinstate(&mut kept, &decrees);
+    let owed = next_call(&kept).unwrap();
     assert_eq!(owed.accounts, [Raw(Address::repeat_byte(2))]);
     call(&mut kept, owed);
-    assert_eq!((decrees.owed_call(&kept), kept.version()), (None, Versions::FIRST));
+    assert_eq!((next_call(&kept), kept.version()), (None, Versions::SIXTH));
 }
 
 #[test]
@@ -152,15 +160,11 @@ fn a_bar_is_given_again_though_the_kept_history_has_another_call_with_its_number
         (0..allows).for_each(|_| call(&mut kept, allow.clone()));
         bar(&mut later, 2);
         let decrees = later.decrees(LogId { term: 1 << 25, index: later.last_decree() });
-        order(&mut kept, Orderer::Operator, Command::Reinstate(decrees.clone().into()));
-        let owed = |state: &ClusterState| {
-            let owed = state.rulebook().bars().and_then(|it| it.next_call());
-            owed.or(decrees.owed_call(state).cloned())
-        };
-        let again = owed(&kept).expect("the bar is dropped");
+        reinstate(&mut kept, &decrees);
+        let again = next_call(&kept).expect("the bar is dropped");
         assert_eq!(again.accounts, barred);
         call(&mut kept, again);
-        assert_eq!(owed(&kept), None);
+        assert_eq!(next_call(&kept), None);
     }
 }
 
@@ -213,9 +217,7 @@ fn the_members_of_all_heads_are_asked_but_for_those_that_any_knows_as_removed() 
     assert_eq!(Vec::from_iter(both.staying_members().ids()), [0, 5, 6]);
 }
 
-/// The fix changes how an order is applied, so it waits for version 6.
 #[test]
-#[should_panic(expected = "known bug repeated-revision")]
 fn later_rules_of_another_history_hold_before_the_upgrade_too() {
     let (fork, senders, deployers) = (Fork::Cancun, Allowed::Anyone, Allowed::Anyone);
     let rules =
@@ -229,9 +231,27 @@ fn later_rules_of_another_history_hold_before_the_upgrade_too() {
         (state, head)
     });
     assert_eq!((head.revision, head.base_fee, wanted.base_fee), (wanted.revision, 1, 2));
-    order(&mut kept, Orderer::Operator, Command::Reinstate(later.decrees(LogId::default()).into()));
-    let fee_after = |parent| kept.rulebook().for_block(Some(parent), 0).unwrap().base_fee;
-    // They were put back, and a block whose parent had not used their number would heed them.
-    assert_eq!((fee_after(rules), kept.version()), (2, Versions::FIRST));
-    assert!(fee_after(head) != 1, "known bug repeated-revision: the earlier fee stays");
+    reinstate(&mut kept, &later.decrees(LogId::default()));
+    assert_eq!(kept.rulebook().for_block(Some(head), 0).unwrap().base_fee, 2);
+}
+
+#[test]
+fn an_old_cluster_rises_only_once_every_member_runs_this_release() {
+    let mut state = ClusterState::default();
+    let voters = (0..3).map(|id| forewarn_types::Member::new(id, "h:1".into())).collect();
+    let voters = forewarn_types::Members(voters);
+    state.set_nodes(forewarn_cluster::Nodes { founded_at: 0, voters });
+    let decrees = state.decrees(LogId::default());
+    order(&mut state, Orderer::Node(1), Command::Announce(Versions { oldest: 5, newest: 6 }));
+    for id in 0..3 {
+        assert_eq!(state.old_members(), Vec::from_iter(id..3));
+        assert_eq!((state.opening_order(true), decrees.reinstatement(&state)), (None, None));
+        order(&mut state, Orderer::Node(id), Command::Announce(Versions::SUPPORTED));
+    }
+    for command in [state.opening_order(false), decrees.reinstatement(&state)] {
+        let mut state = state.clone();
+        order(&mut state, Orderer::Operator, command.unwrap());
+        assert_eq!((state.version(), state.opening_order(false)), (Versions::SIXTH, None));
+        assert_eq!(state.opening_order(true), Some(Command::EndForcedStart));
+    }
 }

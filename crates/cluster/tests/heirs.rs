@@ -90,23 +90,20 @@ fn thinned() -> Cluster {
 fn a_cluster_that_was_never_restored_keeps_its_marks_and_summaries() {
     let mut cluster = thinned();
     let before = cluster.state.archives().clone();
-    assert!(!cluster.state.inherits_thinning());
     cluster.raise();
     assert_eq!(*cluster.state.archives(), before);
 }
 
 #[test]
-fn an_order_to_thin_that_the_earlier_release_let_a_cluster_inherit_waits_and_then_ends() {
+fn an_order_to_thin_that_the_earlier_release_let_a_cluster_inherit_ends_as_it_rises() {
     let mut heir = thinned();
     heir.found();
     heir.fill();
     let mut ordered = heir.clone();
-    assert!(heir.state.inherits_thinning());
     heir.raise();
     assert!(heir.state.archives().is_whole() && heir.summarised() == 0);
 
     ordered.order(Orderer::Operator, Command::DropWriteSets(30));
-    assert!(!ordered.state.inherits_thinning());
     ordered.work(Task::Thin, 0, Finding::Whole(seal(0)));
     let before = ordered.state.archives().clone();
     ordered.raise();
@@ -141,14 +138,4 @@ fn an_inherited_order_also_ends_if_a_forced_start_puts_the_upgrade_back() {
         Command::Reinstate(later.state.decrees(Default::default()).into()),
     );
     assert!(heir.state.archives().is_whole() && heir.summarised() == 0);
-}
-
-#[test]
-fn a_cluster_that_the_earlier_release_restored_vouches_for_no_inherited_summary_before_version_6() {
-    let mut heir = thinned();
-    assert_eq!(heir.state.unvouched_periods(), 0);
-    heir.bequeath(None, false);
-    assert_eq!((heir.summarised(), heir.state.unvouched_periods()), (8, 8));
-    heir.raise();
-    assert_eq!((heir.summarised(), heir.state.unvouched_periods()), (0, 0));
 }

@@ -40,11 +40,11 @@ fn is_safe(version: Version, count: u16, refuses: fn(&Decrees, &ClusterState) ->
     if refuses(&decrees, &kept) {
         return true;
     }
-    let (mut command, mut again) = (Command::Reinstate(decrees.clone().into()), 0);
+    let (mut command, mut again) = (decrees.reinstatement(&kept).unwrap(), 0);
     for index in KEPT.index + 1.. {
         kept.apply(index, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
         let owed = kept.rulebook().bars().and_then(|it| it.next_call());
-        let Some(call) = owed.or(decrees.owed_call(&kept).cloned()) else { break };
+        let Some(call) = owed else { break };
         again += call.accounts.len();
         command = to_order(call);
     }

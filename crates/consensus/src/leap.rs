@@ -31,7 +31,7 @@ impl Core {
         let elsewhere = self.campaign.elsewhere.map(|it| it.0);
         let seen = remembered.chain(signs).chain(elsewhere).map(|it: LogId| it.term);
         let order = self.voter.order(self.now_ms);
-        let ordered = order.map(|it| it.used_term.max(it.wall_ms.map_or(0, term_at)));
+        let ordered = order.map(|it| it.used_term.max(term_at(it.wall_ms)));
         let shown = seen.chain(ordered).max().unwrap_or(0).min(TERM_SHOWN_MAX);
         next.max(shown + 1) + Force::TERM_LEAP + self.draw(Force::TERM_LEAP)
     }

@@ -66,8 +66,8 @@ pub struct Order {
     pub archived: LogId,
     /// The highest term in the archives, with that of their orders. The start leaps past it.
     pub used_term: u64,
-    /// The start also leaps past the term for this time. None while a node may run 0.5.0, which refuses such terms.
-    pub wall_ms: Option<u64>,
+    /// The start also leaps past the term for this time.
+    pub wall_ms: u64,
     /// If any, they take the places of the lost: the new leader's first change does both at once.
     pub promoted: Vec<Member>,
 }

@@ -23,11 +23,6 @@ pub trait Archive: Send + Sync {
         Vec::new()
     }
 
-    /// How many of the first periods have summaries that may leave some out with no sign.
-    fn unvouched(&self) -> u64 {
-        0
-    }
-
     /// Nothing before it is in any archive.
     fn beginning(&self) -> Beginning {
         Beginning::default()

@@ -12,7 +12,7 @@ use forewarn_peers::{Connection, Subject, serve_operators};
 use forewarn_recovery::holds;
 use forewarn_rejoin::Archived;
 use forewarn_rpc::Backend;
-use forewarn_types::alarm::{Audience, Effect};
+use forewarn_types::alarm::{Audience, Code, Effect};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Moment, Versions};
 use serde_json::{Value, json};
@@ -78,7 +78,8 @@ impl Node {
             Request::Order(_) | Request::FinalizeUpgrade | Request::AcknowledgePrograms
                 if self.owed.is_due(replica()?) =>
             {
-                Err(Declined::ForNow("the orders from before a forced start come first".into()))
+                let first = "the orders from before a forced start come first";
+                Err(Declined::ForNow(replica()?.too_old().map_or(first.into(), |it| it.to_string())))
             }
             Request::Order(Encoded(command)) => {
                 let changed = replica()?.orders.take(orderer(who), &command.clone().into());
@@ -218,6 +219,10 @@ impl Node {
             self.status();
         let alarms = self.conditions(Audience::Operator);
         let role = match role {
+            // `remove-node` must find it.
+            _ if leader == Some(self.config.id) && alarms.get(Code::ClusterTooOld).is_some() => {
+                Role::Leader
+            }
             forewarn_rpc::Role::Leader => Role::Leader,
             forewarn_rpc::Role::Follower => Role::Follower,
             forewarn_rpc::Role::Replica => Role::Replica,

@@ -79,6 +79,7 @@ impl Node {
         };
         all.extend(replica.auditor.conditions());
         all.extend(replica.stalls());
+        all.extend(replica.too_old());
         all.extend(self.tree.uplink.get().and_then(|it| it.alarm()));
         all.extend(replica.replication.status().waiting.map(|wait| wait.alarm()));
         all.extend(replica.timekeeper.alarm());

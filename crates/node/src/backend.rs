@@ -143,10 +143,6 @@ impl Backend for Node {
         }
     }
 
-    fn cluster_version(&self) -> u32 {
-        Node::cluster_version(self)
-    }
-
     fn time_ms(&self) -> Option<u64> {
         match self.tree.uplink.get() {
             Some(uplink) => uplink.time_ms(),
@@ -173,11 +169,7 @@ impl Backend for Node {
     fn strand(&self, batch: &Batch, place: (Address, u64), refusal: &Refusal) {
         match (self.serving(), self.tree.uplink.get()) {
             (Some(replica), None) => replica.router.gateway().strand(batch, place, refusal),
-            (Some(_), Some(uplink))
-                if self.cluster_version() >= forewarn_types::Versions::SIXTH =>
-            {
-                uplink.strand(batch, place)
-            }
+            (Some(_), Some(uplink)) => uplink.strand(batch, place),
             _ => {}
         }
     }

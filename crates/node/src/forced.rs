@@ -18,7 +18,7 @@ use forewarn_recovery::{ARCHIVE_IDS, archive_id, is_archive};
 use forewarn_rejoin::{History, PathList, Place, Places};
 use forewarn_replication::{Force, Order, Replication};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, LogId, Member, Moment, NodeId, Payload, Versions, certificate_stamp};
+use forewarn_types::{Entry, LogId, Member, Moment, NodeId, Payload, certificate_stamp};
 
 use crate::archiving::{left_places, left_unplaced, open_left};
 use crate::{Node, open_place};
@@ -230,14 +230,12 @@ impl Node {
         // A start sees for itself whether its archives will do.
         let may_copy = may_lack && (replica.is_none() || self.reaches(end, lost)?);
         let force = Force { members: members.into(), lost: lost.into() };
-        // In a cold start the store may be from before the raise.
-        let is_dated = self.cluster_version().max(self.folder.version()) >= Versions::SIXTH;
         let order = Order {
             force,
             running: running.into(),
             archived,
             used_term: term.max(self.owed.term()),
-            wall_ms: is_dated.then(|| Moment::now().wall_ms),
+            wall_ms: Moment::now().wall_ms,
             promoted: promoted.into(),
         };
         self.voting.with(|voter, now_ms| voter.force(now_ms, order.clone()));

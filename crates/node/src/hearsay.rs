@@ -16,7 +16,7 @@ use forewarn_cluster::{Access, Trust};
 use forewarn_peers::{Channel, Peers, Service, Subject};
 use forewarn_rpc::Backend;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Versions, tagged};
+use forewarn_types::{tagged};
 use parking_lot::Mutex;
 
 use crate::Node;
@@ -53,8 +53,6 @@ pub(crate) fn start(node: &Arc<Node>) -> io::Result<()> {
 /// Until the node serves.
 fn follow_access(node: &Node) {
     let Node { peers, hearsay, .. } = node;
-    // 0.5.0 would only log a refusal.
-    let is_old = |id: &_| peers.profile(*id).is_some_and(|it| it.versions.newest < Versions::SIXTH);
     let ask = |id| {
         let mut call = peers.call_for(Service::Trust, id).ok()?;
         call.receive_within(TRUST_BYTES_MAX)
@@ -69,7 +67,7 @@ fn follow_access(node: &Node) {
         }
         let mut known = peers.known();
         known.retain(|id| {
-            !is_old(id) && (peers.is_replica() || peers.is_connected(*id, Channel::Control))
+            peers.is_replica() || peers.is_connected(*id, Channel::Control)
         });
         let heard = known.iter().cycle().nth(turn % known.len().max(1)).and_then(|id| ask(*id));
         if let Some(heard) = heard.filter(|it| hearsay.access().as_deref() != Some(it)) {

@@ -81,13 +81,7 @@ impl Orders {
         if let (Orderer::Node(_), Command::Reinstate(noted)) = (&by, &command) {
             // It has them from the operator who forced the start. No order may have come since.
             self.give_for_operator(|state| {
-                match crate::owed::is_given_up(noted, state, &self.log) {
-                    true => Some(command.clone()),
-                    false => Some(Command::CallSystem(
-                        noted.owed_call(state)?.clone(),
-                        self.ledger.head_rules(),
-                    )),
-                }
+                noted.reinstatement(state).filter(|_| crate::owed::is_given_up(noted, state, &self.log))
             });
             return Ok(false);
         }

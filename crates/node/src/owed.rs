@@ -8,8 +8,9 @@
 //! command has ended. From that start on it serves no client until the leader has ordered them. It sends them to
 //! a leader that lacks them. A note that cannot be read holds its node back just as long.
 //!
-//! A node that missed the start has no note. So from version 6 on, every forced start ends with an order, and all
-//! nodes wait for that.
+//! A node that missed the start has no note. So every forced start ends with an order, and all nodes wait for that.
+//! They wait in the same way for a cluster that is too old to rise. That order would pass for the other, so it too
+//! comes only after the notes.
 //!
 //! The rights that they took from accounts must be taken again, in blocks. Clients wait for that too, and for the
 //! programs that nodes had retired. The leader also shuts removed nodes out again.
@@ -26,7 +27,7 @@ use forewarn_config::{NodeFolder, read_sealed, replace_file};
 use forewarn_ledger::Ledger;
 use forewarn_log::LogReader;
 use forewarn_replication::{Force, Replication, Role};
-use forewarn_types::{LogId, Versions, tagged};
+use forewarn_types::{LogId, tagged};
 use parking_lot::Mutex;
 
 use crate::orders::Orders;
@@ -127,7 +128,7 @@ impl Owed {
         if !self.has_ended.load(SeqCst) {
             let state = state();
             let may_owe = self.may_owe(&state);
-            if is_unended(&state, log) || may_owe && !is_halted() {
+            if state.must_rise() || is_unended(&state, log) || may_owe && !is_halted() {
                 return true;
             }
             self.has_ended.store(is_current && !may_owe, SeqCst);
@@ -136,7 +137,7 @@ impl Owed {
             let state = state();
             note.is_due(&state, log)
                 || note.retirement(&state).is_some()
-                || (note.may_owe_call(&state, log) || self.may_owe(&state)) && !is_halted()
+                || self.may_owe(&state) && !is_halted()
         };
         // In this order, since the note goes only once the other flag stands in for it.
         self.is_noted.load(SeqCst) && self.noted.lock().as_ref().is_some_and(waits)
@@ -153,7 +154,8 @@ impl Owed {
             if is_unended {
                 own.has_ended.store(false, SeqCst);
             }
-            leads_since = (leads && is_unended).then(|| leads_since.unwrap_or_else(Instant::now));
+            let is_due = leads && state.opening_order(is_unended).is_some();
+            leads_since = is_due.then(|| leads_since.unwrap_or_else(Instant::now));
             if leads {
                 shut_out(state, &leader.replication);
             }
@@ -166,13 +168,6 @@ impl Owed {
             let was_told = own.told_at.lock().is_some_and(|it| it.elapsed() < ORDER_LASTS);
             let mut noted = own.noted.lock();
             let is_over = |note: &mut Note| match &*note {
-                Note::Sound(it)
-                    if note.may_owe_call(state, &log)
-                        && (it.owed_call(state).is_some()
-                            || !matches!(leader.ledger.pending_system_call(), Ok(None))) =>
-                {
-                    false
-                }
                 Note::Sound(it) if it.retirement(state).is_some() => false,
                 // The chain has gone on without them, and a later forced start would put them over newer orders.
                 Note::Sound(it)
@@ -197,19 +192,14 @@ impl Owed {
             if let Some(note) = noted.as_ref() {
                 match (note, note.is_due(state, &log)) {
                     (Note::Sound(due), true) => return Some(Command::Reinstate(due.clone())),
-                    (Note::Sound(due), _) if due.owed_call(state).is_some() => {
-                        return Some(Command::Reinstate(due.clone()));
-                    }
                     (Note::Unread, true) => return None,
                     _ if let Some(order) = note.retirement(state) => return Some(order),
                     _ => {}
                 }
             }
             drop(noted);
-            if leads_since.is_some_and(|it| was_told || it.elapsed() > NOTES_PATIENCE) {
-                let ending =
-                    |state: &_| self::is_unended(state, &log).then_some(Command::EndForcedStart);
-                leader.give_for_operator(ending);
+            if leads_since.is_some_and(|it| !is_unended || was_told || it.elapsed() > NOTES_PATIENCE) {
+                leader.give_for_operator(|state| state.opening_order(self::is_unended(state, &log)));
             }
             None
         });
@@ -236,12 +226,6 @@ impl Owed {
 }
 
 impl Note {
-    /// Before version 6, only the note shows that a bar may be in no block yet.
-    fn may_owe_call(&self, state: &ClusterState, log: &LogReader) -> bool {
-        let is_after_start = |it: &Decrees| log.shape().last_forced() > Some(it.last);
-        state.version() < Versions::SIXTH && matches!(self, Self::Sound(it) if is_after_start(it))
-    }
-
     fn retirement(&self, state: &ClusterState) -> Option<Command> {
         let Self::Sound(decrees) = self else { return None };
         decrees.retirement(state)
@@ -259,7 +243,7 @@ impl Note {
 fn is_unended(state: &ClusterState, log: &LogReader) -> bool {
     let shape = log.shape();
     let known = shape.id_at(state.last_decree()).max(shape.founding());
-    state.version() >= Versions::SIXTH && shape.last_forced() > Some(known)
+    shape.last_forced() > Some(known)
 }
 
 /// On the leader: removes one more of the nodes whose removal was given up.
@@ -298,10 +282,11 @@ fn last_decree(state: &ClusterState, log: &LogReader) -> LogId {
 
 #[cfg(test)]
 mod tests {
-    use forewarn_cluster::{Order, Orderer};
+    use forewarn_cluster::{Head, Order, Orderer};
     use forewarn_disk::Disk;
     use forewarn_log::Log;
-    use forewarn_types::{Entry, Member, Members, Payload};
+    use forewarn_types::tagged::Raw;
+    use forewarn_types::{Address, Allowed, Fork, Right, Rules, SystemCall, Entry, Member, Members, Payload, Versions};
 
     use super::*;
 
@@ -340,12 +325,31 @@ mod tests {
     #[test]
     fn in_a_halt_clients_wait_for_orders_to_be_put_back_but_not_for_a_block() {
         let mut state = ClusterState::default();
-        let decrees = state.decrees(LogId { term: 1, index: 9 });
+        let (senders, deployers, fork) = (Allowed::Listed, Allowed::Listed, Fork::Cancun);
+        let rules =
+            Rules { revision: 0, fork, base_fee: 0, block_gas_limit: 1 << 30, senders, deployers };
+        let (accounts, revoked) = (vec![Raw(Address::ZERO)], Right::Send as u8);
+        let call = SystemCall { accounts, revoked, ..Default::default() };
+        let (mut later, command) =
+            (state.clone(), Command::CallSystem(call, Head { time_ms: 0, rules }));
+        later.apply(9, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
+        let decrees = later.decrees(LogId { term: 1, index: 9 });
         let file = tagged::seal(MAGIC, &decrees);
         assert!(waits_if(true, Some(&file), &state));
-        let command = Command::Reinstate(decrees.into());
+        let command = decrees.reinstatement(&state).unwrap();
         state.apply(4, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
         assert_eq!([false, true].map(|it| waits_if(it, Some(&file), &state)), [true, false]);
+    }
+
+    #[test]
+    fn an_old_cluster_serves_nobody_until_it_has_risen() {
+        let mut state = ClusterState::default();
+        let mut waits_after = |index, command| {
+            state.apply(index, &Order { by: Orderer::Operator, at_ms: 0, command }).unwrap();
+            waits(None, &state)
+        };
+        assert!(waits_after(3, Command::DropWriteSets(1)));
+        assert!(!waits_after(4, Command::RaiseVersion(Versions::SIXTH)));
     }
 
     #[test]

@@ -120,14 +120,19 @@ pub fn digest(executable: &Path) -> std::io::Result<[u8; 32]> {
     Ok(blake3::Hasher::new().update_reader(File::open(executable)?)?.finalize().into())
 }
 
+/// Why a running cluster at that `version` cannot move to this executable one node at a time.
+pub fn too_old(version: Version) -> String {
+    format!(
+        "the cluster is at version {version}, and a rolling upgrade needs a finalized 0.6.0. Upgrade to 0.6.0, and \
+         run its `forewarn finalize-upgrade`. Or stop every node, and then start them all with this executable"
+    )
+}
+
 /// The successor's side of the trial.
 pub fn check(dir: &Path, predecessor: &str) -> Result<()> {
     let Predecessor { protocol, ports, place } = serde_json::from_str(predecessor)?;
     let supported = Versions::SUPPORTED;
-    ensure!(
-        protocol >= Versions::FIRST,
-        "it has another peer protocol; stop every node, and then start them all with it"
-    );
+    ensure!(protocol >= supported.oldest, "{}", too_old(protocol));
     ensure!(
         supported.contains(protocol),
         "it supports {supported}, and the cluster is at version {protocol}"
@@ -224,7 +229,7 @@ mod tests {
     #[test]
     fn a_successor_of_another_peer_protocol_declines() {
         let (old, later) = (Versions::FIRST - 1, Versions::SUPPORTED.newest + 1);
-        for (protocol, words) in [(old, "stop every node"), (later, "the cluster is at version")] {
+        for (protocol, words) in [(old, "stop every node"), (Versions::FIRST, "a finalized 0.6.0"), (later, "it supports")] {
             let predecessor = Predecessor { protocol, ports: Vec::new(), place: None };
             let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
             assert!(error.unwrap_err().to_string().contains(words));

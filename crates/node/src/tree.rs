@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forewarn_peers::Peers;
 use forewarn_replica::{Host, Post, Source, Uplink};
 use forewarn_rpc::{Answer, Arrival, Batch, SubmitError};
-use forewarn_types::{NodeId, Versions};
+use forewarn_types::{NodeId};
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
@@ -55,15 +55,14 @@ impl Tree {
 ///
 /// A call with a `tag` is another replica's. This one's own get theirs here.
 pub(crate) fn submit(
-    (uplink, Replica { router, ledger, .. }): (&Arc<Uplink>, &Replica),
+    (uplink, Replica { router, .. }): (&Arc<Uplink>, &Replica),
     (raw, tag): (Bytes, Option<u64>),
     batch: Option<Batch>,
     arrival: Arrival,
     timeout: Duration,
 ) -> impl Future<Output = Answer> + use<> {
     let (uplink, router, at) = (uplink.clone(), router.clone(), Instant::now());
-    let is_own = tag.is_none() && ledger.cluster().version() >= Versions::SIXTH;
-    let (own_tag, for_release) = (is_own.then(rand::random), uplink.clone());
+    let (own_tag, for_release) = (tag.is_none().then(rand::random), uplink.clone());
     let tag = tag.or(own_tag);
     let answer = async move {
         let (through, is_first) = uplink.submit((&raw, tag), batch, arrival, at + timeout).await?;

@@ -1,10 +1,13 @@
 //! This node's part in an upgrade: saying what its executable supports, and heeding the cluster's version.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use forewarn_admin::Declined;
 use forewarn_cluster::{Command, Orderer};
 use forewarn_peers::{Channel, Peers, Profile};
+use forewarn_types::alarm::Alarm;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Version, Versions};
+use forewarn_types::{Version, Versions, alarm};
 
 use crate::Node;
 use crate::orders::Orders;
@@ -33,6 +36,23 @@ pub(crate) fn follow(node: &Node, orders: &Orders) {
     });
     #[cfg(feature = "next-version")]
     crate::next_version::follow(node, orders);
+}
+
+impl Replica {
+    /// Why a cluster that has a leader serves nobody.
+    pub(crate) fn too_old(&self) -> Option<Alarm> {
+        let state = self.ledger.cluster();
+        let old = (state.must_rise() && self.caught_up.load(Relaxed)).then(|| state.old_members());
+        old.filter(|it| !it.is_empty()).map(|old| {
+            alarm!(
+                ClusterTooOld,
+                "the cluster is at version {}, and serves nobody until the nodes {:?} run this release too. Start \
+                 them with it, or remove them",
+                state.version(),
+                old
+            )
+        })
+    }
 }
 
 impl Node {

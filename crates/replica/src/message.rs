@@ -42,7 +42,7 @@ pub enum Message {
     /// The call with this [`Payment::tag`] has ended with no outcome, so an equal one may succeed in its place.
     #[n(11)]
     Release(#[n(0)] u64),
-    /// The replica itself has refused this sender's nonce in that [`Payment::batch`]. From cluster version 6.
+    /// The replica itself has refused this sender's nonce in that [`Payment::batch`].
     #[n(12)]
     Strand(#[n(0)] u64, #[n(1)] tagged::Raw<Address>, #[n(2)] u64),
 }
@@ -90,7 +90,7 @@ pub struct Payment {
     pub earliest_us: i64,
     #[n(4)]
     pub timeout_ms: u32,
-    /// By which a block names its copy. From cluster version 6.
+    /// By which a block names its copy.
     #[n(5)]
     pub tag: Option<u64>,
 }

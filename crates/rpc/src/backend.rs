@@ -24,11 +24,6 @@ pub trait Backend: Send + Sync + 'static {
 
     fn status(&self) -> Status;
 
-    /// That of [`Self::status`], which costs more.
-    fn cluster_version(&self) -> u32 {
-        self.status().cluster_version
-    }
-
     /// Who may see the node's status and metrics until it has a ledger. Called once.
     fn remembered_access(&self) -> Access {
         Access::default()

@@ -112,6 +112,7 @@ codes! {
         LinksJammed,
         CacheTooSmall,
         CertificateExpiring,
+        ClusterTooOld,
         /// What a later version's code is read as.
         #[serde(other)]
         Unknown;

@@ -30,9 +30,9 @@ impl Versions {
     pub const SEVENTH: Version = 7;
     /// The one that the feature `next-version` adds, for tests.
     pub const NEXT: Version = 8;
-    /// This executable's.
+    /// This executable's. It also opens the data of a cluster before these, which serves nobody until it has risen.
     pub const SUPPORTED: Self =
-        Self { oldest: 5, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
+        Self { oldest: Self::SIXTH, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)

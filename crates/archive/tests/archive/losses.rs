@@ -308,8 +308,9 @@ fn a_shard_is_repaired_though_the_period_with_which_it_is_scrubbed_is_lost() {
     );
 }
 
-/// Whether thinning goes on, if a newer checkpoint is confirmed while a job that met the old limit is reported.
-fn thins_after_a_late_report(is_finalized: bool) -> bool {
+/// A newer checkpoint is confirmed while a job that met the old limit is reported.
+#[test]
+fn a_report_of_an_old_limit_does_not_stop_thinning_at_the_new_one() {
     let (mut world, _) = World::in_memory(1, 5, (1, true), Chain::new(PERIODS, BLOCKS, 10));
     let holding = |it: &World| it.state.archives().iter().next().unwrap().1.clone();
     let apply = |world: &mut World, id, command| {
@@ -318,10 +319,8 @@ fn thins_after_a_late_report(is_finalized: bool) -> bool {
         Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();
     };
     world.stop_scrub();
-    if is_finalized {
-        (1..=5).for_each(|id| apply(&mut world, id, Command::Announce(Versions::SUPPORTED)));
-        order(&mut world, Command::RaiseVersion(Versions::SIXTH)).unwrap();
-    }
+    (1..=5).for_each(|id| apply(&mut world, id, Command::Announce(Versions::SUPPORTED)));
+    order(&mut world, Command::RaiseVersion(Versions::SIXTH)).unwrap();
     world.ready_periods = 10;
     world.run_until(World::is_settled);
     order(&mut world, Command::DropWriteSets(5 * BLOCKS)).unwrap();
@@ -344,16 +343,5 @@ fn thins_after_a_late_report(is_finalized: bool) -> bool {
     apply(&mut world, 2, Command::NotePeriod(late, Finding::Sound));
     world.run_for(10 * TIMING.patience);
     assert_eq!(world.state.archives().thinning_limit(), limit);
-    holding(&world).thinning.periods > 0
-}
-
-#[test]
-fn a_report_of_an_old_limit_does_not_stop_thinning_at_the_new_one() {
-    assert!(thins_after_a_late_report(true));
-}
-
-#[test]
-#[should_panic(expected = "known bug thinning-stops-at-an-old-limit")]
-fn a_report_of_an_old_limit_does_not_stop_thinning_before_the_upgrade_either() {
-    assert!(thins_after_a_late_report(false), "known bug thinning-stops-at-an-old-limit");
+    assert!(holding(&world).thinning.periods > 0);
 }

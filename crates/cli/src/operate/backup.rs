@@ -336,7 +336,7 @@ impl Cluster {
         NodeFolder::new(dir).clear_scratch();
         forewarn_audit::clear_scratch(dir);
         let mut earlier = Outdated::find(dir, self.roots.cluster())?;
-        if let Some(it) = earlier.as_mut().filter(|_| version == Versions::FIRST) {
+        if let Some(it) = earlier.as_mut().filter(|_| version < Versions::SUPPORTED.newest) {
             it.stays = true;
             say(format_args!(
                 "{to} keeps an earlier release's backup too, as the way back, until `forewarn finalize-upgrade`"

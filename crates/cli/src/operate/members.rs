@@ -357,7 +357,7 @@ fn dismiss(
     let is_heard = !report.unheard.contains(&id);
     let drained = is_heard.then(|| drain_for(drain.time + 2 * LEADER_PATIENCE)).flatten();
     drained.inspect(|()| std::thread::sleep(drain.time));
-    let request = match working.filter(|_| report.newest_version >= Versions::SIXTH) {
+    let request = match working {
         Some(working) => Request::RemoveIfSitesHold { id, is_lost, working },
         None if is_lost => Request::RemoveLost(id),
         None => Request::RemoveMember(id),

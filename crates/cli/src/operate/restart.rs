@@ -53,13 +53,8 @@ fn parse_drain(text: &str) -> Result<Duration> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut cluster = Cluster::open(&args.cluster)?;
-    let (leader, Report { members, replicas, cluster_version, version, .. }) =
-        cluster.list_members()?;
-    ensure!(
-        cluster_version >= Versions::FIRST,
-        "the cluster runs {version}, which has another peer protocol; stop every node, and then \
-         start them all with this executable"
-    );
+    let (leader, Report { members, replicas, cluster_version, .. }) = cluster.list_members()?;
+    ensure!(cluster_version >= Versions::SUPPORTED.oldest, successor::too_old(cluster_version));
     let mut hosts = match args.ids.is_empty() {
         true => {
             let (hosts, newcomers): (_, Vec<_>) = cluster

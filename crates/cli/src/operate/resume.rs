@@ -240,13 +240,13 @@ impl<'a> Resumption<'a> {
         Ok(())
     }
 
-    fn check_bars(&mut self, census: &Census) -> Result<(), Declined> {
+    fn check_bars(&self, census: &Census) -> Result<(), Declined> {
         let logs = census.voters().into_iter().filter_map(|id| census.reports[&id].last_entry);
         let Archived { term, index, .. } = self.furthest();
         let ends = logs.map(|it| LogId { term: it.term, index: it.index });
         let kept = ends.fold(LogId { term, index }, LogId::max);
-        if let Some(decrees) = &mut self.decrees {
-            versions::check(census, decrees, kept, self.args.lose_later_orders)?;
+        if let Some(decrees) = &self.decrees {
+            versions::check(census, decrees, kept)?;
         }
         match self.decrees.as_ref().is_some_and(|it| it.may_lack_bars(kept)) {
             true if !self.args.lose_later_orders => Err(Declined::ForGood(

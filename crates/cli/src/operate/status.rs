@@ -126,6 +126,10 @@ impl Survey {
 
     fn unfinished_upgrade(&self) -> Option<String> {
         let version = self.leader()?.1.cluster_version;
+        // An alarm speaks for an older one, which needs no `finalize-upgrade` to rise.
+        if self.leader()?.1.alarms.get(Code::ClusterTooOld).is_some() {
+            return None;
+        }
         let behind = self.reports().filter(|(_, it)| it.newest_version <= version);
         let behind = Vec::from_iter(behind.map(|(host, _)| host.id));
         let next = match behind.len() {

@@ -62,7 +62,7 @@ impl Archives {
 
     /// Whether 0.5.0, if it restored the cluster, may have left it an order to thin. `is_own` tells an order that
     /// is known to have come after the founding.
-    pub(crate) fn inherits_thinning(&self, is_own: impl Fn(&Command) -> bool) -> bool {
+    fn inherits_thinning(&self, is_own: impl Fn(&Command) -> bool) -> bool {
         self.is_restored() && !is_own(&Command::DropWriteSets(self.thin_through))
     }
 

@@ -62,7 +62,7 @@ fn a_forced_start_leaps_past_every_term_that_anything_shows() {
 #[test]
 fn forced_starts_that_know_nothing_of_each_other_are_in_the_clocks_order() {
     let term = |nth: u64| {
-        let order = Order { wall_ms: Some(WALL_MS + 3_100 * nth), ..order() };
+        let order = Order { wall_ms: WALL_MS + 3_100 * nth, ..order() };
         request(nth, &order, LogId::default(), vec![]).term
     };
     assert!((0..50).all(|nth| Force::came_between(term(nth), term(nth + 1))));
@@ -70,7 +70,7 @@ fn forced_starts_that_know_nothing_of_each_other_are_in_the_clocks_order() {
 
 #[test]
 fn no_clock_or_sign_takes_the_term_beyond_what_a_voter_accepts() {
-    let order = Order { wall_ms: Some(u64::MAX), ..order() };
+    let order = Order { wall_ms: u64::MAX, ..order() };
     let request = request(1, &order, LogId { term: u64::MAX, ..GONE }, vec![]);
     let (mut voter, term) = (core(1, 7), request.term);
     voter.force(0, order);
@@ -78,7 +78,7 @@ fn no_clock_or_sign_takes_the_term_beyond_what_a_voter_accepts() {
     assert_eq!(voter.status().term, term);
 }
 
-/// The candidate may run 0.5.0, which leaps only from the disks' terms. It leaps again when it gets no vote.
+/// A candidate whose order showed a lower term leaps again when it gets no vote.
 #[test]
 fn a_node_votes_only_for_a_term_that_is_a_leap_past_the_archives() {
     let Message { body, .. } = request(1, &order(), LogId::default(), vec![]);
@@ -89,12 +89,4 @@ fn a_node_votes_only_for_a_term_that_is_a_leap_past_the_archives() {
         voter.receive(0, 0, Message { term, body: body.clone() });
         assert_eq!(voter.status().term == term, is_joined);
     }
-}
-
-/// An order has no time before version 6.
-#[test]
-#[should_panic(expected = "known bug undated-forced-term")]
-fn forced_starts_that_know_nothing_of_each_other_are_in_order_before_the_upgrade_too() {
-    let [earlier, later] = [1, 2].map(|it| request(it, &order(), LogId::default(), vec![]).term);
-    assert!(Force::came_between(earlier, later), "known bug undated-forced-term");
 }

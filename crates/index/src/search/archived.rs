@@ -126,7 +126,7 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
             if flow.is_break() {
                 break;
             }
-            flow = match self.index.left_out_for(&summary, self.tag) {
+            flow = match self.index.left_out(&summary) {
                 Ok(all) => (all.into_iter().filter(|it| periods.contains(it)))
                     .try_for_each(|it| self.piece(it, blocks)),
                 Err(error) => {
@@ -196,7 +196,7 @@ impl<V: FnMut(Result<Vec<u64>>) -> ControlFlow<()>> Walk<'_, V> {
         let mut told =
             self.index.ask_shard(summary, self.tag, &(periods.start..=periods.end - 1))?;
         if adds_left_out {
-            let left_out = self.index.left_out_for(summary, self.tag)?.into_iter();
+            let left_out = self.index.left_out(summary)?.into_iter();
             told.periods.extend(left_out.filter(|it| periods.contains(it)));
             told.periods.sort_unstable();
             told.periods.dedup();

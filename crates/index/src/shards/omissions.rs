@@ -31,9 +31,6 @@ const SHOWN_PERIODS_MAX: u64 = 256;
 /// There a run is put down to chance, unless it should have had this many of them.
 const EXPECTED_POSTINGS_MIN: u64 = 12;
 
-const UNVOUCHED: &str = "the summaries that this cluster was restored with may leave periods out. They are made \
-                         again after `forewarn finalize-upgrade`";
-
 /// The periods without a time in each summary that was asked lately, after the digest of its shard 0.
 pub type Timeless = VecDeque<(Summary, [u8; 32], Arc<[u64]>)>;
 
@@ -115,17 +112,6 @@ impl Index {
         // 0.5.0 could leave a period out of one shard alone. The period is then damaged.
         let doubted = summary.maker.map(|_| archive.doubted()).unwrap_or_default();
         Ok([&timeless[..], &archive.lost(), &doubted].concat())
-    }
-
-    /// The same, if it is to show that no other period has `tag`.
-    pub(crate) fn left_out_for(&self, summary: &Summary, tag: u64) -> Result<Vec<u64>> {
-        // Only shard 0 shows its own losses, and only a short summary its runs without keys.
-        let may_hide = shard_of(summary, tag) > 0
-            || Kind::Key.marks(tag) && summary.length() > SHOWN_PERIODS_MAX;
-        if may_hide && summary.periods.0 < self.archive()?.unvouched() {
-            return Err(Error::Archive(io::Error::other(UNVOUCHED)));
-        }
-        self.left_out(summary)
     }
 
     fn timeless(&self, summary: &Summary) -> Result<Arc<[u64]>> {

@@ -31,7 +31,6 @@ struct Shelf {
     shards: Mutex<BTreeMap<ShardName, Bytes>>,
     lost: Mutex<Vec<u64>>,
     thinned: AtomicU64,
-    unvouched: AtomicU64,
     /// Other versions of shards. Each request gets either, by lot.
     twins: Mutex<BTreeMap<ShardName, Bytes>>,
     line: Arc<Line>,
@@ -73,10 +72,6 @@ impl Archive for Shelf {
 
     fn thinned(&self) -> u64 {
         self.thinned.load(Relaxed)
-    }
-
-    fn unvouched(&self) -> u64 {
-        self.unvouched.load(Relaxed)
     }
 
     fn lost(&self) -> Vec<u64> {

@@ -231,12 +231,10 @@ impl Archiver {
     fn safe_base(&self, state: &ClusterState, given_up: u64) -> Option<Position> {
         let logged = self.used(state);
         let is_logged = |it: &Reached| logged.contains_key(&it.for_jobs.id());
-        let is_current = self.has_caught_up.load(Relaxed)
+        let is_current = self.is_current()
             && self.reached.lock().iter().all(|it| it.as_ref().is_some_and(is_logged));
         let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), 0);
-        // The cluster may still go back to 0.5.0, which reads no annex.
-        let is_read = state.version() >= Versions::SIXTH;
-        let annexed = if is_read { self.annex.last_block(state.archives()) } else { 0 };
+        let annexed = self.annex.last_block(state.archives());
         let safe = self.upkeep.keeping().map_or(annexed, |_| cover.safe);
         Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe.max(given_up)))
     }

@@ -310,9 +310,14 @@ impl Archiver {
         self.ask(&state, |machine, view| machine.see(0, token, view)).map_err(Declined::ForNow)
     }
 
+    /// Until a cluster has risen, its state may have another cluster's order to thin.
+    fn is_current(&self) -> bool {
+        self.has_caught_up.load(Relaxed) && !self.own.ledger.cluster().must_rise()
+    }
+
     fn call_roll(&self, place: usize) {
         let (state, reached) = (self.own.ledger.cluster(), self.reached.lock()[place].clone());
-        if let Some(reached) = reached.filter(|_| self.has_caught_up.load(Relaxed))
+        if let Some(reached) = reached.filter(|_| self.is_current())
             && let Some(call) = self.ask(&state, |machine, view| machine.roll_call(place, view))
         {
             let outcome = call.run(state.archives(), &reached.for_jobs);
@@ -321,7 +326,7 @@ impl Archiver {
     }
 
     fn work(&self, place: usize, lane: usize) {
-        if !self.has_caught_up.load(Relaxed) {
+        if !self.is_current() {
             return;
         }
         let state = self.own.ledger.cluster();

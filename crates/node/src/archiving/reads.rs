@@ -121,10 +121,6 @@ impl IndexArchive for Reads {
         reached().flat_map(|it| it.suspects.keys().copied()).filter(is_doubted).collect()
     }
 
-    fn unvouched(&self) -> u64 {
-        self.0.cluster().unvouched_periods()
-    }
-
     fn beginning(&self) -> Beginning {
         self.0.cluster().archives().beginning().unwrap_or_default()
     }

@@ -32,7 +32,7 @@ use forewarn_peers::{Channel, Peers};
 use forewarn_replication::{Replication, Role, Status};
 use forewarn_types::alarm;
 use forewarn_types::alarm::{Alarm, Code};
-use forewarn_types::{Members, Moment, Niceness, NodeId, Versions, process_cpu_time};
+use forewarn_types::{Members, Moment, Niceness, NodeId, process_cpu_time};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
@@ -265,18 +265,13 @@ impl Vitals {
         }
     }
 
-    /// An earlier release takes no such call.
-    fn can_sound(&self) -> bool {
-        self.ledger.cluster().version() >= Versions::SIXTH
-    }
-
     fn sound(&self) {
         loop {
             thread::sleep(PERIOD);
             let links = self.links.lock();
             let heard = (!links.jammed.is_empty()).then(|| links.heard.clone());
             drop(links);
-            let Some(heard) = heard.filter(|_| self.can_sound()) else { continue };
+            let Some(heard) = heard else { continue };
             let taken = soundings::take(&self.peers, &heard);
             let mut links = self.links.lock();
             (links.soundings, links.awaits_soundings) = (taken, false);
@@ -291,8 +286,8 @@ impl Vitals {
             Ages { peer, clock: age(Channel::Clock), gateway: age(Channel::Gateway) }
         };
         let ages = Vec::from_iter(members.ids().filter(|id| *id != self.id).map(ages));
-        let (can_sound, mut links) = (self.can_sound(), self.links.lock());
-        links.awaits_soundings |= can_sound && links.jammed.is_empty();
+        let mut links = self.links.lock();
+        links.awaits_soundings |= links.jammed.is_empty();
         let was_unfit = links.is_unfit;
         links.step(now_ms, &ages);
         let is_unfit = links.is_unfit;

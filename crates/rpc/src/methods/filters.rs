@@ -102,8 +102,7 @@ async fn install(request: &Request<'_>, topic: Topic) -> Result<Json> {
     request.api.filters.install(id, Cursor::new(request.client.id, topic, head))?;
     let api = request.api;
     // A replica has its filters alone.
-    if holders::are_shared(api)
-        && is_member(api)
+    if is_member(api)
         && let Ok(_place) = api.holders.traffic.place(Some(request.client)).await
     {
         keeper::spread(api, Handle(id, request.client.id)).await;
@@ -161,7 +160,7 @@ async fn send(api: &Api, id: Handle, order: Order, waiter: Option<&Client>) -> R
     let (first, mut spent) = (first_keeper(id.0), Duration::ZERO);
     let has_answered = |node, within| api.relay.has_answered(node, within);
     let mut tried = Vec::new();
-    while holders::are_shared(api) {
+    loop {
         let mut keepers = holders::keepers(api, id.0).into_iter();
         let Some(keeper) = keepers.find(|it| !tried.contains(it) && !api.holders.is_silent(*it))
         else {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::U128;
-use forewarn_types::{NodeId, Versions};
+use forewarn_types::{NodeId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -105,11 +105,6 @@ impl Holders {
     }
 }
 
-/// Whether the cluster shares filters. A node of an earlier version would hold no copy.
-pub(super) fn are_shared(api: &Api) -> bool {
-    api.backend.cluster_version() >= Versions::SIXTH
-}
-
 /// The nodes that may keep a filter, in the order in which every node asks them.
 pub(super) fn keepers(api: &Api, id: U128) -> Vec<NodeId> {
     let (mut all, first) = (api.backend.members(), first_keeper(id));
@@ -141,7 +136,7 @@ pub(super) fn greet(api: &Api) -> Json {
 pub(crate) async fn run(api: Arc<Api>) {
     let members = || {
         let members = Some(api.backend.members()).filter(|all| all.contains(&api.id));
-        members.filter(|_| are_shared(&api) && !api.filters.is_empty()).unwrap_or_default()
+        members.filter(|_| !api.filters.is_empty()).unwrap_or_default()
     };
     let greet = async |node: NodeId| {
         let answer = api.relay.call(node, GREET, [(); 0], ANSWER_WAIT).await;

@@ -70,8 +70,6 @@ pub struct Script {
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     pub removed: Vec<NodeId>,
-    /// Filters are shared from version 6.
-    pub version: u32,
     /// Nothing passes between these and the others, unknown to both.
     pub cut_off: Vec<NodeId>,
     /// The same for each of these pairs.
@@ -254,7 +252,6 @@ impl Backend for Member {
             alarm: alarms.text(|_| true),
             alarms,
             is_unlinked: script.unlinked || script.only_unlinked.contains(&self.id),
-            cluster_version: script.version,
             is_behind: script.behind,
             ..Status::default()
         }

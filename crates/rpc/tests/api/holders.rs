@@ -24,7 +24,6 @@ async fn start(nodes: usize, maker: usize) -> (Cluster, Value) {
     for node in &cluster.nodes {
         eventually(async || node.get("/health").await.status().is_success()).await;
     }
-    cluster.script().version = Versions::SIXTH;
     let id = json!([cluster.nodes[maker].ask("eth_newFilter", json!([{}])).await]);
     (cluster, id)
 }
@@ -148,18 +147,6 @@ async fn polls_of_ended_filters_do_not_wait_for_a_member_that_is_known_to_be_awa
     assert!(began.elapsed() < Duration::from_millis(40 * 900), "each has waited");
 }
 
-#[tokio::test]
-async fn a_filter_is_shared_once_an_upgrade_is_finalized_and_no_sooner() {
-    let mut cluster = Cluster::start(3).await;
-    let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
-    cluster.commit([Wallet::new(0).register(0, 1)]);
-    assert_eq!(cluster.script().messages, 0);
-    cluster.script().version = Versions::SIXTH;
-    await_spread(&cluster, &[1, 2]).await;
-    crash(&mut cluster, 0).await;
-    assert_eq!(values(&poll(&cluster.nodes[1], &id).await.unwrap()), [1]);
-}
-
 /// A filter may end here, since a poll's last word can be lost. It must not skip or repeat.
 #[tokio::test]
 async fn filters_give_each_change_once_while_messages_are_lost_or_late_and_keepers_change() {
@@ -249,7 +236,6 @@ async fn a_keeper_that_reaches_only_the_polled_node_is_passed_over() {
 #[tokio::test]
 async fn others_spread_a_filter_whose_maker_reaches_no_majority() {
     let mut cluster = Cluster::start(5).await;
-    cluster.script().version = Versions::SIXTH;
     cluster.script().broken = vec![[4, 1], [4, 2], [4, 3]];
     let id = json!([cluster.nodes[4].ask("eth_newFilter", json!([{}])).await]);
     cluster.commit([Wallet::new(0).register(0, 1)]);
@@ -296,7 +282,6 @@ async fn a_replica_gets_past_any_minority_of_keepers_that_it_cannot_reach() {
     let cluster = Cluster::start(10).await;
     // It is no member, and so greets none.
     cluster.script().removed = vec![9];
-    cluster.script().version = Versions::SIXTH;
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     let random = (u128::from_str_radix(&id[0].as_str().unwrap()[2..], 16).unwrap() >> 16) as u64;
     let mut others = Vec::from_iter(1..9u16);

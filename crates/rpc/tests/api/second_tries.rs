@@ -42,7 +42,6 @@ async fn one_that_is_past_its_quota_leaves_the_changes_to_the_next_poll() {
 #[tokio::test]
 async fn one_that_reaches_too_few_copies_does_not_say_to_poll_again() {
     let cluster = Cluster::start(3).await;
-    cluster.script().version = Versions::SIXTH;
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     let poll = call(1, CHANGES, id);
     cluster.commit([Wallet::new(0).register(0, 1)]);
@@ -63,7 +62,6 @@ async fn one_that_reaches_too_few_copies_does_not_say_to_poll_again() {
 #[tokio::test]
 async fn one_whose_filters_nodes_are_slow_waits_for_them() {
     let cluster = Cluster::start(3).await;
-    cluster.script().version = Versions::SIXTH;
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     let poll = call(1, CHANGES, id.clone());
     cluster.commit([Wallet::new(0).register(0, 1)]);

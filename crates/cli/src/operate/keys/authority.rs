@@ -72,10 +72,8 @@ pub fn replace(args: &Args) -> Result<()> {
         let dates = cluster.roots.trust.holders.values().map(|it| it.issued.saturating_add(1));
         let since = dates.filter(|it| *it < now() + SKEW_MS_MAX / 1000).fold(now(), u64::max);
         let mut anchor = Anchor::new(next.certificate().into(), since);
-        if state.version() >= Versions::SIXTH {
-            // One that may not sign for that name is replaced all the same, since every node is told.
-            anchor.endorsement = cluster.authority()?.endorse(&anchor).ok();
-        }
+        // One that may not sign for that name is replaced all the same, since every node is told.
+        anchor.endorsement = cluster.authority()?.endorse(&anchor).ok();
         let all = [cluster.roots.authorities(), vec![anchor]].concat();
         cluster.order_trust(&cluster.roots.trust.anchoring(all))?;
     }

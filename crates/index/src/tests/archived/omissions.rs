@@ -87,15 +87,6 @@ fn a_hole_that_a_merge_has_copied_misleads_nobody_and_is_found() {
 }
 
 #[test]
-fn a_period_that_the_earlier_release_left_out_of_later_shards_alone_misleads_nobody() {
-    let (model, node, shelf) = grown(12, 60);
-    let made = shelf.made_with(&node, &shelf.widest(), (0, &[7, 20]));
-    shelf.shards.lock().extend(made.into_iter().skip(1));
-    shelf.unvouched.store(30, Relaxed);
-    assert_eq!(node.refusals(&model, 3000), 0);
-}
-
-#[test]
 #[should_panic(expected = "known bug wide-search-needs-a-summary")]
 fn a_search_of_over_64_old_periods_is_answered_while_their_summary_is_made_again() {
     let (model, node, shelf) = grown(8, 150);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ANSWER_WAIT, MEMORY, PERIOD, are_shared};
+use super::{ANSWER_WAIT, MEMORY, PERIOD};
 use crate::api::Api;
 use crate::args::Plain;
 use crate::error::Result;
@@ -157,7 +157,7 @@ async fn take(api: &Api, is_missed: &mut bool) {
     };
     let (began, state) = (Instant::now(), &api.holders.stock.state);
     let mut inquiry = Inquiry { node: api.id, began, is_missed, debts: HashMap::new() };
-    while are_shared(api) && began.elapsed() < WAIT_MAX {
+    while began.elapsed() < WAIT_MAX {
         let members = api.backend.members();
         if !members.contains(&api.id) {
             return;
