@@ -12,12 +12,11 @@ use std::fs;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 
-use crate::{ConfigError, Mistake, NodeConfig, NodeFolder, replace_file};
+use crate::{ConfigError, Mistake, NodeConfig, NodeFolder, replace_file, retired};
 
 const FILE: &str = "added-settings";
 /// The settings that some release lacks to which an operator could go back from this one.
 const ADDED: &[&str] = &[
-    "upkeep.archive_is_shared",
     #[cfg(feature = "next-version")]
     "label",
 ];
@@ -42,7 +41,7 @@ impl NodeFolder {
 /// Leaves out each unknown setting that it `may_ignore`.
 pub(crate) fn read(source: &str, may_ignore: impl Fn(&str) -> bool) -> Result<NodeConfig, Mistake> {
     let mut root = DeTable::parse(source).map_err(|error| Mistake::of(source, &error))?;
-    let mut ignored = Vec::new();
+    let mut ignored = retired::take(root.get_mut())?;
     loop {
         let error = match serde::Deserialize::deserialize(Deserializer::from(root.clone())) {
             Ok(config) => return Ok(NodeConfig { ignored, ..config }),

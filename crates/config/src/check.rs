@@ -13,8 +13,6 @@ use crate::{Faults, Mistake, NodeConfig, added};
 
 /// Below this, the write buffer and the entries of a few transactions would not fit.
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
-/// Followers read a little behind the head to audit a block, and so does any slow client.
-const HISTORY_BLOCKS_MIN: u64 = 4096;
 const WORKER_THREADS_MAX: usize = 1024;
 const SEGMENT_SIZES: std::ops::RangeInclusive<ByteSize> = ByteSize::kib(4)..=ByteSize::gib(1);
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
@@ -57,13 +55,6 @@ impl NodeConfig {
             ("witness_share", check_witness_share(self.witness_share)),
             ("audit_share", check_share(self.audit_share)),
             ("min_block_interval", check_block_interval(self.min_block_interval)),
-            (
-                "history_blocks",
-                require(
-                    self.history_blocks.is_none_or(|blocks| blocks >= HISTORY_BLOCKS_MIN),
-                    &format!("must be at least {HISTORY_BLOCKS_MIN}"),
-                ),
-            ),
             (
                 "worker_threads",
                 require(

@@ -12,7 +12,6 @@ impl Display for NodeConfig {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let Self { id, witness_share, audit_share, listen, cluster, logging, faults, .. } = self;
         let (cache, disk, warming) = (exact(self.cache), value(self.disk), value(self.warming));
-        let history_blocks = optional("history_blocks", self.history_blocks, "25_000_000");
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
         let (format, level) = (value(logging.format), value(&logging.level));
@@ -63,9 +62,6 @@ stretches = {stretches}
 # The least time between blocks, up to "500ms", for indexers that fetch every block. A receipt waits
 # for up to this much longer. Give every node the same value.
 min_block_interval = "{min_block_interval}"
-
-# Serve state only this many blocks back. Nothing is deleted.
-{history_blocks}
 
 # Threads for requests, signatures and warming. Left out, the node counts its cores.
 {worker_threads}

@@ -40,8 +40,6 @@ pub struct NodeConfig {
     /// (journal/block-interval.md).
     #[serde(default, with = "humantime_serde")]
     pub min_block_interval: Duration,
-    /// How many blocks back state can be read. `None` is all the way to the genesis.
-    pub history_blocks: Option<u64>,
     /// Threads for requests, signatures and warming. `None` lets the node choose.
     pub worker_threads: Option<usize>,
     pub listen: Listen,
@@ -55,7 +53,7 @@ pub struct NodeConfig {
     /// Always the default, except in a cluster that was made for testing.
     #[serde(default)]
     pub faults: Faults,
-    /// The names of a later release's settings that the file has.
+    /// The names of other releases' settings that the file has.
     #[serde(skip)]
     pub ignored: Vec<String>,
     #[cfg(feature = "next-version")]
@@ -160,7 +158,6 @@ impl NodeConfig {
             programs: default_programs(),
             stretches: default_stretches(),
             min_block_interval: Duration::ZERO,
-            history_blocks: None,
             worker_threads: None,
             listen,
             cluster,

@@ -61,7 +61,7 @@ fn the_largest_number_in_any_setting_is_refused_or_can_be_written_again() {
             accepted.push(key);
         }
     }
-    assert!(accepted.contains(&"history_blocks"), "{accepted:?}");
+    assert!(accepted.contains(&"hint_lag_blocks"), "{accepted:?}");
 }
 
 #[test]
@@ -91,6 +91,13 @@ fn a_mistake_is_named_with_its_line() {
         assert_eq!(text.lines().nth(mistake.line - 1), Some(wrong.trim_end()), "{mistake}");
         assert!(mistake.message.contains(words), "{mistake}");
     }
+}
+
+#[test]
+fn a_limit_on_old_state_is_ignored_and_the_operator_is_told() {
+    let config = NodeConfig::parse(&format!("history_blocks = 5_000\n{}", example()), false);
+    assert_eq!(config, Ok(NodeConfig { ignored: vec!["history_blocks".into()], ..example() }));
+    assert!(forewarn_config::ignoring("history_blocks").ends_with("Delete that line"));
 }
 
 #[test]

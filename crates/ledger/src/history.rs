@@ -23,7 +23,6 @@ const AUDIT_SEARCH_BLOCKS_MAX: u64 = 256;
 
 /// The state after one block. Its reads may wait for the disk, and leave the cache as it is.
 pub struct View {
-    heeds_window: bool,
     ledger: Ledger,
     number: u64,
     priority: Priority,
@@ -34,16 +33,9 @@ impl Ledger {
     /// The state after block `number`, read at a client's priority.
     pub fn at(&self, number: u64) -> Result<View> {
         self.check_committed(number)?;
-        self.check_window(number)?;
-        Ok(View { heeds_window: true, ..self.at_any_age(number)? })
-    }
-
-    /// The same past `history_blocks`, which limits what clients may ask for, and deletes nothing.
-    pub fn at_any_age(&self, number: u64) -> Result<View> {
-        self.check_committed(number)?;
         self.check_thinned(number)?;
         let (ledger, priority) = (self.clone(), Priority::Query);
-        Ok(View { heeds_window: false, ledger, number, priority, error: None })
+        Ok(View { ledger, number, priority, error: None })
     }
 
     /// The value after block `number`, if memory holds it. Otherwise ask [`Self::at`], which also
@@ -60,7 +52,7 @@ impl Ledger {
         newest: impl FnOnce() -> Option<Value>,
     ) -> Option<Value> {
         self.check_committed(number).ok()?;
-        self.check_window(number).ok()?;
+        self.check_thinned(number).ok()?;
         #[cfg(feature = "planted-bugs")]
         if let Some(value) = crate::planted::uncommitted_value(self.head_number(), key) {
             return Some(value);
@@ -75,19 +67,11 @@ impl Ledger {
 
     /// The oldest block whose state is served.
     pub fn oldest_state(&self) -> u64 {
-        let window =
-            self.0.history_blocks.map_or(0, |blocks| self.head_number().saturating_sub(blocks));
-        window.max(self.0.thinned.load(SeqCst))
-    }
-
-    fn check_window(&self, number: u64) -> Result<()> {
-        let oldest = self.oldest_state();
-        self.check_thinned(number)?;
-        if number >= oldest { Ok(()) } else { Err(Error::OutsideWindow { number, oldest }) }
+        self.0.thinned.load(SeqCst)
     }
 
     fn check_thinned(&self, number: u64) -> Result<()> {
-        let through = self.0.thinned.load(SeqCst);
+        let through = self.oldest_state();
         if number >= through { Ok(()) } else { Err(Error::Thinned { through }) }
     }
 }
@@ -110,10 +94,7 @@ impl View {
             drop(recent);
             let written = ledger
                 .find(tag, from..=reach - 1, Order::Ascending, |block| Before::of(&block, key))?;
-            match self.heeds_window {
-                true => ledger.check_window(from - 1)?,
-                false => ledger.check_thinned(from - 1)?,
-            }
+            ledger.check_thinned(from - 1)?;
             if let Some(written) = written {
                 return Ok(written);
             }

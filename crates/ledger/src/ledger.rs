@@ -57,8 +57,6 @@ pub struct Options {
     pub sums_bytes_max: usize,
     /// Decoded blocks. The default holds about five seconds of them at 20,000 payments a second.
     pub blocks_bytes: usize,
-    /// Serve state only this many blocks back.
-    pub history_blocks: Option<u64>,
     /// How far back a bare hash is searched for, even if the log is shorter.
     pub hash_span: Duration,
 }
@@ -69,7 +67,6 @@ impl Default for Options {
             cache_bytes: 1 << 30,
             sums_bytes_max: 0,
             blocks_bytes: 192 << 20,
-            history_blocks: None,
             hash_span: Duration::MAX,
         }
     }
@@ -87,7 +84,6 @@ pub(crate) struct Shared {
     index: Index,
     _indexers: Option<Workers>,
     pub tagger: Tagger,
-    pub history_blocks: Option<u64>,
     /// The last block whose write set an archive has dropped. A copy, since every read asks.
     pub thinned: AtomicU64,
     pub doubt: Doubt,
@@ -191,7 +187,6 @@ impl Ledger {
             _indexers: indexers.map_err(forewarn_store::Error::from)?,
             tagger,
             state,
-            history_blocks: options.history_blocks,
             thinned: thinned.into(),
             doubt,
             confirming: Default::default(),

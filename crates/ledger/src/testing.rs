@@ -209,7 +209,6 @@ impl TestChain {
         cache_bytes: 48 << 20,
         sums_bytes_max: 0,
         blocks_bytes: 16 << 20,
-        history_blocks: None,
         hash_span: std::time::Duration::MAX,
     };
 

@@ -210,24 +210,6 @@ fn a_log_filter_visits_only_its_rarest_conditions_blocks() {
 }
 
 #[test]
-fn reads_outside_the_history_window_are_refused_until_it_is_widened() {
-    let mut chain = TestChain::new([], Options { history_blocks: Some(10), ..FORGETFUL });
-    commit_divisors(&mut chain, 30);
-    (20..=30).for_each(|number| assert_exact(&chain.ledger, number));
-    assert!(matches!(chain.ledger.at(19), Err(Error::OutsideWindow { number: 19, oldest: 20 })));
-    assert!(chain.ledger.block(1).unwrap().is_some());
-
-    let overtaken = chain.ledger.at(20).unwrap();
-    commit_divisors(&mut chain, 5);
-    assert!(matches!(overtaken.value(&register_slot(1)), Err(Error::OutsideWindow { .. })));
-    drop(overtaken);
-
-    chain.ledger.store().flush().unwrap();
-    let chain = chain.stop().start(FORGETFUL);
-    (0..=35).for_each(|number| assert_exact(&chain.ledger, number));
-}
-
-#[test]
 fn the_last_write_before_a_block_is_found() {
     let mut chain = TestChain::new([], FORGETFUL);
     commit_divisors(&mut chain, 50);
@@ -320,26 +302,6 @@ fn to_the_audit_a_dropped_genesis_is_before_its_history() {
     forewarn_store::Checkpoint::hollow(&chain.data_dir().join("genesis")).unwrap();
     let read = chain.ledger.written_before(&register_slot(1), 3, Priority::Audit);
     assert!(matches!(read, Err(Error::Doubted { number: 2 })), "{read:?}");
-}
-
-#[test]
-fn a_doubted_value_last_written_before_the_history_window_is_refused() {
-    let chain = chain_with_wrong_old_values(Options { history_blocks: Some(1), ..FORGETFUL });
-    chain.ledger.doubt_through(3);
-    let read = chain.ledger.at(2).unwrap().value(&register_slot(2));
-    assert!(matches!(read, Err(Error::Doubted { number: 2 })), "{read:?}");
-}
-
-#[test]
-fn the_genesis_is_not_taken_for_a_write_that_was_once_outside_the_window() {
-    let write = Write { key: register_slot(1), old: slot(0), new: slot(5) };
-    let mut chain = TestChain::new([], Options { history_blocks: Some(1), ..FORGETFUL });
-    for writes in [vec![write.clone()], vec![], vec![], vec![]] {
-        chain.commit_results(Vec::new(), writes);
-    }
-    chain.ledger.store().flush().unwrap();
-    let chain = chain.stop().start(FORGETFUL);
-    assert_eq!(chain.ledger.written_before(&write.key, 4, Priority::Query).unwrap(), slot(5));
 }
 
 #[test]

@@ -79,7 +79,9 @@ impl Node {
                 if self.owed.is_due(replica()?) =>
             {
                 let first = "the orders from before a forced start come first";
-                Err(Declined::ForNow(replica()?.too_old().map_or(first.into(), |it| it.to_string())))
+                Err(Declined::ForNow(
+                    replica()?.too_old().map_or(first.into(), |it| it.to_string()),
+                ))
             }
             Request::Order(Encoded(command)) => {
                 let changed = replica()?.orders.take(orderer(who), &command.clone().into());

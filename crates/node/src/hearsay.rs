@@ -15,8 +15,8 @@ use std::{io, thread};
 use forewarn_cluster::{Access, Trust};
 use forewarn_peers::{Channel, Peers, Service, Subject};
 use forewarn_rpc::Backend;
+use forewarn_types::tagged;
 use forewarn_types::wire::Wire;
-use forewarn_types::{tagged};
 use parking_lot::Mutex;
 
 use crate::Node;
@@ -66,9 +66,7 @@ fn follow_access(node: &Node) {
             break;
         }
         let mut known = peers.known();
-        known.retain(|id| {
-            peers.is_replica() || peers.is_connected(*id, Channel::Control)
-        });
+        known.retain(|id| peers.is_replica() || peers.is_connected(*id, Channel::Control));
         let heard = known.iter().cycle().nth(turn % known.len().max(1)).and_then(|id| ask(*id));
         if let Some(heard) = heard.filter(|it| hearsay.access().as_deref() != Some(it)) {
             *hearsay.access.lock() = Some(heard.into());

@@ -81,7 +81,9 @@ impl Orders {
         if let (Orderer::Node(_), Command::Reinstate(noted)) = (&by, &command) {
             // It has them from the operator who forced the start. No order may have come since.
             self.give_for_operator(|state| {
-                noted.reinstatement(state).filter(|_| crate::owed::is_given_up(noted, state, &self.log))
+                noted
+                    .reinstatement(state)
+                    .filter(|_| crate::owed::is_given_up(noted, state, &self.log))
             });
             return Ok(false);
         }

@@ -286,7 +286,9 @@ mod tests {
     use forewarn_disk::Disk;
     use forewarn_log::Log;
     use forewarn_types::tagged::Raw;
-    use forewarn_types::{Address, Allowed, Fork, Right, Rules, SystemCall, Entry, Member, Members, Payload, Versions};
+    use forewarn_types::{
+        Address, Allowed, Entry, Fork, Member, Members, Payload, Right, Rules, SystemCall, Versions,
+    };
 
     use super::*;
 

@@ -64,7 +64,6 @@ impl Replica {
         let options = forewarn_ledger::Options {
             cache_bytes: config.cache_bytes(),
             sums_bytes_max: config.sums_bytes_max(),
-            history_blocks: config.history_blocks,
             hash_span: config.upkeep.hash_span,
             ..Default::default()
         };

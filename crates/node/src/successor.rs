@@ -229,7 +229,11 @@ mod tests {
     #[test]
     fn a_successor_of_another_peer_protocol_declines() {
         let (old, later) = (Versions::FIRST - 1, Versions::SUPPORTED.newest + 1);
-        for (protocol, words) in [(old, "stop every node"), (Versions::FIRST, "a finalized 0.6.0"), (later, "it supports")] {
+        for (protocol, words) in [
+            (old, "stop every node"),
+            (Versions::FIRST, "a finalized 0.6.0"),
+            (later, "it supports"),
+        ] {
             let predecessor = Predecessor { protocol, ports: Vec::new(), place: None };
             let error = check(Path::new("unread"), &serde_json::to_string(&predecessor).unwrap());
             assert!(error.unwrap_err().to_string().contains(words));

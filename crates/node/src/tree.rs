@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forewarn_peers::Peers;
 use forewarn_replica::{Host, Post, Source, Uplink};
 use forewarn_rpc::{Answer, Arrival, Batch, SubmitError};
-use forewarn_types::{NodeId};
+use forewarn_types::NodeId;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 

@@ -22,7 +22,7 @@ pub(crate) fn follow(node: &Node, orders: &Orders) {
     let (folder, peers) = (node.folder.clone(), node.peers.clone());
     let (mut noted, leave) = (folder.version(), node.restarting.leave.clone());
     for name in &node.config.ignored {
-        tracing::warn!("ignoring `{name}` in forewarn.toml, which only a later release has");
+        tracing::warn!("ignoring {}", forewarn_config::ignoring(name));
     }
     orders.pursue(move |state| {
         let (id, version, own) = (peers.id(), state.version(), Versions::SUPPORTED);

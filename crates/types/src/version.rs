@@ -31,8 +31,10 @@ impl Versions {
     /// The one that the feature `next-version` adds, for tests.
     pub const NEXT: Version = 8;
     /// This executable's. It also opens the data of a cluster before these, which serves nobody until it has risen.
-    pub const SUPPORTED: Self =
-        Self { oldest: Self::SIXTH, newest: Self::NEXT - !cfg!(feature = "next-version") as Version };
+    pub const SUPPORTED: Self = Self {
+        oldest: Self::SIXTH,
+        newest: Self::NEXT - !cfg!(feature = "next-version") as Version,
+    };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)

@@ -11,7 +11,7 @@ use forewarn_admin::holders::Stake;
 use forewarn_admin::{BackupNotes, Declined, Report, Request, Role};
 use forewarn_cluster::{Access, Command};
 use forewarn_config::{Host, NodeConfig, Roster};
-use forewarn_types::{Member, Members, NodeId, NodeRole, Register, Versions};
+use forewarn_types::{Member, Members, NodeId, NodeRole, Register};
 
 use super::init::parse_host;
 use super::restart::{Drain, HEIR_PATIENCE};

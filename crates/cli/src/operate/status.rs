@@ -115,11 +115,10 @@ impl Survey {
     /// What is left to do in an upgrade, or after going back.
     pub(super) fn reminders(&self) -> impl Iterator<Item = String> {
         let ignored = self.reports().flat_map(|(Host { id, .. }, report)| {
-            report.ignored_settings.iter().map(move |name| {
-                format!(
-                    "node {id} ignores `{name}` in forewarn.toml, which only a later release has"
-                )
-            })
+            report
+                .ignored_settings
+                .iter()
+                .map(move |name| format!("node {id} ignores {}", forewarn_config::ignoring(name)))
         });
         ignored.chain(self.unfinished_upgrade())
     }

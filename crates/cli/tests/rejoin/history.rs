@@ -1,11 +1,9 @@
-//! A copy from nodes that serve no old state, on a node that does.
-
-use alloy_primitives::U64;
+//! Old state on a node that has copied its store.
 
 use super::harness::Client;
 use super::*;
 
-const WINDOW: u64 = 4096;
+const BLOCKS: u64 = 5596;
 
 /// Each of `blocks` paid one more wei.
 fn await_whole_history(client: &Client, blocks: &[serde_json::Value]) {
@@ -18,23 +16,11 @@ fn await_whole_history(client: &Client, blocks: &[serde_json::Value]) {
 }
 
 #[test]
-fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
+fn a_rejoin_and_a_backup_keep_all_old_state() {
     let mut devnet = Devnet::start(5, &["--cache", "256KiB"]);
-    devnet.stop();
-    for id in 1..5 {
-        let folder = NodeFolder::new(devnet.node_dir(id));
-        let mut config = folder.load_config().unwrap();
-        config.history_blocks = Some(WINDOW);
-        folder.save_config(&config).unwrap();
-    }
-    devnet.open(&[]);
     let (client, mut wallet) = (devnet.client(devnet.leader()), Wallet::new(0));
     let pay = |_| client.send(&wallet.pay(PAYEE, 1))["blockNumber"].take();
-    let blocks: Vec<_> = (0..WINDOW + 1500).map(pay).collect();
-    // It may lag, and then still have that state.
-    let read = || devnet.client(1).try_call("eth_getBalance", json!([PAYEE, "pending"]));
-    eventually("it is current", || read().ok());
-    assert!(devnet.client(1).try_call("eth_getBalance", json!([PAYEE, U64::from(5)])).is_err());
+    let blocks: Vec<_> = (0..BLOCKS).map(pay).collect();
     let backup = devnet.scratch().join("backup");
     succeeds(devnet.command(&["backup", "--node", "1"]).arg("--to").arg(&backup));
 
@@ -56,10 +42,6 @@ fn a_rejoin_and_a_backup_keep_the_history_that_their_donor_has_dropped() {
     let hosts: Vec<_> = (0..5).map(|id| new.host(id)).collect();
     let mut restore = new.command(&["restore", "--hosts", &hosts.join(","), "--cache", "64MiB"]);
     succeeds(restore.args(["--worker-threads", "2", "--lose-later-blocks", "--from"]).arg(&backup));
-    let folder = NodeFolder::new(new.node_dir(2));
-    let mut config = folder.load_config().unwrap();
-    assert_eq!(config.history_blocks.take(), Some(WINDOW));
-    folder.save_config(&config).unwrap();
     (0..5).for_each(|id| new.start_node(id));
     await_whole_history(&new.client(2), &blocks);
     new.stop();

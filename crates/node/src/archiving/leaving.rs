@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forewarn_archive::{Archive, Source, Visit};
@@ -17,7 +16,7 @@ use forewarn_recovery::holds;
 use forewarn_rejoin::{Archived, Pace};
 use forewarn_types::alarm::{Alarm, Code};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Payload, Position, Versions};
+use forewarn_types::{Payload, Position};
 
 use super::{Archiver, InReach, Own, Place, Reached, Volume};
 

@@ -67,7 +67,7 @@ pub(super) async fn status(request: &Request<'_>, params: &Params<'_>) -> Result
 fn fate(ledger: &Ledger, transaction: &Transaction, sender: Address) -> Result<(Fate, u64)> {
     let head = ledger.head();
     let is_used_by = |number| -> forewarn_ledger::Result<bool> {
-        let account = ledger.at_any_age(number)?.value(&Key::Account(sender))?.account();
+        let account = ledger.at(number)?.value(&Key::Account(sender))?.account();
         Ok(account.nonce > transaction.nonce())
     };
     let was_used_at = |time_ms| match is_used_by(ledger.block_at_time(time_ms)?) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::U128;
-use forewarn_types::{NodeId};
+use forewarn_types::NodeId;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;

@@ -96,17 +96,6 @@ async fn a_receipt_that_has_left_memory_is_the_same_from_its_block_and_from_the_
 }
 
 #[tokio::test]
-async fn state_outside_the_history_window_is_an_error() {
-    let options = Options { history_blocks: Some(2), ..TestChain::OPTIONS };
-    let cluster = Cluster::with_options(1, Limits::default(), options).await;
-    let (node, mut wallet) = (&cluster.nodes[0], Wallet::new(0));
-    (0..5).for_each(|n| drop(cluster.commit([wallet.register(0, n)])));
-    let read = node.error("eth_getBalance", json!([wallet.address, "0x1"])).await;
-    assert_error(&read, -32000, "history window");
-    assert_error(&node.error("eth_call", json!([{}, "0x1"])).await, -32000, "history window");
-}
-
-#[tokio::test]
 async fn what_does_not_exist_is_null_but_its_state_is_an_error() {
     let cluster = Cluster::start(1).await;
     let (node, unknown) = (&cluster.nodes[0], B256::repeat_byte(9));

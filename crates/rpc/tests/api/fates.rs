@@ -4,17 +4,14 @@ use alloy_consensus::{SignableTransaction, TxEip7702, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_eips::eip7702::Authorization;
 use alloy_primitives::U256;
-use forewarn_ledger::Options;
-use forewarn_ledger::testing::{REGISTER, SPEC, TestChain, Wallet};
-use forewarn_rpc::Limits;
+use forewarn_ledger::testing::{REGISTER, SPEC, Wallet};
 use serde_json::json;
 
 use crate::cluster::{Cluster, hex};
 
 #[tokio::test]
-async fn a_final_status_outlasts_the_history_window() {
-    let options = Options { history_blocks: Some(4), ..TestChain::OPTIONS };
-    let cluster = Cluster::with_options(1, Limits::default(), options).await;
+async fn a_final_status_outlasts_later_blocks() {
+    let cluster = Cluster::start(1).await;
     let [mut wallet, sponsor] = [0, 1].map(Wallet::new);
     let grant = Authorization { chain_id: U256::ZERO, address: REGISTER, nonce: 0 };
     let sponsored = TxEip7702 {

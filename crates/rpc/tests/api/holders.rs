@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_ledger::testing::Wallet;
 use forewarn_rpc::Limits;
-use forewarn_types::{NodeId, Versions};
+use forewarn_types::NodeId;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::Barrier;

@@ -4,7 +4,6 @@ use std::num::NonZeroU32;
 
 use forewarn_cluster::{ClientRole, Command, KeyHash, Terms};
 use forewarn_ledger::testing::Wallet;
-use forewarn_types::Versions;
 use serde_json::{Value, json};
 
 use crate::balancer::balanced;

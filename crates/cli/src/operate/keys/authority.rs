@@ -16,7 +16,6 @@ use forewarn_admin::{Declined, Report, Request};
 use forewarn_cluster::Anchor;
 use forewarn_config::Host;
 use forewarn_peers::{Authority, Subject, Validity};
-use forewarn_types::Versions;
 
 use super::{Lifetime, SKEW_MS_MAX, expiry, now};
 use crate::operate::{Cluster, ClusterDir, LEADER_PATIENCE, retry};
