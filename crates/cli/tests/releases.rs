@@ -370,11 +370,13 @@ fn an_archive_that_an_annex_replaces_is_let_go() {
 }
 
 #[test]
-fn an_old_cluster_waits_for_an_absent_member_until_it_starts_or_is_removed() {
+fn an_old_cluster_serves_only_once_a_lost_member_has_returned_or_is_removed() {
     for comes_back in [true, false] {
-        let mut cluster = unpack(&samples_dir().join("0.5.0.tar.gz"));
+        let mut cluster = unpack(&samples_dir().join("0.5.0-archive.tar.gz"));
         relocate(&cluster);
         (1..5).for_each(|id| cluster.start_node(id));
+        (1..5).for_each(|id| cluster.await_alarm(id, "members-silent"));
+        succeeds(&mut cluster.command(&["resume", "--lost", "5", "--lost-are-stopped"]));
         eventually("the nodes name it", || {
             let problems = cluster.problems();
             (problems.matches("until the nodes [5] run this release").count() == 4).then_some(())
@@ -384,7 +386,10 @@ fn an_old_cluster_waits_for_an_absent_member_until_it_starts_or_is_removed() {
         }
         assert!(fails(&mut cluster.command(&["restart"])).contains("a finalized 0.6.0"));
         match comes_back {
-            true => cluster.start_node(5),
+            true => {
+                fs::remove_dir_all(cluster.node_dir(5).join("data")).unwrap();
+                cluster.start_node(5);
+            }
             false => drop(succeeds(&mut cluster.command(&["remove-node", "5"]))),
         }
         let answers = answers(&cluster);

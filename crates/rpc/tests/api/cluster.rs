@@ -70,6 +70,8 @@ pub struct Script {
     pub only_recovering: Option<NodeId>,
     pub partitioned: bool,
     pub removed: Vec<NodeId>,
+    /// These are no members, so each has its filters alone.
+    pub replicas: Vec<NodeId>,
     /// Nothing passes between these and the others, unknown to both.
     pub cut_off: Vec<NodeId>,
     /// The same for each of these pairs.
@@ -301,7 +303,9 @@ impl Backend for Member {
     }
 
     fn members(&self) -> Vec<NodeId> {
-        (0..self.shared.ledgers.len() as NodeId).filter(|&id| self.has_peer(id)).collect()
+        let is_member =
+            |id: &_| self.has_peer(*id) && !self.shared.script.lock().replicas.contains(id);
+        (0..self.shared.ledgers.len() as NodeId).filter(is_member).collect()
     }
 
     fn has_peer(&self, id: NodeId) -> bool {

@@ -269,6 +269,7 @@ async fn changes_that_could_not_be_written_come_with_the_next_poll() {
 #[tokio::test]
 async fn a_filter_ends_if_a_node_falls_silent_while_it_has_changes_to_write() {
     let cluster = Cluster::start(2).await;
+    cluster.script().replicas = vec![0];
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     cluster.commit([Wallet::new(0).register(0, 1)]);
     let _waiting = poll_in_a_waiting_batch(&cluster, &id).await;

@@ -80,8 +80,13 @@ async fn a_new_leader_that_has_restarted_does_not_give_a_transaction_again() {
 async fn a_fill_needs_no_answer_from_a_minority_and_an_ordinary_one_asks_nobody() {
     let cluster = Cluster::start(3).await;
     let (from, to) = (Wallet::new(0).address, Wallet::new(1).address);
+    // Until then they ask each other about filters.
+    for node in &cluster.nodes {
+        eventually(async || node.get("/health").await.status().is_success()).await;
+    }
+    let before = cluster.script().messages;
     cluster.nodes[1].ask(FILL, json!([{"from": from, "to": to}])).await;
-    assert_eq!(cluster.script().messages, 0);
+    assert_eq!(cluster.script().messages, before);
     cluster.script().muted = Some(2);
     cluster.script().refused_messages = 3;
     cluster.nodes[1].ask(FILL, fixed(1)).await;

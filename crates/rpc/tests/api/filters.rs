@@ -40,12 +40,13 @@ async fn each_change_is_delivered_once_whichever_node_is_polled() {
     assert_error(&nodes[1].error(CHANGES, logs).await, -32000, "filter not found");
 
     cluster.script().partitioned = true;
-    assert_error(&nodes[0].error(CHANGES, blocks).await, -32000, "filter not found");
+    assert_error(&nodes[0].error(CHANGES, blocks).await, -32005, "poll again");
 }
 
 #[tokio::test]
 async fn a_filter_whose_node_is_not_heard_for_a_while_loses_no_changes() {
     let cluster = Cluster::start(3).await;
+    cluster.script().replicas = vec![0];
     let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
     let behind = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
     let old = cluster.commit([wallet.register(0, 1)]);
@@ -151,6 +152,7 @@ async fn a_filter_that_has_followed_blocks_which_are_given_up_ends() {
 #[tokio::test]
 async fn a_filter_that_a_later_poll_has_moved_past_a_nodes_head_goes_on() {
     let cluster = Cluster::start(2).await;
+    cluster.script().replicas = vec![0];
     let (nodes, mut wallet) = (&cluster.nodes, Wallet::new(0));
     let id = json!([nodes[0].ask("eth_newBlockFilter", json!([])).await]);
     cluster.hold(1, true);

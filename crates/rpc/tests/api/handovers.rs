@@ -29,6 +29,7 @@ async fn a_filter_goes_on_while_its_restarted_node_keeps_its_own_clients_waiting
 #[tokio::test]
 async fn filters_that_no_other_node_has_vouched_for_neither_move_nor_pass_to_the_next_run() {
     let mut cluster = Cluster::start(3).await;
+    cluster.script().replicas = vec![0];
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     cluster.commit([Wallet::new(0).register(0, 1)]);
     for (is_cut_off, code, words) in [(true, -32005, "poll again"), (false, -32000, "not found")] {
@@ -75,6 +76,7 @@ async fn two_runs_do_not_take_the_same_filters_whomever_they_take_for_members() 
 #[tokio::test]
 async fn a_filter_outlasts_a_stop_for_as_long_as_it_would_wait_for_a_poll() {
     let mut cluster = Cluster::start(3).await;
+    cluster.script().replicas = vec![0];
     let id = json!([cluster.nodes[0].ask("eth_newFilter", json!([{}])).await]);
     for (stopped_ms, expected) in [(240_000, Ok(json!([]))), (300_000, Err(json!(-32000)))] {
         let mut left: Value = serde_json::from_slice(&stop_keeper(&mut cluster).await).unwrap();

@@ -201,9 +201,8 @@ async fn a_lost_order_ends_no_filter_whose_node_answers_others() {
 async fn a_replicas_polls_stay_within_the_mail_that_its_source_passes_on() {
     let cluster = Cluster::start(2).await;
     let nodes = &cluster.nodes;
+    cluster.script().replicas = vec![1];
     let id = json!([nodes[0].ask("eth_newFilter", json!([{}])).await]);
-    // It is no member.
-    cluster.script().removed = vec![1];
     let batch = Value::from_iter((0..100).map(|number| call(number, CHANGES, id.clone())));
     let began = Instant::now();
     for _ in 0..60 {
