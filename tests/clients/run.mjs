@@ -21,6 +21,7 @@ const node = (file) => [process.execPath, file];
 const SUITES = {
   viem: node("viem.test.mjs"),
   ethers: node("ethers.test.mjs"),
+  bench: node("bench.test.mjs"),
   web3js: node("web3js.test.mjs"),
   listeners: node("listeners.test.mjs"),
   subsquid: node("subsquid.test.mjs"),

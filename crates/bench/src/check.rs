@@ -17,8 +17,10 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::client::{Client, Endpoint, LIMIT_EXCEEDED, Receipt, RpcError};
+use crate::estimates::Estimates;
 use crate::load::{Fate, Inclusion, Load, Record};
-use crate::model::{Account, Block, Model, Saved};
+use crate::model::{Account, Block, Model, Outcome, Saved};
+use crate::wallets::BASE_FEE;
 use crate::workload::Kind;
 use crate::world::World;
 
@@ -59,6 +61,8 @@ pub struct Checked {
     pub block: u64,
     pub receipts: usize,
     pub reverted: usize,
+    /// Those that would have succeeded, but ran out of the gas that was estimated for them.
+    pub short_estimates: usize,
     pub receipts_beside: usize,
     /// Payments that were not refused in time and, in the end, not applied either.
     pub undecided: usize,
@@ -115,13 +119,10 @@ pub fn check(
     if let Some(((first, _), (last, _))) = applied.first().zip(applied.last()) {
         find_times(&mut client, first.block, last.block, &mut times)?;
     }
-    let mut previous = None;
+    let (mut previous, mut short_estimates) = (None, 0);
+    let mut estimates = against_model.then(|| Estimates::new(load, &applied));
     for (inclusion, record) in &applied {
         let Inclusion { block, index, .. } = inclusion;
-        let mut flag = |flaw| wrong.add(format!("{}, at {block}:{index}, {flaw}", record.hash));
-        if model.accounts[record.payment.sender as usize].nonce != u64::from(record.nonce) {
-            flag("is out of nonce order");
-        }
         let part = settings.streams[usize::from(record.stream)].part;
         let (_, &time) = times.range(..=block).next_back().expect("the first block's is known");
         let parent_hash = match world.parts[part].kind {
@@ -129,8 +130,21 @@ pub fn check(
             _ => B256::ZERO,
         };
         let context = Block { number: *block, time, parent_hash };
-        let outcome =
-            model.apply(part, &record.payment, inclusion.fee, &record.measured_gas, context);
+        estimates.iter_mut().for_each(|it| it.before(context, &mut model, &mut wrong));
+        let mut flag = |flaw| wrong.add(format!("{}, at {block}:{index}, {flaw}", record.hash));
+        if model.accounts[record.payment.sender as usize].nonce != u64::from(record.nonce) {
+            flag("is out of nonce order");
+        }
+        let is_short = against_model
+            && inclusion.spent_its_estimate(record)
+            && !model.would_revert(part, &record.payment, context);
+        let outcome = if is_short {
+            short_estimates += 1;
+            model.charge(&record.payment, inclusion.fee);
+            Outcome { reverted: true, ..Outcome::default() }
+        } else {
+            model.apply(part, &record.payment, inclusion.fee, &record.measured_gas, context)
+        };
         if against_model && outcome.reverted != inclusion.outcome.reverted {
             flag(if outcome.reverted { "should have reverted" } else { "should have succeeded" });
         } else if against_model && outcome != inclusion.outcome {
@@ -139,6 +153,16 @@ pub fn check(
         if against_model && alone && !inclusion.follows(previous.replace(inclusion)) {
             flag("does not come straight after the receipt before it");
         }
+    }
+    if let Some(estimates) = estimates {
+        estimates.finish(
+            patiently(|| client.header(block))?.timestamp.to(),
+            &mut model,
+            &mut wrong,
+        );
+    }
+    if load.head_seen() > block && load.head_seen() > client.head()? {
+        wrong.add(format!("block {} was given as the head, and does not exist", load.head_seen()));
     }
 
     let (expected, values_written) = sample(world, &model, load, against_model, values_max, block);
@@ -162,6 +186,7 @@ pub fn check(
         block,
         receipts: applied.len(),
         reverted: applied.iter().filter(|(inclusion, _)| inclusion.outcome.reverted).count(),
+        short_estimates,
         receipts_beside: applied.iter().filter(|(_, record)| is_beside(record)).count(),
         undecided: undecided().count(),
         refused_late: undecided().filter(|record| record.refused_late).count(),
@@ -174,6 +199,12 @@ pub fn check(
 }
 
 impl Inclusion {
+    /// Whether it may have run out of gas. Each call keeps a 64th back, so some is left even then.
+    fn spent_its_estimate(&self, record: &Record) -> bool {
+        let is_spent = |gas: u32| self.fee / BASE_FEE >= u64::from(gas) / 10 * 9;
+        self.outcome.reverted && record.terms.is_some_and(|it| is_spent(it.gas))
+    }
+
     fn follows(&self, previous: Option<&Self>) -> bool {
         match previous {
             Some(previous) if previous.block == self.block => {

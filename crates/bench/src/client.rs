@@ -180,6 +180,11 @@ impl RpcError {
         self.code == 4 && self.message.starts_with("duplicate:")
     }
 
+    /// A fill gives its other failures this code too, but not these words.
+    pub fn is_revert(&self) -> bool {
+        self.code == 3 && self.message.starts_with("execution reverted")
+    }
+
     /// The node did not take the call, and another may.
     pub fn is_turned_away(&self) -> bool {
         self.message.contains("did not take this copy")

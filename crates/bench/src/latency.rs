@@ -18,6 +18,8 @@ pub(crate) struct Outcomes {
     pub refused: usize,
     pub lost: usize,
     pub unsent: usize,
+    /// Their estimates reverted, so they were never sent. They are not among the offered.
+    pub declined: usize,
     pub resubmitted: usize,
     /// Further tries, each made to close a gap in a sender's nonces. They are not among the offered.
     pub resent: usize,
@@ -58,7 +60,8 @@ impl Outcomes {
         let settings = load.settings();
         let streams: Vec<_> = settings.streams.iter().map(streams).collect();
         let own = |record: &&Record| streams[usize::from(record.stream)];
-        let tries = || load.records_due(span_us.clone()).filter(own).flat_map(by_weight);
+        let all = || load.records_due(span_us.clone()).filter(own).flat_map(by_weight);
+        let tries = || all().filter(|record| record.fate != Fate::Declined);
         let due = || tries().filter(|record| record.earlier_tries == 0);
         let count = |wanted: fn(&Record) -> bool| due().filter(|it| wanted(it)).count();
         let sorted = |wanted: &dyn Fn(&Record) -> bool| {
@@ -105,6 +108,7 @@ impl Outcomes {
             refused: count(|it| it.fate == Fate::Refused),
             lost: count(|it| it.fate == Fate::Lost),
             unsent: count(|it| it.fate == Fate::Unsent),
+            declined: all().filter(|it| it.fate == Fate::Declined).count(),
             resubmitted: count(|it| it.resubmitted),
             resent: tries().count() - offered,
             reverted: count(|it| it.inclusion.is_some_and(|it| it.outcome.reverted)),

@@ -12,6 +12,7 @@ pub mod check;
 pub mod client;
 pub mod cluster;
 mod costs;
+mod estimates;
 mod faults;
 pub mod genesis;
 mod hardship;

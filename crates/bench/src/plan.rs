@@ -42,6 +42,11 @@ pub(crate) fn settings(
         }
     });
 
+    ensure!(
+        options.client.is_none() || confirm == Confirm::Sync,
+        "--client needs a ledger that answers a send once it is committed, as Forewarn does"
+    );
+
     let saved = options.model.as_ref().map(|dir| Saved::open(dir, world, &mut client));
     let mut saved = saved.transpose()?.flatten();
     let first_nonces = match &saved {
@@ -60,9 +65,14 @@ pub(crate) fn settings(
 
     // In quarters of a batched payment. A call in a request of its own costs far more to send.
     let (payment, lookup) = if options.batch == 1 { (12, 6) } else { (4, 1) };
+    let payment = options.client.map_or(payment, |library| 6 + 6 * library.calls());
     let quarters = payment + lookup * u32::from(options.lookups);
     let streams = streams(options, world);
     let is_of_batches = |kind: &Kind| matches!(kind, Kind::Bundles | Kind::Clearing);
+    ensure!(
+        options.client.is_none() || streams.iter().any(|stream| stream.library.is_some()),
+        "--client needs a workload whose payments come one at a time, from funded wallets"
+    );
     let rate_per_thread = match streams.iter().all(|stream| stream.senders == Senders::Waiting) {
         true => RATE_PER_THREAD,
         false if options.main_workloads().iter().any(is_of_batches) => OPERATIONS_PER_THREAD,
@@ -161,7 +171,15 @@ fn streams(options: &Options, world: &World) -> Vec<Stream> {
             senders => senders,
         };
         let turn = turn.unwrap_or(1).next_multiple_of(workload.turn());
-        Stream { part, method, pace, senders, turn, quirks }
+        // A library asks the ledger for its nonce, so it cannot sign ahead.
+        let is_wallets = matches!(senders, Senders::Waiting | Senders::Crowd)
+            && matches!(pace, Pace::Main { .. })
+            && turn == 1
+            && workload.senders_are_funded()
+            && kind != Kind::Authorizations;
+        let library = options.client.filter(|_| is_wallets);
+        let senders = library.map_or(senders, |_| Senders::Waiting);
+        Stream { part, method, pace, senders, turn, quirks, library }
     };
     let mut streams = Vec::new();
     for of in options.main_workloads() {

@@ -13,7 +13,7 @@ use crate::check::Checked;
 use crate::costs::Costs;
 use crate::hardship::Response;
 use crate::latency::{Failover, Outcomes};
-use crate::load::LookedUp;
+use crate::load::Timed;
 use crate::reads::Tally;
 use crate::transfers::{Heard, Pages};
 use crate::workload::Kind;
@@ -75,7 +75,10 @@ pub(crate) struct Span {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub beside: Option<Outcomes>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub lookups: Option<LookedUp>,
+    pub lookups: Option<Timed>,
+    /// Those of `--client`, by method.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub calls: BTreeMap<&'static str, Timed>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Tally>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -110,6 +113,9 @@ impl fmt::Display for Outcomes {
         if self.reverted > 0 {
             write!(out, "; {:.1}% reverted", 100.0 * self.reverted as f64 / self.receipted as f64)?;
         }
+        if self.declined > 0 {
+            write!(out, "; {} more declined by their estimates", self.declined)?;
+        }
         if refused + lost + unsent + resubmitted > 0 {
             write!(
                 out,
@@ -134,6 +140,9 @@ impl fmt::Display for Span {
         }
         if let Some(lookups) = &self.lookups {
             writeln!(out, "    look-ups: {lookups}")?;
+        }
+        for (method, calls) in &self.calls {
+            writeln!(out, "    {method}: {calls}")?;
         }
         if let Some(Tally { answered, refused, bytes }) = self.reads {
             let bytes = ByteSize(bytes);
@@ -222,6 +231,9 @@ impl fmt::Display for Report {
             let stored = self.stored_bytes_per_payment;
             let stored = stored.map(|bytes| format!("{bytes:.0} bytes stored a payment; "));
             writeln!(out, "  {}peak memory {}", stored.unwrap_or_default(), ByteSize(peak))?;
+        }
+        if let count @ 1.. = self.checked.short_estimates {
+            writeln!(out, "  {count} payments ran out of the gas that was estimated for them")?;
         }
         let Checked { receipts, values_read, values_written, nodes_read, block, wrong, .. } =
             &self.checked;

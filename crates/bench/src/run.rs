@@ -531,7 +531,8 @@ impl<'a> Run<'a> {
         let paid = paid.filter(|it| streams[usize::from(it.stream)].is_main()).filter_map(|it| {
             let ((sent, endpoint), block) = (it.sent?, it.inclusion?.block);
             let node = places[usize::from(endpoint)];
-            Some(Paid { due: it.due_us, sent, answered: it.decided_us, block, node })
+            let (due, submitted, answered) = (it.due_us, it.submitted_us()?, it.decided_us);
+            Some(Paid { due, sent, submitted, answered, block, node })
         });
         let hardware = Hardware {
             round_trip_ms: self.round_trip_ms,
@@ -567,6 +568,7 @@ impl<'a> Run<'a> {
             parts: parts.map(|kind| (kind, of(&|stream| is_part(stream, kind)))).collect(),
             beside: self.options.beside.map(|_| of(&|stream| !stream.is_main())),
             lookups: self.load.looked_up(span_us.clone()),
+            calls: self.load.called(span_us.clone()),
             reads: None,
             statements: self.customers.statements.as_ref().map(|it| it.pages(start..end)),
             heard: None,

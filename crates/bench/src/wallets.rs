@@ -102,7 +102,20 @@ impl Signer {
         &self,
         wallet: u32,
         nonce: u64,
+        call: Call,
+        delegations: Vec<SignedAuthorization>,
+        serial: usize,
+        raw: &mut Vec<u8>,
+    ) -> B256 {
+        self.sign_offering((wallet, nonce), call, None, delegations, serial, raw)
+    }
+
+    /// The same, with that fee cap instead of a generous one.
+    pub fn sign_offering(
+        &self,
+        (wallet, nonce): (u32, u64),
         mut call: Call,
+        fee_max: Option<u64>,
         delegations: Vec<SignedAuthorization>,
         serial: usize,
         raw: &mut Vec<u8>,
@@ -113,7 +126,8 @@ impl Signer {
             chain_id: CHAIN_ID,
             nonce,
             gas_limit: call.gas,
-            max_fee_per_gas: FEE_MAX.min(TOTAL_FEE_MAX / u128::from(call.gas)),
+            max_fee_per_gas: fee_max
+                .map_or_else(|| FEE_MAX.min(TOTAL_FEE_MAX / u128::from(call.gas)), u128::from),
             max_priority_fee_per_gas: 0,
             to: call.to.into(),
             value: U256::from(call.value),

@@ -2,6 +2,7 @@
 
 mod harness;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -45,6 +46,27 @@ fn look_ups_of_new_old_and_unknown_hashes_are_all_answered() {
     assert_checked(&report);
     let lookups = &report["phases"][0]["lookups"];
     assert!(lookups["due"].as_u64() > Some(0) && lookups["due"] == lookups["answered"], "{report}");
+}
+
+/// tests/clients/bench.test.mjs compares the calls with the real libraries', and spoils their answers.
+#[test]
+fn a_librarys_calls_are_all_answered_and_what_would_revert_is_not_sent() {
+    for (client, estimate, calls) in [
+        ("viem", "eth_fillTransaction", 3),
+        ("viem-sync --websocket", "eth_fillTransaction", 2),
+        ("ethers", "eth_estimateGas", 9),
+        ("ethers-batched", "eth_estimateGas", 9),
+    ] {
+        let load = "--workload checkout --then mix:200 --seconds 3";
+        let report = report(&format!("{load} --client {client}"));
+        assert_checked(&report);
+        let phase = &report["phases"][0];
+        assert!(phase["declined"].as_u64() > Some(0), "{report}");
+        assert!(phase["calls"][estimate]["answered"].as_u64() > Some(0), "{report}");
+        let made =
+            report["phases"].as_array().unwrap().iter().filter_map(|it| it["calls"].as_object());
+        assert_eq!(BTreeSet::from_iter(made.flat_map(|it| it.keys())).len(), calls, "{report}");
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub use self::presets::Args;
 pub(crate) use self::presets::Variant;
 use crate::client::{Endpoint, EndpointParser};
 use crate::hardship::Half;
-use crate::load::{AfterRefusal, Confirm, Shard};
+use crate::load::{AfterRefusal, Confirm, Library, Shard};
 use crate::network::SITES;
 use crate::outage::Fault;
 use crate::pauses::Pauses;
@@ -115,6 +115,9 @@ pub(crate) struct Options {
     /// A RATE of 1/30 is one turn every 30 s, from the start of each measured phase.
     #[arg(long, value_parser = parse_beside, value_name = "WORKLOAD:RATE[:TURN]", help_heading = "Load")]
     pub beside: Option<Beside>,
+    /// Make each payment of the main traffic with the calls of this library, and time it from the first.
+    #[arg(long, conflicts_with_all = ["confirm", "deadlines", "gas_limit"], value_name = "LIBRARY", help_heading = "Load")]
+    pub client: Option<Library>,
     /// Receipt look-ups for each payment: one as it is sent, the rest once it is receipted.
     #[arg(long, default_value_t = 0, help_heading = "Load")]
     pub lookups: u8,
@@ -167,7 +170,7 @@ pub(crate) struct Options {
     /// Give each payment a deadline of its own, about a day ahead.
     #[arg(long, help_heading = "Load")]
     pub deadlines: bool,
-    /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1 or --lookups]
+    /// Generator threads [default: one, and one more for each 30,000 or 40,000 a second; more with --batch 1, --lookups or --client]
     #[arg(long, value_parser = value_parser!(u32).range(1..=64), help_heading = "Load")]
     pub threads: Option<u32>,
     /// Seconds until an unanswered payment counts as lost.

@@ -10,14 +10,22 @@ use super::quantile;
 use crate::load::SECOND_US;
 
 /// The whole, and the parts that follow one another.
-pub(super) const PARTS: [&str; 5] =
-    ["at the client", "sent late", "joining its block", "its block", "its own answer"];
+pub(super) const PARTS: [&str; 6] = [
+    "at the client",
+    "sent late",
+    "its library's calls",
+    "joining its block",
+    "its block",
+    "its own answer",
+];
 
 /// A receipted payment. Times are in µs.
 #[derive(Clone, Copy)]
 pub(crate) struct Paid {
     pub due: u64,
+    /// Its first call, and the one that had its signature.
     pub sent: u64,
+    pub submitted: u64,
     pub answered: u64,
     pub block: u64,
     /// The place of the node that got it.
@@ -62,18 +70,19 @@ impl Waits {
         for paid in payments {
             let block = blocks.entry(paid.block).or_default();
             (block.payments, block.last_sent) =
-                (block.payments + 1, block.last_sent.max(paid.sent));
+                (block.payments + 1, block.last_sent.max(paid.submitted));
             let first = block.answered.entry(paid.node).or_insert(paid.answered);
             *first = paid.answered.min(*first);
         }
         let parts_ms = |paid: &Paid| {
             let Block { last_sent, answered, .. } = &blocks[&paid.block];
             let first = answered.values().copied().min().unwrap_or(paid.answered);
-            let Paid { due, sent, answered, .. } = *paid;
+            let Paid { due, sent, submitted, answered, .. } = *paid;
             [
                 (due, answered),
                 (due, sent),
-                (sent, *last_sent),
+                (sent, submitted),
+                (submitted, *last_sent),
                 (*last_sent, first),
                 (first, answered),
             ]
@@ -119,11 +128,11 @@ fn the_slowest_are_put_down_to_the_part_and_the_node_that_held_them() {
     let paid = |nth: u64| {
         let (due, block) = (1_000 * nth, nth / 4);
         let answered = 4_000 * block + 13_100 + if nth == 42 { 50_000 } else { 0 };
-        Paid { due, sent: due + 100, answered, block, node: nth as usize % 4 }
+        Paid { due, sent: due + 100, submitted: due + 100, answered, block, node: nth as usize % 4 }
     };
     let waits = Waits::of(&Vec::from_iter((0..100).map(paid)), 0);
     let in_slowest = waits.parts.iter().map(|it| it.in_slowest_ms);
-    assert_eq!(Vec::from_iter(in_slowest), [61.1, 0.1, 1.0, 10.0, 50.0]);
+    assert_eq!(Vec::from_iter(in_slowest), [61.1, 0.1, 0.0, 1.0, 10.0, 50.0]);
     assert_eq!(waits.slowest_by_node, [(2, 1.0)].into());
     assert_eq!(waits.followers_answered_ms.map(f64::round), [0.0, 2.0, 2.0]);
 }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 
 use super::senders::Roster;
 use super::{AfterRefusal, Quirks, Shared};
 use crate::check::Wrong;
 use crate::client::{Receipt, RpcError};
 use crate::model::Outcome;
+use crate::wallets::Call;
 use crate::workload::{Payment, Senders, Workload};
 use crate::world::World;
 
@@ -31,6 +32,17 @@ pub enum Fate {
     Lost,
     /// No sender or connection was free in time.
     Unsent,
+    /// Its estimate reverted, so its library did not send it.
+    Declined,
+}
+
+/// What a library signs, from the answers that it was given.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    pub gas: u32,
+    pub fee_max: u64,
+    /// The latest block, if it asked for that before it signed.
+    pub after_block: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +59,9 @@ pub struct Record {
     pub due_us: u64,
     /// When it was first sent, and the place among the endpoints of the one that got it.
     pub sent: Option<(u64, u16)>,
+    /// With a library, `sent` has its first call's time, and it was submitted this much later.
+    pub preparing_us: u32,
+    pub terms: Option<Terms>,
     pub decided_us: u64,
     pub fate: Fate,
     /// Sent again, because its connection broke.
@@ -81,6 +96,10 @@ impl Record {
         self.decided_us.saturating_sub(self.due_us)
     }
 
+    pub fn submitted_us(&self) -> Option<u64> {
+        Some(self.sent?.0 + u64::from(self.preparing_us))
+    }
+
     /// Not refused in time, and not applied either.
     pub fn is_undecided(&self) -> bool {
         self.fate == Fate::Lost && !self.resent && self.inclusion.is_none()
@@ -106,6 +125,10 @@ impl Record {
         } else if receipt.transaction_hash != hash || receipt.from != world.wallets.address(sender)
         {
             "it is another transaction's"
+        } else if self.terms.is_some_and(|it| inclusion.block <= it.after_block) {
+            "its block was the latest before it was signed"
+        } else if self.terms.is_some_and(|it| receipt.gas_used.to::<u64>() > it.gas.into()) {
+            "it used more gas than its limit"
         } else if inclusion.outcome.reverted && !workload.may_revert() {
             "it reverted"
         } else if receipt.gas_used.to::<u64>() < 21_000 {
@@ -139,6 +162,8 @@ pub(super) struct Book {
     far_nonce_sent: bool,
     /// Times and records. Each decided record adds one at most.
     resends: BTreeSet<(u64, usize)>,
+    /// The highest answer to `eth_blockNumber`.
+    pub head_seen: u64,
     pub wrong: Wrong,
     pub errors: BTreeMap<String, u64>,
 }
@@ -160,6 +185,7 @@ impl Book {
             is_full,
             far_nonce_sent,
             resends,
+            head_seen: 0,
             wrong,
             errors,
         }
@@ -196,6 +222,8 @@ impl Book {
             hash: B256::ZERO,
             due_us,
             sent: None,
+            preparing_us: 0,
+            terms: None,
             decided_us: due_us,
             fate: if payment.is_some() { Fate::Pending } else { Fate::Unsent },
             resubmitted: false,
@@ -227,6 +255,7 @@ impl Book {
             let again = Record {
                 due_us,
                 sent: None,
+                preparing_us: 0,
                 fate: Fate::Pending,
                 resubmitted: in_doubt,
                 succeeded: false,
@@ -246,17 +275,27 @@ impl Book {
         }
     }
 
+    pub fn call(&self, id: usize) -> Call {
+        let record = &self.records[id];
+        self.shared.workload(record.stream.into()).call(&record.payment)
+    }
+
+    /// It must be funded.
+    pub fn sender(&self, id: usize) -> Address {
+        self.shared.world.wallets.address(self.records[id].payment.sender)
+    }
+
     /// Signs a payment into `raw`, the same way every time.
     pub fn sign(&mut self, id: usize, raw: &mut Vec<u8>) -> B256 {
-        let gas_limit = self.quirks(id).gas_limit;
+        let (gas_limit, mut call) = (self.quirks(id).gas_limit, self.call(id));
         let record = &mut self.records[id];
         let workload = self.shared.workload(record.stream.into());
-        let mut call = workload.call(&record.payment);
-        call.gas = gas_limit.unwrap_or(call.gas);
+        call.gas = record.terms.map(|it| it.gas.into()).or(gas_limit).unwrap_or(call.gas);
         let serial = record.ordinal as usize * self.lanes as usize + self.lane as usize;
-        let (sender, nonce) = (record.payment.sender, record.nonce.into());
+        let (sender, fee_max) =
+            ((record.payment.sender, record.nonce.into()), record.terms.map(|it| it.fee_max));
         let (signer, delegations) = (&self.shared.signer, workload.delegations(&record.payment));
-        record.hash = signer.sign(sender, nonce, call, delegations, serial, raw);
+        record.hash = signer.sign_offering(sender, call, fee_max, delegations, serial, raw);
         record.hash
     }
 
@@ -322,7 +361,7 @@ impl Book {
             }
             // It stays undecided, and a resend takes that over.
             Fate::Lost => self.roster.retire(sender),
-            Fate::Refused | Fate::Unsent => {
+            Fate::Refused | Fate::Unsent | Fate::Declined => {
                 if self.roster.free(sender, nonce, id) && self.fills_gaps(id) {
                     self.plan_resend(id, now_us);
                 }
@@ -378,7 +417,7 @@ fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
     let (senders, quirks) = (Senders::Waiting, Quirks::default());
     let settings = Settings {
         endpoints: Vec::new(),
-        streams: vec![Stream { part: 0, method: 0, pace, senders, turn: 1, quirks }],
+        streams: vec![Stream { part: 0, method: 0, pace, senders, turn: 1, quirks, library: None }],
         confirm: Confirm::Sync,
         first_deadline_ms: None,
         after_refusal: AfterRefusal::Fill,

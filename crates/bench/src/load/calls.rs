@@ -62,6 +62,16 @@ pub(super) fn put_calls<I: Copy>(
     method: &str,
     first_id: usize,
     ids: &[I],
+    put_params: impl FnMut(&mut Vec<u8>, I),
+) {
+    put_mixed_calls(body, |_| method, first_id, ids, put_params);
+}
+
+pub(super) fn put_mixed_calls<'a, I: Copy>(
+    body: &mut Vec<u8>,
+    method_of: impl Fn(I) -> &'a str,
+    first_id: usize,
+    ids: &[I],
     mut put_params: impl FnMut(&mut Vec<u8>, I),
 ) {
     body.clear();
@@ -69,6 +79,7 @@ pub(super) fn put_calls<I: Copy>(
         if ids.len() > 1 {
             body.push(if at == 0 { b'[' } else { b',' });
         }
+        let method = method_of(id);
         write!(body, r#"{{"jsonrpc":"2.0","id":{},"method":"{method}","params":["#, first_id + at)
             .expect("writing to memory");
         put_params(body, id);

@@ -11,32 +11,23 @@ use foldhash::HashMap;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use super::balancer::Balancer;
-use super::book::{Book, Fate, Record};
-use super::calls::{each_receipt, each_result, put_calls, put_hex};
+use super::book::{Book, Fate};
+use super::calls::{put_calls, put_hex, put_mixed_calls};
+use super::library::{self, Ask, Method, Sessions};
 use super::lookups::{Lookup, Lookups};
 use super::pool::{Answer, Connections, Pool};
 use super::sockets::Sockets;
 use super::traffic::Traffic;
+use super::work::{Request, Work};
 use super::{Confirm, Phase, SECOND_US, Settings, Shared};
-use crate::client::{Endpoint, RpcError};
+use crate::client::Endpoint;
 
 /// The wait for the next tick counts as latency, like any other.
 const TICK_US: u64 = 1_000;
 /// Blocks asked for at once, so that polling keeps up with a ledger that makes one each millisecond.
 const POLLS: u64 = 4;
-
-enum Request {
-    /// Records of one stream.
-    Payments(Vec<usize>),
-    Lookups(Vec<Lookup>),
-    /// The receipts of payments that were answered as duplicates.
-    Fetches(Vec<usize>),
-    Block(u64),
-}
 
 pub(super) struct Generator {
     shared: Arc<Shared>,
@@ -48,24 +39,6 @@ pub(super) struct Generator {
     work: Work,
     raw: Vec<u8>,
     body: Vec<u8>,
-}
-
-/// What is waiting to be sent or seen.
-struct Work {
-    /// In the order of sending: by stream those that fill a gap, which others wait for; by stream
-    /// the rest; and those that get a request each. The timeout bounds them.
-    payments: Vec<VecDeque<usize>>,
-    /// The first nonces of turns, each after its time to be sent.
-    withheld: VecDeque<(u64, usize)>,
-    fetches: VecDeque<usize>,
-    lookups: Lookups,
-    /// Their requests that await an answer.
-    lookups_out: usize,
-    /// For [`Confirm::Poll`]: the payments not yet seen in a block, the blocks to ask for, and
-    /// the first that is neither among those nor asked for.
-    awaited: HashMap<B256, usize>,
-    blocks: VecDeque<u64>,
-    next_block: u64,
 }
 
 fn connections(
@@ -90,6 +63,7 @@ impl Generator {
             payments: vec![VecDeque::new(); 2 * settings.streams.len() + 1],
             withheld: VecDeque::new(),
             fetches: VecDeque::new(),
+            sessions: Sessions::default(),
             lookups: Lookups::new(settings.lookups, SmallRng::seed_from_u64(!seed)),
             lookups_out: 0,
             awaited: HashMap::default(),
@@ -126,7 +100,7 @@ impl Generator {
         }
         self.traffic.stop();
         let resends_end_us = end_us + self.shared.settings.timeout.as_micros() as u64;
-        while self.tick()? || self.work.has_lookups() && self.shared.now_us() < resends_end_us {
+        while self.tick()? || self.work.has_calls() && self.shared.now_us() < resends_end_us {
             match self.shared.now_us() {
                 now_us if now_us < resends_end_us => self.queue_due(now_us),
                 _ => self.book.drop_resends(),
@@ -194,23 +168,27 @@ impl Generator {
         // First, or under overload payments would take its connection and receipts go unseen.
         while self.poll_block().is_some() {}
         while self.send_fetches().is_some() {}
+        while self.send_ask().is_some() {}
         for queue in 0..self.work.payments.len() {
             while self.send_payments(queue).is_some() {}
         }
         while self.send_lookups().is_some() {}
 
-        let Self { shared, pool, book, work, .. } = self;
-        let mut take = |request, answer: Answer<'_>| work.take(shared, book, request, answer);
-        if self.random.random_ratio(1, 256) {
-            pool.expire(shared.settings.timeout, &mut take);
-        }
+        let mut expires = self.random.random_ratio(1, 256);
         loop {
+            let Self { shared, pool, book, work, .. } = self;
+            let mut take = |request, answer: Answer<'_>| work.take(shared, book, request, answer);
+            if std::mem::take(&mut expires) {
+                pool.expire(shared.settings.timeout, &mut take);
+            }
             let left_us = (start_us + TICK_US).saturating_sub(shared.now_us());
             pool.wait(Duration::from_micros(left_us), &mut take)?;
             // The kernel rounds a wait up to a millisecond, so a short one would overshoot.
             if shared.now_us() >= start_us + TICK_US / 2 {
                 return Ok(book.expire(shared.now_us()));
             }
+            // A library makes its next call as soon as it has an answer.
+            while self.send_ask().is_some() {}
         }
     }
 
@@ -224,6 +202,11 @@ impl Generator {
             queue.pop_front();
         }
         let connection = self.pool.next_free()?;
+        if let Some(library) = settings.streams[usize::from(records[queue[0]].stream)].library {
+            self.work.sessions.begin(library, &self.book, queue.pop_front()?, self.shared.now_us());
+            while self.send_ask().is_some() {}
+            return Some(());
+        }
         let batch = queue.drain(..queue.len().min(calls_max));
         let ids: Vec<_> = batch.filter(|&id| records[id].fate == Fate::Pending).collect();
         let method = match settings.confirm {
@@ -241,6 +224,29 @@ impl Generator {
             self.work.lookups.after_sending(&mut self.book, id, sent.0);
         });
         self.pool.send(connection, &self.body, Request::Payments(ids));
+        Some(())
+    }
+
+    fn send_ask(&mut self) -> Option<()> {
+        let Self { shared, pool, book, work, raw, body, .. } = self;
+        let connection = work.sessions.has_next(book).then(|| pool.next_free())??;
+        let ask @ Ask { record: id, methods, .. } = work.sessions.next()?;
+        let (now_us, endpoint) = (shared.now_us(), pool.endpoint_of(connection) as u16);
+        let (first_us, _) = *book.records[id].sent.get_or_insert((now_us, endpoint));
+        put_mixed_calls(body, Method::name, pool.first_id(), methods, |body, method| {
+            if !method.is_send() {
+                return library::put_params(body, book, id, method);
+            }
+            let record = &mut book.records[id];
+            if record.hash.is_zero() {
+                record.sent = Some((first_us, endpoint));
+                record.preparing_us = (now_us - first_us).try_into().unwrap_or(u32::MAX);
+            }
+            book.sign(id, raw);
+            put_hex(body, raw);
+            work.lookups.after_sending(book, id, now_us);
+        });
+        pool.send(connection, body, Request::Library(ask));
         Some(())
     }
 
@@ -282,6 +288,10 @@ impl Generator {
         &self.work.lookups
     }
 
+    pub fn sessions(&self) -> &Sessions {
+        &self.work.sessions
+    }
+
     fn poll_block(&mut self) -> Option<()> {
         let block = *self.work.blocks.front()?;
         let connection = self.pool.next_free()?;
@@ -291,113 +301,5 @@ impl Generator {
         });
         self.pool.send(connection, &self.body, Request::Block(block));
         Some(())
-    }
-}
-
-#[derive(Deserialize)]
-struct Block {
-    transactions: Vec<B256>,
-}
-
-impl Work {
-    fn has_lookups(&self) -> bool {
-        self.lookups_out + self.lookups.queue.len() > 0
-    }
-
-    fn queue_of(&mut self, shared: &Shared, record: &Record) -> &mut VecDeque<usize> {
-        let (streams, stream) = (shared.settings.streams.len(), usize::from(record.stream));
-        let batched = if record.fills_gap { stream } else { streams + stream };
-        &mut self.payments[if shared.settings.is_alone(record) { 2 * streams } else { batched }]
-    }
-
-    /// A duplicate is committed, so it is not sent again. Its time ends with its receipt.
-    fn fail(&mut self, shared: &Shared, book: &mut Book, id: usize, error: &RpcError, now_us: u64) {
-        if shared.settings.is_balanced && error.is_turned_away() {
-            book.count_error("turned away, and sent to another node");
-            return self.queue_of(shared, &book.records[id]).push_front(id);
-        }
-        self.awaited.remove(&book.records[id].hash);
-        if error.is_duplicate() {
-            book.count_error(&error.message);
-            book.records[id].succeeded = true;
-            self.fetch(book, id);
-        } else {
-            book.fail(id, error, now_us);
-        }
-    }
-
-    /// The timeout ends the asking.
-    fn fetch(&mut self, book: &Book, id: usize) {
-        self.fetches.extend((book.records[id].fate == Fate::Pending).then_some(id));
-    }
-
-    fn receipted(&mut self, book: &mut Book, id: usize, now_us: u64) {
-        book.decide(id, Fate::Receipted, now_us);
-        self.lookups.after_receipt(book, id, now_us);
-    }
-
-    fn take(&mut self, shared: &Shared, book: &mut Book, request: Request, answer: Answer) {
-        let now_us = shared.now_us();
-        self.lookups_out -= usize::from(matches!(request, Request::Lookups(_)));
-        match (request, answer) {
-            (Request::Payments(ids), Answer::Broken { sent }) => {
-                for id in ids.into_iter().rev() {
-                    let record = &mut book.records[id];
-                    record.resubmitted |= sent && record.fate == Fate::Pending;
-                    self.queue_of(shared, record).push_front(id);
-                }
-            }
-            (Request::Payments(ids), Answer::Response(response)) => match shared.settings.confirm {
-                Confirm::Sync => each_receipt(&response, &ids, |id, result| match result {
-                    Ok(Some(receipt)) if book.include(id, receipt) => {
-                        self.receipted(book, id, now_us)
-                    }
-                    Ok(_) => book.decide(id, Fate::Lost, now_us),
-                    Err(error) => self.fail(shared, book, id, error, now_us),
-                }),
-                Confirm::Poll => {
-                    each_result::<IgnoredAny, _>(&response, &ids, |id, result| match result {
-                        Ok(_) => book.records[id].succeeded = true,
-                        Err(_) if book.records[id].resent => {}
-                        Err(error) => self.fail(shared, book, id, error, now_us),
-                    })
-                }
-            },
-            (Request::Fetches(ids), Answer::Broken { .. }) => {
-                ids.into_iter().for_each(|id| self.fetch(book, id))
-            }
-            (Request::Fetches(ids), Answer::Response(response)) => {
-                each_receipt(&response, &ids, |id, result| match result {
-                    Ok(Some(receipt)) if book.include(id, receipt) => {
-                        self.receipted(book, id, now_us)
-                    }
-                    Ok(Some(_)) => book.decide(id, Fate::Lost, now_us),
-                    Ok(None) | Err(_) => self.fetch(book, id),
-                })
-            }
-            (Request::Lookups(_), Answer::Broken { .. }) => {
-                book.count_error("look-up not answered")
-            }
-            (Request::Lookups(lookups), Answer::Response(response)) => {
-                each_receipt(&response, &lookups, |lookup, result| match result {
-                    Ok(answer) => self.lookups.take(book, lookup, answer, now_us),
-                    Err(error) => book.count_error(&format!("look-up failed, {}", error.message)),
-                })
-            }
-            (Request::Block(number), Answer::Broken { .. }) => self.blocks.push_back(number),
-            (Request::Block(number), Answer::Response(response)) => {
-                let mut next = number;
-                each_result::<Block, _>(&response, &[0], |_, result| {
-                    let Ok(Some(block)) = result else { return };
-                    (next, self.next_block) = (self.next_block, self.next_block + 1);
-                    for hash in &block.transactions {
-                        if let Some(id) = self.awaited.remove(hash) {
-                            self.receipted(book, id, now_us);
-                        }
-                    }
-                });
-                self.blocks.push_back(next);
-            }
-        }
     }
 }

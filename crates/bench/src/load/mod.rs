@@ -9,12 +9,15 @@ mod balancer;
 mod book;
 mod calls;
 mod generator;
+mod library;
 mod lookups;
 mod pool;
 mod receipts;
 mod senders;
 mod sockets;
+mod timings;
 mod traffic;
+mod work;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,9 +27,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use self::balancer::Balancer;
-pub use self::book::{Fate, Inclusion, Record};
+pub use self::book::{Fate, Inclusion, Record, Terms};
 use self::generator::Generator;
-pub use self::lookups::{LookedUp, LookupMix};
+pub use self::library::Library;
+pub use self::lookups::LookupMix;
+pub use self::timings::Timed;
 use crate::check::Wrong;
 use crate::client::{Client, Endpoint};
 use crate::wallets::Signer;
@@ -75,6 +80,8 @@ pub struct Stream {
     /// Consecutive nonces that a sender sends at once, shuffled.
     pub turn: u16,
     pub quirks: Quirks,
+    /// Its senders ask what this library would, and sign what they are told.
+    pub library: Option<Library>,
 }
 
 /// Ways in which a stream's senders are awkward.
@@ -282,9 +289,19 @@ impl Load {
     }
 
     /// `None` if the load has no look-ups.
-    pub fn looked_up(&self, due_us: Range<u64>) -> Option<LookedUp> {
-        let threads = self.generators.iter().map(Generator::lookups);
-        (self.settings().lookups.all > 0).then(|| LookedUp::of(threads, due_us))
+    pub fn looked_up(&self, due_us: Range<u64>) -> Option<Timed> {
+        let threads = self.generators.iter().map(|it| &it.lookups().timings);
+        (self.settings().lookups.all > 0).then(|| Timed::of(threads, due_us))
+    }
+
+    /// The calls of a [`Library`], by method.
+    pub fn called(&self, ready_us: Range<u64>) -> BTreeMap<&'static str, Timed> {
+        library::timed(self.generators.iter().map(Generator::sessions), ready_us)
+    }
+
+    /// The highest block that a library was told is the head.
+    pub fn head_seen(&self) -> u64 {
+        self.generators.iter().map(|it| it.book.head_seen).max().unwrap_or(0)
     }
 
     pub fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {

@@ -50,19 +50,49 @@ impl<'a> Model<'a> {
         measured_gas: &[u32],
         block: Block,
     ) -> Outcome {
+        self.charge(payment, fee);
+        let workload = &self.world.parts[part].workload;
+        let mut effects = self.effects(part, measured_gas, block);
+        workload.apply(payment, &mut effects);
+        effects.outcome
+    }
+
+    /// All that a payment does if it runs out of gas.
+    pub fn charge(&mut self, payment: &Payment, fee: u64) {
         let sender = &mut self.accounts[payment.sender as usize];
         sender.nonce += 1;
         sender.balance -= u128::from(fee);
-        let mut effects = Effects {
+    }
+
+    /// Changes nothing.
+    pub fn would_revert(&mut self, part: usize, payment: &Payment, block: Block) -> bool {
+        let workload = &self.world.parts[part].workload;
+        let mut effects = Effects { undo: Some(Vec::new()), ..self.effects(part, &[], block) };
+        workload.apply(payment, &mut effects);
+        for (table, row, before) in effects.undo.into_iter().flatten().rev() {
+            match before {
+                Some(word) => effects.written[table].insert(row, word),
+                None => effects.written[table].remove(&row),
+            };
+        }
+        effects.outcome.reverted
+    }
+
+    fn effects<'b>(
+        &'b mut self,
+        part: usize,
+        measured_gas: &'b [u32],
+        block: Block,
+    ) -> Effects<'b> {
+        Effects {
             tables: &self.world.parts[part].tables,
             written: &mut self.written[part],
             accounts: &mut self.accounts,
             measured_gas,
             block,
             outcome: Outcome::default(),
-        };
-        self.world.parts[part].workload.apply(payment, &mut effects);
-        effects.outcome
+            undo: None,
+        }
     }
 
     /// Each table, with the rows written in it.
@@ -79,6 +109,8 @@ pub struct Effects<'a> {
     measured_gas: &'a [u32],
     block: Block,
     outcome: Outcome,
+    /// In a trial: each table and row that is written, and what was there. No coin moves.
+    undo: Option<Vec<(usize, u64, Option<Word>)>>,
 }
 
 /// What a contract can learn of the block that it runs in.
@@ -116,6 +148,9 @@ impl Effects<'_> {
     }
 
     pub(crate) fn edit(&mut self, table: usize, row: u64) -> &mut Word {
+        if let Some(undo) = &mut self.undo {
+            undo.push((table, row, self.written[table].get(&row).copied()));
+        }
         self.written[table].entry(row).or_insert_with(|| (self.tables[table].initial)(row))
     }
 
@@ -135,18 +170,22 @@ impl Effects<'_> {
     }
 
     pub(crate) fn set_whole(&mut self, table: usize, row: u64, value: U256) {
-        self.written[table].insert(row, value.into_limbs());
+        *self.edit(table, row) = value.into_limbs();
     }
 
     /// A contract pays a wallet in the native coin.
     pub(crate) fn receive(&mut self, wallet: u32, amount: u64) {
-        self.accounts[wallet as usize].balance += u128::from(amount);
+        if self.undo.is_none() {
+            self.accounts[wallet as usize].balance += u128::from(amount);
+        }
     }
 
     /// Moves the native coin between wallets.
     pub(crate) fn send(&mut self, from: u32, to: u32, amount: u64) {
-        self.accounts[from as usize].balance -= u128::from(amount);
-        self.accounts[to as usize].balance += u128::from(amount);
+        if self.undo.is_none() {
+            self.accounts[from as usize].balance -= u128::from(amount);
+        }
+        self.receive(to, amount);
     }
 
     pub(crate) fn log(&mut self, contract: Address, topics: &[B256], data: &[u64]) {
