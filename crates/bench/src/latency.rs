@@ -9,6 +9,8 @@ use crate::load::{Fate, Load, Record, SECOND_US, Stream};
 
 /// The p99 that a rate must keep.
 pub(crate) const P99_LIMIT_MS: f64 = 100.0;
+const SLOW_P99_MS: f64 = 250.0;
+const USUAL_TIMES_MAX: f64 = 1.2;
 
 /// What became of the payments that fell due in a span of time.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -23,6 +25,11 @@ pub(crate) struct Outcomes {
     pub resubmitted: usize,
     /// Further tries, each made to close a gap in a sender's nonces. They are not among the offered.
     pub resent: usize,
+    /// Of all tries, first or further: those sent within the span, those that got no verdict in time, and
+    /// those that were refused and were their payment's last.
+    pub tries_per_second: f64,
+    pub timed_out: usize,
+    pub abandoned: usize,
     /// Among the receipted, as far as their receipts have been read.
     pub reverted: usize,
     /// Receipts that arrived within the span, whenever they fell due.
@@ -111,6 +118,12 @@ impl Outcomes {
             declined: all().filter(|it| it.fate == Fate::Declined).count(),
             resubmitted: count(|it| it.resubmitted),
             resent: tries().count() - offered,
+            tries_per_second: tries()
+                .filter(|it| it.sent.is_some_and(|it| it.0 < span_us.end))
+                .count() as f64
+                / ((span_us.end - span_us.start) as f64 / SECOND_US as f64),
+            timed_out: tries().filter(|it| it.fate == Fate::Lost).count(),
+            abandoned: tries().filter(|it| it.fate == Fate::Refused && !it.resent).count(),
             reverted: count(|it| it.inclusion.is_some_and(|it| it.outcome.reverted)),
             receipts_per_second: (arrived as u64 * SECOND_US / (span_us.end - span_us.start))
                 as f64,
@@ -178,6 +191,37 @@ impl Failover {
             pause_ms: pause_ms(load, &span_us),
             shut_out_ms: longest_gap_ms(served.map(|it| it.due_us), &span_us),
             recovery_ms: recovered_us.map_or(f64::INFINITY, |at| (at - span_us.start) as f64 / 1e3),
+        }
+    }
+}
+
+/// What clients saw from the end of an overload, or from the start of a fault, to the end of the load.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Aftermath {
+    /// The steady phase's, before that.
+    pub usual_p99_ms: f64,
+    /// Until three seconds in a row had p99 within [`USUAL_TIMES_MAX`] of that, or within 100 ms.
+    pub usual_again_ms: f64,
+    /// Earlier payments that were receipted only afterwards.
+    pub backlog: usize,
+    /// Those with p99 over 250 ms.
+    pub slow_seconds: usize,
+}
+
+impl Aftermath {
+    pub fn of(load: &Load, calm_us: Range<u64>, span_us: Range<u64>) -> Self {
+        let p99_ms = |span_us| Outcomes::of(load, Stream::is_main, span_us).p99_ms;
+        let usual_p99_ms = p99_ms(calm_us);
+        let limit_ms = (USUAL_TIMES_MAX * usual_p99_ms).clamp(P99_LIMIT_MS, f64::MAX);
+        let starts_us = span_us.clone().step_by(SECOND_US as usize);
+        let seconds = Vec::from_iter(starts_us.map(|at| p99_ms(at..at + SECOND_US)));
+        let usual_again = seconds.windows(3).position(|it| it.iter().all(|&ms| ms <= limit_ms));
+        let late = arrivals(load, span_us.start..u64::MAX);
+        Self {
+            usual_p99_ms,
+            usual_again_ms: usual_again.map_or(f64::INFINITY, |second| 1e3 * second as f64),
+            backlog: late.filter(|it| it.first_due_us < span_us.start).count(),
+            slow_seconds: seconds.iter().filter(|&&ms| ms > SLOW_P99_MS).count(),
         }
     }
 }

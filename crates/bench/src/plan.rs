@@ -184,7 +184,8 @@ fn streams(options: &Options, world: &World) -> Vec<Stream> {
     let mut streams = Vec::new();
     for of in options.main_workloads() {
         let pace = Pace::Main { of, share: 1.0 / of.parts().len() as f64 };
-        let quirks = Quirks { gas_limit: options.gas_limit, ..Quirks::default() };
+        let quirks =
+            Quirks { gas_limit: options.gas_limit, tries: options.tries, ..Quirks::default() };
         streams.extend(of.parts().into_iter().map(|kind| stream(of, kind, pace, None, quirks)));
     }
     if let Some(beside) = options.beside {

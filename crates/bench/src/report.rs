@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::check::Checked;
 use crate::costs::Costs;
 use crate::hardship::Response;
-use crate::latency::{Failover, Outcomes};
+use crate::latency::{Aftermath, Failover, Outcomes};
 use crate::load::Timed;
 use crate::reads::Tally;
 use crate::transfers::{Heard, Pages};
@@ -34,6 +34,8 @@ pub(crate) struct Report {
     /// The measured phases, or the steps of a search or sweep.
     pub phases: Vec<Span>,
     pub failover: Option<Failover>,
+    /// From the end of `--overload`, or from `--kill-at` or `--pause-at`.
+    pub aftermath: Option<Aftermath>,
     /// How long some node was away in an `--outage`. `failover` is from when all were back.
     pub outage_ms: Option<f64>,
     /// From emptying a follower until it served again, if it did so under the load.
@@ -121,7 +123,9 @@ impl fmt::Display for Outcomes {
                 out,
                 "; of {offered}: {refused} refused (after p50 {refused_p50_ms:.1}, p99 \
                  {refused_p99_ms:.1}), {lost} lost, {unsent} unsent, {resubmitted} resubmitted, \
-                 {resent} more tries; receipted p99 {receipted_p99_ms:.1}"
+                 {resent} more tries; receipted p99 {receipted_p99_ms:.1}; of {:.0} tries/s, {} timed \
+                 out and {} were given up",
+                self.tries_per_second, self.timed_out, self.abandoned,
             )?;
         }
         Ok(())
@@ -210,6 +214,15 @@ impl fmt::Display for Report {
                 out,
                 "  after {event}: a pause of {pause_ms:.0} ms, new payments shut out for \
                  {shut_out_ms:.0} ms, p99 back in {recovery_ms:.0} ms"
+            )?;
+        }
+        if let Some(Aftermath { usual_p99_ms, usual_again_ms, backlog, slow_seconds }) =
+            self.aftermath
+        {
+            writeln!(
+                out,
+                "  afterwards: about the usual p99 of {usual_p99_ms:.0} ms again in {usual_again_ms:.0} \
+                 ms, {slow_seconds} seconds with p99 over 250 ms, a backlog of {backlog}"
             )?;
         }
         if let Some(seconds) = self.rejoin_seconds {

@@ -13,10 +13,10 @@ use crate::client::{Client, Endpoint};
 use crate::cluster::{self, Cluster, Node, Role};
 use crate::costs::{Costs, Probe, Sample};
 use crate::hardship::{Hardship, Response};
-use crate::latency::{Failover, Outcomes, P99_LIMIT_MS, arrivals};
+use crate::latency::{Aftermath, Failover, Outcomes, P99_LIMIT_MS, arrivals};
 use crate::load::{Confirm, Fate, Load, Pace, Phase, SECOND_US, Stream};
 use crate::model::Saved;
-use crate::network::Proxies;
+use crate::network::{Proxies, SITES};
 use crate::outage::{Fault, Outage, Watch};
 use crate::reads::{Readers, Target};
 use crate::rejoin::Rejoin;
@@ -156,6 +156,9 @@ struct Run<'a> {
     phases: Vec<Span>,
     series: Vec<Span>,
     failover: Option<Failover>,
+    aftermath: Option<Aftermath>,
+    /// Meanwhile no node is killed or paused at a set second.
+    is_searching: bool,
     rejoin: Option<Rejoin>,
     outage: Option<&'a Outage>,
     outage_ms: Option<f64>,
@@ -217,6 +220,8 @@ impl<'a> Run<'a> {
             phases,
             series,
             failover: None,
+            aftermath: None,
+            is_searching: false,
             rejoin,
             outage,
             outage_ms: None,
@@ -241,19 +246,32 @@ impl<'a> Run<'a> {
             self.fill_cache()?;
         }
         let mut highest_rate = options.capacity.map(f64::from);
-        if options.search || options.overload && options.capacity.is_none() {
+        let needs_capacity = options.overload || options.of_capacity.is_some();
+        if options.search || needs_capacity && options.capacity.is_none() {
+            self.is_searching = true;
             highest_rate = self.search()?;
+            self.is_searching = false;
         }
+        let rate = match options.of_capacity {
+            Some(percent) => {
+                let capacity =
+                    highest_rate.context("no rate kept p99 within 100 ms: give --capacity")?;
+                capacity * f64::from(percent) / 100.0
+            }
+            None => options.rate.into(),
+        };
         if options.overload {
             self.overload(highest_rate.unwrap_or(options.rate.into()))?;
+        } else if let Some(seconds) = options.ramp {
+            self.ramp(rate, seconds)?;
         } else if options.outage.is_some() {
-            let (workload, rate) = (options.workload, options.rate.into());
+            let workload = options.workload;
             let phase = |name, seconds| Phase { name, workload, rate, seconds };
             let (away, back) =
                 (phase("outage", options.outage_seconds), phase("return", RETURN_SECONDS));
             self.offer(rate, [away, back, phase("recovered", options.seconds)])?;
         } else if options.starve {
-            let (workload, rate) = (options.workload, options.rate.into());
+            let workload = options.workload;
             let phase = |name, seconds| Phase { name, workload, rate, seconds };
             self.offer(rate, [phase("starved", options.seconds), phase("fed", FED_SECONDS)])?;
         } else if !options.search && options.sweep.is_empty() {
@@ -269,7 +287,7 @@ impl<'a> Run<'a> {
                 rate: step.rate.into(),
                 seconds: options.seconds,
             });
-            self.offer(options.rate.into(), burst.into_iter().chain(then))?;
+            self.offer(rate, burst.into_iter().chain(then))?;
         }
         for &rate in &options.sweep {
             if self.offer(rate.into(), None)? > SWEEP_P99_MAX_MS {
@@ -316,6 +334,7 @@ impl<'a> Run<'a> {
             series: self.series,
             phases: self.phases,
             failover: self.failover,
+            aftermath: self.aftermath,
             outage_ms: self.outage_ms,
             rejoin_seconds: self.rejoin.and_then(|rejoin| rejoin.seconds),
             errors: self.load.errors(),
@@ -372,19 +391,46 @@ impl<'a> Run<'a> {
         Ok(held)
     }
 
-    /// Offers twice `capacity`, between two spells of a rate that is easy to carry.
+    /// Offers several times `capacity`, between two spells of a rate that is easy to carry.
     fn overload(&mut self, capacity: f64) -> Result<()> {
-        let Options { workload, seconds, burst_seconds, rate, .. } = *self.options;
+        let Options { workload, seconds, burst_seconds, rate, times, .. } = *self.options;
         let easy = f64::from(rate).min(capacity / 2.0);
         // What was refused last cannot be served before it is sent again.
         let resend_us = self.options.manner.quirks().resend_after_us.unwrap_or(0);
         let settling = 1 + resend_us.div_ceil(SECOND_US);
         let phases = [
-            Phase { name: "overload", workload, rate: 2.0 * capacity, seconds: burst_seconds },
+            Phase {
+                name: "overload",
+                workload,
+                rate: f64::from(times) * capacity,
+                seconds: burst_seconds,
+            },
             Phase { name: "settling", workload, rate: easy, seconds: settling },
             Phase { name: "recovered", workload, rate: easy, seconds },
         ];
         self.offer(easy, phases).map(drop)
+    }
+
+    /// After a restart, offers a tenth of `peak`, and then more in each of `seconds`.
+    fn ramp(&mut self, peak: f64, seconds: u64) -> Result<()> {
+        if let Some(cluster) = self.cluster.as_mut() {
+            Outage::Restart.begin(cluster)?;
+            Outage::Restart.end(cluster)?;
+            cluster.leader()?;
+            let nodes = cluster.nodes.iter().map(|it| (&it.endpoint, Some(it.pid)));
+            self.probe = Probe::new(nodes);
+            if self.options.budget {
+                self.probe.read_machines(&self.nodes, None)?;
+            }
+            self.follow_the_lead()?;
+        }
+        let (workload, low) = (self.options.workload, peak / 10.0);
+        let step = |nth: u64| {
+            let rate = low + (peak - low) * nth as f64 / (seconds + 1) as f64;
+            Phase { name: "ramp", workload, rate, seconds: 1 }
+        };
+        let top = Phase { name: "peak", workload, rate: peak, seconds: self.options.seconds };
+        self.offer(low, (1..=seconds).map(step).chain([top])).map(drop)
     }
 
     /// The lead often moves to a fitter machine while the cache fills. The old leader then takes the new one's clients.
@@ -417,7 +463,10 @@ impl<'a> Run<'a> {
         phases.extend(options.reads.iter().map(|read| read_phase(read.name())));
         let readers = self.readers()?;
         let seconds: u64 = phases.iter().map(|phase| phase.seconds).sum();
-        let kill_second = options.kill_at.map(|second| options.warm_up.saturating_add(second));
+        let timed = |second: Option<u64>| {
+            second.filter(|_| !self.is_searching).map(|it| options.warm_up.saturating_add(it))
+        };
+        let (kill_second, pause_at) = (timed(options.kill_at), timed(options.pause_at));
         ensure!(
             kill_second.is_none_or(|second| second < seconds),
             "--kill-at is past the load's end"
@@ -426,8 +475,8 @@ impl<'a> Run<'a> {
         let (mut samples, mut killed) = (Vec::new(), Ok(()));
         let slow_second = options.slow_at.map(|second| options.warm_up.saturating_add(second));
         let (mut stutter, mut starved, mut paused) = (None, None, Vec::new());
-        let pause_second = options.pause_at.map_or(0, |it| options.warm_up.saturating_add(it));
-        ensure!(pause_second < seconds, "--pause-at is past the load's end");
+        let pause_second = if options.pause_at.is_some() { pause_at } else { Some(0) };
+        ensure!(pause_second < Some(seconds), "--pause-at is past the load's end");
         let watch = options.outage.map(|_| Watch::start(&self.nodes));
         self.customers.statements.iter_mut().for_each(Statements::start);
         let start_us = self.load.run(&phases, |second| {
@@ -445,7 +494,7 @@ impl<'a> Run<'a> {
                 });
             }
             if let Some((pauses, cluster)) = options.pause.zip(self.cluster.as_ref())
-                && second == pause_second
+                && Some(second) == pause_second
             {
                 killed = pauses.start(cluster, &self.probe.paused_us).map(|it| paused = it);
                 let frozen = paused.iter().filter(|_| pauses.is_freeze());
@@ -459,7 +508,7 @@ impl<'a> Run<'a> {
                 }
             }
             if let Some(cluster) = self.cluster.as_mut().filter(|_| Some(second) == kill_second) {
-                killed = kill(cluster, options.kill_followers);
+                killed = kill(cluster, options);
             }
             if let Some((rejoin, cluster)) = self.rejoin.as_mut().zip(self.cluster.as_mut())
                 && let Err(error) = rejoin.advance(cluster, second)
@@ -504,6 +553,15 @@ impl<'a> Run<'a> {
         let back_us = away.map(|away| (away.end - self.load.epoch()).as_micros() as u64);
         let from_us = kill_second.map(at_us).or(back_us).filter(|&it| it < at_us(seconds));
         self.failover = from_us.map(|from_us| Failover::of(&self.load, from_us..at_us(seconds)));
+        let fault = kill_second.or(pause_at);
+        let fall =
+            (options.overload && !self.is_searching).then_some(steady_end + options.burst_seconds);
+        self.aftermath = fault.or(fall).map(|from| {
+            let calm_end = from.min(steady_end);
+            let calm_start = if calm_end > options.warm_up { options.warm_up } else { 0 };
+            let calm_us = at_us(calm_start)..at_us(calm_end.max(1));
+            Aftermath::of(&self.load, calm_us, at_us(from)..at_us(seconds))
+        });
         Ok(self.phases.last().expect("just pushed").main.p99_ms)
     }
 
@@ -579,10 +637,15 @@ impl<'a> Run<'a> {
     }
 }
 
-/// Kills that many followers, or else the leader.
-fn kill(cluster: &mut Cluster, followers: Option<usize>) -> Result<()> {
+/// Kills some followers, or the leader, or its site.
+fn kill(cluster: &mut Cluster, options: &Options) -> Result<()> {
     let leader = cluster.leader()?;
-    let places = (0..cluster.nodes.len()).rev().filter(|&at| (at == leader) == followers.is_none());
-    places.take(followers.unwrap_or(1)).for_each(|place| cluster.kill(place));
+    let is_victim = |&at: &usize| match options.kill_followers {
+        Some(_) => at != leader,
+        None if options.kill_site => at % SITES.len() == leader % SITES.len(),
+        None => at == leader,
+    };
+    let places = (0..cluster.nodes.len()).rev().filter(is_victim);
+    places.take(options.kill_followers.unwrap_or(usize::MAX)).for_each(|place| cluster.kill(place));
     Ok(())
 }

@@ -231,6 +231,41 @@ fn an_outage_is_seen_and_what_was_sent_again_is_paid_once() {
 }
 
 #[test]
+fn a_payment_that_is_always_refused_is_tried_three_times_and_given_up() {
+    let report = report("--workload transfer --gas-limit 20000 --tries 3 --seconds 3");
+    let phase = &report["phases"][0];
+    let count = |name: &str| phase[name].as_u64().unwrap();
+    assert!(count("offered") > 0 && count("refused") == count("offered"), "{report}");
+    let errors = report["errors"].as_object().unwrap().values().filter_map(Value::as_u64);
+    assert_eq!(errors.sum::<u64>(), 3 * count("offered"), "{report}");
+}
+
+#[test]
+fn the_faults_at_the_peak_happen_and_every_answer_is_right() {
+    for (run, flags) in [("freezes-three", "--pause-at 1"), ("site-until", "--kill-at 1 --nodes 6")]
+    {
+        let ports = Ports::take();
+        let small = "--scenario peak --holding checkout --fill-cache 0 --capacity 250 --seconds 8";
+        let flags = format!("{small} --nodes 5 --only {run} {flags} --base-port {}", ports.base());
+        // Its conditions are of speed, which a test does not judge.
+        let output = String::from_utf8(bench(&flags).output().unwrap().stdout).unwrap();
+        let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+        let report = &report["runs"][0];
+        assert_checked(report);
+        assert!(report["elections"].as_f64() > Some(0.0), "{report}");
+        assert!(report["aftermath"]["slow_seconds"].is_number(), "{report}");
+    }
+}
+
+#[test]
+fn a_ramp_rises_from_a_tenth_to_a_share_of_the_capacity() {
+    let report = report("--of-capacity 50 --capacity 800 --ramp 2");
+    assert_checked(&report);
+    let rates = report["phases"].as_array().unwrap().iter().map(|it| it["rate"].as_f64().unwrap());
+    assert_eq!(Vec::from_iter(rates), [40.0, 160.0, 280.0, 400.0]);
+}
+
+#[test]
 fn a_missed_condition_fails_the_command() {
     let ports = Ports::take();
     // No cluster refuses anything at this rate, so the run shows nothing about overload.

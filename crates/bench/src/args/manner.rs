@@ -36,6 +36,7 @@ impl Manner {
             nonces_ahead: self.ahead,
             withheld_us: 1_000 * u64::from(self.withhold),
             resend_after_us: self.resend_after.map(|ms| 1_000 * u64::from(ms)),
+            tries: None,
             gas_limit: None,
         }
     }

@@ -18,7 +18,7 @@ pub use self::presets::Args;
 pub(crate) use self::presets::Variant;
 use crate::client::{Endpoint, EndpointParser};
 use crate::hardship::Half;
-use crate::load::{AfterRefusal, Confirm, Library, Shard};
+use crate::load::{AfterRefusal, Confirm, Library, Shard, Tries};
 use crate::network::SITES;
 use crate::outage::Fault;
 use crate::pauses::Pauses;
@@ -99,10 +99,20 @@ pub(crate) struct Options {
     /// Starting from --rate, search for the highest rate that keeps p99 within 100 ms.
     #[arg(long, conflicts_with_all = ["sweep", "burst"], help_heading = "Load")]
     pub search: bool,
-    /// Search likewise, then offer twice the rate found for --burst-seconds, then an easy rate again.
+    /// Search likewise, then offer --times the rate found for --burst-seconds, then an easy rate again.
     #[arg(long, conflicts_with_all = ["search", "sweep", "burst", "then", "reads", "kill_at", "rejoin_at"], help_heading = "Load")]
     pub overload: bool,
-    /// With --overload, skip the search and take this as its result.
+    /// How many times the capacity --overload offers.
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=100), help_heading = "Load")]
+    pub times: u32,
+    /// Search likewise, then offer this share of the rate found. Faults wait until then.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100), conflicts_with_all = ["search", "sweep", "overload", "outage", "starve", "rejoin_at", "slow_at"], value_name = "PERCENT", help_heading = "Load")]
+    pub of_capacity: Option<u32>,
+    /// Restart every node, offer a tenth of the rate, and rise to all of it in this long. With
+    /// --endpoints, restart them yourself.
+    #[arg(long, value_parser = value_parser!(u64).range(1..=60), conflicts_with_all = ["search", "sweep", "overload", "outage", "starve", "burst", "then", "reads", "sites", "leader_cores", "halve_leader"], value_name = "SECONDS", help_heading = "Load")]
+    pub ramp: Option<u64>,
+    /// With --overload or --of-capacity, skip the search and take this as its result.
     #[arg(long, value_parser = rate(), value_name = "RATE", help_heading = "Load")]
     pub capacity: Option<u32>,
     /// Offer each of these rates in turn, until p99 passes a second.
@@ -152,6 +162,9 @@ pub(crate) struct Options {
     /// What a sender that signs ahead does about a refused payment's nonce.
     #[arg(long, default_value = "fill", help_heading = "Load")]
     pub after_refusal: AfterRefusal,
+    /// Try a refused payment of the main traffic this many times in all, or `until-taken`.
+    #[arg(long, value_parser = parse_tries, value_name = "COUNT", help_heading = "Load")]
+    pub tries: Option<Tries>,
     /// The most connections, to all nodes together.
     #[arg(long, default_value_t = 16_000, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
     pub connections: u32,
@@ -211,6 +224,9 @@ pub(crate) struct Options {
     /// With --kill-at, kill this many followers instead.
     #[arg(long, requires = "kill_at", value_name = "COUNT", help_heading = "Cluster")]
     pub kill_followers: Option<usize>,
+    /// With --kill-at, kill the leader's whole site of --sites.
+    #[arg(long, requires_all = ["kill_at", "sites"], conflicts_with = "kill_followers", help_heading = "Cluster")]
+    pub kill_site: bool,
     /// From this second of the steady phase on, stop the leader's process for 140 ms in every 200.
     #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "endpoints", "search", "sweep", "overload"], value_name = "SECOND", help_heading = "Cluster")]
     pub slow_at: Option<u64>,
@@ -218,7 +234,8 @@ pub(crate) struct Options {
     /// number of ms in every so many, as in all:10/50. With 1/1 they stay stopped.
     #[arg(long, conflicts_with_all = ["kill_at", "rejoin_at", "outage", "slow_at", "halve_leader", "starve", "endpoints"], value_name = "WHO:MS/MS", help_heading = "Cluster")]
     pub pause: Option<Pauses>,
-    /// Begin --pause this many seconds after the steady phase does, instead of with the warm-up.
+    /// Begin --pause this many seconds after the steady phase does, instead of with the warm-up. With
+    /// --endpoints, do any fault yourself at that second.
     #[arg(long, value_name = "SECOND", help_heading = "Cluster")]
     pub pause_at: Option<u64>,
     /// Put the nodes in three sites in turn, and add this round trip between sites. With --endpoints,
@@ -383,6 +400,14 @@ fn parse_step(text: &str) -> Result<Step> {
     Ok(Step { workload, rate })
 }
 
+fn parse_tries(text: &str) -> Result<Tries> {
+    if text == "until-taken" {
+        return Ok(Tries::UntilTaken);
+    }
+    let count = text.parse().ok().filter(|&count| count > 0);
+    count.map(Tries::AtMost).context("expected a count from 1 to 255, or until-taken")
+}
+
 fn parse_shard(text: &str) -> Result<Shard> {
     let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
     let shard = Shard { index: index.parse()?, count: count.parse::<u16>()?.into() };
@@ -399,8 +424,8 @@ impl Options {
     /// The most payments a second that may fall due, as far as is known beforehand.
     pub fn rate_max(&self) -> u32 {
         let capacity = self.capacity.unwrap_or(SEARCH_REACH * self.rate);
-        let highest = match (self.overload, self.search) {
-            (true, _) => 2 * capacity,
+        let highest = match (self.overload, self.search || self.of_capacity.is_some()) {
+            (true, _) => capacity.saturating_mul(self.times),
             (_, true) => capacity,
             _ => self.rate,
         };

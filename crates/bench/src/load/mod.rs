@@ -58,6 +58,13 @@ pub enum AfterRefusal {
     Strand,
 }
 
+/// How often a sender tries a payment that is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tries {
+    AtMost(u8),
+    UntilTaken,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Pace {
     /// This share of the rate, in the phases whose workload is `of`.
@@ -99,6 +106,8 @@ pub struct Quirks {
     pub withheld_us: u64,
     /// A refused payment keeps its nonce, and is sent again after this long.
     pub resend_after_us: Option<u64>,
+    /// The same, with a wait that grows, for the main traffic.
+    pub tries: Option<Tries>,
     /// Instead of the workload's own.
     pub gas_limit: Option<u64>,
 }
@@ -243,7 +252,11 @@ impl Load {
             let own = |phase, stream: &Stream| stream.rate(phase) * settings.share(stream, thread);
             let rate = |phase| settings.streams.iter().map(|it| own(phase, it)).sum::<f64>();
             let payments: f64 = phases.iter().map(|it| rate(it) * it.seconds as f64).sum();
-            generator.book.records.reserve((1.5 * payments) as usize);
+            let is_persistent = settings.streams.iter().any(|it| it.quirks.tries.is_some());
+            let records_each = if is_persistent { 3.5 } else { 1.5 };
+            generator.book.records.reserve((records_each * payments) as usize);
+            let peak = phases.iter().map(rate).fold(0.0, f64::max);
+            generator.book.held_max = if is_persistent { peak.ceil() as usize } else { usize::MAX };
         }
         let start_us = self.shared.now_us();
         std::thread::scope(|scope| {

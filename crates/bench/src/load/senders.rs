@@ -28,6 +28,8 @@ struct Sender {
     /// The first that it has not used.
     nonce: u32,
     undecided: u32,
+    /// Its refused payments that wait for their next try. Meanwhile it begins no other.
+    held: u32,
     /// Of the undecided payments. Two streams never wait on one sender's nonces.
     stream: u8,
     /// It is one of a stream's few busy senders, and so no part of the crowd.
@@ -50,6 +52,7 @@ impl Roster {
         let sender = |nonce: &Option<u32>| Sender {
             nonce: nonce.unwrap_or(0),
             undecided: 0,
+            held: 0,
             stream: 0,
             reserved: false,
             standing: if nonce.is_some() { Standing::Good } else { Standing::Retired },
@@ -134,6 +137,14 @@ impl Roster {
         is_gap
     }
 
+    pub fn hold(&mut self, wallet: u32) {
+        self.sender(wallet).held += 1;
+    }
+
+    pub fn release(&mut self, wallet: u32) {
+        self.sender(wallet).held -= 1;
+    }
+
     pub fn strand(&mut self, wallet: u32) {
         self.sender(wallet).standing = Standing::Stranded;
     }
@@ -159,7 +170,7 @@ impl Roster {
 impl Sender {
     fn is_free(&self, ahead_in: Option<u8>) -> bool {
         let may_send = self.undecided == 0 || ahead_in == Some(self.stream);
-        may_send && !self.reserved && self.standing != Standing::Retired
+        may_send && self.held == 0 && !self.reserved && self.standing != Standing::Retired
     }
 }
 

@@ -3,6 +3,7 @@
 mod hints;
 mod machines;
 mod neighbours;
+mod peaks;
 mod traffic;
 
 use std::fmt;
@@ -56,6 +57,10 @@ pub(crate) enum Scenario {
     Noisy,
     /// Three sites, 30 ms apart.
     Sites,
+    /// Twice the capacity in single calls, and ten times in batches, from senders that try again.
+    Surge,
+    /// Near the capacity: the leader dies, freezes or slows, a site is lost, a step from idle, one busy key.
+    Peak,
     /// Thousands of nonces arrive out of order, over few connections.
     Disorder,
     /// A bank sends again what an overload refused, after a short or a long delay.
@@ -91,14 +96,20 @@ impl Scenario {
         matches!(self, Self::Starved | Self::Fittest | Self::Noisy | Self::Sites)
     }
 
+    fn is_about_peaks(self) -> bool {
+        matches!(self, Self::Surge | Self::Peak)
+    }
+
     fn is_about_neighbours(self) -> bool {
         self >= Self::Disorder
     }
 
-    /// The traffic's scenarios share one state, so that one chain can serve them all.
+    /// The traffic's other scenarios share one state, so that one chain can serve them all.
     pub fn state(self, quillmark: bool) -> &'static str {
         match (self.is_about_hints(), quillmark) {
             (true, _) => "",
+            // A wallet that waits to try again sends nothing else, so an overload takes many.
+            (false, false) if self == Self::Surge => "--size 1GB --wallets 500000",
             (false, false) => "--holding mix,pay,burdens,awkward --size 1GB --wallets 75000",
             (false, true) => "--holding mix,pay,burdens,awkward --size 21GB",
         }
@@ -111,6 +122,7 @@ impl Scenario {
             true => hints::add_runs(self, &mut runs),
             false if self.is_about_neighbours() => neighbours::add_runs(self, &mut runs),
             false if self.is_about_machines() => machines::add_runs(self, &mut runs),
+            false if self.is_about_peaks() => peaks::add_runs(self, &mut runs),
             false => traffic::add_runs(self, &mut runs),
         }
         runs.0
@@ -127,6 +139,7 @@ impl Scenario {
                 false if self.is_about_machines() => {
                     machines::judge(self, report, reports, &mut judge)
                 }
+                false if self.is_about_peaks() => peaks::judge(self, report, reports, &mut judge),
                 false => traffic::judge(self, report, &mut judge),
             }
             let unkept = report.checked.successes_not_applied as f64;

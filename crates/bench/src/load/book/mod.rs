@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256};
 
 use super::senders::Roster;
-use super::{AfterRefusal, Quirks, Shared};
+use super::{AfterRefusal, Quirks, Shared, Tries};
 use crate::check::Wrong;
 use crate::client::{Receipt, RpcError};
 use crate::model::Outcome;
@@ -17,6 +17,9 @@ use crate::world::World;
 /// The wait before a payment is sent again. It doubles each time, up to 640 ms.
 const RESEND_AFTER_US: u64 = 20_000;
 const RESEND_DOUBLINGS_MAX: u8 = 5;
+/// The same for [`Tries`], up to 800 ms.
+const TRY_AFTER_US: u64 = 100_000;
+const TRY_DOUBLINGS_MAX: u8 = 3;
 const ERROR_KINDS_MAX: usize = 32;
 /// Codes that leave the outcome open: EIP-7966's timeout, and an internal error.
 const UNKNOWN_OUTCOME: [i64; 2] = [4, -32603];
@@ -57,6 +60,8 @@ pub struct Record {
     /// Zero until it is sent.
     pub hash: B256,
     pub due_us: u64,
+    /// That of its first try.
+    pub first_due_us: u64,
     /// When it was first sent, and the place among the endpoints of the one that got it.
     pub sent: Option<(u64, u16)>,
     /// With a library, `sent` has its first call's time, and it was submitted this much later.
@@ -159,6 +164,8 @@ pub(super) struct Book {
     awaited_until_us: u64,
     /// Set while no more payments may wait for a connection.
     pub is_full: bool,
+    /// With so many payments waiting for their next try, new ones are unsent.
+    pub held_max: usize,
     far_nonce_sent: bool,
     /// Times and records. Each decided record adds one at most.
     resends: BTreeSet<(u64, usize)>,
@@ -183,6 +190,7 @@ impl Book {
             oldest,
             awaited_until_us,
             is_full,
+            held_max: usize::MAX,
             far_nonce_sent,
             resends,
             head_seen: 0,
@@ -202,7 +210,7 @@ impl Book {
     /// Records a payment that has fallen due, or one that found no sender.
     pub fn open(&mut self, stream: usize, payment: Option<Payment>, due_us: u64) {
         let weight = payment.map_or(1, |it| self.shared.workload(stream).weight(&it));
-        let payment = payment.filter(|_| !self.is_full);
+        let payment = payment.filter(|_| !self.is_full && self.resends.len() < self.held_max);
         let ahead = self.shared.settings.streams[stream].quirks.nonces_ahead;
         let (stream, funded) = (stream as u8, payment.filter(|it| self.is_funded(it.sender)));
         let fills_gap = funded.is_some_and(|it| self.roster.has_gap(it.sender));
@@ -221,6 +229,7 @@ impl Book {
             ordinal: self.records.len() as u32,
             hash: B256::ZERO,
             due_us,
+            first_due_us: due_us,
             sent: None,
             preparing_us: 0,
             terms: None,
@@ -244,8 +253,11 @@ impl Book {
     /// Records the next resend, unless its nonce is no longer a gap.
     pub fn resend(&mut self) {
         let Some((due_us, id)) = self.resends.pop_first() else { return };
-        let keeps_nonce = self.quirks(id).resend_after_us.is_some();
+        let (keeps_nonce, tries) = (self.keeps_nonce(id), self.quirks(id).tries);
         let earlier = &mut self.records[id];
+        if keeps_nonce && tries.is_some() {
+            self.roster.release(earlier.payment.sender);
+        }
         let in_doubt = earlier.fate == Fate::Lost;
         let needed = match in_doubt {
             true => earlier.inclusion.is_none(),
@@ -352,8 +364,15 @@ impl Book {
         match fate {
             Fate::Pending => unreachable!("that is no decision"),
             Fate::Receipted => self.roster.settle(sender),
-            Fate::Refused if self.quirks(id).resend_after_us.is_some() => {
+            Fate::Refused if self.keeps_nonce(id) => {
+                if self.quirks(id).tries.is_some() {
+                    self.roster.hold(sender);
+                }
                 self.plan_resend(id, now_us);
+            }
+            // It has given up. Any later nonces wait for its next payment.
+            Fate::Refused if self.quirks(id).tries.is_some() => {
+                _ = self.roster.free(sender, nonce, id)
             }
             _ if self.signs_ahead(id) && !self.fills_gaps(id) => {
                 self.roster.settle(sender);
@@ -369,6 +388,17 @@ impl Book {
         }
     }
 
+    /// Whether it was refused, and is to be tried again.
+    fn keeps_nonce(&self, id: usize) -> bool {
+        let (record, quirks) = (&self.records[id], self.quirks(id));
+        record.fate == Fate::Refused
+            && match quirks.tries {
+                Some(Tries::AtMost(tries)) => record.earlier_tries < tries - 1,
+                Some(Tries::UntilTaken) => true,
+                None => quirks.resend_after_us.is_some(),
+            }
+    }
+
     fn signs_ahead(&self, id: usize) -> bool {
         let stream = usize::from(self.records[id].stream);
         self.shared.settings.streams[stream].senders != Senders::Waiting
@@ -379,8 +409,11 @@ impl Book {
     }
 
     fn plan_resend(&mut self, id: usize, now_us: u64) {
-        let doublings = self.records[id].earlier_tries.min(RESEND_DOUBLINGS_MAX);
-        let wait_us = self.quirks(id).resend_after_us.unwrap_or(RESEND_AFTER_US << doublings);
+        let (tries, quirks) = (self.records[id].earlier_tries, self.quirks(id));
+        let wait_us = quirks.resend_after_us.unwrap_or(match quirks.tries {
+            Some(_) => TRY_AFTER_US << tries.min(TRY_DOUBLINGS_MAX),
+            None => RESEND_AFTER_US << tries.min(RESEND_DOUBLINGS_MAX),
+        });
         self.resends.insert((now_us + wait_us, id));
     }
 
@@ -403,49 +436,5 @@ impl Book {
     }
 }
 
-#[test]
-fn a_payment_that_was_sent_as_its_time_ran_out_still_has_its_refusal_noted() {
-    use std::time::{Duration, Instant};
-
-    use super::{Confirm, Pace, SECOND_US, Settings, Shard, Stream};
-    use crate::wallets::Signer;
-    use crate::workload::Kind;
-    use crate::world::Recipe;
-
-    let recipe = Recipe { workloads: vec![Kind::Transfer], wallets: 2, slots: 0, seed: 1 };
-    let (world, pace) = (Arc::new(World::new(recipe)), Pace::Beside { rate: 1.0 });
-    let (senders, quirks) = (Senders::Waiting, Quirks::default());
-    let settings = Settings {
-        endpoints: Vec::new(),
-        streams: vec![Stream { part: 0, method: 0, pace, senders, turn: 1, quirks, library: None }],
-        confirm: Confirm::Sync,
-        first_deadline_ms: None,
-        after_refusal: AfterRefusal::Fill,
-        batch_calls_max: 1,
-        alone_one_in: None,
-        connections_max: 1,
-        websocket: false,
-        is_balanced: false,
-        queued_max: usize::MAX,
-        lookups: Default::default(),
-        timeout: Duration::from_secs(15),
-        threads: 1,
-        shard: Shard { index: 0, count: 1 },
-        seed: 1,
-        first_nonces: vec![Some(0); 2],
-    };
-    let signer = Signer::new(&world.wallets, 1);
-    let mut book =
-        Book::new(Arc::new(Shared { world, signer, settings, epoch: Instant::now() }), 0);
-    for sender in 0..2 {
-        book.open(0, Some(Payment { sender, ..Payment::default() }), 0);
-        let record = &mut book.records[sender as usize];
-        (record.sent, record.hash) = (Some((14 * SECOND_US, 0)), B256::repeat_byte(1));
-    }
-    assert!(book.expire(15 * SECOND_US), "their verdicts are awaited");
-    let full = RpcError { code: -32005, message: "txpool is full".into(), data: ().into() };
-    book.fail(0, &full, 16 * SECOND_US);
-    assert!(!book.expire(29 * SECOND_US));
-    let ends = book.records.iter().map(|it| (it.is_undecided(), it.refused_late));
-    assert!(ends.eq([(true, true), (true, false)]));
-}
+#[cfg(test)]
+mod tests;
