@@ -54,6 +54,8 @@ pub(crate) struct Outcomes {
     /// Among receipted payments only.
     pub receipted_p99_ms: f64,
     pub receipted_mean_ms: f64,
+    /// The longest wait for a receipt or a refusal.
+    pub verdict_max_ms: f64,
     /// From falling due to being refused. With `--alone`, only of the payments that went alone.
     pub refused_p50_ms: f64,
     pub refused_p99_ms: f64,
@@ -138,6 +140,10 @@ impl Outcomes {
             receipted_mean_ms: receipted.iter().sum::<u64>() as f64 / 1e3 / receipted.len() as f64,
             send_delay_p99_ms: quantile_ms(&delays, delays.len(), 0.99),
             receipted_p99_ms: quantile_ms(&receipted, receipted.len(), 0.99),
+            verdict_max_ms: due()
+                .filter(|it| matches!(it.fate, Fate::Receipted | Fate::Refused))
+                .map(|it| it.latency_us() as f64 / 1e3)
+                .fold(0.0, f64::max),
             refused_p50_ms: quantile_ms(&refused, refused.len(), 0.5),
             refused_p99_ms: quantile_ms(&refused, refused.len(), 0.99),
             refused_max_ms: quantile_ms(&refused, refused.len(), 1.0),

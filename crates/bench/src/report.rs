@@ -31,6 +31,8 @@ pub(crate) struct Report {
     /// One for each second, the warm-up's included, if they were asked for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub series: Vec<Span>,
+    /// The last warm-up, which has the onset of the load.
+    pub onset: Option<Outcomes>,
     /// The measured phases, or the steps of a search or sweep.
     pub phases: Vec<Span>,
     pub failover: Option<Failover>,
@@ -207,6 +209,13 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         for second in &self.series {
             writeln!(out, "  second {}, {:.0}/s: {}", second.name, second.rate, second.main)?;
+        }
+        if let Some(onset) = self.onset.as_ref().filter(|it| it.receipted < it.offered) {
+            writeln!(
+                out,
+                "  in the warm-up: {onset}; the longest wait {:.0}",
+                onset.verdict_max_ms
+            )?;
         }
         if let Some(Failover { pause_ms, shut_out_ms, recovery_ms }) = self.failover {
             let event = self.outage_ms.map_or("the kill".into(), |it| format!("{it:.0} ms away"));

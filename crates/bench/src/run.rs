@@ -156,6 +156,7 @@ struct Run<'a> {
     phases: Vec<Span>,
     series: Vec<Span>,
     failover: Option<Failover>,
+    onset: Option<Outcomes>,
     aftermath: Option<Aftermath>,
     /// Meanwhile no node is killed or paused at a set second.
     is_searching: bool,
@@ -220,6 +221,7 @@ impl<'a> Run<'a> {
             phases,
             series,
             failover: None,
+            onset: None,
             aftermath: None,
             is_searching: false,
             rejoin,
@@ -332,6 +334,7 @@ impl<'a> Run<'a> {
             receipts_per_second: headline.receipts_per_second,
             p99_ms: headline.p99_ms,
             series: self.series,
+            onset: self.onset,
             phases: self.phases,
             failover: self.failover,
             aftermath: self.aftermath,
@@ -528,6 +531,8 @@ impl<'a> Run<'a> {
         let tallies = readers.finish();
 
         let at_us = |second: u64| start_us + second * SECOND_US;
+        let onset_us = Some(start_us..at_us(options.warm_up)).filter(|it| !it.is_empty());
+        self.onset = onset_us.map(|span_us| Outcomes::of(&self.load, Stream::is_main, span_us));
         let mut first = 0;
         for (number, phase) in phases.iter().enumerate() {
             let span = |name: String, first: u64, seconds: u64| {

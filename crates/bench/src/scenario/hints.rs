@@ -12,6 +12,8 @@ const SATURATED_PAY: &str = "--workload pay --disk gp3 --rate 50000";
 const SATURATED_CHECKOUT: &str = "--workload checkout --disk gp3 --rate 23000";
 /// As an overload begins, a batch's receipts wait up to 8 s for its last call. They must not be counted later.
 const PAST_THE_ONSET: &str = "--warm-up 18";
+/// A payer is to have a yes or a no by then.
+const VERDICT_MS: f64 = 5_000.0;
 /// Begins the names of the runs that repeat others on `checkout`, and that are compared among themselves.
 const CHECKOUT: &str = "checkout-";
 /// And of those that repeat others without programs. Only then does the leader follow a hint's keys.
@@ -207,14 +209,25 @@ pub(super) fn judge(scenario: Scenario, report: &Report, reports: &[Report], jud
         }
         Scenario::HintFaults => {
             for (name, share) in [("honest/self", 0.9), ("honest/off", 1.0)] {
-                if let Some(rival) = rival(name) {
-                    let what = format!("receipts a second, against {}", rival.name);
+                let Some(rival) = rival(name) else { continue };
+                let what = format!("receipts a second, against {}", rival.name);
+                judge.at_least(&what, main.receipts_per_second, share * rival.receipts_per_second);
+                if let Some((own, other)) = report.onset.as_ref().zip(rival.onset.as_ref()) {
+                    let least = share * other.receipts_per_second;
                     judge.at_least(
-                        &what,
-                        main.receipts_per_second,
-                        share * rival.receipts_per_second,
+                        &format!("{what}, in the onset"),
+                        own.receipts_per_second,
+                        least,
                     );
                 }
+            }
+            if let Some(onset) = &report.onset {
+                judge.at_most(
+                    "the longest wait in the onset, ms",
+                    onset.verdict_max_ms,
+                    VERDICT_MS,
+                );
+                judge.at_most("calls with no answer in the onset", onset.timed_out as f64, 0.0);
             }
         }
         Scenario::Hot => {
