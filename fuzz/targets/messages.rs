@@ -27,7 +27,7 @@ fn apply_orders(bytes: &Bytes) {
     assert_eq!(Wire::from_bytes(&state.to_bytes()), Ok(state));
 }
 
-const DECODERS: [fn(&Bytes); 17] = [
+const DECODERS: [fn(&Bytes); 18] = [
     check::<Key>,
     check::<Value>,
     check::<forewarn_protocol::Forward>,
@@ -45,6 +45,7 @@ const DECODERS: [fn(&Bytes); 17] = [
     check::<forewarn_protocol::Hint>,
     |bytes| drop(tagged::read::<forewarn_consensus::LogShape>(&mut Reader::new(bytes))),
     forewarn_rejoin::decode_each,
+    check::<forewarn_state::Claim>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

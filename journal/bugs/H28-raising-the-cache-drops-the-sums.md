@@ -5,4 +5,4 @@ The state tester followed the remedy for `cache-too-small`, and ran `restart`. E
 A start refused a file with under half the wanted buckets. It now keeps any whose buckets are small enough to use.
 Making `restart` wait for sums was rejected, since a scan takes hours at full size.
 
-**Test:** `saved_sums_that_still_fit_outlast_a_larger_cache`. **Cost:** a larger cache gives smaller buckets only once the state outgrows the old ones, or the file is deleted.
+**Test:** `saved_sums_that_still_fit_outlast_a_larger_cache`. **Cost:** a larger cache gave smaller buckets only once the state outgrew the old ones, until [H33](H33-outgrown-sums-end-every-nodes-witnesses.md) was fixed.

@@ -130,6 +130,7 @@ impl Replica {
             timekeeper.clone(),
             vitals.clone(),
             node.remembered.clone(),
+            ledger.state().clone(),
         )?;
         let consensus = replication.clone();
         site.serve(ledger.clone(), &reader, move || {

@@ -54,8 +54,10 @@ pub use crate::report::Usage;
 use crate::shelf::Shelf;
 pub use crate::simulated::Simulated;
 use crate::sums::Sums;
+use crate::sums::growth::Growth;
 pub use crate::sums::pace::Urgency;
 pub use crate::sums::scan::save_first_sums;
+pub use crate::sums::turns::{Claim, Turns};
 pub use crate::sums::upkeep::{History, Roots, Witnessing};
 
 /// The store gets one part in this many of the cache's memory.
@@ -100,6 +102,7 @@ struct Inner<B> {
     helper: OnceLock<Option<Helper>>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
+    growth: Growth,
     totals: Totals,
     capacity: Mutex<Capacity>,
     bytes_gauge: Gauge,
@@ -177,6 +180,7 @@ impl<B: Backing> State<B> {
             applying,
             helper: OnceLock::new(),
             sums,
+            growth: Growth::default(),
             totals,
             capacity,
             bytes_gauge,
@@ -266,6 +270,7 @@ impl<B: Backing> State<B> {
         let is_large = writes.len() >= SHARED_OUT_WRITES_MIN;
         let helper = is_large.then(|| self.0.helper.get_or_init(start).as_ref()).flatten();
         sums.apply_in_pieces(block, writes, helper, |piece| self.write_entries(piece));
+        self.0.growth.finer().inspect(|it| it.apply_in_pieces(block, writes, helper, drop));
     }
 
     fn write_entries(&self, writes: &[Write]) {
@@ -297,6 +302,7 @@ impl<B: Backing> State<B> {
             (self.entry_bytes()
                 + self.0.checksums.bytes()
                 + sums_bytes
+                + self.0.growth.finer().map_or(0, |it| it.bytes())
                 + self.0.store.memory_bytes()) as f64,
         );
     }
@@ -312,9 +318,9 @@ impl<B: Backing> State<B> {
         self.0.capacity.lock().alarm(Moment::now().steady_ms, state_bytes)
     }
 
-    /// The block whose state root was not what the scan that built the sums found.
+    /// The block whose state root was not what the last scan for sums found.
     pub fn root_mismatch(&self) -> Option<u64> {
-        self.complete_sums()?.mismatch()
+        self.0.growth.mismatch().or(self.complete_sums()?.mismatch())
     }
 
     pub fn usage(&self) -> Usage {
@@ -337,8 +343,8 @@ impl<B: Backing> State<B> {
         self.complete_sums().inspect(|sums| sums.remake());
     }
 
-    /// The buckets that this node can check witnesses of, by their bits. `None` until it can. Asking
-    /// is also how a state that has outgrown them comes to get more.
+    /// The buckets that this node can check witnesses of, by their bits. `None` until it can, and
+    /// while they are too large.
     pub fn bucket_bits(&self) -> Option<u8> {
         let sums = self.0.sums.as_ref()?.read();
         (sums.is_complete() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())

@@ -52,6 +52,17 @@ impl State<Simulated> {
         state.apply(Position::default(), &Vec::from_iter(writes)).expect("it never fails");
         state
     }
+
+    /// Begins sums of 2^`bits` buckets beside the present ones. The result ends their scan, and puts them in place.
+    pub fn begin_finer_sums(&self, bits: u8, seed: u64) -> impl FnOnce() + use<> {
+        let finer = Arc::new(Sums::new(u128::from(seed).to_le_bytes(), Salt::default(), bits, 0));
+        self.0.begin_finer(&finer);
+        let (state, values) = (self.clone(), self.store().values.lock().clone());
+        move || {
+            finer.add_entries(values.iter().map(|((_, key), value)| (key, value)));
+            state.0.adopt_finer();
+        }
+    }
 }
 
 impl Simulated {

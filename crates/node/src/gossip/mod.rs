@@ -6,6 +6,7 @@
 //! 0 question   varint the asker's steady clock, that entry, its standing, and the report of its vitals once it has one
 //! 1 answer     varint that again, varint the Unix time, both in milliseconds, the entry last applied, and
 //!              1 if the record names the asker as long silent
+//! 2 claim      to a turn at scanning for sums: varint 0 while it waits, and then 1 more than its progress
 //! ```
 
 mod presence;
@@ -17,9 +18,10 @@ use std::time::Duration;
 
 use forewarn_peers::{Channel, Incoming, Peers};
 use forewarn_recovery::NodeRecord;
-use forewarn_replication::{DiskReport, Replication};
+use forewarn_replication::{DiskReport, Replication, Status};
+use forewarn_state::{Claim, State, Turns};
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{LogId, Moment, NodeId};
+use forewarn_types::{LogId, Members, Moment, NodeId, Versions};
 use parking_lot::Mutex;
 
 use self::presence::Presence;
@@ -35,6 +37,8 @@ pub(crate) struct Gossip {
     vitals: Arc<Vitals>,
     remembered: Arc<NodeRecord>,
     presence: Mutex<Presence>,
+    state: State,
+    turns: Mutex<Turns>,
 }
 
 impl Gossip {
@@ -45,10 +49,20 @@ impl Gossip {
         timekeeper: Arc<Timekeeper>,
         vitals: Arc<Vitals>,
         remembered: Arc<NodeRecord>,
+        state: State,
     ) -> io::Result<Arc<Self>> {
         let presence = Presence::new(peers.id()).into();
-        let gossip =
-            Arc::new(Self { peers, replication, timekeeper, vitals, remembered, presence });
+        let turns = Turns::new(peers.id(), Moment::now().steady_ms).into();
+        let gossip = Arc::new(Self {
+            peers,
+            replication,
+            timekeeper,
+            vitals,
+            remembered,
+            presence,
+            state,
+            turns,
+        });
         let (receiver, asker) = (gossip.clone(), gossip.clone());
         gossip.peers.on(Channel::Clock, move |from, incoming| receiver.receive(from, incoming));
         thread::Builder::new().name("clock".into()).spawn(move || asker.run())?;
@@ -62,15 +76,32 @@ impl Gossip {
 
     fn run(&self) {
         loop {
-            let members = self.replication.status().members;
+            let Status { members, leader, .. } = self.replication.status();
             let DiskReport { noted, applied } = self.remembered.told();
             if self.presence.lock().review(Moment::now().steady_ms, &members, applied, noted) {
                 self.remembered.hurry();
             }
             members.ids().for_each(|id| self.ask(id));
             self.timekeeper.review(&members);
+            self.claim_turn(&members, leader);
             thread::sleep(INTERVAL);
         }
+    }
+
+    fn claim_turn(&self, members: &Members, leader: Option<NodeId>) {
+        let own = self.state.sums_claim();
+        if self.turns.lock().step(Moment::now().steady_ms, own, leader) {
+            self.state.grow_sums();
+        }
+        // A replica holds up no member. Nothing is stored, so turns need not wait for the cluster's version.
+        let Some(claim) = self.state.sums_claim().filter(|_| !self.peers.is_replica()) else {
+            return;
+        };
+        let takes_claims = |id: &NodeId| {
+            self.peers.profile(*id).is_some_and(|it| it.versions.newest >= Versions::SEVENTH)
+        };
+        let others = members.ids().filter(|id| *id != self.peers.id());
+        others.filter(takes_claims).for_each(|id| self.send(id, Message::Claim(claim)));
     }
 
     fn ask(&self, peer: NodeId) {
@@ -113,6 +144,7 @@ impl Gossip {
                 self.vitals.answered(from, asked_ms);
                 self.timekeeper.hear(from, asked_ms, wall_ms, now);
             }
+            Ok(Message::Claim(claim)) => self.turns.lock().hear(now.steady_ms, from, claim),
             Err(error) => tracing::warn!(from, %error, "dropped a clock message"),
         }
     }
@@ -121,6 +153,7 @@ impl Gossip {
 enum Message {
     Question { asked_ms: u64, told: DiskReport, standing: Standing, report: Option<Report> },
     Answer { asked_ms: u64, wall_ms: u64, applied: LogId, misses: bool },
+    Claim(Claim),
 }
 
 impl Wire for Message {
@@ -140,6 +173,10 @@ impl Wire for Message {
                 applied.encode(out);
                 out.push(misses.into());
             }
+            Self::Claim(claim) => {
+                out.push(2);
+                claim.encode(out);
+            }
         }
     }
 
@@ -157,6 +194,7 @@ impl Wire for Message {
                 let (applied, misses) = (reader.read()?, reader.byte()? != 0);
                 Ok(Self::Answer { asked_ms, wall_ms, applied, misses })
             }
+            2 => Ok(Self::Claim(reader.read()?)),
             _ => Err(DecodeError("unknown kind of clock message")),
         }
     }

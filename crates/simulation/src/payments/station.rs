@@ -36,7 +36,10 @@ use crate::checks::Fault;
 const CACHE_BYTES: usize = 4 << 10;
 /// How long after its node learns of a commit a repeat is a duplicate.
 const REPEAT_WINDOW: Duration = Duration::from_secs(2);
-pub(super) const BUCKET_BITS: u8 = 3;
+/// A node's sums go round these. Real ones only get finer, but so seldom that no run would see it twice.
+const BUCKET_BITS: [u8; 3] = [3, 4, 5];
+/// Sums serve alone for about so long, and then for as long beside the next ones.
+const GROWTH_MS: u64 = 1_500;
 
 pub struct Station {
     gateway: Gateway<Caller>,
@@ -55,6 +58,10 @@ pub struct Station {
     recalled: u64,
     /// Whether its clients send again what gets no receipt, as long as its nonce is unused.
     pub insists: bool,
+    /// When its sums next change. Never on the faulty machine, whose scan would not match the state root.
+    growth_ms: u64,
+    /// Ends the scan for other sums.
+    scan: Option<Box<dyn FnOnce()>>,
 }
 
 /// What outlasts a node's runs and its disks.
@@ -121,14 +128,16 @@ impl Station {
         if (id, fault) == (Fault::MACHINE, Some(Fault::WrongStore)) {
             entries.insert(rot.key, rot.new);
         }
-        let state =
-            Fault::afflict(fault, id, || State::simulated(entries, CACHE_BYTES, BUCKET_BITS, boot));
+        let state = Fault::afflict(fault, id, || {
+            State::simulated(entries, CACHE_BYTES, BUCKET_BITS[0], boot)
+        });
         if (id, fault) == (Fault::MACHINE, Some(Fault::RottenStore)) {
             let rot = [WORKLOAD.rot(), WORKLOAD.theft()];
             state.store().apply(Position::default(), &rot).expect("memory does not fail");
         }
         let lessons = Lessons::new(Programs::new(&SPEC));
         let warmer = Warmer::new(Tier::Ordinary, &SPEC, &lessons, state.clone());
+        let is_sound = fault.is_none() || id != Fault::MACHINE;
         Self {
             gateway: Gateway::new(id, boot, 0, pipeline_time(now_ms)),
             warmer,
@@ -140,7 +149,22 @@ impl Station {
             caught_up_at: 0,
             recalled: 0,
             insists: false,
+            growth_ms: if is_sound { now_ms + boot % (2 * GROWTH_MS) } else { u64::MAX },
+            scan: None,
         }
+    }
+
+    fn grow_sums(&mut self, now_ms: u64) {
+        if now_ms < self.growth_ms {
+            return;
+        }
+        self.growth_ms = now_ms + GROWTH_MS;
+        if let Some(end) = self.scan.take() {
+            return end();
+        }
+        let present = self.state.bucket_bits();
+        let bits = BUCKET_BITS.into_iter().find(|it| Some(*it) > present).unwrap_or(BUCKET_BITS[0]);
+        self.scan = Some(Box::new(self.state.begin_finer_sums(bits, now_ms)));
     }
 
     /// Clients know the committed nonce, but resubmit, run ahead, and race themselves. In a lull
@@ -185,6 +209,8 @@ impl Station {
         load: Load,
         rng: &mut SmallRng,
     ) -> Vec<(NodeId, Upward)> {
+        self.grow_sums(now_ms);
+        let bits = self.gateway.wishes().witness_bits.unwrap_or(BUCKET_BITS[0]);
         for (ticket, checked) in take(&mut self.effects.to_hint) {
             if rng.random_ratio(1, 4) {
                 self.gateway.hinted(ticket, Hint::default(), pipeline_time(now_ms));
@@ -197,7 +223,7 @@ impl Station {
                 hint: Hint::default(),
                 heeds_funds: true,
                 reads_much_code: true,
-                testify: rng.random::<bool>().then_some(BUCKET_BITS),
+                testify: rng.random::<bool>().then_some(bits),
             });
         }
         for _ in 0..3 {

@@ -19,7 +19,7 @@ use forewarn_types::{Key, NodeId, Value, Warming};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use super::station::{BUCKET_BITS, Chain, Station};
+use super::station::{Chain, Station};
 use super::{Load, Replica, WiringBug, pipeline_time};
 
 pub struct Term {
@@ -246,7 +246,7 @@ impl Host for Machinery<'_> {
     }
 
     fn witness_bits(&mut self) -> Option<u8> {
-        Some(BUCKET_BITS)
+        self.desk.state.bucket_bits()
     }
 
     fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {

@@ -45,7 +45,7 @@ pub(crate) struct Cache {
     words: Box<[AtomicU64]>,
     /// The first word that starts a line.
     first_word: usize,
-    /// Those in use. It only falls.
+    /// Those in use.
     ways: AtomicUsize,
     entries: AtomicUsize,
     large: RwLock<Large>,
@@ -83,11 +83,12 @@ impl Cache {
         self.sets.len() * WAYS * ENTRY_BYTES
     }
 
-    /// Gives up whole ways until it takes `bytes` less than when it was made, or has only two left.
+    /// Gives up whole ways, or takes them back, until it takes `bytes` less than when it was made, or has only
+    /// two left. One thread at a time.
     pub fn shrink_by(&self, bytes: usize) {
         let way_words = self.sets.len() * Entry::WORDS;
         let ways = WAYS.saturating_sub(bytes.div_ceil(way_words * size_of::<u64>())).max(2);
-        if self.ways.fetch_min(ways, Relaxed) <= ways {
+        if self.ways.swap(ways, Relaxed) <= ways {
             return;
         }
         for set in &self.sets {

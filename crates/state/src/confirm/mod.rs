@@ -65,9 +65,9 @@ impl Buckets for Store {
 }
 
 impl<B: Backing> State<B> {
-    /// The sums, if they are a record that is independent of the store.
+    /// The sums, if they are a record that is independent of the store. Their buckets may be too large for witnesses.
     fn confirming_sums(&self) -> Option<Arc<Sums>> {
-        self.bucket_bits().and(self.complete_sums()).filter(|sums| sums.mismatch().is_none())
+        self.complete_sums().filter(|sums| sums.mismatch().is_none())
     }
 }
 

@@ -4,16 +4,19 @@
 //!
 //! The sums start at zero when the store opens. From then on `apply` adds every change, while
 //! [`upkeep`] adds the state at the opening. Until it has, they prove nothing.
-//! A state that outgrows its buckets gets new sums in the same way, as of the block that it is at.
+//! A state that outgrows its buckets gets new sums in the same way, beside the old ones: see [`growth`].
 //!
 //! Neither the secret nor a sum may ever leave the node.
 
+mod build;
 mod changes;
+pub(crate) mod growth;
 pub(crate) mod pace;
 pub(crate) mod prints;
 mod refill;
 mod saved;
 pub(crate) mod scan;
+pub(crate) mod turns;
 pub(crate) mod upkeep;
 
 use std::sync::OnceLock;
@@ -55,8 +58,8 @@ pub(crate) struct Sums {
     /// See [`Self::mismatch`]. It is set before they are complete.
     mismatch: OnceLock<u64>,
     urgency: AtomicU8,
-    /// The state's size, once it is too large for these buckets.
-    outgrown_at: std::sync::atomic::AtomicU64,
+    /// How far the scan that builds them has come.
+    strides: std::sync::atomic::AtomicU64,
     /// The oldest block of their file, while a start could use that.
     filed_from: std::sync::atomic::AtomicU64,
     /// The log would like to drop the blocks before this.
@@ -103,17 +106,16 @@ impl Sums {
             is_stale: AtomicBool::new(false),
             mismatch: OnceLock::new(),
             urgency: AtomicU8::new(Urgency::Someday as u8),
-            outgrown_at: 0.into(),
+            strides: 0.into(),
             filed_from: u64::MAX.into(),
             floor: 0.into(),
             applied: Mutex::new(Applied { block, ..Applied::default() }),
         }
     }
 
-    /// With all the prints that there is room for.
-    fn within(self, room_bytes: usize) -> Self {
+    fn with_prints(self, bytes: usize) -> Self {
         let block = self.applied.lock().block;
-        Self { prints: Prints::new(self.bits, prints_bytes(self.bits, room_bytes), block), ..self }
+        Self { prints: Prints::new(self.bits, bytes, block), ..self }
     }
 
     pub fn bits(&self) -> u8 {
@@ -124,11 +126,8 @@ impl Sums {
         self.sums.len() * size_of::<u64>() + self.prints.bytes()
     }
 
-    /// Whether witnesses of a state of this size can be made. [`upkeep`] hears if they are too large.
+    /// Whether witnesses of a state of this size can be made.
     pub fn fit(&self, state_bytes: u64) -> bool {
-        if !upkeep::are_small_enough(state_bytes, self.bits) {
-            self.outgrown_at.store(state_bytes, Ordering::Relaxed);
-        }
         // Ever more buckets are then too large for a witness, so the leader's reads rise by degrees.
         upkeep::are_small_enough(state_bytes / 2, self.bits)
     }

@@ -19,7 +19,7 @@ const SHORT_REST: Duration = Duration::from_millis(50);
 const SPARE_BELOW: f32 = 0.6;
 
 /// How soon the sums are needed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// The node is starting, or leads with a queue.
     Someday,

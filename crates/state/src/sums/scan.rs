@@ -8,7 +8,7 @@ use alloy_primitives::B256;
 use forewarn_block::Lattice;
 use forewarn_disk::Disk;
 use forewarn_store::{Options, Snapshot, Store};
-use forewarn_types::Bucket;
+use forewarn_types::{Bucket, Key, Value};
 
 use super::pace::{Pace, STRIDE};
 use super::{Sums, saved, upkeep};
@@ -26,7 +26,22 @@ struct Tally {
     pace: Pace,
 }
 
+impl Sums {
+    /// For a state that is in memory.
+    pub fn add_entries<'a>(&self, entries: impl Iterator<Item = (&'a Key, &'a Value)>) {
+        let mut tally = Tally::default();
+        entries.for_each(|(key, value)| tally.push(self, key, value));
+        tally.hand_in(&[self]);
+    }
+}
+
 impl Tally {
+    fn push(&mut self, sums: &Sums, key: &Key, value: &Value) {
+        let Some(bucket) = sums.bucket(key) else { return };
+        self.tokens.push(sums.salt(), key, value);
+        self.buckets.push(bucket);
+    }
+
     fn hand_in(&mut self, all: &[&Sums]) {
         let tokens = &*self.tokens.finish();
         for sums in all {
@@ -53,9 +68,7 @@ pub(super) fn scan(
         if root.is_some() {
             tally.lattice.add(key, value);
         }
-        let Some(bucket) = all[0].bucket(key) else { return };
-        tally.tokens.push(all[0].salt(), key, value);
-        tally.buckets.push(bucket);
+        tally.push(all[0], key, value);
         if tally.buckets.len() == STRIDE {
             tally.hand_in(all);
             rest(&mut tally.pace);

@@ -1,5 +1,4 @@
-//! Sizes the sums, completes them in the background, saves them now and then, and replaces those that
-//! the state has outgrown.
+//! Sizes the sums, completes them in the background, and saves them now and then.
 
 use std::io;
 use std::path::PathBuf;
@@ -12,30 +11,27 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use forewarn_disk::Disk;
 use forewarn_store::{Snapshot, Store};
-use forewarn_types::{Bucket, Niceness, Write, start_thread};
+use forewarn_types::{Bucket, Write, start_thread};
 use metrics::gauge;
 use parking_lot::Mutex;
 
+use super::build::{Chain, RETRY_EVERY, THREADS, UNREADABLE_TIME_MAX};
+use super::build::{await_applied, await_log, snapshot_for};
 use super::changes::{self, Changes};
+use super::growth::{Grower, Room};
 use super::saved::{self, Saved};
-use super::scan::scan;
-use super::{Sums, refill};
+use super::{Sums, prints_bytes, refill};
 use crate::{Inner, Result};
 
 /// Two to four entries. With twice as many, their tokens are three quarters of all that a leader receives.
-const BUCKET_BYTES_WANTED: u64 = 128;
+pub(super) const BUCKET_BYTES_WANTED: u64 = 128;
 /// Past this a witness has over a hundred tokens, and costs the leader several times a read.
 const BUCKET_BYTES_MAX: u64 = 6 << 10;
-const THREADS: usize = 4;
 /// Saved sums that need more blocks than this from the log take longer to move than to build.
 const GAP_BLOCKS_MAX: u64 = 200_000;
 /// For so long after a start, a read that needs the sums waits for saved ones to be moved.
 const GAP_TIME: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-const LOOK_FOR_COMMIT_EVERY: Duration = Duration::from_millis(10);
-/// A block that cannot be read for so long may have been dropped from the log, and the state is scanned.
-const UNREADABLE_TIME_MAX: Duration = Duration::from_secs(10);
-const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Gives the hash and the writes of a block that the log holds. It may block. It must
 /// fail for a block at which the sums were condemned, so that older saved ones cannot cross it.
@@ -57,7 +53,7 @@ pub struct Witnessing {
 }
 
 impl Witnessing {
-    /// Leaves a small state room to grow to 1.6 GB, and few of its witnesses are overtaken by writes.
+    /// Leaves a small state room to grow, and few of its witnesses are overtaken by writes.
     pub const BITS_MIN: u8 = 18;
 
     /// The largest state whose witnesses are all worth making.
@@ -97,12 +93,12 @@ pub(crate) struct Prepared {
 
 impl Prepared {
     pub fn start(self, state: Weak<Inner<Store>>) -> io::Result<()> {
-        let (mut upkeep, first_bytes) = (self.upkeep, self.sums.bytes());
+        let mut upkeep = self.upkeep;
         let mut next = Some((Arc::downgrade(&self.sums), self.opening));
         let run = move || {
             while let Some((sums, opening)) = next {
-                let bits = upkeep.run(&sums, opening);
-                next = bits.and_then(|bits| upkeep.enlarge(&state, bits, first_bytes));
+                let bits = upkeep.run(&state, &sums, opening);
+                next = bits.and_then(|bits| upkeep.begin_again(&state, bits));
             }
         };
         thread::Builder::new().name("sums".into()).spawn(run).map(drop)
@@ -120,17 +116,10 @@ pub(crate) fn prepare(
     let bits_max = bits_max(options.bytes_max);
     let Witnessing { file, history, roots, bytes_max, .. } = options;
     let changes = Changes::beside(&file, disk.clone());
-    let upkeep = Upkeep {
-        disk,
-        changes,
-        file,
-        history,
-        roots,
-        bytes_max,
-        room_bytes,
-        opened_at: store.position().block,
-    };
-    let (sums, opening) = match upkeep.load(store, bits, bits_max) {
+    let room = Room { bytes: room_bytes, sums_bytes_max: bytes_max, first_bytes: 0 };
+    let (chain, opened_at) = (Arc::new(Chain { history, roots }), store.position().block);
+    let mut upkeep = Upkeep { disk, changes, file, chain, room, opened_at };
+    let (sums, opening) = match upkeep.load(store, bits_max) {
         Ok((sums, saved)) => {
             (Sums { due: Some(Instant::now() + GAP_TIME), ..sums }, Opening::Saved(saved))
         }
@@ -143,7 +132,9 @@ pub(crate) fn prepare(
             (sums, Opening::Scan(store.snapshot()?))
         }
     };
-    let sums = Arc::new(sums.within(room_bytes));
+    let prints_bytes = prints_bytes(sums.bits, room_bytes);
+    let sums = Arc::new(sums.with_prints(prints_bytes));
+    upkeep.room.first_bytes = sums.bytes();
     refill::start(Arc::downgrade(&sums), store.snapshot()?);
     Ok(Prepared { sums, upkeep, opening })
 }
@@ -164,20 +155,17 @@ struct Upkeep {
     disk: Disk,
     file: PathBuf,
     changes: Changes,
-    history: History,
-    roots: Roots,
-    bytes_max: usize,
-    room_bytes: usize,
+    chain: Arc<Chain>,
+    room: Room,
     /// The block from which the present sums have been given every change.
     opened_at: u64,
 }
 
 impl Upkeep {
-    fn load(&self, store: &Store, bits: u8, bits_max: u8) -> io::Result<(Sums, Saved)> {
-        // Any that still fit are kept. Otherwise one rolling restart would leave every node scanning.
-        let least = (0..bits).find(|it| are_small_enough(store.entry_bytes(), *it)).unwrap_or(bits);
+    fn load(&self, store: &Store, bits_max: u8) -> io::Result<(Sums, Saved)> {
+        // However large their buckets are, they serve until finer ones have been built.
         let (sums, saved) =
-            saved::load(&self.disk, &self.file, store.salt(), least..=bits_max, self.opened_at)?;
+            saved::load(&self.disk, &self.file, store.salt(), 0..=bits_max, self.opened_at)?;
         let gap = saved.gap(self.opened_at);
         let mut files = self.changes.list();
         files.sort_by_key(|(_, blocks)| *blocks.start());
@@ -189,19 +177,21 @@ impl Upkeep {
         if lacking + gap.end().saturating_sub(next) > GAP_BLOCKS_MAX {
             return Err(io::Error::other("they are too old"));
         }
-        saved.check((self.history)(*saved.blocks().end())?.0)?;
+        saved.check((self.chain.history)(*saved.blocks().end())?.0)?;
         sums.filed_from.store(*saved.blocks().start(), Relaxed);
         Ok((sums, saved))
     }
 
-    /// Returns the bits of the sums that should replace these, if it comes to that.
-    fn run(&self, weak: &Weak<Sums>, opening: Opening) -> Option<u8> {
+    /// Returns the bits of the sums that should be built in place of these, if it comes to that.
+    fn run(&self, state: &Weak<Inner<Store>>, weak: &Weak<Sums>, opening: Opening) -> Option<u8> {
         let (ready, started) = (gauge!("forewarn_witness_sums_ready"), Instant::now());
         ready.set(0);
         let sums = weak.upgrade()?;
         let scanned = matches!(opening, Opening::Scan(_));
         let completed = match opening {
-            Opening::Scan(snapshot) => self.build(&sums, snapshot).map(|()| 0),
+            Opening::Scan(snapshot) => {
+                self.chain.build(&sums, self.opened_at, snapshot).map(|()| 0)
+            }
             Opening::Saved(saved) => {
                 self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
             }
@@ -220,22 +210,34 @@ impl Upkeep {
                 return Some(bits);
             }
         };
+        if sums.mismatch().is_some() {
+            self.remove_files();
+        }
         sums.declare_complete();
         ready.set(1);
         tracing::info!(scanned, bits = sums.bits, took = ?started.elapsed(), "ready for witnesses");
-        let period = between_saves(&sums);
-        let mut due =
-            if scanned || !self.file.exists() { 0 } else { period.saturating_sub(unsaved) };
+        let is_filed = !scanned && self.file.exists();
+        let due = if is_filed { between_saves(&sums).saturating_sub(unsaved) } else { 0 };
         drop(sums);
-        while let Some(sums) = weak.upgrade() {
+        let bits = self.keep(state, due);
+        ready.set(0);
+        bits
+    }
+
+    /// Saves the sums that are complete, first at the weight `due`, and has finer ones follow them.
+    fn keep(&self, state: &Weak<Inner<Store>>, mut due: u64) -> Option<u8> {
+        let mut grower = Grower::new(state.clone(), self.chain.clone(), self.room);
+        loop {
+            if grower.step()? {
+                due = 0;
+            }
+            let sums = state.upgrade()?.sums.as_ref()?.read().clone();
+            gauge!("forewarn_witness_bucket_bits").set(sums.bits);
             if let Err(error) = sound(&sums) {
-                ready.set(0);
                 return self.give_up(&sums, &error);
             }
-            let outgrown_at = sums.outgrown_at.load(Relaxed);
-            let larger = bits(0, self.bytes_max, outgrown_at);
-            if larger > sums.bits || sums.is_stale.load(Relaxed) {
-                return Some(larger.max(sums.bits));
+            if sums.is_stale.load(Relaxed) {
+                return Some(sums.bits);
             }
             self.write_changes(&sums);
             let applied = sums.applied.lock();
@@ -244,7 +246,7 @@ impl Upkeep {
             let floor = sums.floor.load(Relaxed);
             let is_due = weight >= due || (sums.filed_from.load(Relaxed) < floor && floor <= block);
             if is_due && sums.mismatch().is_none() {
-                due = weight + period;
+                due = weight + between_saves(&sums);
                 let pace = |file: &_| saved::slowly(file).map(|()| self.write_changes(&sums));
                 let hash = |block| self.hash(&sums, block);
                 if let Err(error) = saved::save(&self.disk, &self.file, &sums, pace, hash) {
@@ -257,23 +259,18 @@ impl Upkeep {
             drop(sums);
             thread::sleep(LOOK_EVERY);
         }
-        None
     }
 
-    /// Puts new sums in place, in memory that the cache gives up. It began beside `first_bytes` of them.
-    fn enlarge(
+    /// Puts empty sums in the place of some that are of no use.
+    fn begin_again(
         &mut self,
         state: &Weak<Inner<Store>>,
         bits: u8,
-        first_bytes: usize,
     ) -> Option<(Weak<Sums>, Opening)> {
         tracing::info!(bits, "making new sums; witnesses are off during a scan");
         let inner = state.upgrade()?;
-        let bytes = (size_of::<u64>() << bits) + super::prints_bytes(bits, self.room_bytes);
-        inner.cache.shrink_by(bytes.saturating_sub(first_bytes));
-        let new = Sums::new(rand::random(), inner.store.salt(), bits, 0);
-        new.applied.lock().block = inner.store.position().block;
-        let new = Arc::new(new.within(self.room_bytes));
+        let new = Sums::new(rand::random(), inner.store.salt(), bits, inner.store.position().block);
+        let new = Arc::new(new.with_prints(prints_bytes(bits, self.room.bytes)));
         let mut sums = inner.sums.as_ref()?.write();
         if let Err(error) = sound(&sums) {
             let old = sums.clone();
@@ -287,61 +284,13 @@ impl Upkeep {
         drop(sums);
         drop((old, inner));
         self.remove_files();
-        loop {
-            match { state.upgrade()?.store.snapshot() } {
-                Ok(snapshot) => {
-                    refill::start(weak.clone(), snapshot.clone());
-                    return Some((weak, Opening::Scan(snapshot)));
-                }
-                Err(error) => tracing::debug!(%error, "cannot begin the scan yet"),
-            }
-            thread::sleep(RETRY_EVERY);
-        }
-    }
-
-    /// Adds the store's state, and compares that with the state root.
-    fn build(&self, sums: &Arc<Sums>, snapshot: Snapshot) -> io::Result<()> {
-        let block = snapshot.position().block;
-        self.take_back(sums, block)?;
-        let root = self.await_log(sums, block, &self.roots)?;
-        // A node may start to lead in the middle of a burst, and then has no core to spare.
-        // The scan has a thread of its own, because niceness cannot be taken back.
-        let matches = thread::scope(|scope| {
-            let scanner = start_thread(scope, "sums", || {
-                let snapshot = snapshot;
-                Niceness::Spare.set();
-                scan(&[sums], &snapshot, Some(root), THREADS, |pace| {
-                    // A state that was closed should not be kept waiting for its memory.
-                    if Arc::strong_count(sums) > 1 {
-                        pace.rest(sums.urgency());
-                    }
-                })
-            });
-            scanner.join().expect("a scan does not panic")
-        })?;
-        if !matches {
-            // The root may be the wrong one, and then every node finds this. So the store is kept.
-            tracing::error!(block, "this node's store does not match the state root");
-            sums.mismatch.get_or_init(|| block);
-            self.remove_files();
-        }
-        Ok(())
-    }
-
-    /// A scan of the state at `scanned` adds the blocks since the opening a second time.
-    fn take_back(&self, sums: &Arc<Sums>, scanned: u64) -> io::Result<()> {
-        self.await_applied(sums, scanned)?;
-        for block in self.opened_at + 1..=scanned {
-            let changes = sums.effects(&self.await_block(sums, block)?.1).changes;
-            sums.add_all(&changes, |(bucket, change)| Some((bucket, change.wrapping_neg())));
-        }
-        Ok(())
+        Some((weak.clone(), Opening::Scan(snapshot_for(state, weak)?)))
     }
 
     /// For a file that ends at `block`. It is asked last, so that no file reaches the block that
     /// condemned the sums.
     fn hash(&self, sums: &Sums, block: u64) -> io::Result<B256> {
-        sound(sums).and_then(|()| Ok((self.history)(block)?.0))
+        sound(sums).and_then(|()| Ok((self.chain.history)(block)?.0))
     }
 
     fn write_changes(&self, sums: &Sums) {
@@ -375,18 +324,8 @@ impl Upkeep {
         if last <= self.opened_at {
             return Ok(());
         }
-        self.await_applied(sums, last)?;
+        await_applied(sums, last)?;
         saved.check(self.await_block(sums, last)?.0)
-    }
-
-    fn await_applied(&self, sums: &Arc<Sums>, block: u64) -> io::Result<()> {
-        while sums.applied.lock().block < block {
-            if Arc::strong_count(sums) == 1 {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            thread::sleep(LOOK_FOR_COMMIT_EVERY);
-        }
-        Ok(())
     }
 
     /// Adds each block of the gap once, from a file of changes or else from the log. Returns their weight.
@@ -416,30 +355,8 @@ impl Upkeep {
         Ok(weight.into_inner())
     }
 
+    /// Without the file, the next start scans, and does not meet the same fault.
     fn await_block(&self, sums: &Arc<Sums>, block: u64) -> io::Result<(B256, Vec<Write>)> {
-        self.await_log(sums, block, &self.history)
-    }
-
-    /// A damaged piece of the log is soon repaired from other nodes, so it tries until the state closes.
-    fn await_log<T>(
-        &self,
-        sums: &Arc<Sums>,
-        block: u64,
-        log: impl Fn(u64) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let mut read = log(block);
-        if let Err(error) = &read {
-            tracing::warn!(%error, block, "witnessed hints are off until it can be read");
-            let _ = std::fs::remove_file(&self.file);
-        }
-        let began = Instant::now();
-        while read.is_err() && Arc::strong_count(sums) > 1 {
-            if began.elapsed() > UNREADABLE_TIME_MAX {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            thread::sleep(RETRY_EVERY);
-            read = log(block);
-        }
-        read
+        await_log(sums, block, &self.chain.history, || _ = std::fs::remove_file(&self.file))
     }
 }

@@ -15,7 +15,7 @@ use std::{fs, io, thread};
 use alloy_primitives::{Address, B256, U256};
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_state::{
-    ErrandRunner, Loaded, Reader, Source, State, Use, Want, Witnessing, save_first_sums,
+    ErrandRunner, History, Loaded, Reader, Source, State, Use, Want, Witnessing, save_first_sums,
 };
 use forewarn_store::{Importer, Salt, Store};
 use forewarn_types::wire::Wire;
@@ -132,6 +132,17 @@ fn root(blocks: &[Vec<Write>]) -> B256 {
     lattice.digest()
 }
 
+/// `on_read` runs before each read of a block.
+fn history(chain: &Arc<Mutex<Chain>>, on_read: impl Fn(u64) + Send + Sync + 'static) -> History {
+    let log = chain.clone();
+    Box::new(move |number: u64| {
+        on_read(number);
+        let log = log.lock();
+        let writes = log.blocks.get(number as usize - 1).ok_or(io::ErrorKind::NotFound)?;
+        Ok((B256::repeat_byte(log.fork) ^ B256::from(U256::from(number)), writes.clone()))
+    })
+}
+
 fn read_all(reader: &mut Reader, wants: &[Want], mut meanwhile: impl FnMut()) -> Vec<Loaded> {
     let mut answers = Vec::new();
     reader.read(wants, |loaded| answers.push(loaded));
@@ -210,13 +221,10 @@ impl Node {
         on_read: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let blocks_read = Arc::<Mutex<Vec<u64>>>::default();
-        let (log, read) = (chain.clone(), blocks_read.clone());
-        let history = Box::new(move |number: u64| {
+        let read = blocks_read.clone();
+        let history = history(&chain, move |number| {
             on_read(number);
             read.lock().push(number);
-            let log = log.lock();
-            let writes = log.blocks.get(number as usize - 1).ok_or(io::ErrorKind::NotFound)?;
-            Ok((B256::repeat_byte(log.fork) ^ B256::from(U256::from(number)), writes.clone()))
         });
         let file = dir.path().join("sums");
         let log = chain.clone();
