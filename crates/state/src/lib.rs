@@ -42,7 +42,7 @@ use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 
 pub use crate::backing::Backing;
-use crate::cache::{Cache, GROUP, Lease};
+use crate::cache::{Cache, GROUP, Lease, Name};
 use crate::capacity::Capacity;
 pub use crate::capacity::cache_bytes_for;
 use crate::confirm::Checksums;
@@ -80,11 +80,23 @@ pub enum Use {
     Witnessed,
     /// For a guess or a query. Leaves no trace.
     Speculative,
+    /// For a client's call, and leaves no trace either. A key with no checksum is read again, for a witness
+    /// that can [confirm](State::confirm_read) it. That is kept for the payment which may follow.
+    Confirmed,
 }
 
 impl Use {
+    /// The same use, if this one reads a cached key again.
+    fn without_witness(self) -> Option<Self> {
+        match self {
+            Self::Witnessed => Some(Self::Real),
+            Self::Confirmed => Some(Self::Speculative),
+            Self::Real | Self::Speculative => None,
+        }
+    }
+
     fn is_real(self) -> bool {
-        self != Self::Speculative
+        matches!(self, Self::Real | Self::Witnessed)
     }
 }
 
@@ -94,6 +106,7 @@ struct Inner<B> {
     store: B,
     cache: Cache,
     shelf: Shelf,
+    kept: witnesses::Kept,
     codes: code_window::CodeWindow,
     checksums: Checksums,
     /// Held while a block is applied.
@@ -175,6 +188,7 @@ impl<B: Backing> State<B> {
             store,
             cache,
             shelf,
+            kept: Default::default(),
             codes: Default::default(),
             checksums,
             applying,
@@ -230,9 +244,29 @@ impl<B: Backing> State<B> {
 
     fn look(&self, key: &Key, usage: Use) -> Result<Value, Lease> {
         let (cache, mut tally) = (&self.0.cache, Usage::default());
-        let found = cache.get(cache.namer.name(key), usage, &mut tally, None);
+        let name = cache.namer.name(key);
+        let found = match cache.get(name, usage, &mut tally, None) {
+            Ok(_) if self.needs_witness(key, name, usage) => Err(cache.lease(name)),
+            found => found,
+        };
         self.0.totals.add(tally);
         found
+    }
+
+    #[inline(always)]
+    fn needs_witness(&self, key: &Key, name: Name, usage: Use) -> bool {
+        usage == Use::Confirmed && !matches!(key, Key::Code(_)) && !self.0.checksums.has(name)
+    }
+
+    /// What the cache holds, for a client's read that has just found `stored`. If the two differ, the value then
+    /// fails to be confirmed, and the fault is looked into. A fill would hide it.
+    #[inline(always)]
+    fn unless_contradicted(&self, key: &Key, usage: Use, stored: Value) -> Value {
+        if usage == Use::Confirmed {
+            self.look(key, Use::Speculative).unwrap_or(stored)
+        } else {
+            stored
+        }
     }
 
     /// False if the value may be out of date.

@@ -111,7 +111,7 @@ struct Pending {
     usage: Use,
     lease: Lease,
     doubted: bool,
-    testifies: bool,
+    testify: Option<u8>,
     /// Its place, if its witness is bare.
     printed_at: Option<u64>,
     /// Its transaction has witnesses, but none of its family.
@@ -200,10 +200,12 @@ impl<B: Backing> Reader<B> {
             let places = self.salt.places(self.misses.iter().map(|miss| &wants[miss.at].key));
             self.hear_witnesses(wants, &places, tries, &mut tally, &mut done);
             self.find_printed(wants, &places, &mut tally, &mut done);
+            self.find_kept(wants, &mut tally, &mut done);
             let mut room = GUESSES_UNDER_WAY_MAX.saturating_sub(self.pending.len());
             for miss in self.misses.iter_mut().filter(|it| !it.answered) {
                 let Want { key, token, priority, usage, testify, .. } = wants[miss.at];
-                if room == 0 && priority == Priority::Guess && !is_code(&key) && !miss.doubted {
+                let is_low = matches!(priority, Priority::Guess | Priority::Query);
+                if room == 0 && is_low && !is_code(&key) && !miss.doubted {
                     let witnesses = Witnesses::NONE;
                     self.later_guesses.push_back(Want {
                         key,
@@ -230,7 +232,13 @@ impl<B: Backing> Reader<B> {
         for (first, names) in (0..).step_by(GROUP).zip(self.names.chunks(GROUP)) {
             cache.prefetch(names, false);
             for (at, (want, name)) in (first..).zip(wants[first..].iter().zip(names)) {
-                match cache.get(*name, want.usage, tally, Some(&mut fetched)) {
+                let found = match cache.get(*name, want.usage, tally, Some(&mut fetched)) {
+                    Ok(_) if self.state.needs_witness(&want.key, *name, want.usage) => {
+                        Err(cache.lease(*name))
+                    }
+                    found => found,
+                };
+                match found {
                     Ok(value) => done(Loaded::new(want.token, Ok(value), Source::Memory)),
                     Err(lease) if let Some(code) = shelf.get(&want.key) => {
                         shelf.put(&want.key, &code);
@@ -343,13 +351,30 @@ impl<B: Backing> Reader<B> {
                     && sums.prints.get(classes(place)(mark(key))).is_some_and(is_recent);
                 // It was a miss only so that its bucket would be read.
                 if miss.is_printed
-                    && *usage == Use::Witnessed
-                    && let Ok(value) = state.cache.get(miss.lease.name, Use::Real, tally, None)
+                    && let Some(usage) = usage.without_witness()
+                    && let Ok(value) = state.cache.get(miss.lease.name, usage, tally, None)
                 {
                     let witness = bare(key, *place, &value);
                     done(Loaded { witness, ..Loaded::new(*token, Ok(value), Source::Memory) });
                     miss.answered = true;
                 }
+            }
+        }
+    }
+
+    /// On a follower, for a payment whose estimate has just read its keys.
+    fn find_kept(&mut self, wants: &[Want], tally: &mut Usage, done: &mut impl FnMut(Loaded)) {
+        let state = &*self.state.0;
+        if state.kept.is_unused() {
+            return;
+        }
+        for miss in self.misses.iter_mut().filter(|it| !it.answered && !it.is_printed) {
+            if let Want { token, usage: Use::Witnessed, testify: Some(bits), .. } = wants[miss.at]
+                && let witness @ Some(_) = state.kept.take(miss.lease.name, bits)
+                && let Ok(value) = state.cache.get(miss.lease.name, Use::Real, tally, None)
+            {
+                done(Loaded { witness, ..Loaded::new(token, Ok(value), Source::Memory) });
+                miss.answered = true;
             }
         }
     }
@@ -361,21 +386,21 @@ impl<B: Backing> Reader<B> {
         tally: &mut Usage,
         done: &mut impl FnMut(Loaded),
     ) {
-        let Self { lookups, state, pending, misses, asks, codes_under_way, .. } = self;
+        let Self { lookups, state, salt, pending, misses, asks, codes_under_way, .. } = self;
         let left = misses.drain(..).zip(places).filter(|(miss, _)| !miss.answered);
         asks.clear();
         asks.extend(left.map(|(Miss { at, lease, doubted, is_printed, .. }, &place)| {
-            let Want { key, token, priority, usage, witnesses, testify: bucket_bits } = wants[at];
+            let Want { key, token, priority, usage, witnesses, testify } = wants[at];
             let unmatched = !witnesses.is_empty() && witnesses.of(&key, place).is_none();
-            let (testifies, printed_at) = (bucket_bits.is_some(), is_printed.then_some(place));
-            let bucket_bits = bucket_bits.filter(|_| !is_printed);
+            let printed_at = is_printed.then_some(place);
+            let bucket_bits = testify.filter(|_| !is_printed);
             let tag = pending.insert(Pending {
                 key,
                 token,
                 usage,
                 lease,
                 doubted,
-                testifies,
+                testify,
                 printed_at,
                 unmatched,
             }) as u32;
@@ -383,9 +408,14 @@ impl<B: Backing> Reader<B> {
         }));
         codes_under_way.start(asks.iter().filter(|it| is_code(&it.key)).count());
         state.store().start(lookups, asks, |tag, value| {
-            let Pending { key, token, usage, lease, doubted, printed_at, .. } =
+            let Pending { key, token, usage, lease, doubted, printed_at, testify, .. } =
                 pending.remove(tag as usize);
             codes_under_way.end(is_code(&key).into());
+            let value = state.unless_contradicted(&key, usage, value);
+            // This node may have a print of it, though the leader has none.
+            let printed_at = printed_at.or_else(|| {
+                (usage == Use::Confirmed && testify.is_some()).then(|| salt.place(&key))
+            });
             if state.fill(lease, &value, usage, Source::Memory, tally) {
                 state.0.shelf.put(&key, &value);
             }
@@ -431,9 +461,13 @@ impl<B: Backing> Reader<B> {
         for names in names.chunks(GROUP) {
             state.0.cache.prefetch(names, true);
             for Arrival { tag, value, witness } in arrived.by_ref().take(names.len()) {
-                let Pending { key, token, usage, lease, doubted, testifies, printed_at, unmatched } =
+                let Pending { key, token, usage, lease, doubted, testify, printed_at, unmatched } =
                     pending.remove(tag);
                 codes_under_way.end(is_code(&key).into());
+                let value = value.map(|it| state.unless_contradicted(&key, usage, it));
+                if let (Use::Confirmed, Some(bits), Some(witness)) = (usage, testify, &witness) {
+                    state.0.kept.put(lease.name, bits, witness);
+                }
                 let witness = witness.or_else(|| bare(&key, printed_at?, value.as_ref().ok()?));
                 if let Ok(value) = &value
                     && state.fill(lease, value, usage, Source::Disk, &mut tally)
@@ -441,7 +475,8 @@ impl<B: Backing> Reader<B> {
                     state.0.shelf.put(&key, value);
                 }
                 tally.witnesses_missing += u64::from(unmatched);
-                tally.witnesses_withheld += u64::from(testifies && witness.is_none());
+                tally.witnesses_withheld +=
+                    u64::from(testify.is_some() && usage != Use::Confirmed && witness.is_none());
                 done(Loaded { token, value, source: Source::Disk, witness, doubted });
             }
         }

@@ -162,6 +162,11 @@ impl Cache {
         Ok(value)
     }
 
+    /// For a read of a key that it may have.
+    pub fn lease(&self, name: Name) -> Lease {
+        Lease { name, version: self.set(name).version() }
+    }
+
     #[inline(never)]
     fn get_large(&self, name: Name, usage: Use, fetched: Option<&mut Fetched>) -> Option<Value> {
         let get = || self.large.read().get(name, usage);

@@ -91,6 +91,10 @@ impl Checksums {
         set.put(tag(name), checksum);
     }
 
+    pub fn has(&self, name: Name) -> bool {
+        self.get(name).checksum.is_some()
+    }
+
     pub(super) fn get(&self, name: Name) -> Known {
         let mut set = self.set(name).lock();
         let checksum = set.entries.iter().find(|it| it.0 == tag(name)).map(|it| it.1);

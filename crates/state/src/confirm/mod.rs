@@ -14,6 +14,7 @@
 
 mod batch;
 mod checksums;
+mod heard;
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -71,6 +72,12 @@ impl<B: Backing> State<B> {
     }
 }
 
+/// `None` unless both are of code.
+fn is_named_code(key: &Key, value: &Value) -> Option<bool> {
+    let (Key::Code(hash), Value::Code(code)) = (key, value) else { return None };
+    Some(keccak256(code.original_byte_slice()) == *hash)
+}
+
 impl<B: Buckets> State<B> {
     /// The value, if memory holds it and confirms it. Never starts or waits for a read.
     pub fn resident_confirmed(&self, key: &Key) -> Option<Value> {
@@ -79,7 +86,16 @@ impl<B: Buckets> State<B> {
         checksums.prefetch(&[name]);
         let cached = cache.get(name, Use::Speculative, &mut Usage::default(), None);
         let value = cached.ok().or_else(|| self.0.shelf.get(key))?;
-        (checksums.get(name).checksum == Some(checksums.of(&value))).then_some(value)
+        let known = checksums.get(name);
+        let agrees = match known.checksum {
+            Some(checksum) => checksum == checksums.of(&value),
+            None if is_named_code(key, &value) == Some(true) => {
+                checksums.offer(known, &value);
+                true
+            }
+            None => false,
+        };
+        agrees.then_some(value)
     }
 
     /// Starts to compare all records of a key. The result waits for the disk. It leaves the cache as it is.
@@ -149,11 +165,9 @@ impl<B: Buckets> State<B> {
         move || {
             let entries = entries.recv().map_err(std::io::Error::other)??;
             let value = entries.iter().find(|it| it.0 == key).map(|it| it.1.clone());
-            let agrees = match (key, &value, expected) {
-                (Key::Code(hash), Some(Value::Code(code)), _) => {
-                    Some(keccak256(code.original_byte_slice()) == hash)
-                }
-                (.., Some((expected, sums))) => {
+            let agrees = match (value.as_ref().and_then(|it| is_named_code(&key, it)), expected) {
+                (Some(is_named), _) => Some(is_named),
+                (None, Some((expected, sums))) => {
                     let mut tokens = Tokens::with_capacity(entries.len());
                     entries.iter().for_each(|(key, value)| tokens.push(sums.salt(), key, value));
                     let terms = sums.terms([&*tokens.finish()]);

@@ -3,9 +3,11 @@
 //! so that their hashes fill the processor's lanes.
 
 mod check;
+mod kept;
 mod make;
 mod tokens;
 
 pub(crate) use self::check::{Hearing, Verdict};
+pub(crate) use self::kept::Kept;
 pub(crate) use self::make::{Drafts, bare};
 pub(crate) use self::tokens::{Tokens, mark};

@@ -1,5 +1,6 @@
 //! Witnesses between real stores. This file has the chain and the nodes that the tests share.
 
+mod calls;
 mod checks;
 mod growth;
 mod prints;
