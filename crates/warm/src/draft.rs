@@ -11,7 +11,7 @@ use forewarn_types::{Key, Value, Witness, briefly};
 
 use super::code::{self, Permit, is_code};
 use super::common::Common;
-use super::{Order, Pack, Tally, Warmed, Warmth, input_bytes_max};
+use super::{Order, Pack, Setting, Tally, Warmed, Warmth, input_bytes_max};
 
 /// Transactions that are scouted though they have a hint, which shows the cache what is in real use.
 /// One with more keys reads mostly cold ones.
@@ -32,6 +32,8 @@ pub(crate) enum Phase {
 
 pub(crate) struct Draft<T> {
     pub order: Order<T>,
+    pub usage: Use,
+    pub setting: Option<Box<Setting>>,
     pub phase: Phase,
     /// Unless it is in [`Phase::Program`]: the values so far, and the keys of the level being read.
     /// Code that has been read is listed, but not kept.
@@ -57,10 +59,12 @@ pub(crate) struct Draft<T> {
 }
 
 impl<T> Draft<T> {
-    pub fn new(order: Order<T>) -> Box<Self> {
+    pub fn new(order: Order<T>, usage: Use) -> Box<Self> {
         briefly(|| {
             Box::new(Self {
                 order,
+                usage,
+                setting: None,
                 phase: Phase::New,
                 values: HashMap::default(),
                 level: Vec::new(),
@@ -105,17 +109,19 @@ impl<T> Draft<T> {
         }
     }
 
-    /// Supplies a program with those of its wanted values that are common.
+    /// Supplies a program with those of its wanted values that are `given` to it alone, or are common.
     pub fn take_common(
         &mut self,
         common: &mut Common,
+        given: &impl Fn(&T, &Key) -> Option<Value>,
         resident: impl Fn(&Key, Use) -> Option<Value>,
     ) {
         let Phase::Program(run) = &mut self.phase else { return };
         for index in run.supplied()..run.reads().len() {
             let (key, hash) = (&run.reads()[index].0, run.hashes()[index]);
-            if let Some(value) = common.get(key, hash, || resident(key, self.order.usage())) {
-                run.supply(index, value.clone());
+            let common = || common.get(key, hash, || resident(key, self.usage)).cloned();
+            if let Some(value) = given(&self.order.tag, key).or_else(common) {
+                run.supply(index, value);
                 self.awaited -= 1;
             }
         }

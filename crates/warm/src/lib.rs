@@ -1,4 +1,5 @@
-//! The one way to read a transaction's values before its turn, on a follower and on the leader.
+//! The one way to find and read a transaction's values before it is run: for a hint, on the leader, for a
+//! check, and for a client's call.
 //!
 //! All keys that are known are read at once, for a whole batch, and then the keys that those values
 //! pick. A program gives them exactly. Without one they come from the hint, or from a [`scout`].
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use foldhash::HashMap;
+use forewarn_disk::Priority;
 use forewarn_evm::{Digests, Machine, Programs, Run};
 use forewarn_protocol::cost::{Cost, Costs};
 use forewarn_protocol::{HINT_KEYS_MAX, HINT_WITNESS_BYTES_MAX, Hint};
@@ -85,10 +87,41 @@ pub struct Order<T> {
     pub testify: Option<u8>,
 }
 
-impl<T> Order<T> {
-    fn usage(&self) -> Use {
-        if self.testify.is_some() { Use::Witnessed } else { Use::Real }
+/// What a warmer's transactions are warmed for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Their turn on the leader.
+    Turn,
+    /// The check of their block.
+    Check { priority: Priority, teaches: bool },
+    /// A client's call. It pays no fee, so it teaches no program and earns no place in the cache. Its
+    /// witnesses are for [`State::confirm_read`](forewarn_state::State::confirm_read).
+    Call,
+}
+
+impl Purpose {
+    fn teaches(self) -> bool {
+        matches!(self, Self::Turn | Self::Check { teaches: true, .. })
     }
+
+    fn usage<T>(self, order: &Order<T>) -> Use {
+        match (self, order.testify) {
+            (Self::Call, Some(_)) => Use::Confirmed,
+            (Self::Call, None) => Use::Speculative,
+            (_, Some(_)) => Use::Witnessed,
+            (_, None) => Use::Real,
+        }
+    }
+}
+
+/// For a transaction that is not about to join the next block.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    pub env: BlockEnv,
+    /// Leave its program aside, which does not name the keys that are likely to change before a turn.
+    pub scouts: bool,
+    /// For one pass, if that is less than its tier allows.
+    pub time: Duration,
 }
 
 /// Committed values that a transaction is likely to read. It has no code, which would be most of its
@@ -153,6 +186,9 @@ pub struct Tally {
     pub witnessed: u32,
     /// Witnesses that were tried and failed.
     pub doubted: u32,
+    /// A scout's runs, and their time.
+    pub passes: u32,
+    pub scouting: Duration,
 }
 
 pub struct Warmed<T> {

@@ -16,7 +16,10 @@ use super::code::{self, Gate, is_code, note};
 use super::common::Common;
 use super::draft::{Draft, Phase};
 use super::scout::Pass;
-use super::{Budget, Lessons, Order, Progress, SecondTries, Surroundings, Tries, Warmed, Warmth};
+use super::{
+    Budget, Lessons, Order, Progress, Purpose, SecondTries, Setting, Surroundings, Tries, Warmed,
+    Warmth,
+};
 
 /// No program is learnt from a transaction with more keys than a path may read.
 const TEACHING_KEYS_MAX: usize = 512;
@@ -30,6 +33,7 @@ const AUTHORITY_TIME: Duration = Duration::from_micros(40);
 /// One for each thread.
 pub struct Warmer<T, B: Backing> {
     tier: Tier,
+    purpose: Purpose,
     pub(crate) state: State<B>,
     reader: Reader<B>,
     common: Common,
@@ -49,6 +53,7 @@ impl<T, B: Backing> Warmer<T, B> {
     pub fn new(tier: Tier, spec: &ChainSpec, lessons: &Lessons, state: State<B>) -> Self {
         Self {
             tier,
+            purpose: Purpose::Turn,
             reader: state.reader(),
             state,
             common: Common::new(),
@@ -64,19 +69,33 @@ impl<T, B: Backing> Warmer<T, B> {
         }
     }
 
+    pub fn for_purpose(self, purpose: Purpose) -> Self {
+        Self { purpose, ..self }
+    }
+
     /// The transactions under way.
     pub fn in_hand(&self) -> usize {
         self.drafts.len()
     }
 
     pub fn start(&mut self, order: Order<T>) {
-        self.due.push(self.drafts.insert(Draft::new(order)));
+        let usage = self.purpose.usage(&order);
+        self.due.push(self.drafts.insert(Draft::new(order, usage)));
+    }
+
+    pub fn start_in(&mut self, setting: Setting, order: Order<T>) {
+        self.start(order);
+        self.newest().setting = Some(Box::new(setting));
+    }
+
+    fn newest(&mut self) -> &mut Draft<T> {
+        &mut self.drafts[*self.due.last().expect("one was just started")]
     }
 
     /// Goes on with a transaction for which a warmer of the tier before had no time.
     pub fn resume(&mut self, order: Order<T>, Progress { values, digests, witnesses }: Progress) {
         self.start(order);
-        let draft = &mut self.drafts[*self.due.last().expect("it was just started")];
+        let draft = self.newest();
         (draft.values, draft.digests, draft.witnesses) = (values, digests, witnesses);
     }
 
@@ -85,11 +104,21 @@ impl<T, B: Backing> Warmer<T, B> {
     }
 
     /// Takes every transaction as far as it can go without waiting for the disk.
-    pub fn turn(&mut self, surroundings: &impl Surroundings, mut done: impl FnMut(Warmed<T>)) {
+    pub fn turn(&mut self, surroundings: &impl Surroundings, done: impl FnMut(Warmed<T>)) {
+        self.turn_on(surroundings, &|_, _| None, done);
+    }
+
+    /// The same, where a transaction may be `given` values in place of the committed ones. Its pack has those too.
+    pub fn turn_on(
+        &mut self,
+        surroundings: &impl Surroundings,
+        given: &impl Fn(&T, &Key) -> Option<Value>,
+        mut done: impl FnMut(Warmed<T>),
+    ) {
         self.common.begin_turn();
         let admitted = self.open_gate();
         if !admitted.is_empty() {
-            self.read_levels(&admitted, surroundings);
+            self.read_levels(&admitted, surroundings, given);
         }
         let (drafts, due) = (&mut self.drafts, &mut self.due);
         self.reader.poll(|loaded| supply(drafts, due, loaded));
@@ -107,12 +136,12 @@ impl<T, B: Backing> Warmer<T, B> {
                 together.iter().for_each(|slot| self.begin(*slot, &env));
                 self.advance_programs(&together);
                 together.retain(|slot| {
-                    let warmth = self.step(*slot, &env, surroundings);
+                    let warmth = self.step(*slot, &env, surroundings, given);
                     let warmth = warmth.or(self.is_put_off(*slot).then_some(Warmth::ColdCode));
                     warmth.map(|warmth| done(self.finish(*slot, warmth))).is_none()
                 });
                 together.retain(|slot| self.may_read(*slot, false));
-                self.read_levels(&together, surroundings);
+                self.read_levels(&together, surroundings, given);
                 self.compute_digests(together, &env);
             }
         }
@@ -131,7 +160,12 @@ impl<T, B: Backing> Warmer<T, B> {
                 return draft.failed = true;
             }
             transaction.authorities();
-            match self.runner.start(transaction, *sender, env) {
+            let run = match &draft.setting {
+                Some(setting) if setting.scouts => None,
+                Some(setting) => self.runner.start(transaction, *sender, &setting.env),
+                None => self.runner.start(transaction, *sender, env),
+            };
+            match run {
                 Some(run) => draft.phase = Phase::Program(briefly(|| Box::new(run))),
                 None => draft.do_without_program(),
             }
@@ -185,7 +219,13 @@ impl<T, B: Backing> Warmer<T, B> {
     }
 
     /// Ends a draft, or else leaves it with a level to read.
-    fn step(&mut self, slot: usize, env: &BlockEnv, around: &impl Surroundings) -> Option<Warmth> {
+    fn step(
+        &mut self,
+        slot: usize,
+        env: &BlockEnv,
+        around: &impl Surroundings,
+        given: &impl Fn(&T, &Key) -> Option<Value>,
+    ) -> Option<Warmth> {
         let draft = &mut self.drafts[slot];
         if draft.failed {
             draft.phase = Phase::Scouting;
@@ -204,7 +244,7 @@ impl<T, B: Backing> Warmer<T, B> {
         if draft.is_unfunded() {
             return Some(Warmth::Unfunded);
         }
-        let Order { transaction, sender, .. } = &draft.order;
+        let Order { transaction, sender, tag, .. } = &draft.order;
         if !draft.level.is_empty() {
             return None;
         }
@@ -216,13 +256,18 @@ impl<T, B: Backing> Warmer<T, B> {
             draft.hinted.extend(draft.values.keys());
         }
         (draft.phase, draft.passes) = (Phase::Scouting, draft.passes + 1);
-        let usage = draft.order.usage();
+        let (usage, setting) = (draft.usage, draft.setting.as_deref().copied());
+        let env = setting.as_ref().map_or(env, |it| &it.env);
+        let time_max = setting.map_or(Duration::MAX, |it| it.time);
         let mut pass = Pass {
             values: &mut draft.values,
             digests: &mut draft.digests,
-            resident: &|key| around.outdated(key).or_else(|| self.state.resident(key, usage)),
+            resident: &|key| {
+                let given = given(tag, key).or_else(|| around.outdated(key));
+                given.or_else(|| self.state.resident(key, usage))
+            },
             surroundings: around,
-            budget: Budget::new(self.tier.time()),
+            budget: Budget::new(self.tier.time().min(time_max)),
             reads: Vec::new(),
             misses: HashSet::default(),
             passes_cold_code: draft.has_met_cold_code,
@@ -230,10 +275,12 @@ impl<T, B: Backing> Warmer<T, B> {
         };
         let ran = self.machine.execute(&mut pass, env, transaction, *sender, Checks::Speculative);
         draft.took[0] = pass.budget.spent(around.cpu_time());
+        draft.tally.passes += 1;
+        draft.tally.scouting += draft.took[0];
         let is_late = draft.took[0] >= self.tier.time();
         if self.tier == Tier::Ordinary && self.second_tries.repeats(is_late) {
             draft.passes -= 1;
-            return self.step(slot, env, around);
+            return self.step(slot, env, around, given);
         }
         draft.keys = take(&mut pass.reads);
         draft.output_bytes = ran.as_ref().map_or(0, Executed::output_bytes);
@@ -244,8 +291,8 @@ impl<T, B: Backing> Warmer<T, B> {
             // It will pay no fee, so it must not spend the budget for traces.
             let is_expired =
                 || transaction.check_deadline(env.timestamp.saturating_mul(1000)).is_err();
-            if draft.keys.len() <= TEACHING_KEYS_MAX && !is_expired() {
-                pass.budget = Budget::new(LESSON_TIME_MIN.max(self.tier.time()));
+            if draft.keys.len() <= TEACHING_KEYS_MAX && self.purpose.teaches() && !is_expired() {
+                pass.budget = Budget::new(LESSON_TIME_MIN.max(self.tier.time()).min(time_max));
                 pass.code_bytes = 0;
                 self.runner.learn(&mut pass, env, transaction, *sender);
             }
@@ -256,7 +303,7 @@ impl<T, B: Backing> Warmer<T, B> {
             });
         }
         if pass.misses.iter().any(is_code) && !replace(&mut draft.has_met_cold_code, true) {
-            return self.step(slot, env, around);
+            return self.step(slot, env, around, given);
         }
         draft.level = draft.keys.iter().filter(|key| pass.misses.remove(*key)).copied().collect();
         let is_too_wide = draft.values.len() + draft.level.len() > 2 * HINT_KEYS_MAX;
@@ -270,27 +317,37 @@ impl<T, B: Backing> Warmer<T, B> {
         Some(Warmth::OutOfTime)
     }
 
-    fn read_levels(&mut self, slots: &[usize], surroundings: &impl Surroundings) {
-        let priority = if self.tier == Tier::Ordinary { Priority::Needed } else { Priority::Guess };
+    fn read_levels(
+        &mut self,
+        slots: &[usize],
+        surroundings: &impl Surroundings,
+        given: &impl Fn(&T, &Key) -> Option<Value>,
+    ) {
+        let priority = match self.purpose {
+            Purpose::Turn if self.tier == Tier::Ordinary => Priority::Needed,
+            Purpose::Turn => Priority::Guess,
+            Purpose::Check { priority, .. } => priority,
+            Purpose::Call => Priority::Query,
+        };
         let (mut wants, mut loaded) = (Vec::with_capacity(8 * slots.len()), Vec::new());
         for &slot in slots {
             let draft = &mut self.drafts[slot];
             draft.awaited = draft.wanted().len();
             assert!(draft.awaited > 0, "a draft that is not done has a key to read");
-            draft.take_common(&mut self.common, |key, usage| {
+            draft.take_common(&mut self.common, given, |key, usage| {
                 surroundings.outdated(key).or_else(|| self.state.resident(key, usage))
             });
             self.due.extend((draft.awaited == 0).then_some(slot));
         }
         for &slot in slots {
             let draft = &self.drafts[slot];
-            let Order { hint: Hint { witnesses, .. }, testify, .. } = &draft.order;
+            let Order { hint: Hint { witnesses, .. }, testify, tag, .. } = &draft.order;
             // A key that is only hinted must not earn a place in the cache by being named twice.
             let is_hinted = matches!(draft.phase, Phase::Hinted);
-            let usage = if is_hinted { Use::Speculative } else { draft.order.usage() };
+            let usage = if is_hinted { Use::Speculative } else { draft.usage };
             for index in draft.wanted().filter(|index| !draft.has_value(*index)) {
                 let (key, token) = (*draft.key(index), (slot as u64) << 32 | index as u64);
-                match surroundings.outdated(&key) {
+                match given(tag, &key).or_else(|| surroundings.outdated(&key)) {
                     None => {
                         let testify = *testify;
                         wants.push(Want { key, token, priority, usage, witnesses, testify })
