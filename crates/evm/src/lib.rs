@@ -10,6 +10,7 @@ mod code_room;
 pub mod differences;
 mod digests;
 mod environment;
+mod gauge;
 mod machine;
 mod modexp;
 mod planted;

@@ -14,16 +14,18 @@ use forewarn_types::{
 };
 use revm::bytecode::opcode::{BLOCKHASH, KECCAK256, NUMBER, TIMESTAMP};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
-use revm::context::{self, JournalTr, Transaction as _};
+use revm::context::{self, JournalTr, Transaction as _, TxEnv};
 use revm::handler::{FrameResult, Handler, MainnetHandler, post_execution};
 use revm::interpreter::instructions::block_info;
 use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::{Host, Instruction, InstructionResult};
+use revm::state::EvmState;
 
 use crate::code_room::{self, CodeRoom, CodeShare};
 use crate::digests::{self, Digests, Precompiles};
 use crate::environment::{self, Context, MachineEvm as Evm, new_evm, transaction_env};
+use crate::gauge::Gauge;
 use crate::refusal::refusal;
 use crate::repeats::{self, Hashes};
 use crate::stretch::Stretches;
@@ -209,13 +211,49 @@ impl Machine {
             Err(Failure::Unlisted(..)) if checks == Checks::Speculative && view.has_guessed() => {}
             verdict => verdict?,
         }
+        self.evm.ctx.tx = transaction_env(transaction, sender);
+        self.run(view, env, checks, |result, touched, view| {
+            let writes = net_writes(touched, view)?;
+            let (success, gas_used) = (result.is_success(), result.tx_gas_used());
+            let logs = if success { result.into_logs() } else { Vec::new() };
+            Ok(Executed { outcome: Outcome { success, gas_used, logs }, writes })
+        })
+    }
+
+    /// One of an estimate's runs. `bend` changes the rules as a sandbox does, so the machine is then for nothing else.
+    pub(crate) fn gauge(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        tx: TxEnv,
+        bend: impl FnOnce(&mut context::CfgEnv, &mut context::BlockEnv),
+    ) -> Result<(ExecutionResult, Gauge), Failure> {
+        if env.rules != self.rules {
+            *self = Self::build(&self.spec, env.rules, self.fit);
+        }
+        self.handler.gauge = Some(Gauge::new(&tx));
+        let context = &mut self.evm.ctx;
+        context.tx = tx;
+        bend(&mut context.cfg, &mut context.block);
+        let result = self.run(view, env, Checks::All, |result, _, _| Ok(result));
+        Ok((result?, self.handler.gauge.take().expect("it was set above")))
+    }
+
+    /// Runs the context's transaction. `conclude` also gets the accounts that it touched, and the view.
+    #[inline]
+    fn run<T>(
+        &mut self,
+        view: &mut dyn StateView,
+        env: &BlockEnv,
+        checks: Checks,
+        conclude: impl FnOnce(ExecutionResult, &EvmState, &mut LentView) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         self.handler.supervised = view.time_left().is_some();
         self.evm.precompiles.repeats.iter_mut().for_each(|repeats| *repeats = Default::default());
         let context = &mut self.evm.ctx;
         context.block.number = U256::from(env.number);
         context.block.timestamp = U256::from(env.timestamp);
         context.cfg.disable_balance_check = checks == Checks::Speculative;
-        context.tx = transaction_env(transaction, sender);
         // SAFETY: only the lifetime changes. The pointer is set on every entry before anything is
         // read, and is followed only within this call, during which `view` stays borrowed.
         let view: NonNull<dyn StateView> = unsafe { std::mem::transmute(NonNull::from(view)) };
@@ -228,23 +266,18 @@ impl Machine {
 
         let context = &mut self.evm.ctx;
         context.error = Ok(());
+        let gas = result.as_ref().map_or(context.tx.gas_limit, ExecutionResult::tx_gas_used);
         let journal = &mut context.journaled_state;
         let mut touched = journal.finalize();
-        let executed = result.and_then(|result| {
-            let writes = net_writes(&touched, &mut journal.database.0)?;
-            let (success, gas_used) = (result.is_success(), result.tx_gas_used());
-            let logs = if success { result.into_logs() } else { Vec::new() };
-            Ok(Executed { outcome: Outcome { success, gas_used, logs }, writes })
-        });
+        let concluded = result.and_then(|it| conclude(it, &touched, &mut journal.database.0));
         touched.clear();
         touched.shrink_to(ACCOUNTS_KEPT);
         journal.inner.state = touched;
         (journal.database.0.view, journal.database.0.code) = (None, None);
-        let gas = executed.as_ref().map_or(context.tx.gas_limit, |it| it.outcome.gas_used);
         if gas > BUFFERS_KEPT_GAS {
             self.drop_buffers();
         }
-        executed
+        concluded
     }
 
     fn drop_buffers(&mut self) {
@@ -283,6 +316,7 @@ struct Watchful {
     used_coinbase: Cell<bool>,
     supervised: bool,
     stretches: Option<Box<Stretches>>,
+    gauge: Option<Gauge>,
 }
 
 impl Handler for Watchful {
@@ -295,9 +329,13 @@ impl Handler for Watchful {
         evm: &mut Self::Evm,
         first: FrameInit,
     ) -> Result<FrameResult, Self::Error> {
-        match self.supervised || self.stretches.is_some() {
-            true => supervision::run(evm, self.stretches.as_deref_mut(), first),
-            false => MainnetHandler::default().run_exec_loop(evm, first),
+        let stretches = self.stretches.as_deref_mut();
+        match &mut self.gauge {
+            Some(gauge) => supervision::run(evm, stretches, gauge, first),
+            None if self.supervised || stretches.is_some() => {
+                supervision::run(evm, stretches, &mut (), first)
+            }
+            None => MainnetHandler::default().run_exec_loop(evm, first),
         }
     }
 
@@ -326,7 +364,7 @@ pub(crate) struct LentView {
 
 impl LentView {
     fn view(&mut self) -> &mut dyn StateView {
-        // SAFETY: `Machine::execute` sets the pointer from an exclusive borrow that outlives every
+        // SAFETY: `Machine::run` sets the pointer from an exclusive borrow that outlives every
         // read.
         unsafe { self.view.expect("reads happen only during an execution").as_mut() }
     }

@@ -30,14 +30,27 @@ const CHECK_GAS: u64 = 25_000;
 /// About what the slowest precompiles take for a unit of gas, but for the old [`modexp`].
 const PRECOMPILE_NANOS_PER_GAS: u128 = 60;
 /// A precompile cannot be stopped halfway. One call of these is short whatever its input.
-const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
+pub(crate) const SHORT_PRECOMPILES: [u64; 7] = [1, 2, 3, 4, 6, 7, 0x100];
 /// What changing a slot that holds a value costs, once it has been read.
 const OVERWRITE_GAS: u64 = 2_900;
+
+/// Is shown a run's frames, and each instruction that is not arithmetic, a jump or a move of memory.
+pub(crate) trait Observer {
+    /// Before the instruction. `is_paid` is about its constant price.
+    fn step(&mut self, _opcode: u8, _is_paid: bool, _: &Interpreter) {}
+    /// The frame has ended, or has paid for the one that it is about to open.
+    fn stepped(&mut self, _: &Interpreter) {}
+    fn open(&mut self, _: &FrameInput) {}
+    fn close(&mut self, _: &FrameResult) {}
+}
+
+impl Observer for () {}
 
 /// Runs a transaction's frames. Fails with [`Unavailable`] once the view has no time left.
 pub(crate) fn run<V: StateView>(
     evm: &mut Evm<V>,
     mut stretches: Option<&mut Stretches>,
+    observer: &mut impl Observer,
     first: FrameInit,
 ) -> Result<FrameResult, Error> {
     let (mut next, mut unchecked_gas, mut steering) = (Some(first), 0, Steering::default());
@@ -46,6 +59,7 @@ pub(crate) fn run<V: StateView>(
         let result = match next.take() {
             Some(init) => {
                 afford_precompile(evm, &init)?;
+                observer.open(&init.frame_input);
                 let ended = evm.frame_init(init).map(|begun| match begun {
                     ItemOrResult::Item(_) => None,
                     ItemOrResult::Result(result) => Some(result),
@@ -56,7 +70,13 @@ pub(crate) fn run<V: StateView>(
                 result
             }
             None => {
-                match run_frame(evm, stretches.as_deref_mut(), &mut unchecked_gas, &mut steering)? {
+                match run_frame(
+                    evm,
+                    stretches.as_deref_mut(),
+                    observer,
+                    &mut unchecked_gas,
+                    &mut steering,
+                )? {
                     ItemOrResult::Item(init) => {
                         next = Some(init);
                         continue;
@@ -65,6 +85,7 @@ pub(crate) fn run<V: StateView>(
                 }
             }
         };
+        observer.close(&result);
         if evm.frame_stack.index().is_none() {
             return Ok(result);
         }
@@ -117,6 +138,7 @@ fn afford_precompile<V: StateView>(evm: &mut Evm<V>, init: &FrameInit) -> Result
 fn run_frame<V: StateView>(
     evm: &mut Evm<V>,
     stretches: Option<&mut Stretches>,
+    observer: &mut impl Observer,
     unchecked_gas: &mut u64,
     steering: &mut Steering,
 ) -> Result<ItemOrResult<FrameInit, FrameResult>, Error> {
@@ -124,12 +146,13 @@ fn run_frame<V: StateView>(
     let (table, prices) = (evm.instruction.instruction_table(), evm.instruction.gas_table());
     let interpreter = &mut frame.interpreter;
     let checked_at = interpreter.gas.remaining().saturating_add(*unchecked_gas);
-    let mut supervisor = Supervisor { context: &mut evm.ctx, table, prices, checked_at };
+    let mut supervisor = Supervisor { context: &mut evm.ctx, table, prices, observer, checked_at };
     // A constructor runs once.
     let hash = interpreter.bytecode.hash().filter(|_| matches!(frame.input, FrameInput::Call(_)));
     let stretches = stretches.zip(hash).and_then(|(all, hash)| Some((all.code(hash)?, all)));
     let Err(end) = supervisor.run(interpreter, stretches, unchecked_gas, steering);
     let End::Frame(end) = end else { return Err(Unavailable.into()) };
+    observer.stepped(interpreter);
     // A frame's last step may have hashed or copied megabytes.
     *unchecked_gas += CHECK_GAS / 8;
     if interpreter.bytecode.action().is_none() {
@@ -144,15 +167,16 @@ fn run_frame<V: StateView>(
 }
 
 /// What surrounds a frame, until it ends or calls another.
-struct Supervisor<'a, V: StateView> {
+struct Supervisor<'a, V: StateView, O> {
     context: &'a mut Context<V>,
     table: &'a InstructionTable<EthInterpreter, Context<V>>,
     prices: &'a GasTable,
+    observer: &'a mut O,
     /// The frame's gas at the last look at the clock.
     checked_at: u64,
 }
 
-impl<V: StateView> Supervisor<'_, V> {
+impl<V: StateView, O: Observer> Supervisor<'_, V, O> {
     fn run(
         &mut self,
         interpreter: &mut Interpreter,
@@ -176,6 +200,7 @@ impl<V: StateView> Supervisor<'_, V> {
             if opcode == JUMPI && self.has_guessed() {
                 self.checked_at += steering.avoid_revert(interpreter);
             }
+            self.observer.step(opcode, false, interpreter);
             interpreter.step(self.table, self.prices, self.context)?;
             self.forgive(opcode, gas, interpreter);
         }
@@ -192,7 +217,7 @@ impl<V: StateView> Supervisor<'_, V> {
     }
 }
 
-impl<V: StateView> Outside for Supervisor<'_, V> {
+impl<V: StateView, O: Observer> Outside for Supervisor<'_, V, O> {
     fn prices(&self) -> &GasTable {
         self.prices
     }
@@ -205,6 +230,7 @@ impl<V: StateView> Outside for Supervisor<'_, V> {
     fn perform(&mut self, opcode: u8, interpreter: &mut Interpreter) -> Result<(), End> {
         let gas = interpreter.gas.remaining();
         self.watch(gas)?;
+        self.observer.step(opcode, true, interpreter);
         let context = InstructionContext { interpreter, host: self.context };
         self.table[usize::from(opcode)].execute(context)?;
         self.forgive(opcode, gas, interpreter);

@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forewarn_block::Block;
-use forewarn_types::{Key, Value};
 
 use crate::helpers::side_by_side;
 use crate::{Error, Leave, Ledger, Result};
@@ -55,22 +54,6 @@ impl Ledger {
             if goes_on { Continue(()) } else { Break(()) }
         });
         first.into_inner().expect("the first is always read")
-    }
-
-    /// Reads `keys` after block `number` side by side, until one fails or `found` wants no more.
-    pub fn values_at(
-        &self,
-        number: u64,
-        keys: Vec<Key>,
-        found: impl Fn(Key, Value) -> bool + Sync,
-    ) {
-        let Ok(view) = self.at(number) else { return };
-        side_by_side(keys, BLOCKS_AHEAD_MAX, |key| {
-            match view.value(&key).is_ok_and(|it| found(key, it)) {
-                true => Continue(()),
-                false => Break(()),
-            }
-        });
     }
 
     /// Stands in for the log, which gave `error`.

@@ -15,7 +15,7 @@ use std::sync::mpsc::sync_channel;
 use forewarn_disk::Priority;
 use forewarn_state::{Confirmation, Use};
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{Key, Value, alarm};
+use forewarn_types::{Key, Value, Witness, alarm};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -209,6 +209,30 @@ impl Ledger {
         {
             readers.read(key, Box::new(done));
         }
+    }
+
+    /// The buckets whose witnesses [`Self::confirm_read`] needs, if any.
+    pub fn confirming_bits(&self) -> Option<u8> {
+        self.state().confirming_bits().filter(|_| self.confirms_reads())
+    }
+
+    /// Whether each of `newest`, which were read since block `number` was applied, is confirmed as the value after
+    /// that block. It never waits, and so leaves some that a [view](Self::at) would confirm.
+    pub fn confirm_read(
+        &self,
+        number: u64,
+        newest: &[(Key, Value)],
+        witnesses: &[Witness],
+    ) -> Vec<bool> {
+        let mut agrees = match self.confirms_reads() {
+            true => self.state().confirm_read(newest, witnesses),
+            false => vec![true; newest.len()],
+        };
+        for ((key, value), agrees) in newest.iter().zip(&mut agrees) {
+            let then = self.recent_at(number, key, || agrees.then(|| value.clone()));
+            *agrees = then.as_ref() == Some(value);
+        }
+        agrees
     }
 
     /// The newest value, if memory holds it. A client's is confirmed.

@@ -17,6 +17,7 @@ use forewarn_types::alarm::Audience;
 use forewarn_types::{
     Address, Moment, NodeId, Refusal, SystemCall, TRANSACTION_BYTES_MAX, Transaction,
 };
+use forewarn_warm::Lessons;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
@@ -83,6 +84,10 @@ impl Backend for Node {
 
     fn wrong_block(&self) -> Option<u64> {
         self.replica.get()?.auditor.wrong_block()
+    }
+
+    fn lessons(&self) -> Option<Lessons> {
+        Some(self.replica.get()?.router.gateway().lessons().clone())
     }
 
     fn status(&self) -> Status {

@@ -23,6 +23,7 @@ use crate::pool::{Pool, Pools};
 use crate::read_queue::ReadQueue;
 use crate::relay::Relay;
 use crate::room::{Lanes, Room};
+use crate::warming::Warming;
 use crate::{Backend, Limits};
 
 pub(crate) struct Api {
@@ -31,6 +32,7 @@ pub(crate) struct Api {
     pub started: Instant,
     pub limits: Limits,
     pub pools: Pools,
+    pub warming: Warming,
     pub read_queue: ReadQueue,
     /// For jobs that wait for an archive, which would keep their client's other jobs out of its lanes.
     archive_lanes: Arc<Lanes>,
@@ -66,6 +68,7 @@ impl Api {
             started: Instant::now(),
             limits,
             pools,
+            warming: Warming::new(),
             read_queue: ReadQueue::start(),
             archive_lanes: Arc::default(),
             relay: Relay::start(backend.clone(), api.clone()),

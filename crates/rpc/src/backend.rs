@@ -9,6 +9,7 @@ use forewarn_gateway::{Answer, Arrival, Batch};
 use forewarn_ledger::Ledger;
 use forewarn_types::alarm::{Conditions, Effect};
 use forewarn_types::{Address, NodeId, Refusal};
+use forewarn_warm::Lessons;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The first block that is known to be wrong, until an operator accepts it. Called for each payment.
     fn wrong_block(&self) -> Option<u64> {
+        None
+    }
+
+    /// What the node has learnt of contracts, which names a call's keys. Called once, after it has a ledger.
+    fn lessons(&self) -> Option<Lessons> {
         None
     }
 

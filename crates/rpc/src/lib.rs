@@ -45,6 +45,7 @@ mod room;
 mod seat;
 mod server;
 mod shape;
+mod warming;
 
 #[cfg(feature = "fuzzing")]
 pub use args::fuzzing::read_queries;

@@ -23,7 +23,7 @@ use crate::error::{Error, Result};
 use crate::limits::WORK_TIMEOUT;
 
 /// A queue whose oldest job has waited this long takes no more, however short it is.
-const QUEUE_DELAY_MAX: Duration = Duration::from_secs(2);
+pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A job begins no request to an archive after this. One that returns a page ends sooner, with what it has.
 const ARCHIVE_TIMEOUT: Duration = WORK_TIMEOUT.saturating_add(Duration::from_secs(2));
 
@@ -42,7 +42,7 @@ pub fn tidy_pools_with(tidy: fn()) {
 pub(crate) struct Pools {
     /// One value, transaction or block from the disk. At 500 µs a read, 64,000 a second.
     pub lookups: Pool,
-    /// EVM calls and estimates, which mostly wait for cold state.
+    /// The EVM calls that [no warmer](crate::warming) runs: costly ones, and those with overrides or at old blocks.
     pub calls: Pool,
     /// Logs, traces and whole blocks, which mostly burn CPU.
     pub scans: Pool,

@@ -13,8 +13,9 @@ use revm::context::result::{ExecutionResult, HaltReason};
 use revm::context::{Transaction, TxEnv};
 use revm::context_interface::transaction::AuthorizationTr;
 
-use super::gauge::{CALL_STIPEND, Gauge};
 use super::{CallError, Result, Sandbox, TRANSFER_GAS};
+use crate::Failure;
+use crate::gauge::{CALL_STIPEND, Gauge};
 
 /// The search stops once the answer is within one part in this many of the least limit.
 const PRECISION: u64 = 64;
@@ -100,6 +101,8 @@ impl Sandbox<'_> {
     fn limit_in(&mut self, env: BlockEnv, tx: &TxEnv, known: Limit) -> Result<Option<u64>> {
         let present = std::mem::replace(&mut self.env, env);
         self.state.foresees = true;
+        // It would be built again for other rules.
+        let machine = self.machine.take_if(|_| env.rules != present.rules);
         // A search takes several runs, so one first shows whether there is any need.
         let probe = (!known.is_floor).then(|| self.gauge(with_gas(tx, known.gas)));
         let gas = match probe {
@@ -107,6 +110,7 @@ impl Sandbox<'_> {
             _ => self.limit(tx).map(|limit| limit.gas.max(known.gas)),
         };
         (self.env, self.state.foresees) = (present, false);
+        self.machine = self.machine.take().or(machine);
         match gas {
             Err(CallError::Failed(_) | CallError::Reverted(_)) => {
                 self.state.meter.check().map(|()| None)
@@ -159,7 +163,19 @@ impl Sandbox<'_> {
     }
 
     fn gauge(&mut self, tx: TxEnv) -> Result<Gauged> {
-        let mut gauge = Gauge::new(tx.gas_limit);
+        let bend = self.bend(&tx);
+        if let Some(machine) = &mut self.machine {
+            self.runs += 1;
+            match machine.gauge(&mut self.state, &self.env, tx.clone(), bend) {
+                Ok(gauged) if gauged.0.is_success() => return Ok(gauged),
+                Err(Failure::Unavailable) => {
+                    return self.state.meter.check().and(Err(CallError::Unavailable));
+                }
+                // Only plain revm refuses a call, and it has geth's words for that.
+                _ => {}
+            }
+        }
+        let mut gauge = Gauge::new(&tx);
         Ok((self.run(tx, &mut gauge)?, gauge))
     }
 }

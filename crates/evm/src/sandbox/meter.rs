@@ -1,18 +1,20 @@
 //! Bounds a sandbox's time and memory, which gas does not: 50 million gas can fill 200 MB with
 //! frames or transient slots, load 500 MB of code, or make a trace of any size.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::Log;
 use revm::Inspector;
 use revm::bytecode::opcode::CREATE;
+use revm::context::JournalTr;
 use revm::interpreter::interpreter_types::{Jumps, MemoryTr, ReturnData};
 use revm::interpreter::{CallInputs, CallOutcome, InstructionResult, Interpreter};
-use revm::precompile::{PrecompileSpecId, Precompiles};
+use revm::precompile::{PrecompileSpecId, Precompiles, u64_to_address};
 
 use super::halt::{LastStep, precompile_words};
 use super::{CallError, Context, Result};
 use crate::modexp;
+use crate::supervision::SHORT_PRECOMPILES;
 
 /// The memory that one sandbox may use.
 const MEMORY_BYTES_MAX: usize = 144 << 20;
@@ -35,6 +37,7 @@ pub(super) struct Meter<'v> {
     deadline: Instant,
     /// An earlier one, that the client chose.
     pub timeout: Option<Instant>,
+    pub is_brief: bool,
     room: Room<'v>,
     granted: usize,
     /// State that stays from one run to the next.
@@ -51,6 +54,7 @@ impl<'v> Meter<'v> {
         Self {
             deadline,
             timeout: None,
+            is_brief: false,
             room,
             granted: 0,
             kept: 0,
@@ -67,6 +71,10 @@ impl<'v> Meter<'v> {
             self.stopped = self.measure().err();
         }
         self.stopped.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn time_left(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
     }
 
     pub fn stopped(&self) -> Option<CallError> {
@@ -153,13 +161,19 @@ impl Inspector<Context<'_, '_>> for Watch {
         }
     }
 
-    /// Nothing can stop a precompile halfway, and only this one can take many seconds.
+    /// Nothing can stop a precompile halfway, and only the old [`modexp`] can take many seconds.
     fn call(&mut self, context: &mut Context, call: &mut CallInputs) -> Option<CallOutcome> {
-        if !modexp::is_old(&call.bytecode_address, context.cfg.spec) {
-            return None;
-        }
-        let left = meter(context).deadline.saturating_duration_since(Instant::now());
-        if modexp::outlasts(&call.input.as_bytes(context), call.gas_limit, left) {
+        let callee = &call.bytecode_address;
+        let is_too_long = if meter(context).is_brief {
+            let is_precompile = context.journaled_state.precompile_addresses().contains(callee);
+            is_precompile && !SHORT_PRECOMPILES.map(u64_to_address).contains(callee)
+        } else {
+            modexp::is_old(callee, context.cfg.spec) && {
+                let left = meter(context).time_left();
+                modexp::outlasts(&call.input.as_bytes(context), call.gas_limit, left)
+            }
+        };
+        if is_too_long {
             meter(context).stopped.get_or_insert(CallError::TimedOut);
             call.gas_limit = 0;
         }

@@ -4,7 +4,6 @@
 //! [`crate::Machine`] must keep: any sender, no fee, more gas, overridden state.
 
 mod estimate;
-mod gauge;
 mod halt;
 mod meter;
 mod overlay;
@@ -18,10 +17,10 @@ use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{AccessListResult, BlockOverrides, TransactionRequest};
 use forewarn_types::{Account, BlockEnv, BlockSpec, ChainSpec, Key, Rules, Value};
-use revm::context::TxEnv;
 use revm::context::result::{
     EVMError, ExecutionResult, HaltReason, InvalidTransaction as Invalid, ResultAndState,
 };
+use revm::context::{self, CfgEnv, TxEnv};
 use revm::context_interface::either::Either;
 use revm::context_interface::transaction::AuthorizationTr;
 use revm::handler::MainnetContext;
@@ -36,6 +35,7 @@ use self::meter::{Meter, Room, Watch};
 use self::overlay::Overlay;
 pub use self::simulate::{Frames, Simulated, SimulationOptions};
 pub use self::trace::{OpcodeOptions, PrestateOptions, Tracer};
+use crate::Machine;
 use crate::environment::{Evm, new_evm, spec_id};
 use crate::refusal::refusal;
 use crate::view::{StateView, Unavailable, ViewDatabase};
@@ -86,6 +86,8 @@ pub struct Sandbox<'v> {
     logs_before: u64,
     /// Whether its calls are those of a simulated block, which all see its base fee.
     is_simulating: bool,
+    /// For an estimate's runs, if it is [brief](Self::keep_brief).
+    machine: Option<&'v mut Machine>,
     runs: usize,
 }
 
@@ -110,6 +112,7 @@ impl<'v> Sandbox<'v> {
             gas_max,
             logs_before: 0,
             is_simulating: false,
+            machine: None,
             runs: 0,
         }
     }
@@ -136,6 +139,15 @@ impl<'v> Sandbox<'v> {
     /// Stops what runs from now on at `timeout`, if that comes before the deadline.
     pub fn hurry(&mut self, timeout: Option<Instant>) {
         self.state.meter.timeout = timeout;
+    }
+
+    /// For a sandbox with a deadline of a few milliseconds, and no overrides of its block. It fails at once, rather
+    /// than call a precompile that could outlast that.
+    ///
+    /// An estimate then takes its successful runs from `machine`, which must serve nothing else. The deadline alone
+    /// bounds their memory.
+    pub fn keep_brief(&mut self, machine: &'v mut Machine) {
+        (self.state.meter.is_brief, self.machine) = (true, Some(machine));
     }
 
     pub fn override_state(&mut self, overrides: StateOverride) -> Result<()> {
@@ -316,22 +328,30 @@ impl<'v> Sandbox<'v> {
         ran.map_err(|error| self.explain(error, &tx))
     }
 
-    fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Evm<&mut Overlay<'v>, I> {
+    /// Spares `tx` the rules that only a block's transactions must keep.
+    fn bend(&self, tx: &TxEnv) -> impl FnOnce(&mut CfgEnv, &mut context::BlockEnv) + use<> {
         // As in geth, a call that names no fee pays none.
         let is_free = tx.gas_price == 0;
         let base_fee = if is_free && !self.is_simulating { 0 } else { self.base_fee() };
+        move |cfg, block| {
+            cfg.disable_base_fee = is_free;
+            cfg.disable_eip3607 = true;
+            cfg.disable_block_gas_limit = true;
+            cfg.tx_gas_limit_cap = Some(u64::MAX);
+            block.basefee = base_fee;
+        }
+    }
+
+    fn evm<I>(&mut self, tx: &TxEnv, inspector: I) -> Evm<&mut Overlay<'v>, I> {
+        let bend = self.bend(tx);
         let mut evm = new_evm(&self.spec, &self.env, &mut self.state, inspector);
-        let (cfg, block, overrides) = (&mut evm.ctx.cfg, &mut evm.ctx.block, &self.block);
-        cfg.disable_base_fee = is_free;
-        cfg.disable_eip3607 = true;
-        cfg.disable_block_gas_limit = true;
-        cfg.tx_gas_limit_cap = Some(u64::MAX);
+        let (block, overrides) = (&mut evm.ctx.block, &self.block);
+        bend(&mut evm.ctx.cfg, block);
         block.number = overrides.number.unwrap_or(block.number);
         block.timestamp = overrides.time.map_or(block.timestamp, U256::from);
         block.gas_limit = overrides.gas_limit.unwrap_or(block.gas_limit);
         block.beneficiary = overrides.coinbase.unwrap_or(block.beneficiary);
         block.prevrandao = overrides.random.or(block.prevrandao);
-        block.basefee = base_fee;
         if let Some((fee, blobs)) =
             overrides.blob_base_fee.zip(block.blob_excess_gas_and_price.as_mut())
         {

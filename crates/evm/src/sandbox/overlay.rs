@@ -2,6 +2,7 @@
 //! that an estimate's many runs pay for each cold read once.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use alloy_primitives::map::{AddressSet, HashMap};
 use alloy_primitives::{Address, B256, keccak256};
@@ -10,6 +11,7 @@ use forewarn_types::{Key, Value};
 
 use super::meter::Meter;
 use super::{CallError, Result};
+use crate::Digests;
 use crate::view::{StateView, Unavailable};
 
 /// A value here, and again in revm, in tables that grow by doubling.
@@ -27,13 +29,14 @@ pub(super) struct Overlay<'v> {
     height: u64,
     /// Whether the blocks after it are ones to come, whose hashes will not be zero.
     pub foresees: bool,
+    digests: Digests,
     pub meter: Meter<'v>,
 }
 
 impl<'v> Overlay<'v> {
     pub fn new(view: &'v mut dyn StateView, height: u64, meter: Meter<'v>) -> Self {
-        let (values, wiped, block_hashes) = Default::default();
-        Self { view, values, wiped, block_hashes, height, foresees: false, meter }
+        let (values, wiped, block_hashes, digests) = Default::default();
+        Self { view, values, wiped, block_hashes, height, foresees: false, digests, meter }
     }
 
     pub fn read(&mut self, key: &Key) -> Result<Value> {
@@ -41,7 +44,9 @@ impl<'v> Overlay<'v> {
     }
 
     pub fn extend(&mut self, values: impl IntoIterator<Item = (Key, Value)>) {
-        values.into_iter().for_each(|(key, value)| self.insert(key, value));
+        let values = values.into_iter();
+        self.values.reserve(values.size_hint().0);
+        values.for_each(|(key, value)| self.insert(key, value));
     }
 
     /// Returns what [`Self::extend`] needs to undo it.
@@ -107,6 +112,14 @@ impl StateView for Overlay<'_> {
         let value = self.view.get(key)?;
         self.insert(*key, value.clone());
         Ok(value)
+    }
+
+    fn time_left(&mut self) -> Option<Duration> {
+        Some(self.meter.time_left())
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        Some(&mut self.digests)
     }
 
     fn block_hash(&mut self, number: u64) -> Read<B256> {

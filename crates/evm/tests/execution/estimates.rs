@@ -18,9 +18,22 @@ fn request() -> TransactionRequest {
     TransactionRequest::default().from(SENDER).to(CONTRACT).max_fee_per_gas(20)
 }
 
-/// The limit, and the runs that it took.
+/// The limit, and the runs that it took. A brief sandbox must give the same, with and without stretches.
 fn estimate(state: &mut MemoryState, request: TransactionRequest) -> (u64, usize) {
-    in_sandbox(state, |it| (it.estimate_gas(request, Some(&|_| None)).unwrap(), it.runs()))
+    let estimate =
+        |it: &mut Sandbox| (it.estimate_gas(request.clone(), Some(&|_| None)).unwrap(), it.runs());
+    let plain = in_sandbox(state, estimate);
+    for machine in &mut [Machine::new(&SPEC), Machine::eager(&SPEC)] {
+        let (end, room) = (Instant::now() + Duration::from_secs(600), &mut |_| true);
+        let mut brief = Sandbox::new(&SPEC, ENV, ENV.number - 1, state, 50_000_000, end, room);
+        brief.keep_brief(machine);
+        let (gas, runs) = estimate(&mut brief);
+        assert!(
+            gas == plain.0 && (runs == plain.1 || plain.1 > 3),
+            "{gas} in {runs}, not {plain:?}"
+        );
+    }
+    plain
 }
 
 fn run_later(state: &mut MemoryState, gas_limit: u64, seconds: u64, blocks: u64) -> Executed {
@@ -179,4 +192,17 @@ fn one_run_finds_a_limit_that_changes_nothing_and_is_near_the_least() {
 #[test]
 fn a_call_that_reads_the_time_takes_three_runs() {
     assert_eq!(estimate(&mut keeping(&hex!("42")), request()).1, 3);
+}
+
+#[test]
+fn a_call_that_looks_at_its_gas_in_any_way_gets_enough_for_that() {
+    // Each fails with under 100,000 left. The second hands what it saw to a call, too.
+    for code in [
+        &hex!("620186a0 5a 11 600a 57 fe 5b")[..],
+        &hex!("5f5f5f5f5f5f 5a 80 620186a0 10 6011 57 fe 5b f1"),
+    ] {
+        let mut state = state_with(code);
+        let (gas, _) = estimate(&mut state, request());
+        assert!(run_later(&mut state, gas, 0, 0).outcome.success && gas < 125_000, "{gas}");
+    }
 }

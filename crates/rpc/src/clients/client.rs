@@ -19,6 +19,7 @@ use crate::budget::Budget;
 use crate::error::{Error, Result};
 use crate::methods::table::{METHODS, Method};
 use crate::room::Lanes;
+use crate::warming::Shares;
 
 /// At 1 ms each, 128,000 a second.
 const COLD_READS_MAX: usize = 128;
@@ -47,6 +48,8 @@ pub(crate) struct Client {
     pub mailing: Mutex<()>,
     /// Room among the reads that are made together. Any more wait in its own queue of a pool.
     pub cold_reads: Arc<Semaphore>,
+    /// Room among the calls that are warmed together.
+    pub shares: Shares,
     /// By the method's row, and last for any other name. A series begins with its first call.
     calls: [OnceLock<Counter>; METHODS.len() + 1],
     /// For each kind of quota, and last for a role.
@@ -68,6 +71,7 @@ impl Client {
             pace: Pace::default(),
             budget: if id == ClientId::default() { budget.clone() } else { budget.share() },
             lanes: Arc::default(),
+            shares: Shares::default(),
             rendering: Mutex::default(),
             mailing: Mutex::default(),
             cold_reads: Arc::new(Semaphore::new(COLD_READS_MAX)),

@@ -4,23 +4,25 @@ use std::convert::identity;
 use std::time::{Duration, Instant};
 
 use alloy_eips::BlockId;
+use alloy_rpc_types_eth::simulate::SimBlock;
 use alloy_rpc_types_eth::state::StateOverride;
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 use forewarn_block::Included;
 use forewarn_cluster::ClientRole::Read;
-use forewarn_evm::{CallError, Sandbox};
+use forewarn_evm::Sandbox;
 use forewarn_types::BlockEnv;
 
-use super::prefetch::prefetch;
-use super::scout::scout;
+use super::state::RECENT_BLOCKS;
 use crate::args::{TraceCallOptions, TraceOptions};
 use crate::budget::Pinned;
 use crate::error::{Error, Result};
 use crate::json::Json;
+use crate::limits::INLINE_READS_MAX;
 use crate::objects::decode;
 use crate::pool::Pool;
 use crate::protocol::Params;
 use crate::request::{Request, strictly_at};
+use crate::warming::{Call, Gathering, Ran};
 
 /// Where a sandbox starts.
 #[derive(Clone, Default)]
@@ -43,16 +45,13 @@ struct Replay {
     through: usize,
 }
 
-type Ran<T> = std::result::Result<T, CallError>;
-
 pub(super) async fn call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse(request, params, identity).await?;
     // web3.js tries each payment this way before it sends it.
     if call.from.is_none() || call.gas_price.or(call.max_fee_per_gas).is_none() {
         request.client.require(&[Read], "a call that lacks a payment's sender and fee")?;
     }
-    let call = |sandbox: &mut Sandbox| sandbox.call(call).map(Json::of_data);
-    run(request, &request.api.pools.calls, setting, call).await
+    run_call(request, setting, call, |sandbox, call| sandbox.call(call).map(Json::of_data)).await
 }
 
 /// A wallet signs with the answer, and one from an old head may be too little gas for the next block.
@@ -80,17 +79,16 @@ async fn estimate(
     let (ledger, Setting { height, env, .. }) = (request.ledger()?.clone(), &setting);
     let (is_next, rules) = (env.number > *height, env.rules);
     let is_next = is_next && setting.block.as_ref().is_none_or(|it| it.time.is_none());
-    let estimate = move |sandbox: &mut Sandbox| {
+    let estimate = move |sandbox: &mut Sandbox, call| {
         let rules_at = |time: u64| ledger.rules_after(rules, time.saturating_mul(1000));
         sandbox.estimate_gas(call, is_next.then_some(&rules_at))
     };
-    run(request, &request.api.pools.calls, setting, estimate).await
+    run_call(request, setting, call, estimate).await
 }
 
 pub(super) async fn access_list(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     let (call, setting) = parse(request, params, strictly_at).await?;
-    let list = |sandbox: &mut Sandbox| sandbox.access_list(call).map(Json::of);
-    run(request, &request.api.pools.calls, setting, list).await
+    run_call(request, setting, call, |sandbox, call| sandbox.access_list(call).map(Json::of)).await
 }
 
 pub(super) async fn trace_call(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -109,10 +107,13 @@ pub(super) async fn trace_call(request: &Request<'_>, params: &Params<'_>) -> Re
             Setting::replaying(block, index, index)
         }
     };
+    let setting = Setting { state, block, ..setting };
+    let mut gathering = setting.gathering(request).await?;
+    gathering.gather(setting.calls(request, [&call])?).await;
     let trace = move |sandbox: &mut Sandbox| {
         within(sandbox, trace.timeout, |sandbox| sandbox.trace_call(call, trace.tracer)).map(Json)
     };
-    run(request, &request.api.pools.scans, Setting { state, block, ..setting }, trace).await
+    run(request, &request.api.pools.scans, setting, gathering, trace).await
 }
 
 pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
@@ -124,7 +125,7 @@ pub(super) async fn trace_transaction(request: &Request<'_>, params: &Params<'_>
     let trace = move |sandbox: &mut Sandbox| {
         trace(sandbox, block.sound_transaction(index), &options).map(Json)
     };
-    run(request, &request.api.pools.scans, setting, trace).await
+    replay(request, setting, trace).await
 }
 
 pub(super) async fn trace_block(
@@ -145,7 +146,7 @@ pub(super) async fn trace_block(
         json.raw("]");
         Ok(json)
     };
-    run(request, &request.api.pools.scans, setting, trace).await
+    replay(request, setting, trace).await
 }
 
 fn trace(sandbox: &mut Sandbox, traced: &Included, options: &TraceOptions) -> Ran<Vec<u8>> {
@@ -215,31 +216,105 @@ impl Setting {
         let env = if id.is_pending() { next_block(request, block.env())? } else { block.env() };
         Ok(Self { height: block.number(), env, ..Self::default() })
     }
+
+    /// Begins with what the setting itself says of the state.
+    async fn gathering<'a>(&self, request: &'a Request<'_>) -> Result<Gathering<'a>> {
+        let (mut env, overrides) = (self.env, self.block.as_ref());
+        env.timestamp = overrides.and_then(|it| it.time).unwrap_or(env.timestamp);
+        env.number = overrides.and_then(|it| it.number).map_or(env.number, |it| it.saturating_to());
+        let mut gathering = Gathering::new(request, self.height, env);
+        self.state.iter().for_each(|state| gathering.assume(state));
+        if let Some(Replay { block, .. }) = &self.replay {
+            request.step_aside_if(block.transactions.len() > INLINE_READS_MAX).await;
+            gathering.keep(request.ledger()?.old_values(block));
+        }
+        Ok(gathering)
+    }
+
+    /// Those that it replays, and then `own`.
+    fn calls<'c>(
+        &self,
+        request: &Request,
+        own: impl IntoIterator<Item = &'c TransactionRequest>,
+    ) -> Result<Vec<Call>> {
+        let spec = request.ledger()?.spec().under(self.env.rules);
+        let replayed =
+            self.replay.iter().flat_map(|it| it.block.sound_transactions().take(it.through));
+        let own = own.into_iter().filter_map(|call| Call::of(call, &spec));
+        Ok(replayed.map(Call::committed).chain(own).collect())
+    }
 }
 
-/// Runs `job` as a call, on the state after the block whose environment is `env`.
+/// Runs a `job` that makes the calls of `blocks`, on the state after the block whose environment is `env`.
 pub(super) async fn run_after<T: Send + 'static>(
     request: &Request<'_>,
     env: BlockEnv,
+    blocks: &[SimBlock],
     job: impl FnOnce(&mut Sandbox) -> Ran<T> + Clone + Send + 'static,
 ) -> Result<T> {
     let setting = Setting { height: env.number, env, ..Setting::default() };
-    run(request, &request.api.pools.calls, setting, job).await
+    let calls = || blocks.iter().flat_map(|it| &it.calls);
+    request.step_aside_if(calls().count() > INLINE_READS_MAX).await;
+    let mut gathering = setting.gathering(request).await?;
+    blocks.iter().flat_map(|it| &it.state_overrides).for_each(|state| gathering.assume(state));
+    gathering.gather(setting.calls(request, calls())?).await;
+    run(request, &request.api.pools.calls, setting, gathering, job).await
 }
 
+/// Runs a `job` that traces committed transactions.
+async fn replay<T: Send + 'static>(
+    request: &Request<'_>,
+    setting: Setting,
+    job: impl FnOnce(&mut Sandbox) -> Ran<T> + Clone + Send + 'static,
+) -> Result<T> {
+    let mut gathering = setting.gathering(request).await?;
+    gathering.gather(setting.calls(request, [])?).await;
+    run(request, &request.api.pools.scans, setting, gathering, job).await
+}
+
+/// Runs a `job` that makes only `call`, as often as it likes.
+async fn run_call<T: Send + 'static>(
+    request: &Request<'_>,
+    setting: Setting,
+    call: TransactionRequest,
+    job: impl FnOnce(&mut Sandbox, TransactionRequest) -> Ran<T> + Clone + Send + 'static,
+) -> Result<T> {
+    let (calls, mut gathering) =
+        (setting.calls(request, [&call])?, setting.gathering(request).await?);
+    let job = move |sandbox: &mut Sandbox| job(sandbox, call);
+    let is_recent = request.ledger()?.head_number() < setting.height + RECENT_BLOCKS;
+    if let ([call], None, None, true) = (&calls[..], &setting.state, &setting.block, is_recent)
+        && let Some(result) = gathering.finish(call, job.clone()).await?
+    {
+        return Ok(result);
+    }
+    // Boxed, since few calls get so far.
+    let in_pool = async {
+        gathering.gather(calls).await;
+        run(request, &request.api.pools.calls, setting, gathering, job).await
+    };
+    Box::pin(in_pool).await
+}
+
+/// On a thread that waits for any key that has not been gathered.
 async fn run<T: Send + 'static>(
     request: &Request<'_>,
     pool: &Pool,
     setting: Setting,
+    gathering: Gathering<'_>,
     job: impl FnOnce(&mut Sandbox) -> Ran<T> + Clone + Send + 'static,
 ) -> Result<T> {
-    let (ledger, gas_max) = (request.ledger()?.clone(), request.api.limits.call_gas_max);
+    let (api, ledger, ground) = (request.api, request.ledger()?.clone(), gathering.ground.clone());
+    let (gas_max, runs) = (api.limits.call_gas_max, api.warming.runs.clone());
     let Setting { height, env, replay, state, block } = setting;
-    let budget = request.client.budget.clone();
-    let work = request.api.work(request.client, pool, move |room, deadline| {
+    let work = api.work(request.client, pool, move |room, deadline| {
         let (mut view, mut room) = (ledger.at(height)?, |bytes| room.fit(bytes).is_ok());
+        let mut sandbox =
+            Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
+        sandbox.preload(ground.known());
         let run = |sandbox: &mut Sandbox| {
             if let Some(Replay { block, before, .. }) = &replay {
+                sandbox.preload(ledger.old_values(block));
                 for earlier in block.sound_transactions().take(*before) {
                     sandbox.replay(&decode(earlier), earlier.sender)?;
                 }
@@ -252,22 +327,12 @@ async fn run<T: Send + 'static>(
             sandbox.override_state(state.unwrap_or_default())?;
             job(sandbox)
         };
-        let scouted = scout(&ledger, height, deadline, |view, end| {
-            let mut sandbox =
-                Sandbox::new(ledger.spec(), env, height, view, gas_max, end, &mut room);
-            sandbox.preload(replay.iter().flat_map(|it| ledger.old_values(&it.block)));
-            let _ = run.clone()(&mut sandbox);
-        });
-        let known = match &replay {
-            Some(Replay { block, through, .. }) => {
-                prefetch(&ledger, block, *through, scouted, deadline, budget.hold())
-            }
-            None => scouted,
-        };
-        let mut sandbox =
-            Sandbox::new(ledger.spec(), env, height, &mut view, gas_max, deadline, &mut room);
-        sandbox.preload(known);
-        run(&mut sandbox).map_err(|error| view.take_error().map_or(error.into(), Error::from))
+        let ran = run(&mut sandbox);
+        runs.increment(sandbox.runs() as u64);
+        drop(sandbox);
+        ran.map_err(|error| view.take_error().map_or(error.into(), Error::from))
     });
-    work.await
+    let result = work.await;
+    api.warming.ended[1].increment(1);
+    result
 }

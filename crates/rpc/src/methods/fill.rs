@@ -48,16 +48,16 @@ pub(super) async fn fill(request: &Request<'_>, params: &Params<'_>) -> Result<J
     let from = call.from.ok_or_else(|| Error::invalid_params("missing required field \"from\""))?;
     forewarn_evm::check_request(&call, request.ledger()?.spec().chain_id)?;
     let turns = async {
-        let mut payer = Payer::at(request, from, request.current().await?).await?;
+        let mut head = request.current().await?;
         loop {
-            if let Some(filled) = fill_for(request, &payer, call.clone()).await? {
-                return Ok(filled);
-            }
-            if call.nonce.is_some() {
-                return Err(equal());
-            }
-            payer =
-                timeout(NONCE_WAIT, payer.at_next_nonce(request)).await.map_err(|_| equal())??;
+            let nonce = match fill_at(request, from, head, call.clone()).await? {
+                Ok(filled) => return Ok(filled),
+                Err(_) if call.nonce.is_some() => return Err(equal()),
+                Err(Taken(nonce)) => nonce,
+            };
+            head = timeout(NONCE_WAIT, past_nonce(request, from, nonce))
+                .await
+                .map_err(|_| equal())??;
         }
     };
     timeout(FILL_TIMEOUT, turns).await.map_err(|_| Error::limit("server busy: timed out; retry"))?
@@ -88,38 +88,32 @@ pub(crate) fn not_filled(error: Error) -> Error {
 }
 
 /// A sender, as block `head` leaves it.
-struct Payer {
-    from: Address,
-    sender: Account,
-    head: u64,
+async fn sender_at(request: &Request<'_>, from: Address, head: u64) -> Result<Account> {
+    request.api.vouch(head)?;
+    Ok(state::read(request, head, Key::Account(from)).await?.account())
 }
 
-impl Payer {
-    async fn at(request: &Request<'_>, from: Address, head: u64) -> Result<Self> {
-        request.api.vouch(head)?;
-        let sender = state::read(request, head, Key::Account(from)).await?.account();
-        Ok(Self { from, sender, head })
-    }
-
-    async fn at_next_nonce(&self, request: &Request<'_>) -> Result<Self> {
-        let mut heads = request.ledger()?.heads();
-        loop {
-            let head = *heads.borrow_and_update();
-            let now = Self::at(request, self.from, head).await?;
-            if now.sender.nonce > self.sender.nonce {
-                return Ok(now);
-            }
-            heads.changed().await.map_err(Error::internal)?;
+/// Waits for a head at which the sender has used `nonce`.
+async fn past_nonce(request: &Request<'_>, from: Address, nonce: u64) -> Result<u64> {
+    let mut heads = request.ledger()?.heads();
+    loop {
+        let head = *heads.borrow_and_update();
+        if sender_at(request, from, head).await?.nonce > nonce {
+            return Ok(head);
         }
+        heads.changed().await.map_err(Error::internal)?;
     }
 }
 
-/// `None` if other calls have been given the terms that it could have.
-async fn fill_for(
+/// Other calls have been given all the terms that it could have with this nonce.
+struct Taken(u64);
+
+async fn fill_at(
     request: &Request<'_>,
-    &Payer { from, ref sender, head }: &Payer,
+    from: Address,
+    head: u64,
     mut call: TransactionRequest,
-) -> Result<Option<Json>> {
+) -> Result<std::result::Result<Json, Taken>> {
     let (api, spec) = (request.api, spec_to_pay(request)?);
     let has_one_price = call.gas_price.is_some()
         || call.transaction_type.is_some_and(|kind| kind < 2) && !call.has_eip1559_fields();
@@ -136,12 +130,14 @@ async fn fill_for(
         true => call.gas_price = Some(price),
         false => call.max_fee_per_gas = Some(price),
     }
-    let nonce = *call.nonce.get_or_insert(sender.nonce);
     call.authorization_list.take_if(|list| list.is_empty());
     let gas = match call.gas {
         Some(gas) => gas,
         None => execute::estimate_now(request, head, call.clone()).await?,
     };
+    // After the estimate, which has read the account together with its other keys.
+    let sender = sender_at(request, from, head).await?;
+    let nonce = *call.nonce.get_or_insert(sender.nonce);
     let funds = sender.balance.saturating_sub(call.value.unwrap_or_default()).saturating_to();
     // Libraries add to what they are told.
     let wei = api.limits.fee_max().map_or(funds, |most| most.min(funds)) / 2;
@@ -190,10 +186,10 @@ async fn fill_for(
             false => claims::claim(api, digest, claimant).await?,
         };
         if is_new || tried >= spread {
-            return Ok(is_new.then_some(filled));
+            return Ok(is_new.then_some(filled).ok_or(Taken(nonce)));
         }
     }
-    Ok(None)
+    Ok(Err(Taken(nonce)))
 }
 
 /// The head's rules, with the next block's base fee if that is higher. The estimate goes by that one.

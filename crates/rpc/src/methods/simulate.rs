@@ -31,6 +31,7 @@ pub(super) async fn simulate(request: &Request<'_>, params: &Params<'_>) -> Resu
     let Simulation(payload) = params.at_most(2)?.required(0)?;
     let (payload, id) = (payload.ok_or_else(too_long)?, params.optional(1)?.unwrap_or_default());
     let block = request.find_block(id).await?.ok_or_else(|| Error::no_such_block(id))?;
+    let blocks = payload.block_state_calls.clone();
     let chain = Chain {
         hashes: BTreeMap::from([(block.number(), block.hash)]),
         parent: block.header.clone(),
@@ -47,7 +48,7 @@ pub(super) async fn simulate(request: &Request<'_>, params: &Params<'_>) -> Resu
         Err(Stop::Refused(error)) => Ok(Err(error)),
         Err(Stop::Sandbox(error)) => Err(error),
     };
-    run_after(request, env, job).await?
+    run_after(request, env, &blocks, job).await?
 }
 
 fn too_long() -> Error {

@@ -17,7 +17,7 @@ use crate::protocol::Params;
 use crate::request::{Request, strictly_at};
 
 /// Further back, history may have to be searched, which only a pool's thread can wait for.
-const RECENT_BLOCKS: u64 = 64;
+pub(super) const RECENT_BLOCKS: u64 = 64;
 
 pub(super) async fn balance(request: &Request<'_>, params: &Params<'_>) -> Result<Json> {
     Ok(Json::of(account(request, params, identity).await?.1.balance))
@@ -81,7 +81,7 @@ async fn height(request: &Request<'_>, id: BlockId) -> Result<u64> {
     request.find_height(id).await?.ok_or_else(|| Error::no_such_block(id))
 }
 
-pub(super) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {
+pub(crate) async fn read(request: &Request<'_>, height: u64, key: Key) -> Result<Value> {
     let ledger = request.ledger()?;
     if let Some(value) = ledger.resident_at(height, &key) {
         return Ok(value);

@@ -36,4 +36,5 @@ mod submit;
 mod subscriptions;
 mod traces;
 mod waiting;
+mod warming;
 mod websocket;

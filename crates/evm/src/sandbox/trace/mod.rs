@@ -39,13 +39,6 @@ impl Sandbox<'_> {
         self.keep(&ran)
     }
 
-    /// Runs a transaction out of its turn, only for the reads that it makes.
-    pub fn explore(&mut self, transaction: &Transaction, sender: Address) -> Result<()> {
-        let nonce = self.state.read(&Key::Account(sender))?.account().nonce;
-        self.inspect(TxEnv { nonce, ..transaction_env(transaction, sender) }, NoOpInspector)
-            .map(drop)
-    }
-
     /// Like [`Self::replay`], with a trace.
     pub fn trace_transaction(
         &mut self,
