@@ -119,7 +119,7 @@ impl Subject {
         self.index
     }
 
-    pub fn transaction(&self) -> &Transaction {
+    pub fn transaction(&self) -> &Arc<Transaction> {
         &self.transaction
     }
 
@@ -270,10 +270,6 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
             self.wrong_old = wrong.map(|difference| Finding { difference, doubted: Some(*key) });
         }
         Ok(held)
-    }
-
-    fn has_guessed(&self) -> bool {
-        self.state.has_guessed()
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -20,7 +20,7 @@ use forewarn_state::{Loaded, Reader, Use, Want};
 use forewarn_types::{Key, Value, Witnesses};
 
 /// About half of a disk read.
-const NAP: Duration = Duration::from_micros(250);
+pub(super) const NAP: Duration = Duration::from_micros(250);
 /// Of code that is kept for a piece's other transactions. One can read hundreds of megabytes of it.
 const CODE_KEPT_BYTES_MAX: usize = 4 << 20;
 /// Keys of one round of reads, and values that are kept.
@@ -44,9 +44,6 @@ pub(super) struct Before<'a> {
     code_room: usize,
     /// While this is set, a value that memory lacks is noted, to be read with others, and ends the run.
     pub may_guess: bool,
-    /// Instead the value is taken to be absent, so that one run shows all the cold keys that no cold value
-    /// picks. Such a run needs a time limit, since nobody has paid for the way that it takes.
-    pub is_scouting: bool,
     has_guessed: bool,
     /// Asked before each search of history. Once it has held, no value is exact.
     pub gives_up: &'a dyn Fn() -> bool,
@@ -66,7 +63,6 @@ impl<'a> Before<'a> {
             known,
             code_room,
             may_guess,
-            is_scouting: false,
             has_guessed,
             gives_up: &|| false,
             has_given_up,
@@ -123,8 +119,14 @@ impl<'a> Before<'a> {
         }
     }
 
+    /// The value, if it has it. Otherwise the caller reads that key, and the next round of reads need not.
+    pub fn leave_unless_known(&mut self, key: &Key) -> Option<Value> {
+        self.misses.remove(key);
+        self.known.get(key).cloned()
+    }
+
     /// `newest` has just been read. Returns the value to use.
-    fn keep(&mut self, key: &Key, newest: Value) -> Result<Value> {
+    pub fn keep(&mut self, key: &Key, newest: Value) -> Result<Value> {
         let value = self.overwritten(key)?.unwrap_or(newest);
         let code = if let Value::Code(code) = &value { code.len() } else { 0 };
         if let Some(room) =
@@ -177,7 +179,7 @@ impl<'a> Before<'a> {
             {
                 self.has_guessed = true;
                 self.misses.extend((self.misses.len() < MISSES_MAX).then_some(*key));
-                return Ok(self.is_scouting.then_some(Value::Absent));
+                return Ok(None);
             }
             None => state.load_blocking(*key, self.priority)?,
         };
@@ -196,10 +198,6 @@ impl StateView for Before<'_> {
             Some(value) => Ok(value.clone()),
             None => self.read(key).map_err(|error| self.fail(error))?.ok_or(Unavailable),
         }
-    }
-
-    fn has_guessed(&self) -> bool {
-        self.has_guessed
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

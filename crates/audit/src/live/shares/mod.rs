@@ -15,13 +15,13 @@
 
 mod courier;
 mod desk;
-mod forecast;
 mod lane;
 mod last_words;
 mod pieces;
 mod position;
 mod stopwatch;
 mod teller;
+mod warming;
 mod worker;
 
 pub(super) use self::courier::Courier;

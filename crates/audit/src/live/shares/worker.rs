@@ -5,17 +5,17 @@ use std::time::{Duration, Instant};
 
 use forewarn_check::{Finding, Lineage, Subject, check_header};
 use forewarn_disk::Priority;
-use forewarn_evm::{Machine, Programs, Runner};
+use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Error::Unconfirmed;
 use forewarn_ledger::Ledger;
 use forewarn_state::Reader;
 use metrics::{Counter, counter};
 
 use super::desk::{Desk, Job, Piece};
-use super::forecast::{Steered, read_ahead, scout};
 use super::lane::Lane;
 use super::last_words;
 use super::pieces::{Wanted, Work};
+use super::warming::Warming;
 use crate::Error;
 use crate::live::before::{Before, Noting};
 use crate::live::makers::Makers;
@@ -72,8 +72,10 @@ pub struct Worker {
     makers: Arc<Makers>,
     lane: Lane,
     programs: Programs,
-    /// Plain revm, which alone gives verdicts, and what finds keys.
-    machines: Option<(Machine, Runner)>,
+    /// Plain revm, which alone gives verdicts.
+    machine: Option<Machine>,
+    /// Made for the first transaction that needs it.
+    warming: Option<Warming>,
     reader: Reader,
     roots: StateRoots,
     /// Transactions without their hint's values, and with them.
@@ -87,8 +89,17 @@ impl Worker {
         let checked = ["read", "hint"]
             .map(|it| counter!("forewarn_audit_transactions_total", "values" => it));
         let (reader, roots) = (desk.ledger.state().reader(), StateRoots::default());
-        let mut worker =
-            Self { desk, makers, lane, programs, machines: None, reader, roots, checked };
+        let mut worker = Self {
+            desk,
+            makers,
+            lane,
+            programs,
+            machine: None,
+            warming: None,
+            reader,
+            roots,
+            checked,
+        };
         while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
             last_words::begin(&job);
             let (kind, taken) = (work.kind(), Instant::now());
@@ -96,7 +107,7 @@ impl Worker {
             let outcome = outcome.unwrap_or_else(|it| Outcome::failed(job.task.block.number, it));
             job.end_piece(outcome, kind, taken);
             // A machine keeps the memory of its largest transaction.
-            worker.machines.take_if(|_| lane == Lane::Costly);
+            worker.machine.take_if(|_| lane == Lane::Costly);
         }
     }
 
@@ -144,16 +155,25 @@ impl Worker {
                 unready.push(subject.index());
             }
         }
-        let (machine, runner) = self.machines.get_or_insert_with(|| {
-            (Machine::for_checks(ledger.spec()), Runner::new(&self.programs))
-        });
-        let uncovered =
-            read_ahead((runner, &mut self.reader), &subjects, lineage, (applied, &mut before))?;
+        let machine = self.machine.get_or_insert_with(|| Machine::for_checks(ledger.spec()));
+        let mut warm = |subjects: &[&Subject], scouts, before: &mut Before| -> Result<(), Error> {
+            if subjects.is_empty() {
+                return Ok(before.read_misses(&mut self.reader)?);
+            }
+            let new = || Warming::new(ledger, &self.programs, self.lane);
+            let warming = self.warming.get_or_insert_with(new);
+            warming.warm((subjects, scouts), lineage, (applied, before), &mut self.reader).map(drop)
+        };
+        let cold = Vec::from_iter(subjects.iter().filter(|subject| subject.is_cold()));
+        if !cold.is_empty() {
+            warm(&cold, false, &mut before)?;
+        }
         // The others run first, so that whatever they miss is read in the same wait.
         let mut waiting =
             Vec::from_iter(subjects.extract_if(.., |it| unready.contains(&it.index())));
         for round in 0.. {
             before.may_guess = round <= GUESSING_ROUNDS;
+            let unrun = waiting.len();
             for subject in subjects {
                 if before.has_given_up || is_moot() {
                     return Ok(Outcome::Declined);
@@ -161,20 +181,7 @@ impl Worker {
                 last_words::reach(subject.index());
                 match (subject.check(lineage, machine, (applied, &mut before)), before.was_exact()?)
                 {
-                    (_, false) => {
-                        scout(machine, &subject, lineage, (applied, &mut before))?;
-                        waiting.push(subject);
-                    }
-                    // A node that makes no hints has no other way to learn paths.
-                    (Ok(()), true)
-                        if self.lane == Lane::Reading && uncovered.contains(&subject.index()) =>
-                    {
-                        let (block, view) =
-                            (lineage.block(), subject.view(lineage, (applied, &mut before))?);
-                        let included = &block.transactions[subject.index()];
-                        let view = &mut Steered::new(view, included);
-                        runner.learn(view, &block.env(), subject.transaction(), included.sender);
-                    }
+                    (_, false) => waiting.push(subject),
                     (Ok(()), true) => {}
                     (Err(finding), true)
                         if is_own_fault(ledger, lineage, machine, subject.index(), &finding) =>
@@ -190,7 +197,7 @@ impl Worker {
             if waiting.is_empty() {
                 break;
             }
-            before.read_misses(&mut self.reader)?;
+            warm(&Vec::from_iter(&waiting[unrun..]), true, &mut before)?;
             subjects = std::mem::take(&mut waiting);
         }
         Ok(Outcome::Passed)
