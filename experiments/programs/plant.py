@@ -10,7 +10,7 @@ import pathlib
 import subprocess
 import sys
 
-LEADER = "../../../leader/src/"
+LEADER = "../../../leader/src/executor/"
 
 # A name, a file from crates/evm/src/program, the right code and the wrong. Most are right on the
 # traced transaction itself, so the check of a new path against revm does not see them.
@@ -271,7 +271,7 @@ BUGS = [
     ("a rehearsal ignores the coinbase", "../rehearsal.rs", "!self.machine.used_coinbase() &&", ""),
     (
         "the leader believes a pack one block too old",
-        LEADER + "execute.rs",
+        LEADER + "attempt.rs",
         "job.label.seen_at >= self.pending.fresh_from()",
         "job.label.seen_at + 1 >= self.pending.fresh_from()",
     ),
@@ -281,7 +281,7 @@ BUGS = [
         "&& seen_at >= self.fresh_from &&",
         "&& seen_at < u64::MAX &&",
     ),
-    ("the leader skips a rehearsal's old reads", LEADER + "execute.rs", "view.is_fresh = false;", ""),
+    ("the leader skips a rehearsal's old reads", LEADER + "confirm.rs", "view.is_fresh = false;", ""),
 ]
 
 SUITES = [

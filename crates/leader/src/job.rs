@@ -1,6 +1,5 @@
 //! A transaction inside the leader: a [`Parcel`] as it came, and a [`Job`] once it is checked.
 
-use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,23 +7,24 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
-use forewarn_evm::{Digests, Rehearsal, Run};
+use forewarn_evm::{Digests, Run};
 use forewarn_protocol::cost::{Cost, Function, Tier};
 use forewarn_protocol::{Cue, HINT_KEYS_MAX, Hint};
-use forewarn_types::{Key, KeyHash, NodeId, Proof, Transaction, Value, briefly, prefetch};
-use forewarn_warm::{Pack, Warmth};
+use forewarn_types::{Key, NodeId, Proof, Transaction, Value, briefly, prefetch};
+use forewarn_warm::Warmth;
 
-use super::ahead::Ahead;
-use super::intake::Intake;
-use super::origins::Origins;
-use super::pending::Pending;
-use super::windows::{Seat, Source};
+use crate::exchange::{Cause, Seat, Source};
+use crate::forecast::{Ahead, Forecast};
 
 /// Of a call's data, or of a cold code.
 pub(crate) const PREFETCHED_BYTES_MAX: usize = 8 << 10;
+/// Slow jobs that may wait for a thread, and that may be stuck.
+pub(crate) const SLOW_QUEUED_MAX: usize = 32;
+/// The longest that a stuck job may hold up other work.
+pub(crate) const HOLD_UP_MAX: Duration = Duration::from_millis(250);
 
 /// Where a transaction came from, and what it holds of the leader's bounded room.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Label {
     pub(crate) source: Source,
     /// Its gateway's run, which its block will name.
@@ -43,7 +43,7 @@ pub struct Label {
     pub(crate) pack_pool: usize,
     /// Its hint's keys, which count against its follower's allowance while it is being warmed.
     pub(crate) charged: u32,
-    /// The [share](Intake::dispatch) of the preparers that it was given, and at what cost, until its first attempt.
+    /// The share of the preparers that it was given, and at what cost, until its first attempt.
     pub(crate) dispatched: Option<(usize, Cost)>,
     /// Its pack is as new as this block, or newer.
     pub(crate) seen_at: u64,
@@ -78,11 +78,6 @@ impl Label {
             overdue_for: None,
         }
     }
-
-    pub(crate) fn release_pack(&mut self, intake: &mut Intake, pending: &mut Pending) {
-        intake.pack_bytes[self.pack_pool] -= take(&mut self.pack_bytes);
-        self.pin.take().into_iter().for_each(|pin| pending.unpin(pin));
-    }
 }
 
 pub struct Parcel {
@@ -105,9 +100,7 @@ pub struct Job {
     pub(crate) tier: Tier,
     /// It is slow only by what other calls cost, or by its follower's word.
     pub(crate) is_guessed_slow: bool,
-    /// `None` once it has been dropped to save memory.
-    pub(crate) pack: Option<Pack>,
-    pub(crate) ahead: Option<Box<Ahead>>,
+    pub(crate) forecast: Forecast,
     pub(crate) warmth: Warmth,
     pub(crate) digests: Digests,
     /// Keys that were read on its follower's word, and have yet to prove useful.
@@ -122,6 +115,8 @@ pub struct Job {
     pub(crate) bounces: u8,
     /// The lanes that it has founded.
     pub(crate) founded: u8,
+    /// When it was last given to the executor, a rival for its nonce had come before it.
+    pub(crate) follows_rival: bool,
     /// The executor has begun to fetch its memory.
     pub(crate) is_near: bool,
 }
@@ -136,7 +131,6 @@ pub(crate) struct Slow {
     pub stuck_since: Option<Duration>,
     /// The newest values that the leader has seen, for the next rehearsal.
     pub known: HashMap<Key, Value>,
-    pub rehearsal: Option<Rehearsal>,
 }
 
 impl Job {
@@ -150,8 +144,7 @@ impl Job {
                 nonce: transaction.nonce(),
                 transaction,
                 sender,
-                pack: Some(Pack::default()),
-                ahead: None,
+                forecast: Forecast::empty(),
                 warmth: Warmth::Whole,
                 digests: Digests::default(),
                 hinted: 0,
@@ -161,6 +154,7 @@ impl Job {
                 stalls: 0,
                 bounces: 0,
                 founded: 0,
+                follows_rival: false,
                 is_near: false,
             })
         })
@@ -177,9 +171,11 @@ impl Job {
     pub fn cue(&mut self, id: u64, timestamp: u64, followers: &[NodeId]) -> Option<(NodeId, Cue)> {
         let checker = self.pick_checker(id, followers)?;
         let slow = self.slow.get_or_insert_default();
-        let values = match &slow.rehearsal {
-            Some(rehearsal) => rehearsal.reads().iter().take(HINT_KEYS_MAX).cloned().collect(),
-            None => slow.known.iter().take(HINT_KEYS_MAX).map(|it| (*it.0, it.1.clone())).collect(),
+        let values = match &self.forecast {
+            Forecast::Slow(rehearsal) => {
+                rehearsal.reads().iter().take(HINT_KEYS_MAX).cloned().collect()
+            }
+            _ => slow.known.iter().take(HINT_KEYS_MAX).map(|it| (*it.0, it.1.clone())).collect(),
         };
         Some((checker, Cue { id, raw: self.transaction.raw.clone(), timestamp, values }))
     }
@@ -195,60 +191,40 @@ impl Job {
     /// Whether its turn may take the executor milliseconds.
     pub(crate) fn is_costly(&self) -> bool {
         let is_brief = |run: &Run| run.time_at_turn() <= Tier::Ordinary.time();
-        self.tier != Tier::Ordinary && !matches!(&self.pack, Some(Pack::Run(run)) if is_brief(run))
+        self.tier != Tier::Ordinary
+            && !matches!(&self.forecast, Forecast::Run(run) if is_brief(run))
+    }
+
+    pub(crate) fn is_too_long(&self) -> bool {
+        self.slow.as_ref().is_some_and(|slow| slow.took >= HOLD_UP_MAX)
+    }
+
+    /// Why a slow job is dropped.
+    pub(crate) fn slow_cause(&self) -> Cause {
+        if self.is_too_long() { Cause::TooLong } else { Cause::Slow }
     }
 
     /// The memory of all that has been read and computed for it.
     pub(crate) fn pack_bytes(&self) -> usize {
-        let ahead = self.ahead.as_ref().map_or(0, |it| it.rehearsal.bytes());
-        self.pack.as_ref().map_or(0, Pack::bytes) + self.digests.bytes() + ahead
-    }
-
-    pub(crate) fn drop_pack(
-        &mut self,
-        intake: &mut Intake,
-        origins: &mut Origins,
-        pending: &mut Pending,
-    ) {
-        (self.pack, self.ahead, self.digests) = Default::default();
-        self.refund_hint(origins);
-        self.label.release_pack(intake, pending);
-    }
-
-    pub(crate) fn refund_hint(&mut self, origins: &mut Origins) {
-        if self.hinted > 0 {
-            origins.get(self.label.source.node).refund(take(&mut self.hinted));
-        }
-    }
-
-    /// Shows `visit` the hashes of the keys that it is likely to read.
-    #[inline(always)]
-    pub(crate) fn each_hash(&self, mut visit: impl FnMut(KeyHash)) {
-        match &self.pack {
-            Some(Pack::Run(run)) => run.hashes().iter().for_each(|hash| visit(*hash)),
-            Some(_) if let Some(ahead) = &self.ahead => {
-                ahead.rehearsal.reads().iter().for_each(|it| visit(KeyHash::of(&it.0)));
-            }
-            Some(Pack::Values(values)) => values.keys().for_each(|key| visit(KeyHash::of(key))),
-            None => {}
-        }
+        self.forecast.bytes() + self.digests.bytes()
     }
 
     /// Fetches what it points to. Another core wrote that, so each line is a slow miss.
     pub(crate) fn prefetch_parts(&self) {
         prefetch(&*self.transaction);
-        match &self.pack {
-            Some(Pack::Run(run)) => prefetch::<Run>(run),
-            _ => self.ahead.as_deref().into_iter().for_each(prefetch),
+        match &self.forecast {
+            Forecast::Run(run) => prefetch::<Run>(run),
+            Forecast::Ahead(_, ahead) => prefetch::<Ahead>(ahead),
+            _ => {}
         }
     }
 
     /// Fetches what those parts point to.
     pub(crate) fn prefetch_values(&self) {
-        match &self.pack {
-            Some(Pack::Run(run)) => run.prefetch(),
-            Some(_) if let Some(ahead) = &self.ahead => ahead.rehearsal.prefetch(),
-            Some(Pack::Values(values)) => {
+        match &self.forecast {
+            Forecast::Run(run) => run.prefetch(),
+            Forecast::Ahead(_, ahead) => ahead.rehearsal.prefetch(),
+            Forecast::Values(values) => {
                 for (key, value) in values {
                     prefetch(key);
                     prefetch(value);
@@ -257,7 +233,7 @@ impl Job {
                 let input = self.transaction.envelope.input();
                 prefetch(&input[..input.len().min(PREFETCHED_BYTES_MAX)]);
             }
-            None => {}
+            Forecast::Dropped | Forecast::Slow(_) => {}
         }
     }
 }

@@ -13,8 +13,9 @@ use forewarn_types::{
 };
 use forewarn_warm::{Lessons, Order, Surroundings, Tally, Warmed, Warmer, Warmth};
 
-use super::ahead::Forerunner;
-use super::job::{Job, Label, PREFETCHED_BYTES_MAX, Parcel};
+use crate::ahead::Forerunner;
+use crate::forecast::Forecast;
+use crate::job::{Job, Label, PREFETCHED_BYTES_MAX, Parcel};
 
 pub enum Task {
     New(Box<Parcel>),
@@ -94,15 +95,15 @@ impl<B: Backing> Preparer<B> {
         self.warmer.turn(surroundings, |warmed| {
             let Warmed { tag: mut job, warmth, pack, digests, tally, cost, codes, set_up, .. } =
                 warmed;
-            (job.pack, job.digests, job.warmth) = (Some(pack), digests, warmth);
+            (job.forecast, job.digests, job.warmth) = (pack.into(), digests, warmth);
             // It will be warmed afresh in the next tier, and a thousand may be on their way there.
             if (warmth, job.tier) == (Warmth::OutOfTime, Tier::Ordinary) {
-                (job.pack, job.digests) = Default::default();
+                (job.forecast, job.digests) = Default::default();
                 job.label.cost = job.label.cost.max(cost.min(Cost(Tier::Slow.cost_min().0 - 1)));
             }
             (job.hinted, job.codes) = (tally.hinted - tally.needless, codes);
             job.set_up = job.set_up.max(set_up);
-            job.ahead = self.forerunner.run(&job, surroundings);
+            self.forerunner.run(&mut job, surroundings);
             job.label.pack_bytes = job.pack_bytes();
             out.push(Prepared::Warm(job, tally));
             if out.len() >= TOGETHER {
@@ -158,7 +159,7 @@ impl<B: Backing> Preparer<B> {
         let is_slow = job.tier == Tier::Slow && job.transaction.unrecovered_authorities() == 0;
         if self.warming == Warming::Off || is_slow {
             job.transaction.authorities();
-            (job.pack, job.warmth) = (Some(Default::default()), Warmth::Whole);
+            (job.forecast, job.warmth) = (Forecast::empty(), Warmth::Whole);
             return out.push(Prepared::Warm(job, Tally::default()));
         }
         let (transaction, sender) = (job.transaction.clone(), job.sender);
@@ -210,10 +211,10 @@ pub fn rehearse(
     let slow = job.slow.get_or_insert_default();
     let mut read = |key: &Key| slow.known.get(key).cloned().or_else(|| load(key));
     let start = cpu_time();
-    slow.rehearsal = rehearser.rehearse(&mut read, timestamp, &job.transaction, job.sender);
+    let rehearsal = rehearser.rehearse(&mut read, timestamp, &job.transaction, job.sender);
     let took = cpu_time() - start;
     (slow.rehearsals, slow.took) = (slow.rehearsals + 1, slow.took.max(took));
-    if let Some(rehearsal) = &slow.rehearsal {
+    if let Some(rehearsal) = &rehearsal {
         let cost = Cost::measured(
             &job.transaction,
             rehearsal.reads().len(),
@@ -222,5 +223,6 @@ pub fn rehearse(
         );
         costs.learn(Function::of(&job.transaction), cost);
     }
-    slow.rehearsal.is_some()
+    job.forecast = rehearsal.map_or_else(Forecast::empty, |it| Forecast::Slow(it.into()));
+    matches!(job.forecast, Forecast::Slow(_))
 }

@@ -1,12 +1,12 @@
-//! The leader's metrics. They are summed in place, and published a few dozen times a second.
+//! The leader's metrics. Each part sums its own in place, and publishes them a few dozen times a second.
 
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 
-use super::admission::Cause;
-use super::job::Label;
+use crate::exchange::Cause;
+use crate::job::Label;
 
 /// Where a transaction spends its time on the leader.
 #[derive(Clone, Copy)]
@@ -21,6 +21,16 @@ pub(crate) enum Stage {
     Committing,
 }
 
+/// What gave a result.
+#[derive(Clone, Copy)]
+pub(crate) enum Means {
+    Program,
+    Revm,
+    Rehearsal,
+    Preparer,
+}
+
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const STAGES: [&str; 6] = ["unhinted", "queued", "preparing", "ready", "open", "committing"];
 const OUTCOMES: [&str; 3] = ["applied", "judged", "withdrawn"];
 const MEANS: [&str; 4] = ["program", "revm", "rehearsal", "preparer"];
@@ -77,6 +87,7 @@ impl Tallies {
             .chain(take(&mut self.overloads))
             .chain(take(&mut self.executions))
             .chain([take(&mut self.unhinted), take(&mut self.misses)]);
-        self.counters.iter().zip(sums).for_each(|(counter, sum)| counter.increment(sum));
+        let changed = self.counters.iter().zip(sums).filter(|(_, sum)| *sum > 0);
+        changed.for_each(|(counter, sum)| counter.increment(sum));
     }
 }

@@ -14,7 +14,10 @@ use forewarn_types::{BlockEnv, ChainSpec, Key, NodeId, Rules, Value, Warming, Wi
 use forewarn_warm::{Lessons, Surroundings};
 use slab::Slab;
 
-use crate::{Cut, Host, Job, Leader, Options, Premise, Prepared, Preparer, Task, rehearse};
+use crate::{
+    AdmissionHost, Cut, ExecutorHost, Host, Job, Leader, Options, Premise, Prepared, Preparer,
+    Task, rehearse,
+};
 
 /// By tier: the threads that share the preparers' work, and the most that they take at once.
 const THREADS: [u32; 2] = [4, 1];
@@ -66,7 +69,7 @@ pub struct Desk<B: Backing> {
     looks: Cell<u64>,
     /// If set, work keeps its stage busy for its CPU time, and a rehearsal takes this long.
     pub rehearsal_time: Option<Duration>,
-    /// What [`Host::load`] does.
+    /// What [`ExecutorHost::load`] does.
     load: Box<Load>,
     next_block: u64,
     /// Since the present stage's turn began.
@@ -249,6 +252,35 @@ impl<B: Backing> Host for Desk<B> {
         self.now + self.spent()
     }
 
+    fn is_halted(&mut self) -> bool {
+        self.is_halted
+    }
+}
+
+impl<B: Backing> AdmissionHost for Desk<B> {
+    fn witness_bits(&mut self) -> Option<u8> {
+        None
+    }
+
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.tasks_given[tier.pool()] += tasks.len();
+        self.tasks[tier.pool()].extend(tasks);
+    }
+
+    fn rehearse(&mut self, job: Box<Job>) {
+        self.rehearsals.push_back(job);
+    }
+
+    fn members(&mut self) -> Vec<NodeId> {
+        self.members.clone()
+    }
+
+    fn send(&mut self, to: NodeId, message: Downward) {
+        self.sent.push((to, message));
+    }
+}
+
+impl<B: Backing> ExecutorHost for Desk<B> {
     fn cpu_time(&mut self) -> Duration {
         Surroundings::cpu_time(self)
     }
@@ -262,12 +294,12 @@ impl<B: Backing> Host for Desk<B> {
         Some(self.unix_ms)
     }
 
-    fn is_halted(&mut self) -> bool {
-        self.is_halted
-    }
-
     fn has_arrivals(&mut self) -> bool {
         !self.arrivals.is_empty() || self.lull_max.is_some_and(|lull| self.spent() > lull)
+    }
+
+    fn rules_at(&mut self, _: u64) -> Option<Rules> {
+        self.rules
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
@@ -292,17 +324,8 @@ impl<B: Backing> Host for Desk<B> {
         Surroundings::block_hash(self, number)
     }
 
-    fn witness_bits(&mut self) -> Option<u8> {
-        None
-    }
-
-    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.tasks_given[tier.pool()] += tasks.len();
-        self.tasks[tier.pool()].extend(tasks);
-    }
-
-    fn rehearse(&mut self, job: Box<Job>) {
-        self.rehearsals.push_back(job);
+    fn foretell(&mut self, _: &mut Job, keys: &[Key]) {
+        self.foretold.extend(keys);
     }
 
     fn seal(&mut self, cut: Cut, _: Vec<Box<Job>>) {
@@ -316,21 +339,5 @@ impl<B: Backing> Host for Desk<B> {
 
     fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
         Some(premises.iter().map(|it| Some(it.key) != self.disputed).collect())
-    }
-
-    fn foretell(&mut self, _: &mut Job, keys: &[Key]) {
-        self.foretold.extend(keys);
-    }
-
-    fn rules_at(&mut self, _: u64) -> Option<Rules> {
-        self.rules
-    }
-
-    fn members(&mut self) -> Vec<NodeId> {
-        self.members.clone()
-    }
-
-    fn send(&mut self, to: NodeId, message: Downward) {
-        self.sent.push((to, message));
     }
 }

@@ -24,6 +24,8 @@ pub enum Bug {
     WaitForEver,
     /// The executor runs a transaction after its deadline.
     IgnoreDeadlines,
+    /// Admission refuses a job that the executor has, without waiting to hear that it will not run.
+    RefuseLent,
 }
 
 /// Whether this thread has the bug. Each simulation has a thread to itself, and a node names its

@@ -66,7 +66,7 @@ impl Cues {
     }
 }
 
-/// See [`crate::Host::foretell`].
+/// See [`crate::ExecutorHost::foretell`].
 pub(super) fn foretell(cluster: &dyn Cluster, job: &mut Job, keys: &[Key]) {
     let Some(checker) = job.pick_checker(rand::random(), &cluster.checkers()) else { return };
     for keys in keys.chunks(HINT_KEYS_MAX) {

@@ -31,7 +31,10 @@ use slab::Slab;
 
 use self::cues::Cues;
 use self::sealer::{Sealed, Sealers};
-use crate::{Cut, Host, Job, Leader, Options, Premise, Prepared, Preparer, Task, rehearse};
+use crate::{
+    AdmissionHost, Cut, ExecutorHost, Host, Job, Leader, Options, Premise, Prepared, Preparer,
+    Task, rehearse,
+};
 
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(150);
@@ -433,6 +436,45 @@ impl Host for Machinery {
         self.started.elapsed()
     }
 
+    fn is_halted(&mut self) -> bool {
+        self.shared.cluster.is_halted()
+    }
+}
+
+impl AdmissionHost for Machinery {
+    fn witness_bits(&mut self) -> Option<u8> {
+        let state = self.shared.ledger.state();
+        // Building the sums slows a leader, so that is hurried only while its disk is the limit.
+        state.hurry_sums(if self.disk.load() > DISK_SATURATED {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        });
+        state.bucket_bits()
+    }
+
+    fn horizon(&self) -> u64 {
+        self.shared.ledger.state().horizon()
+    }
+
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.preparers[tier.pool()].push(tasks);
+    }
+
+    fn rehearse(&mut self, job: Box<Job>) {
+        self.rehearsers.push([job]);
+    }
+
+    fn members(&mut self) -> Vec<NodeId> {
+        self.shared.cluster.members()
+    }
+
+    fn send(&mut self, to: NodeId, message: Downward) {
+        self.shared.cluster.send(to, Message::Downward(message));
+    }
+}
+
+impl ExecutorHost for Machinery {
     fn cpu_time(&mut self) -> Duration {
         forewarn_types::rough_thread_cpu_time()
     }
@@ -441,8 +483,8 @@ impl Host for Machinery {
         self.shared.cluster.time_ms()
     }
 
-    fn is_halted(&mut self) -> bool {
-        self.shared.cluster.is_halted()
+    fn has_arrivals(&mut self) -> bool {
+        self.shared.arrivals_bytes.lock().total() > 0 || self.shared.is_stopped.load(Relaxed)
     }
 
     fn rules_at(&mut self, time_ms: u64) -> Option<Rules> {
@@ -453,10 +495,6 @@ impl Host for Machinery {
 
     fn is_ordered(&mut self, system: &Transaction) -> bool {
         self.shared.ledger.system_transaction().is_some_and(|it| it.hash == system.hash)
-    }
-
-    fn has_arrivals(&mut self) -> bool {
-        self.shared.arrivals_bytes.lock().total() > 0 || self.shared.is_stopped.load(Relaxed)
     }
 
     fn resident(&mut self, key: &Key) -> Option<Value> {
@@ -477,27 +515,8 @@ impl Host for Machinery {
         sealed.flatten().or_else(|| self.shared.ledger.block_hash(number))
     }
 
-    fn horizon(&self) -> u64 {
-        self.shared.ledger.state().horizon()
-    }
-
-    fn witness_bits(&mut self) -> Option<u8> {
-        let state = self.shared.ledger.state();
-        // Building the sums slows a leader, so that is hurried only while its disk is the limit.
-        state.hurry_sums(if self.disk.load() > DISK_SATURATED {
-            Urgency::Now
-        } else {
-            Urgency::Soon
-        });
-        state.bucket_bits()
-    }
-
-    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.preparers[tier.pool()].push(tasks);
-    }
-
-    fn rehearse(&mut self, job: Box<Job>) {
-        self.rehearsers.push([job]);
+    fn foretell(&mut self, job: &mut Job, keys: &[Key]) {
+        cues::foretell(&*self.shared.cluster, job, keys);
     }
 
     fn seal(&mut self, cut: Cut, spent: Vec<Box<Job>>) {
@@ -509,23 +528,11 @@ impl Host for Machinery {
         self.shared.cluster.confirm(Box::new(move || drop(inputs.send(Input::Confirmed))));
     }
 
-    fn foretell(&mut self, job: &mut Job, keys: &[Key]) {
-        cues::foretell(&*self.shared.cluster, job, keys);
-    }
-
     fn vouch(&mut self, premises: Vec<Premise>) -> Option<Vec<bool>> {
         if !self.shared.ledger.confirms_reads() {
             return Some(vec![true; premises.len()]);
         }
         self.voucher.push([premises]);
         None
-    }
-
-    fn members(&mut self) -> Vec<NodeId> {
-        self.shared.cluster.members()
-    }
-
-    fn send(&mut self, to: NodeId, message: Downward) {
-        self.shared.cluster.send(to, Message::Downward(message));
     }
 }

@@ -30,6 +30,8 @@ pub struct Load {
     pub slowness: f64,
     /// The chance that the leader refuses a message whole, as a halted one does.
     pub halts: f64,
+    /// The chance that a batch between the leader's two parts waits, each time that it could pass.
+    pub delays: f64,
 }
 
 impl Load {
@@ -39,6 +41,7 @@ impl Load {
         tasks_max: usize::MAX,
         slowness: 0.0,
         halts: 0.1,
+        delays: 0.0,
     };
 
     /// Moves a thread's CPU clock on.

@@ -10,7 +10,9 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use forewarn_block::{Alone, Block, Tip};
 use forewarn_evm::Rehearser;
-use forewarn_leader::{Cut, Host, Job, Leader, Options, Premise, Preparer, Task, rehearse};
+use forewarn_leader::{
+    AdmissionHost, Cut, ExecutorHost, Host, Job, Leader, Options, Premise, Preparer, Task, rehearse,
+};
 use forewarn_ledger::testing::SPEC;
 use forewarn_protocol::cost::{Costs, Tier};
 use forewarn_protocol::{Downward, Upward};
@@ -208,6 +210,38 @@ impl Host for Machinery<'_> {
         pipeline_time(self.now_ms)
     }
 
+    fn is_halted(&mut self) -> bool {
+        self.rng.random_bool(self.desk.load.halts)
+    }
+
+    fn delays_batch(&mut self) -> bool {
+        self.desk.load.delays > 0.0 && self.rng.random_bool(self.desk.load.delays)
+    }
+}
+
+impl AdmissionHost for Machinery<'_> {
+    fn witness_bits(&mut self) -> Option<u8> {
+        self.desk.state.bucket_bits()
+    }
+
+    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
+        self.desk.tasks[tier.pool()].extend(tasks);
+    }
+
+    fn rehearse(&mut self, job: Box<Job>) {
+        self.desk.rehearsals.push_back(job);
+    }
+
+    fn members(&mut self) -> Vec<NodeId> {
+        self.desk.members.clone()
+    }
+
+    fn send(&mut self, to: NodeId, message: Downward) {
+        self.desk.turn.messages.push((to, message));
+    }
+}
+
+impl ExecutorHost for Machinery<'_> {
     fn cpu_time(&mut self) -> Duration {
         self.desk.cpu_time += self.desk.load.tick(self.rng);
         self.desk.cpu_time
@@ -215,10 +249,6 @@ impl Host for Machinery<'_> {
 
     fn unix_ms(&mut self) -> Option<u64> {
         Some(self.now_ms)
-    }
-
-    fn is_halted(&mut self) -> bool {
-        self.rng.random_bool(self.desk.load.halts)
     }
 
     fn has_arrivals(&mut self) -> bool {
@@ -245,18 +275,6 @@ impl Host for Machinery<'_> {
             .or_else(|| self.replica.hash(number).ok())
     }
 
-    fn witness_bits(&mut self) -> Option<u8> {
-        self.desk.state.bucket_bits()
-    }
-
-    fn prepare(&mut self, tier: Tier, tasks: Vec<Task>) {
-        self.desk.tasks[tier.pool()].extend(tasks);
-    }
-
-    fn rehearse(&mut self, job: Box<Job>) {
-        self.desk.rehearsals.push_back(job);
-    }
-
     fn seal(&mut self, mut cut: Cut, _: Vec<Box<Job>>) {
         let Desk { id, checkers, tip, flips_bits, .. } = self.desk;
         if *flips_bits && self.rng.random_ratio(1, 20) {
@@ -278,13 +296,5 @@ impl Host for Machinery<'_> {
             old.or_else(|| super::station::confirmed(&self.desk.state, key)) == Some(value)
         };
         Some(premises.into_iter().map(is_true).collect())
-    }
-
-    fn members(&mut self) -> Vec<NodeId> {
-        self.desk.members.clone()
-    }
-
-    fn send(&mut self, to: NodeId, message: Downward) {
-        self.desk.turn.messages.push((to, message));
     }
 }

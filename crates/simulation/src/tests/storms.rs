@@ -23,6 +23,14 @@ fn storms_break_no_promise() {
 }
 
 #[test]
+fn late_batches_inside_the_leader_break_no_promise() {
+    check_seeds(|seed, trace| {
+        let delays = [0.5, 0.9, 0.98][seed as usize % 3];
+        run(seed, |setup| (setup.trace, setup.load.delays) = (trace, delays))
+    });
+}
+
+#[test]
 fn forced_starts_lose_only_what_the_lost_members_held() {
     check_seeds(|seed, trace| run_forced(seed, |setup| setup.trace = trace));
 }
@@ -443,6 +451,24 @@ fn a_queue_that_feeds_on_itself_is_caught() {
     };
     let bug = Some(WiringBug::Pipeline(planted::Bug::QueueWithdrawn));
     assert_story_catches(story, bug, Promise::Live);
+    (0..5).for_each(|seed| story(seed, None).unwrap());
+}
+
+/// In an overload a sender's highest nonce gives way to a lower one, even while the executor has it.
+#[test]
+fn a_refusal_of_a_job_that_the_executor_may_have_run_is_caught() {
+    let story = |seed, wiring_bug| {
+        let load = Load {
+            burst_max: 12,
+            capacity_assumed: 6_400,
+            halts: 0.0,
+            delays: 0.995,
+            ..Load::LIGHT
+        };
+        five(seed, load, wiring_bug, 3_000).map(drop)
+    };
+    let bug = Some(WiringBug::Pipeline(planted::Bug::RefuseLent));
+    assert_story_catches(story, bug, Promise::RefusedIsNotApplied);
     (0..5).for_each(|seed| story(seed, None).unwrap());
 }
 

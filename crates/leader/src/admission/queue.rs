@@ -15,9 +15,9 @@ use forewarn_types::prefetch;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::job::Parcel;
-use super::tallies::{Stage, Tallies};
-use super::windows::{Seat, Source};
+use crate::exchange::{Seat, Source};
+use crate::job::Parcel;
+use crate::tallies::{Stage, Tallies};
 
 /// Without its hint the leader makes a transaction's reads itself, which doubles its work. So it waits
 /// this many times as long as most hints take, within limits. That gives up on a slow follower's

@@ -13,7 +13,8 @@ use forewarn_types::NodeId;
 use forewarn_warm::{Tally, Tries};
 use metrics::{Counter, counter};
 
-use super::windows::Source;
+use crate::exchange::Source;
+use crate::job::Job;
 
 /// A follower that spoils a batch of signatures has its proofs ignored for this long.
 const PROOFS_IGNORED_FOR: Duration = Duration::from_secs(10);
@@ -199,6 +200,13 @@ impl Origins {
 
     pub fn get(&mut self, node: NodeId) -> &mut Origin {
         self.by_node.entry(node).or_insert_with(|| Origin::new(node, &self.tries))
+    }
+
+    /// For a job whose hinted keys will never be judged.
+    pub fn refund_hint(&mut self, job: &mut Job) {
+        if job.hinted > 0 {
+            self.get(job.label.source.node).refund(take(&mut job.hinted));
+        }
     }
 
     /// How much sooner a follower's payments are refused, since it hints fewer in time than the others. Theirs

@@ -8,56 +8,25 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use alloy_consensus::Transaction as _;
-use forewarn_block::{Body, Changes, Hands, Shares, Unsealed};
+use forewarn_block::{Changes, Unsealed};
 use forewarn_types::{BlockEnv, Key, KeyHash, NodeId, Rules, Transaction, Value, Write, prefetch};
-use forewarn_warm::Pack;
 
-use super::Options;
-use super::job::{Job, Label};
 use super::written::Ring;
+use crate::forecast::Forecast;
+use crate::job::{Job, Label};
+use crate::{Cut, Options};
 
 /// A block ends once it has passed this size, by a rough count.
 const BLOCK_BYTES_MAX: usize = 1 << 20;
 const SHRINK_EVERY_BLOCKS: u64 = 512;
-
-/// A block's contents, in their final order.
-pub struct Cut {
-    pub env: BlockEnv,
-    pub timestamp_ms: u64,
-    pub transactions: Vec<Unsealed>,
-    pub gateways: Vec<u64>,
-    /// The node that forwarded each, or that rehearsed it.
-    pub origins: Vec<NodeId>,
-    pub changes: Changes,
-}
-
-impl Cut {
-    /// All of sealing that needs no parent. See [`Shares::deal`] for `maker` and `followers`.
-    pub fn into_body(self, maker: NodeId, followers: &[NodeId], hands: &impl Hands) -> Body {
-        let Self { env, timestamp_ms, transactions, gateways, origins, changes } = self;
-        #[cfg(feature = "planted-bugs")]
-        let transactions = flip_bit(transactions);
-        let shares = Shares::deal(env.number, maker, origins, followers);
-        Body::shared(env, timestamp_ms, transactions, gateways, shares, changes, hands)
-    }
-}
-
-/// The state after one block.
-#[derive(Default)]
-struct Remembered {
-    /// The ring's entries that came with the next block.
-    entries: usize,
-    /// The jobs that need all later writes remembered.
-    pins: usize,
-}
 
 pub(crate) struct Pending {
     gas_limit: u64,
     rules: Option<Rules>,
     keys_max: usize,
     ring: Ring,
-    /// From block `fresh_from` to the last that was cut.
-    remembered: VecDeque<Remembered>,
+    /// For each block after `fresh_from` that has been cut: the ring's entries that came with it.
+    remembered: VecDeque<usize>,
     fresh_from: u64,
     applied: u64,
     peak_entries: usize,
@@ -85,7 +54,7 @@ impl Pending {
             rules: None,
             keys_max,
             ring: Ring::default(),
-            remembered: [Remembered::default()].into(),
+            remembered: VecDeque::new(),
             fresh_from: head,
             applied: head,
             peak_entries: 0,
@@ -115,12 +84,12 @@ impl Pending {
 
     /// The first of two steps that bring a job's keys near.
     pub fn prefetch_heads(&self, job: &Job) {
-        job.each_hash(|hash| self.ring.prefetch_head(hash));
+        job.forecast.each_hash(|hash| self.ring.prefetch_head(hash));
     }
 
     pub fn prefetch_entries(&self, job: &Job) {
         // Other keys would have to be hashed again.
-        if let Some(Pack::Run(run)) = &job.pack {
+        if let Forecast::Run(run) = &job.forecast {
             run.hashes().iter().for_each(|hash| self.ring.prefetch_entry(*hash));
         }
     }
@@ -230,58 +199,24 @@ impl Pending {
             origins: replace(&mut self.origins, Vec::with_capacity(transactions * 5 / 4)),
             changes: self.changes.take(),
         };
-        self.remembered.back_mut().expect("the last block stays").entries = take(&mut self.entries);
-        self.remembered.push_back(Remembered::default());
+        self.remembered.push_back(take(&mut self.entries));
         (self.cut_ms, self.owes_block) = (self.timestamp_ms, false);
         (self.number, self.gas_used) = (self.number + 1, 0);
         (cut, take(&mut self.bytes))
     }
 
-    /// Keeps every write after the applied block, which it returns, until [`Self::unpin`].
-    pub fn pin(&mut self) -> u64 {
-        self.remembered[(self.applied - self.fresh_from) as usize].pins += 1;
-        self.applied
-    }
-
-    pub fn is_pinned(&self) -> bool {
-        self.remembered.iter().any(|state| state.pins > 0)
-    }
-
-    pub fn unpin(&mut self, pin: u64) {
-        if let Some(index) = pin.checked_sub(self.fresh_from) {
-            self.remembered[index as usize].pins -= 1;
-        }
-    }
-
-    /// The cache now holds the state after block `number`.
-    pub fn applied(&mut self, number: u64) {
+    /// The cache now holds the state after block `number`. Writes after a `pinned` block stay, within a limit.
+    pub fn applied(&mut self, number: u64, pinned: &[u64]) {
         self.applied = number;
         self.peak_entries = self.peak_entries.max(self.ring.len());
         if number.is_multiple_of(SHRINK_EVERY_BLOCKS) {
             self.ring.shrink(take(&mut self.peak_entries));
         }
         while self.fresh_from < number
-            && (self.remembered[0].pins == 0 || self.ring.len() > self.keys_max)
+            && (pinned.binary_search(&self.fresh_from).is_err() || self.ring.len() > self.keys_max)
         {
-            self.ring.forget(self.remembered.pop_front().expect("it was just read").entries);
+            self.ring.forget(self.remembered.pop_front().expect("that block was cut"));
             self.fresh_from += 1;
         }
     }
-}
-
-/// With `flipped-bit`, spoils the gas of every 300th transaction that this process seals. With
-/// `wrong-call`, that of every one to the address of twenty bytes 0x77.
-#[cfg(feature = "planted-bugs")]
-fn flip_bit(mut all: Vec<Unsealed>) -> Vec<Unsealed> {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-    static SEALED: AtomicU64 = AtomicU64::new(1);
-    if forewarn_types::planted("flipped-bit") {
-        let hit = all.iter_mut().filter(|_| SEALED.fetch_add(1, Relaxed).is_multiple_of(300));
-        hit.for_each(|it| it.outcome.gas_used ^= 1);
-    }
-    if forewarn_types::planted("wrong-call") {
-        let hit = all.iter_mut().filter(|it| it.raw.windows(20).any(|it| it == [0x77; 20]));
-        hit.for_each(|it| it.outcome.gas_used ^= 1);
-    }
-    all
 }

@@ -6,12 +6,13 @@ use alloy_primitives::B256;
 use forewarn_evm::{Digests, StateView, Unavailable};
 use forewarn_protocol::HINT_KEYS_MAX;
 use forewarn_types::{Key, KeyHash, Value, prefetch};
-use forewarn_warm::{Budget, Pack};
+use forewarn_warm::Budget;
 
-use super::Host;
-use super::job::PREFETCHED_BYTES_MAX;
 use super::lanes::{LaneId, Lanes, Planned};
 use super::pending::Pending;
+use crate::ExecutorHost;
+use crate::forecast::Forecast;
+use crate::job::PREFETCHED_BYTES_MAX;
 
 /// A checker is left to find so many of a job's keys by itself, which it may have to do one at a time.
 pub(crate) const UNTOLD_READS_MAX: u32 = 64;
@@ -68,7 +69,7 @@ pub(crate) struct View<'a, H> {
     pub pending: &'a Pending,
     /// Whether `pending` has every write that is newer than the job's values.
     pub is_fresh: bool,
-    pub pack: Option<&'a Pack>,
+    pub pack: Option<&'a Forecast>,
     pub digests: &'a mut Digests,
     pub host: &'a mut H,
     pub on_miss: OnMiss,
@@ -82,7 +83,7 @@ pub(crate) struct View<'a, H> {
     pub trace: &'a mut Trace,
 }
 
-impl<'a, H: Host> View<'a, H> {
+impl<'a, H: ExecutorHost> View<'a, H> {
     /// The key's value, if it is planned or may have changed since the job was warmed.
     #[inline(always)]
     fn newest(&mut self, key: &Key, hash: KeyHash) -> Option<&'a Value> {
@@ -115,7 +116,7 @@ impl<'a, H: Host> View<'a, H> {
     }
 
     #[inline]
-    pub fn get_with(&mut self, pack: Option<&Pack>, key: &Key) -> Result<Value, Unavailable> {
+    pub fn get_with(&mut self, pack: Option<&Forecast>, key: &Key) -> Result<Value, Unavailable> {
         let hash = KeyHash::of(key);
         let packed = pack.and_then(|pack| pack.get(key));
         self.trace.packed_reads += u32::from(packed.is_some());
@@ -132,7 +133,7 @@ impl<'a, H: Host> View<'a, H> {
     }
 }
 
-impl<H: Host> StateView for View<'_, H> {
+impl<H: ExecutorHost> StateView for View<'_, H> {
     #[inline]
     fn get(&mut self, key: &Key) -> Result<Value, Unavailable> {
         self.get_with(self.pack, key)

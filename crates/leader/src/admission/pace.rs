@@ -1,4 +1,4 @@
-//! How much of a sender's run of nonces may be in the backlog. The rest is [parked](super::parking).
+//! How much of a sender's run of nonces may be in the backlog. The rest is [parked](super::waiting).
 //!
 //! A run that is paced takes only what other senders leave. And its client is slowed without being refused,
 //! which would leave a gap. Later nonces then fill a pool of connections, and the gap's own finds none.

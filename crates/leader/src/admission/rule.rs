@@ -8,11 +8,14 @@
 
 use forewarn_protocol::Reply;
 use forewarn_protocol::cost::{Cost, Tier};
+use forewarn_protocol::planted::{self, Bug};
 use forewarn_types::Refusal;
 
-use super::Leader;
-use super::job::Job;
-use super::windows::{Ahead, Place, Seat};
+use super::Admission;
+use super::custody::Custody;
+use super::windows::{Ahead, Place};
+use crate::exchange::{Cause, Order, Seat, Source};
+use crate::job::Job;
 
 /// In overload, windows are kept this much narrower than the limit. A refusal reaches its client only
 /// once the rest of its batch has run, so every job that waits for long keeps other gaps open.
@@ -27,52 +30,14 @@ pub(crate) enum Outcome {
     Applied,
     /// It was refused by a verdict on the state, or on its own bytes.
     Judged,
-    /// Its round is over, or its gateway has recalled it.
+    /// Its round is over.
     Withdrawn,
+    /// Its gateway has asked for it back.
+    Recalled,
     Dropped(Cause),
 }
 
-/// Why the leader drops a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Cause {
-    Backlog,
-    Memory,
-    /// See [`forewarn_protocol::Stranded`].
-    EarlierNonce,
-    Lane,
-    Slow,
-    TooLong,
-    Halted,
-    /// See [`super::overdue`].
-    Overdue,
-    /// See [`Leader::bar`].
-    Barred,
-}
-
-impl Cause {
-    /// Their labels in the metrics, in order.
-    pub const NAMES: [&str; 9] = [
-        "backlog",
-        "memory",
-        "earlier_nonce",
-        "lane",
-        "slow",
-        "too_long",
-        "halted",
-        "overdue",
-        "barred",
-    ];
-
-    pub fn refusal(self) -> Refusal {
-        match self {
-            Self::EarlierNonce => Refusal::Stranded,
-            Self::TooLong => Refusal::TooLong,
-            _ => Refusal::Overloaded,
-        }
-    }
-}
-
-impl Leader {
+impl Admission {
     /// Applies the rule to a job that has a place. Returns its turn, unless it has lost the place.
     pub(crate) fn admit(&mut self, seat: Seat) -> Option<u64> {
         let ahead = self.windows.ahead_of(seat);
@@ -146,30 +111,48 @@ impl Leader {
 
     /// Ends a job, wherever it is, unless it has ended already.
     pub(crate) fn end(&mut self, seat: Seat, outcome: Outcome) {
-        let Some(place) = self.windows.remove(seat, |job| self.ready.push_released(job)) else {
+        let Some(place) = self.windows.remove(seat, |job| self.orders.push(Order::Release(job)))
+        else {
             return;
         };
-        match outcome {
-            Outcome::Dropped(cause) => self.turn_away(place.source, cause),
-            Outcome::Withdrawn => self.tallies.outcomes[2] += 1,
-            Outcome::Applied | Outcome::Judged => {
-                self.tallies.outcomes[usize::from(outcome == Outcome::Judged)] += 1;
-                self.meter.complete(place.cost);
+        let (source, cost) = (place.source, place.cost);
+        if matches!(outcome, Outcome::Applied | Outcome::Judged) {
+            self.meter.complete(cost);
+        } else if matches!(place.custody, Custody::Executor) {
+            self.recalled.insert(seat, Some((source, outcome)));
+            if planted::has(Bug::RefuseLent) {
+                self.end_recalled(seat);
             }
+            return self.orders.push(Order::Recall(seat));
         }
+        self.announce(source, outcome);
         if outcome == Outcome::Applied {
-            self.flight.include(place.cost.0.into());
-            let is_single = place.came_alone && place.cost.tier() == Tier::Ordinary;
+            self.flight.include(cost.0.into());
+            let is_single = place.came_alone && cost.tier() == Tier::Ordinary;
             self.trim.note_applied(is_single.then(|| self.now - place.came_at));
         }
-        if let Some(mut job) = place.held {
-            self.free(&mut job);
-        } else if let Some(mut parked) = place.parked {
-            self.free_label(&mut parked.parcel.label);
+        match place.custody {
+            Custody::Held(mut job) => self.free(&mut job),
+            Custody::Parked(mut parked) => self.free_label(&mut parked.parcel.label),
+            Custody::Intake | Custody::Executor => {}
         }
     }
 
-    pub(crate) fn turn_away(&mut self, source: super::windows::Source, cause: Cause) {
+    /// Counts an outcome that is certain, and tells the gateway if nothing else will.
+    pub(crate) fn announce(&mut self, source: Source, outcome: Outcome) {
+        match outcome {
+            Outcome::Applied => self.tallies.outcomes[0] += 1,
+            Outcome::Judged => self.tallies.outcomes[1] += 1,
+            Outcome::Withdrawn => self.tallies.outcomes[2] += 1,
+            Outcome::Recalled => {
+                self.tallies.outcomes[2] += 1;
+                self.origins.reply(source, Reply::Dropped(Refusal::Overloaded));
+            }
+            Outcome::Dropped(cause) => self.turn_away(source, cause),
+        }
+    }
+
+    pub(crate) fn turn_away(&mut self, source: Source, cause: Cause) {
         self.tallies.overloads[cause as usize] += 1;
         self.origins.reply(source, Reply::Dropped(cause.refusal()));
     }

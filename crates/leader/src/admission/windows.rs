@@ -13,44 +13,22 @@ use alloy_primitives::Address;
 use forewarn_protocol::cost::Cost;
 use forewarn_protocol::planted::{self, Bug};
 use forewarn_protocol::room::Tenant;
-use forewarn_types::{Key, KeyHash, NodeId, briefly, prefetch};
+use forewarn_types::{Key, KeyHash, briefly, prefetch};
 use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::admission::Cause;
 use super::backlog::Backlog;
-use super::job::Job;
+use super::custody::{Custody, Parked};
 use super::pace::{Pace, Run};
-use super::parking::Parked;
-
-/// How far a nonce may be ahead of its sender's next.
-pub(crate) const NONCES_MAX: u64 = 16_384;
+use crate::exchange::{Cause, NONCES_MAX, Seat, Source};
+use crate::job::Job;
 
 /// A window grows by this many times its width, and by so many nonces at most. If its edge moved with
 /// every nonce, most of a busy sender's batches would straddle it. A batch is answered whole, so each
 /// refusal would then reach its client only once the nonces before it had run.
 const STRIDE_FACTOR: u64 = 2;
 const STRIDE_MAX: u64 = 384;
-
-/// Where a reply goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Source {
-    pub node: NodeId,
-    /// Names its gateway's round. See [`super::origins`].
-    pub epoch: u64,
-    pub ticket: u64,
-}
-
-/// Names a place, even after it has gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[cfg_attr(test, derive(Default))]
-pub(crate) struct Seat {
-    pub window: usize,
-    pub nonce: u64,
-    /// No two places of a term share one.
-    serial: u64,
-}
 
 pub(crate) struct Place {
     nonce: u64,
@@ -68,10 +46,7 @@ pub(crate) struct Place {
     pub came_alone: bool,
     /// This nonce was refused in its batch, which its client cannot learn until this has ended.
     hides_refusal: Option<u64>,
-    /// The job itself, while it waits for those before it.
-    pub held: Option<Box<Job>>,
-    /// The same, before it is prepared.
-    pub parked: Option<Box<Parked>>,
+    pub custody: Custody,
 }
 
 /// A window keeps room for four times so many, or four times what it holds.
@@ -152,9 +127,9 @@ impl Window {
     /// Takes the parked one with the lowest nonce, if that is at most `last`.
     fn take_parked(&mut self, last: u64) -> Option<Box<Parked>> {
         let from = self.first_from(self.parked_from?);
-        let place = self.places.range_mut(from..).find(|place| place.parked.is_some());
+        let place = self.places.range_mut(from..).find(|place| place.custody.is_parked());
         self.parked_from = place.as_ref().map(|place| place.nonce);
-        place.filter(|place| place.nonce <= last)?.parked.take()
+        place.filter(|place| place.nonce <= last)?.custody.take_parked_if(|_| true)
     }
 
     /// Takes the parked ones that are `wanted`, lowest nonce first.
@@ -162,9 +137,9 @@ impl Window {
         let Some(from) = self.parked_from.map(|it| self.first_from(it)) else { return Vec::new() };
         let places = self.places.range_mut(from..);
         let taken =
-            places.filter_map(|place| Some(*place.parked.take_if(|it| wanted(it))?)).collect();
+            places.filter_map(|place| Some(*place.custody.take_parked_if(&wanted)?)).collect();
         self.parked_from =
-            self.places.range(from..).find(|it| it.parked.is_some()).map(|it| it.nonce);
+            self.places.range(from..).find(|it| it.custody.is_parked()).map(|it| it.nonce);
         taken
     }
 
@@ -174,10 +149,10 @@ impl Window {
     }
 
     /// The places of its held jobs, up to `count` nonces ahead.
-    pub fn held(&mut self, count: u64) -> impl Iterator<Item = &mut Option<Box<Job>>> {
+    pub fn held(&mut self, count: u64) -> impl Iterator<Item = &mut Custody> {
         let end = self.next.unwrap_or(0).saturating_add(count);
         let near = self.places.iter_mut().take_while(move |place| place.nonce < end);
-        near.map(|place| &mut place.held).filter(|held| held.is_some())
+        near.map(|place| &mut place.custody).filter(|it| it.held().is_some())
     }
 }
 
@@ -277,7 +252,6 @@ impl Windows {
             window.waits_since = now;
         }
         let (cause, came_at, came_alone) = (Cause::Overdue, now, window.places.is_empty());
-        let (hides_refusal, held, parked) = Default::default();
         window.places.insert(
             at,
             Place {
@@ -290,9 +264,8 @@ impl Windows {
                 cause,
                 came_at,
                 came_alone,
-                hides_refusal,
-                held,
-                parked,
+                hides_refusal: None,
+                custody: Custody::Intake,
             },
         );
         window.cost += u64::from(cost.0);
@@ -354,12 +327,13 @@ impl Windows {
     pub fn recount(&mut self, seat: Seat) {
         let window = &mut self.windows[seat.window];
         let front = &window.places[0];
-        let is_queued = front.is_queued && front.held.is_none() && seat.nonce < window.missing();
+        let is_queued =
+            front.is_queued && front.custody.held().is_none() && seat.nonce < window.missing();
         self.charge(seat, None, is_queued);
     }
 
     pub fn recount_held(&mut self, window: usize) {
-        let held = self.windows[window].places.iter().filter(|it| it.held.is_some());
+        let held = self.windows[window].places.iter().filter(|it| it.custody.held().is_some());
         let seats =
             Vec::from_iter(held.map(|it| Seat { window, nonce: it.nonce, serial: it.serial }));
         seats.into_iter().for_each(|seat| self.recount(seat));
@@ -369,7 +343,7 @@ impl Windows {
         let from = &mut self.windows[seat.window].parked_from;
         *from = Some(from.map_or(seat.nonce, |from| from.min(seat.nonce)));
         self.charge(seat, None, false);
-        self.place(seat).expect("it has a place").parked = Some(Box::new(parked));
+        self.place(seat).expect("it has a place").custody = Custody::Parked(Box::new(parked));
     }
 
     /// Returns a parked job to the backlog, if it is within reach and the pace allows it.
@@ -378,7 +352,8 @@ impl Windows {
             let Some(window) = self.windows.get_mut(index) else { continue };
             let last = window.missing().saturating_add(reach);
             let run = Run { queued: window.queued, was_shed: window.was_shed };
-            let has_room = window.places[0].parked.is_some() || pace.lets_back(run, &self.backlog);
+            let has_room =
+                window.places[0].custody.is_parked() || pace.lets_back(run, &self.backlog);
             if let Some(parked) = has_room.then(|| window.take_parked(last)).flatten() {
                 self.charge(parked.parcel.label.seat, None, true);
                 return Some(parked);
@@ -393,10 +368,19 @@ impl Windows {
         window.find(seat).map(|at| &mut window.places[at])
     }
 
-    /// Whether no rival came before it.
-    pub fn is_first(&self, seat: Seat) -> bool {
+    /// Notes that the executor is to have a job, unless that has ended. Returns whether a rival came before it.
+    pub fn lend(&mut self, seat: Seat) -> Option<bool> {
+        let window = self.windows.get_mut(seat.window)?;
+        let at = window.find(seat)?;
+        window.places[at].custody = Custody::Executor;
+        Some(at > 0 && window.places[at - 1].nonce == seat.nonce)
+    }
+
+    /// Whether its nonce is its sender's next, and no rival came before it.
+    pub fn is_next(&self, seat: Seat) -> bool {
         let window = &self.windows[seat.window];
-        window.places[window.first_from(seat.nonce)].serial == seat.serial
+        window.next == Some(seat.nonce)
+            && window.places[window.first_from(seat.nonce)].serial == seat.serial
     }
 
     pub fn ahead_of(&self, seat: Seat) -> Ahead {
@@ -476,7 +460,7 @@ impl Windows {
         let place = &window.places[window.find(seat).expect("it has a place")];
         let (Some(next), Some(missing)) = (window.next, place.hides_refusal) else { return false };
         next <= missing && !window.has(missing)
-            || place.parked.is_some() && seat.nonce > window.missing()
+            || place.custody.is_parked() && seat.nonce > window.missing()
     }
 
     /// The seats that keep a refusal from their clients while their sender stands at a gap, highest first.
@@ -518,13 +502,13 @@ impl Windows {
         }
         let from = window.first_from(before.unwrap_or(0).min(next));
         for place in window.places.range_mut(from..).take_while(|place| place.nonce <= next) {
-            place.held.take().into_iter().for_each(&mut ready);
+            place.custody.release().into_iter().for_each(&mut ready);
             if place.nonce == next {
                 break;
             }
         }
         // A run of nonces is released one by one.
-        let held = |at: usize| window.places.get(from + at)?.held.as_deref();
+        let held = |at: usize| window.places.get(from + at)?.custody.held();
         held(2).into_iter().for_each(Job::prefetch_parts);
         held(3).into_iter().for_each(prefetch);
         window.places.get(from + 4).into_iter().for_each(prefetch);
@@ -558,7 +542,7 @@ impl Windows {
         if window.next == Some(seat.nonce) {
             let first = window.first_from(seat.nonce);
             let rival = window.places.get_mut(first).filter(|it| it.nonce == seat.nonce);
-            rival.and_then(|rival| rival.held.take()).into_iter().for_each(&mut ready);
+            rival.and_then(|rival| rival.custody.release()).into_iter().for_each(&mut ready);
         }
         Some(place)
     }

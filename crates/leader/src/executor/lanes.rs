@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use forewarn_types::{Key, KeyHash, Value};
-use forewarn_warm::Pack;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::job::Job;
+use crate::forecast::Forecast;
+use crate::job::Job;
 
 /// The jobs that a lane plans for: at first, at least and at most.
 const WINDOW_FIRST: usize = 64;
@@ -94,7 +94,7 @@ impl Lanes {
 
     /// A lane with room, whose plan has a value that picks this job's keys.
     pub fn awaiting(&self, job: &Job) -> Option<LaneId> {
-        let Some(Pack::Run(run)) = job.pack.as_ref().filter(|_| !self.plan.is_empty()) else {
+        let (false, Forecast::Run(run)) = (self.plan.is_empty(), &job.forecast) else {
             return None;
         };
         let id = run.picking().find_map(|key| self.planned(key, KeyHash::of(key)))?.lane;

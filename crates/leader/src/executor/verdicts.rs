@@ -10,10 +10,9 @@ use std::mem::take;
 use forewarn_protocol::Reply;
 use forewarn_types::{Key, Refusal, Value};
 
-use super::admission::Outcome;
-use super::job::Label;
-use super::windows::Source;
-use super::{Host, Leader};
+use super::Executor;
+use crate::ExecutorHost;
+use crate::exchange::{Report, Source};
 
 /// A value that the executor took for a key's committed one after that block.
 #[derive(Clone, Debug)]
@@ -43,18 +42,15 @@ impl Unvouched {
     }
 }
 
-impl Leader {
+impl Executor {
     /// `reads` are what the refusal rests on, if not on the transaction's own bytes.
-    pub(crate) fn judge(&mut self, label: &Label, refusal: Refusal, reads: Vec<(Key, Value)>) {
-        if self.windows.place(label.seat).is_some() {
-            let (reply, block) =
-                (Reply::Judged(refusal, self.pending.basis()), self.pending.last_cut());
-            // What this term wrote is checked with its block.
-            let reads = reads.into_iter().filter(|(key, _)| !self.pending.has_written(key));
-            let premises = reads.map(|(key, value)| Premise { block, key, value }).collect();
-            self.verdicts.push(Verdict { source: label.source, reply, premises });
-            self.end(label.seat, Outcome::Judged);
-        }
+    pub(super) fn judge(&mut self, source: Source, refusal: Refusal, reads: Vec<(Key, Value)>) {
+        let (reply, block) =
+            (Reply::Judged(refusal, self.pending.basis()), self.pending.last_cut());
+        // What this term wrote is checked with its block.
+        let reads = reads.into_iter().filter(|(key, _)| !self.pending.has_written(key));
+        let premises = reads.map(|(key, value)| Premise { block, key, value }).collect();
+        self.verdicts.push(Verdict { source, reply, premises });
     }
 
     /// They have had their commit.
@@ -62,12 +58,12 @@ impl Leader {
         for verdict in verdicts {
             match verdict.premises.is_empty() {
                 false => self.unvouched.waiting.push(verdict),
-                true => self.origins.reply(verdict.source, verdict.reply),
+                true => self.reports.push(Report::Reply(verdict.source, verdict.reply)),
             }
         }
     }
 
-    pub(crate) fn ask_to_vouch(&mut self, host: &mut impl Host) {
+    pub(crate) fn ask_to_vouch(&mut self, host: &mut impl ExecutorHost) {
         let Unvouched { asked, waiting } = &mut self.unvouched;
         if asked.is_empty() && !waiting.is_empty() {
             *asked = take(waiting);
@@ -76,13 +72,13 @@ impl Leader {
         }
     }
 
-    /// Answers [`Host::vouch`].
+    /// Answers [`ExecutorHost::vouch`].
     pub fn vouched(&mut self, mut are_true: &[bool]) {
         for verdict in take(&mut self.unvouched.asked) {
             let own = are_true.split_off(..verdict.premises.len());
             let is_true = own.is_some_and(|own| !own.contains(&false));
             let reply = if is_true { verdict.reply } else { Reply::Dropped(Refusal::Overloaded) };
-            self.origins.reply(verdict.source, reply);
+            self.reports.push(Report::Reply(verdict.source, reply));
         }
     }
 }

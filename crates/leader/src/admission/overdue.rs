@@ -9,21 +9,22 @@ use std::time::Duration;
 
 use forewarn_protocol::planted::{self, Bug};
 
-use super::Leader;
-use super::admission::{Cause, Outcome};
+use super::Admission;
+use super::rule::Outcome;
+use crate::exchange::Cause;
 
 /// Longer than a gap is waited for, and with the next, shorter than a call's 10 s.
 const WAIT_MAX: Duration = Duration::from_secs(8);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Leader {
+impl Admission {
     /// Drops each job that is overdue, with its sender's later ones.
     pub(crate) fn end_overdue(&mut self) {
         if self.now < self.swept_at + SWEEP_INTERVAL || planted::has(Bug::WaitForEver) {
             return;
         }
         self.swept_at = self.now;
-        let (now, has_payments) = (self.now, self.has_payments());
+        let (now, has_payments) = (self.now, self.now < self.quiet_at);
         for index in self.windows.waiting_before(now.saturating_sub(WAIT_MAX)) {
             let mut seats = self.windows.highest_first(index);
             // Only payments keep a slow job out. Without them it ends, however slow the machine.
