@@ -204,7 +204,7 @@ impl Failover {
 /// What clients saw from the end of an overload, or from the start of a fault, to the end of the load.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Aftermath {
-    /// The steady phase's, before that.
+    /// That of the steady phase's median second before that, so that one stall cannot excuse a slow recovery.
     pub usual_p99_ms: f64,
     /// Until three seconds in a row had p99 within [`USUAL_TIMES_MAX`] of that, or within 100 ms.
     pub usual_again_ms: f64,
@@ -217,10 +217,16 @@ pub(crate) struct Aftermath {
 impl Aftermath {
     pub fn of(load: &Load, calm_us: Range<u64>, span_us: Range<u64>) -> Self {
         let p99_ms = |span_us| Outcomes::of(load, Stream::is_main, span_us).p99_ms;
-        let usual_p99_ms = p99_ms(calm_us);
-        let limit_ms = (USUAL_TIMES_MAX * usual_p99_ms).clamp(P99_LIMIT_MS, f64::MAX);
-        let starts_us = span_us.clone().step_by(SECOND_US as usize);
-        let seconds = Vec::from_iter(starts_us.map(|at| p99_ms(at..at + SECOND_US)));
+        let each_second = |span_us: Range<u64>| {
+            Vec::from_iter(span_us.step_by(SECOND_US as usize).map(|at| p99_ms(at..at + SECOND_US)))
+        };
+        let (mut calm, seconds) = (each_second(calm_us), each_second(span_us.clone()));
+        calm.sort_unstable_by(f64::total_cmp);
+        let usual_p99_ms = calm[(calm.len() - 1) / 2];
+        let limit_ms = match usual_p99_ms.is_finite() {
+            true => P99_LIMIT_MS.max(USUAL_TIMES_MAX * usual_p99_ms),
+            false => P99_LIMIT_MS,
+        };
         let usual_again = seconds.windows(3).position(|it| it.iter().all(|&ms| ms <= limit_ms));
         let late = arrivals(load, span_us.start..u64::MAX);
         Self {
