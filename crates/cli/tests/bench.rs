@@ -40,6 +40,18 @@ fn pay_is_right_in_every_mode_and_replays() {
 }
 
 #[test]
+fn the_stores_are_aged_by_payments_that_are_checked_and_not_timed() {
+    let ports = Ports::take();
+    let flags = format!("--nodes 4 --base-port {} --cache 2MiB --age 1", ports.base());
+    let output = succeeds(&mut bench(&flags));
+    assert!(output.contains("by 1172 payments, which takes 6 s"), "{output}");
+    let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert_checked(&report);
+    assert!(report["checked"]["receipts"].as_u64() > Some(1000), "{report}");
+    assert_eq!(report["phases"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn look_ups_of_new_old_and_unknown_hashes_are_all_answered() {
     let report =
         report("--workload checkout --batch 1 --lookups 4 --old-lookups 1 --unknown-lookups 1");

@@ -14,8 +14,15 @@ const NOTICE_DAYS: u64 = 28;
 /// About what an account or a slot takes on disk.
 const ENTRY_BYTES: i64 = 60;
 
-/// The cache that suits a state of this size: a twentieth, in whole GiB. The state can then grow five
-/// times or more.
+/// A state of so many times the cache costs a payment twice the writes and witnesses that one of twenty times does:
+/// docs/ageing.md.
+const TIMES_CACHE_MAX: u64 = 50;
+
+pub(crate) fn state_bytes_max(cache_bytes: usize) -> u64 {
+    (cache_bytes as u64).saturating_mul(TIMES_CACHE_MAX)
+}
+
+/// The cache that suits a state of this size: a twentieth, in whole GiB. The state can then double.
 pub fn cache_bytes_for(state_bytes: u64) -> u64 {
     (state_bytes / 20).max(1).next_multiple_of(1 << 30)
 }
@@ -95,6 +102,15 @@ mod tests {
         assert_eq!(first_alarm(|_| GB), Some(full_at - 28 * 24));
         assert_eq!(first_alarm(|_| GB / 10), Some(6_500));
         assert_eq!(first_alarm(|hour| if hour == 1 { 10 * GB } else { 0 }), None);
+    }
+
+    #[test]
+    fn a_state_that_grows_slowly_has_its_alarm_at_under_forty_times_the_cache() {
+        let mut capacity = Capacity::new(state_bytes_max(4 * GB as usize));
+        assert_eq!(
+            [20, 37, 38].map(|times| capacity.alarm(0, times * 4 * GB).is_some()),
+            [false, false, true]
+        );
     }
 
     #[test]

@@ -127,7 +127,8 @@ impl<B> Clone for State<B> {
     }
 }
 
-fn store_options(cache_bytes: usize) -> Options {
+/// The store's share of a cache.
+pub fn store_options(cache_bytes: usize) -> Options {
     Options { memory_bytes: cache_bytes / STORE_SHARE, ..Options::default() }
 }
 
@@ -166,7 +167,7 @@ impl State {
         gauge!("forewarn_cache_capacity_bytes").set(cache_bytes as f64);
         let state = Self::assemble(store, cache, sums);
         *state.0.capacity.lock() =
-            Capacity::new(witnessed_max.min(store_options(cache_bytes).state_bytes_max()));
+            Capacity::new(witnessed_max.min(capacity::state_bytes_max(cache_bytes)));
         prepared.map_or(Ok(()), |it| it.start(Arc::downgrade(&state.0)))?;
         Ok(state)
     }

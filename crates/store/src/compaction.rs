@@ -36,12 +36,13 @@ const SHARED_RATIO: u64 = 4;
 /// Starts merges until the store closes, each on a thread of its own.
 pub fn run(shared: &Shared) {
     let claims = Mutex::new(Vec::new());
+    let look_every = LOOK_EVERY / shared.budget.options.shrunk_by.min(8) as u32;
     thread::scope(|scope| {
         let mut progress = shared.progress.lock();
         while !shared.is_closing() {
             let Some(job) = claim(shared, &mut claims.lock()) else {
                 // Reads pay for merges too, and announce nothing.
-                shared.changed.wait_for(&mut progress, LOOK_EVERY);
+                shared.changed.wait_for(&mut progress, look_every);
                 continue;
             };
             progress.merges += 1;
@@ -106,7 +107,8 @@ fn claim(shared: &Shared, claims: &mut Vec<Job>) -> Option<Job> {
 /// How many runs a merge needs, if the largest has `bytes`. It varies with the oldest one's random
 /// `id`, or all nodes would merge at the same moment.
 fn width(budget: &Budget, id: u64, bytes: u64) -> usize {
-    let is_narrow = bytes < WIDE_RUN_BYTES_MIN || budget.chunk_bytes() < WIDE_CHUNK_BYTES_MIN;
+    let is_small = bytes < WIDE_RUN_BYTES_MIN / budget.buffers_shrunk_by() as u64;
+    let is_narrow = is_small || budget.chunk_bytes() < WIDE_CHUNK_BYTES_MIN;
     if is_narrow {
         return WIDTH.start;
     }

@@ -9,6 +9,7 @@ use crate::Result;
 use crate::buffer::Buffer;
 use crate::run::{Part, PartWriter, Run};
 use crate::shared::Shared;
+use crate::wear::Work;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -46,6 +47,7 @@ fn flush(shared: &Shared, buffer: &Buffer, position: Position) -> Result<()> {
     shared.save_if_overdue()?;
     shared.step("flush begun")?;
     let parts = Vec::from_iter(write_entries(shared, buffer)?);
+    parts.iter().for_each(|part| Work::Flush.count(part.summary.bytes));
     shared.step("entries written").inspect_err(|_| shared.remove(parts.clone()))?;
     let blocks = shared.version().flushed.block..=position.block;
     shared.edit(Some(position), |runs| runs.insert(0, Run { id: rand::random(), blocks, parts }))

@@ -49,6 +49,7 @@ mod store;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod wear;
 mod workers;
 
 pub use annex::Tie;

@@ -41,11 +41,14 @@ pub struct Options {
     pub memory_bytes: usize,
     /// The size at which a merge starts a new file, and frees the input that it has passed.
     pub part_bytes: u64,
+    /// It merges as a store would whose state and memory were so many times larger. Only for the benchmark that ages
+    /// one in minutes (journal/ageing-benchmark.md), since its chunks keep their full size, and so exceed its memory.
+    pub shrunk_by: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20, part_bytes: 64 << 20 }
+        Self { memory_bytes: 256 << 20, part_bytes: 64 << 20, shrunk_by: 1 }
     }
 }
 
@@ -66,6 +69,7 @@ impl Options {
 
 /// The shares of [`Options::memory_bytes`].
 pub(crate) struct Budget {
+    /// At the full size.
     pub options: Options,
     /// For buffers and chunks.
     writing_bytes: usize,
@@ -73,14 +77,20 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(options: Options, index_bytes: u64) -> Self {
-        let index_bytes = (index_bytes as usize).min(options.memory_bytes / 2);
+        let options = Options { memory_bytes: options.memory_bytes * options.shrunk_by, ..options };
+        let index_bytes = (index_bytes as usize * options.shrunk_by).min(options.memory_bytes / 2);
         Self { writing_bytes: (options.memory_bytes - index_bytes) / 3, options }
+    }
+
+    /// How much smaller than at the full size a buffer is. Less than a few blocks' worth would not fill evenly.
+    pub fn buffers_shrunk_by(&self) -> usize {
+        self.options.shrunk_by.min(128)
     }
 
     pub fn buffer_bytes(&self) -> usize {
         let chunks = MERGES_MAX * (INPUT_CHUNKS + 1) * self.chunk_bytes();
         let room = self.writing_bytes - chunks.min(self.writing_bytes / 3);
-        (room / (1 + FROZEN_MAX)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX)
+        (room / (1 + FROZEN_MAX)).clamp(BLOCK_BYTES, BUFFER_BYTES_MAX) / self.buffers_shrunk_by()
     }
 
     /// About twelve cells for each key of a flush.
@@ -101,7 +111,9 @@ impl Budget {
     /// The least size of a large merge's parts. A part's filter is built whole, so it must be small
     /// beside memory.
     pub fn merged_part_bytes(&self) -> u64 {
-        self.options.part_bytes.min(self.options.memory_bytes.max(16 << 20) as u64)
+        let bytes = self.options.part_bytes.min(self.options.memory_bytes.max(16 << 20) as u64);
+        // Each part costs a save, which takes as long at any size.
+        bytes / self.options.shrunk_by.min(4) as u64
     }
 
     pub fn filter_bytes(&self, index_bytes: u64) -> u64 {
@@ -109,7 +121,9 @@ impl Budget {
             BULK_THREADS * INPUT_CHUNKS * (self.bulk_chunk_bytes() - self.chunk_bytes());
         let rest = self.options.memory_bytes - self.writing_bytes - bulk_bytes;
         // With no filters, a cold key would take a read from every run.
-        let index_bytes = index_bytes.min(self.options.memory_bytes as u64 / 2);
-        (rest as u64).saturating_sub(self.directory_bytes() as u64 + index_bytes)
+        let shrunk_by = self.options.shrunk_by as u64;
+        let index_bytes = (index_bytes * shrunk_by).min(self.options.memory_bytes as u64 / 2);
+        let directory_bytes = (self.directory_bytes() * self.buffers_shrunk_by()) as u64;
+        (rest as u64).saturating_sub(directory_bytes + index_bytes) / shrunk_by
     }
 }

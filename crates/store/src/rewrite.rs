@@ -20,6 +20,7 @@ use crate::options::{BULK_THREADS, INPUT_CHUNKS};
 use crate::prefix::Prefixes;
 use crate::run::{Part, PartWriter, Plan, Run};
 use crate::shared::{Shared, index_bytes, parts};
+use crate::wear::{self, Work};
 use crate::{Result, workers};
 
 /// A large run has larger parts, so that open files do not grow in step with history.
@@ -63,9 +64,10 @@ impl Job {
         shared.save_if_overdue()?;
         // The oldest run needs no filter, and none is built that memory could not keep.
         let room = budget.filter_bytes(index_bytes(&shared.version().runs));
+        let full_bytes = self.bytes * budget.options.shrunk_by as u64;
         let plan = match !self.has_oldest && Filter::could_fit(self.keys, room) {
             true => shared.plan(Some(self.keys)),
-            false => Plan { stride: budget.options.stride(self.bytes), ..shared.plan(None) },
+            false => Plan { stride: budget.options.stride(full_bytes), ..shared.plan(None) },
         };
         let chunk_bytes =
             if self.has_oldest { budget.bulk_chunk_bytes() } else { plan.chunk_bytes };
@@ -81,6 +83,7 @@ impl Job {
                 self.write_parts(shared, plan, &Vec::from_iter((done..done + threads).map(range)))?;
             done += threads;
             if self.commit(shared, parts, start(done).try_into().ok())? {
+                wear::count_rewrites((self.has_oldest && !shared.is_closing()).into());
                 return Ok(());
             }
             // Only a save frees the input that has been passed.
@@ -95,6 +98,8 @@ impl Job {
         let write = |(): &mut (), task: usize| {
             let write = || self.write_part(shared, plan, ranges[task].clone());
             let part = shared.using(chunks * plan.chunk_bytes, write)?;
+            let work = if self.has_oldest { Work::Rewrite } else { Work::Merge };
+            part.iter().for_each(|part| work.count(part.summary.bytes));
             parts.lock().extend(part);
             Ok(())
         };

@@ -256,6 +256,7 @@ pub fn extra_reads(runs: &[Run]) -> f64 {
 
 /// Updates the metrics that describe the runs.
 pub fn report(runs: &[Run]) {
+    crate::wear::register();
     gauge!("forewarn_store_extra_reads").set(extra_reads(runs));
     let bytes: u64 = runs.iter().map(Run::bytes).sum();
     gauge!("forewarn_store_runs", "table" => "entries").set(runs.len() as f64);

@@ -90,6 +90,10 @@ pub(crate) struct Options {
     /// First offer this rate until the leader's cache stops growing. 0 skips it.
     #[arg(long, default_value_t = 0, value_name = "RATE", help_heading = "Load")]
     pub fill_cache: u32,
+    /// Then send, at that rate or else at --rate, what leaves the stores as so many minutes of 40,000 a second leave
+    /// one with a cache of 4 GiB. They are in their steady state from about 40.
+    #[arg(long, value_name = "MINUTES", value_parser = clap::value_parser!(u32).range(1..=10_000), help_heading = "Load")]
+    pub age: Option<u32>,
     /// Follow the steady phase with a burst at this rate.
     #[arg(long, value_parser = rate(), value_name = "RATE", help_heading = "Load")]
     pub burst: Option<u32>,

@@ -1,5 +1,6 @@
 //! One run on one chain: its phases, the faults in them, and the check.
 
+mod age;
 mod chain;
 
 use std::sync::Arc;
@@ -143,6 +144,7 @@ impl<'a> Run<'a> {
         if options.fill_cache > 0 {
             self.fill_cache()?;
         }
+        options.age.map_or(Ok(()), |minutes| self.age(minutes))?;
         let mut highest_rate = options.capacity.map(f64::from);
         let needs_capacity = options.overload || options.of_capacity.is_some();
         if options.search || needs_capacity && options.capacity.is_none() {

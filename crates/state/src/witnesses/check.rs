@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use forewarn_types::wire::Reader;
-use forewarn_types::{Bucket, Family, Key, Testimony, Token, Value, Witness};
+use forewarn_types::{Bucket, Family, Key, Testimony, Token, Value, Witness, Witnesses};
 use smallvec::SmallVec;
 
 use super::Tokens;
@@ -11,6 +11,7 @@ use super::tokens::mark_on;
 use crate::cache::GROUP;
 use crate::sums::Sums;
 use crate::sums::prints::{Class, DELETED, Printed};
+use crate::{Backing, State};
 
 pub(crate) enum Verdict {
     /// The key's committed value, at some moment of [`Hearing::judge`].
@@ -151,6 +152,20 @@ impl<'a> Hearing<'a> {
                 verdict(number, found);
             }
         }
+    }
+}
+
+impl<B: Backing> State<B> {
+    /// Whether this node, as leader, would take the key's value from the witness. It fills nothing. For benchmarks.
+    pub fn passes(&self, key: &Key, witness: Witness) -> bool {
+        let Some(sums) = self.complete_sums() else { return false };
+        let (mut all, place) = (Witnesses::default(), sums.salt().place(key));
+        all.push(witness);
+        let (mut tokens, mut has_passed) = (Tokens::default(), false);
+        let mut hearing = Hearing::new(&sums, &mut tokens);
+        all.of(key, place).inspect(|body| _ = hearing.hear(0, key, place, body));
+        hearing.judge(|_, verdict| has_passed = matches!(verdict, Verdict::Passed(_)));
+        has_passed
     }
 }
 

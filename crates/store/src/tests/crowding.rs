@@ -62,7 +62,7 @@ fn a_busy_disk_merges_the_runs_that_witnesses_pay_for_and_an_idle_one_does_not()
 fn a_rewritten_part_needs_no_run_that_was_flushed_before_it() {
     let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(2));
     let mut model = Model::import(dir.path(), random);
-    let store = open(dir.path(), Options { memory_bytes: 64 << 20, part_bytes: 8 << 10 });
+    let store = open(dir.path(), Options { memory_bytes: 64 << 20, ..SMALL });
     *store.shared().merges_are_manual.lock() = true;
     let mut write = |model: &mut Model| {
         model.apply(&store, 60, random).unwrap();

@@ -29,7 +29,7 @@ use crate::{Ask, Checkpoint, Error, Found, Importer, Options, Salt, Store, Tie};
 const SALT: Salt = Salt([7; 16]);
 
 /// So small that a few blocks make a flush, and a merge writes many parts.
-const SMALL: Options = Options { memory_bytes: 192 << 10, part_bytes: 8 << 10 };
+const SMALL: Options = Options { memory_bytes: 192 << 10, part_bytes: 8 << 10, shrunk_by: 1 };
 
 fn open(dir: &Path, options: Options) -> Store {
     Store::open(dir, Disk::new(DiskModel::None).unwrap(), options).unwrap()
