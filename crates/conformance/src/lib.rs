@@ -8,3 +8,4 @@ pub mod registers;
 pub mod rig;
 pub mod soup;
 pub mod traffic;
+pub mod wear;

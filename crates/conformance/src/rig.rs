@@ -104,6 +104,9 @@ pub struct Rig {
     pub exact: u64,
     /// Those of the exact ones whose path had joined a branch.
     pub joined: u64,
+    /// Those of the exact ones that stayed on their slices, and those of these that picked a key.
+    pub sliced: u64,
+    pub picked: u64,
     /// The part of warming that went on finding values in the state.
     pub looking_up: Duration,
     /// Memory that [`Self::evict`] walks.
@@ -120,7 +123,7 @@ impl Rig {
         Self::with(Programs::eager(spec), spec)
     }
 
-    fn with(programs: Programs, spec: &ChainSpec) -> Self {
+    pub fn with(programs: Programs, spec: &ChainSpec) -> Self {
         let (runner, machine) = (Runner::new(&programs), Machine::new(spec));
         Self {
             programs,
@@ -130,6 +133,8 @@ impl Rig {
             executed: 0,
             exact: 0,
             joined: 0,
+            sliced: 0,
+            picked: 0,
             looking_up: Duration::ZERO,
             evictor: Vec::new(),
         }
@@ -142,6 +147,8 @@ impl Rig {
 
     /// A worker's part, for a batch.
     pub fn warm(&mut self, state: &State, env: &BlockEnv, batch: &[Sent]) -> Vec<Option<Run>> {
+        // Only a node whose executor is at work packs kits.
+        batch.first().inspect(|sent| _ = self.runner.may_cut_short(env, &sent.transaction));
         let start = |sent: &Sent| self.runner.start(&sent.transaction, sent.sender, env);
         let mut runs: Vec<_> = batch.iter().map(start).collect();
         let mut reading: Vec<_> = (runs.iter_mut().zip(batch))
@@ -202,6 +209,8 @@ impl Rig {
                 assert_eq!(self.programs.totals().mismatches, 0, "in concluding {sent:?}");
                 self.exact += 1;
                 self.joined += u64::from(self.runner.joins(run) > 0);
+                self.sliced += u64::from(run.exit().is_none());
+                self.picked += u64::from(run.exit().is_none() && run.picks() > 0);
             }
             Some((Conclusion::Blocked(_), _)) => panic!("blocked on a whole state: {sent:?}"),
             Some((Conclusion::Left, _)) | None => self.learn(state, env, sent),

@@ -29,7 +29,8 @@ mod writes;
 pub use digests::{Digests, Inputs};
 pub use machine::{Checks, Executed, Failure, Machine};
 pub use program::{
-    Conclusion, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Totals,
+    Conclusion, Entry, Exit, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Tape,
+    Totals, Turn,
 };
 pub use refusal::{check_funds, precheck, precheck_for_any_rules};
 pub use rehearsal::{Rehearsal, Rehearser};

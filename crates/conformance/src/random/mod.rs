@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::rig::{Partial, Rig, Sent, State};
+use crate::wear::wear;
 
 const CONTRACTS: usize = 4;
 /// The contracts, a twin of the first, one that delegates, the coinbase, two senders, one that may
@@ -221,6 +222,9 @@ pub fn try_contracts(dice: &mut Dice) -> Rig {
                 }
             }
             result = rig.execute(run.as_mut(), &state, &env, &sent).ok();
+        }
+        if dice.one_in(24) {
+            wear(&mut rig, dice, &state, &env, &sent);
         }
         if dice.one_in(16) {
             rig.find_least_gas(&state, &env, plan.fields.gas_limit, |gas_limit| {

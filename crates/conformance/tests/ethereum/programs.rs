@@ -9,6 +9,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use forewarn_conformance::random::Dice;
 use forewarn_conformance::rig::{Rig, Sent, State};
+use forewarn_conformance::wear::wear;
 use forewarn_types::{BlockEnv, BlockSpec, Fork, Key, TRANSACTION_GAS_MAX, Transaction};
 
 use crate::state::Test;
@@ -23,16 +24,19 @@ pub struct Tally {
     covered: AtomicU64,
     executed: AtomicU64,
     exact: AtomicU64,
+    sliced: AtomicU64,
 }
 
 impl Tally {
     pub fn judge(self) {
-        let [cases, covered, executed, exact] =
-            [self.cases, self.covered, self.executed, self.exact].map(AtomicU64::into_inner);
+        let [cases, covered, executed, exact, sliced] =
+            [self.cases, self.covered, self.executed, self.exact, self.sliced]
+                .map(AtomicU64::into_inner);
         eprintln!(
-            "programs cover {covered} of {cases} cases, and {exact} of {executed} runs of those"
+            "programs cover {covered} of {cases} cases, and {exact} of {executed} runs of those, {sliced} on their slices"
         );
         assert!(covered * 8 > cases && exact * 3 > executed, "too few to show anything");
+        assert!(sliced * 2 > exact, "too few stayed on their slices to show anything");
     }
 }
 
@@ -100,11 +104,13 @@ pub fn run(test: Test, salt: u64, tally: &Tally) {
                 let _ = rig.execute(run.as_mut(), &state, &env, &sent);
             }
         }
+        wear(&mut rig, dice, &pre, &env, &sent);
         rig.find_least_gas(&pre, &env, original.gas_limit, |gas_limit| {
             Sent::new(sender, TxEip1559 { gas_limit, ..original.clone() })
         });
         tally.executed.fetch_add(rig.executed, Relaxed);
         tally.exact.fetch_add(rig.exact, Relaxed);
+        tally.sliced.fetch_add(rig.sliced, Relaxed);
     }
 }
 

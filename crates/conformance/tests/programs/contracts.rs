@@ -14,10 +14,11 @@ pub const SENDER: Address = Address::repeat_byte(0x5e);
 pub const CONTRACT: Address = Address::repeat_byte(0xcc);
 
 /// Adds the first argument to slot 0.
-const ADD: &[u8] = &hex!("6004 35 5f 54 01 5f 55");
+pub const ADD: &[u8] = &hex!("6004 35 5f 54 01 5f 55");
 /// Counts up slot 0, and reads the slot that the old count names. Reverts if that holds 1, and
 /// otherwise sets the slot that it names to 1.
-const NEXT: &[u8] = &hex!("5f 54 80 6001 01 5f 55 54 80 6001 14 6015 57 6001 90 55 00 5b 5f 5f fd");
+pub const NEXT: &[u8] =
+    &hex!("5f 54 80 6001 01 5f 55 54 80 6001 14 6015 57 6001 90 55 00 5b 5f 5f fd");
 /// Loads the word of memory that the first argument names, so each argument has a path of its own.
 const FORKING: &[u8] = &hex!("6004 35 51");
 
@@ -44,19 +45,19 @@ fn send(to: Address, selector: u32, arguments: &[U256]) -> Sent {
     Sent::new(SENDER, fields(to, selector, arguments))
 }
 
-fn call(argument: u64) -> Sent {
+pub fn call(argument: u64) -> Sent {
     send(CONTRACT, 1, &[U256::from(argument)])
 }
 
-fn slot(index: u64) -> Key {
+pub fn slot(index: u64) -> Key {
     Key::Slot(CONTRACT, U256::from(index).into())
 }
 
-fn set(state: &mut State, index: u64, word: u64) {
+pub fn set(state: &mut State, index: u64, word: u64) {
     state.0.insert(slot(index), Value::slot(U256::from(word)));
 }
 
-fn warm(rig: &mut Rig, state: &State, sent: &Sent) -> Run {
+pub fn warm(rig: &mut Rig, state: &State, sent: &Sent) -> Run {
     rig.warm(state, &ENV, std::slice::from_ref(sent)).remove(0).unwrap()
 }
 
@@ -65,7 +66,7 @@ fn slots(run: &Run) -> Vec<Key> {
 }
 
 /// [`NEXT`] at count 100, with both of its paths learned, and the one that succeeds well used.
-fn counter() -> (Rig, State) {
+pub fn counter() -> (Rig, State) {
     let (mut rig, mut state) = (Rig::new(&SPEC), state_with(NEXT));
     (100..1_000)
         .for_each(|count| set(&mut state, count, if count == 999 { 1 } else { count + 5_000 }));

@@ -13,6 +13,7 @@ mod registers;
 mod retired;
 mod rules;
 mod signatures;
+mod slices;
 mod stretches;
 mod workloads;
 
@@ -33,10 +34,10 @@ fn try_seeds(count: u64, trial: fn(u64) -> (u64, u64)) -> (u64, u64) {
 
 #[test]
 fn programs_agree_with_revm_on_random_contracts() {
-    let (executed, exact) = try_seeds(3000, |seed| {
+    let (executed, sliced) = try_seeds(3000, |seed| {
         let rig = try_contracts(&mut Dice::new(seed, &[]));
-        (rig.executed, rig.exact)
+        (rig.executed, rig.sliced)
     });
-    eprintln!("{exact} of {executed} were a program's");
-    assert!(exact * 3 > executed, "too few reached a program to show anything");
+    eprintln!("{sliced} of {executed} were a slice's");
+    assert!(sliced * 3 > executed, "too few reached a slice to show anything");
 }

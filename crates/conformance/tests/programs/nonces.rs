@@ -4,6 +4,7 @@ use alloy_consensus::TxLegacy;
 use alloy_primitives::{Address, U256, hex, keccak256};
 use forewarn_conformance::rig::{Rig, Sent, State};
 use forewarn_conformance::traffic::SPEC;
+use forewarn_evm::Stage;
 use forewarn_types::BlockEnv;
 use secp256k1::{Message, PublicKey, SecretKey, ecdsa::RecoverableSignature};
 
@@ -60,4 +61,21 @@ fn the_search_is_short_and_changes_no_result() {
     assert_eq!(work(9, 99, 99), (4, 1));
     assert_eq!(work(9, 3, 9), (4, 0));
     assert_eq!(work(9, 11, 9), (3, 0));
+}
+
+#[test]
+fn a_guessed_nonce_is_not_taken_for_the_stored_one_on_a_path_that_only_reads_it() {
+    // An odd nonce is copied to slot 7, and only an even one goes up.
+    let ending = hex!("606035 54 80 6001 16 603f 57 600101 606035 55 00 5b 6007 55 00");
+    let (mut rig, mut state) = (Rig::new(&SPEC), State::default());
+    state.install(CONTRACT, [&CODE[..0x2c], &ending].concat().into());
+    state.edit(RELAYER, |it| it.balance = U256::MAX >> 8);
+    for nonce in [2, 3] {
+        let sent = request(&mut state, nonce, nonce);
+        rig.learn(&state, &ENV, &sent);
+    }
+    let sent = request(&mut state, 10, 11);
+    let mut run = rig.warm(&state, &ENV, std::slice::from_ref(&sent)).remove(0).unwrap();
+    assert_eq!((run.stage(), run.signatures()), (Stage::Ready, 2));
+    assert!(!rig.execute(Some(&mut run), &state, &ENV, &sent).unwrap().outcome.success);
 }

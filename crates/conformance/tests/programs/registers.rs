@@ -5,6 +5,7 @@ use alloy_primitives::{Address, U256};
 use forewarn_conformance::registers::{Plan, World};
 use forewarn_conformance::rig::{Partial, Rig, Sent};
 use forewarn_conformance::traffic::SPEC;
+use forewarn_conformance::wear::wear;
 use forewarn_evm::{Conclusion, Rehearser, Run, Runner, Stage};
 use forewarn_types::{Account, BlockEnv, Key, Value};
 
@@ -80,6 +81,9 @@ fn try_programs(mut rig: Rig, mut world: World) -> Rig {
             }
             let exact_before = rig.exact;
             let result = rig.execute(run.as_mut(), state, &env, sent);
+            if rig.exact > exact_before && world.dice.one_in(100) {
+                wear(&mut rig, &mut world.dice, &world.state, &env, sent);
+            }
             if rig.exact > exact_before && world.dice.one_in(60) {
                 rig.find_least_gas(&world.state, &env, plan.fields.gas_limit, |gas_limit| {
                     let mut plan = plan.clone();
@@ -111,6 +115,17 @@ fn programs_agree_with_revm_on_register_machines() {
     });
     eprintln!("{exact} of {executed} were a program's");
     assert!(exact * 3 > executed, "too few reached a program to show anything");
+}
+
+#[test]
+fn slices_that_pick_keys_agree_with_revm() {
+    let (sliced, picked) = try_seeds(1000, |seed| {
+        let world = world(!seed, false);
+        let rig = try_programs(Rig::eager(&world.spec), world);
+        (rig.sliced, rig.picked)
+    });
+    eprintln!("{picked} of the {sliced} that stayed on their slices picked a key");
+    assert!(picked > 5_000, "too few picked a key to show anything");
 }
 
 #[test]

@@ -7,14 +7,14 @@ use forewarn_types::BlockEnv;
 
 const BATCH: usize = 200;
 
-/// The share of transactions that programs cover once they have seen a few thousand.
-fn coverage(kind: Kind) -> f64 {
+/// The shares of transactions that programs and their slices cover, once they have seen a few thousand.
+fn coverage(kind: Kind) -> [f64; 2] {
     let (mut traffic, mut state) = Traffic::new(kind, 2_000, 1);
     let (mut rig, mut env) =
         (Rig::new(&SPEC), BlockEnv { number: 1, timestamp: 1_800_000_000, rules: None });
     for round in 0..50 {
         if round == 25 {
-            (rig.executed, rig.exact) = (0, 0);
+            (rig.executed, rig.exact, rig.sliced) = (0, 0, 0);
         }
         let batch: Vec<_> = traffic.by_ref().take(BATCH).collect();
         let runs = rig.warm(&state, &env, &batch);
@@ -26,15 +26,23 @@ fn coverage(kind: Kind) -> f64 {
         }
     }
     eprintln!("{kind:?}: {} of {}, {:?}", rig.exact, rig.executed, rig.programs.totals());
-    rig.exact as f64 / rig.executed as f64
+    [rig.exact, rig.sliced].map(|count| count as f64 / rig.executed as f64)
 }
 
 #[test]
 fn programs_cover_every_payment_workload_exactly() {
     use Kind::*;
     for kind in [Pay, Transfer, Heavy, Hot, HotChain, Contended, Escrow, Checkout, Banks, Auction] {
-        assert!(coverage(kind) > 0.995, "{kind:?}");
+        let [covered, sliced] = coverage(kind);
+        assert!(covered > 0.995, "{kind:?}");
+        // The others' calls often go another way than they did for the worker.
+        let least = match kind {
+            Escrow => 0.45,
+            Auction | Contended | Hot | HotChain => 0.8,
+            _ => 0.97,
+        };
+        assert!(sliced > least, "{kind:?}: {sliced}");
     }
     // One in 50 pays a long list.
-    assert!(coverage(Bulk) > 0.97);
+    assert!(coverage(Bulk).iter().all(|share| *share > 0.97));
 }

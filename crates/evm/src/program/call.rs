@@ -2,7 +2,7 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use forewarn_types::{BlockEnv, BlockSpec, Transaction};
+use forewarn_types::{Account, BlockEnv, BlockSpec, Transaction};
 
 use super::limits::{DATA_BYTES_MAX, LISTED_MAX};
 use super::word::from_address;
@@ -61,6 +61,7 @@ pub enum Input {
 pub struct Call {
     pub sender: Address,
     pub to: Address,
+    pub nonce: u64,
     pub gas_limit: u64,
     /// The limit, less the intrinsic cost.
     pub gas_at_start: u64,
@@ -83,6 +84,7 @@ impl Call {
         Some(Self {
             sender,
             to: envelope.to()?,
+            nonce: transaction.nonce(),
             gas_limit,
             gas_at_start: gas_limit - gas.initial_total_gas(),
             gas_floor: gas.floor_gas(),
@@ -90,6 +92,13 @@ impl Call {
             tip: gas_price - u128::from(spec.base_fee),
             upfront: U256::from(fee_max).checked_add(envelope.value())?,
         })
+    }
+
+    /// The sender's nonce after this call, or `None` if the call is not valid on that account.
+    #[inline]
+    pub fn next_nonce(&self, sender: &Account) -> Option<u64> {
+        (sender.nonce == self.nonce && sender.balance >= self.upfront).then_some(())?;
+        self.nonce.checked_add(1)
     }
 
     #[inline]

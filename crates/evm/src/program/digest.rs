@@ -63,7 +63,7 @@ impl Batch {
     /// `place` comes back with the result, and says where it belongs.
     pub fn push(&mut self, step: &Digesting, words: &[U256], place: (usize, usize)) {
         let start = self.bytes.len();
-        step.input.append_to(&mut self.bytes, words);
+        step.input.append_to(&mut self.bytes, |at| &words[at]);
         let input = start..self.bytes.len();
         self.jobs.push(Job { digest: step.digest, input, place, output: B256::ZERO });
     }

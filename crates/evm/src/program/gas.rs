@@ -43,6 +43,33 @@ pub enum Charge<W> {
     Call { asked: Option<W>, stipend: bool },
     /// A frame returns or reverts, and gives back what it has left.
     Return,
+    /// In a slice, a place for a [toll](Prices::tolls) that no other event follows in time.
+    Nothing,
+}
+
+impl Charge<Register> {
+    /// What it costs if it [is a toll](Self::is_toll), and otherwise zero.
+    #[inline(always)]
+    pub fn toll(self, list: &[AccessListItem], words: &[U256]) -> u32 {
+        let word = |register| &words[usize::from(register)];
+        match self {
+            Self::Cold { address, slot, gas } => {
+                let is_free = !list.is_empty() && is_listed(list, word(address), slot.map(word));
+                if is_free { 0 } else { gas.into() }
+            }
+            Self::Payee { empty } if word(empty).is_zero() => 0,
+            Self::Payee { .. } => NEW_ACCOUNT,
+            Self::Arms { gas } => word(gas).as_limbs()[0] as u32,
+            Self::Nothing | Self::Store { .. } | Self::Call { .. } | Self::Return => 0,
+        }
+    }
+}
+
+impl<W> Charge<W> {
+    /// Whether it only takes an amount that does not depend on the gas that is left.
+    pub fn is_toll(&self) -> bool {
+        !matches!(self, Self::Store { .. } | Self::Call { .. } | Self::Return)
+    }
 }
 
 impl<W: Copy> Event<W> {
@@ -56,22 +83,24 @@ impl<W: Copy> Event<W> {
             Charge::Arms { gas } => Charge::Arms { gas: name(gas) },
             Charge::Call { asked, stipend } => Charge::Call { asked: asked.map(name), stipend },
             Charge::Return => Charge::Return,
+            Charge::Nothing => Charge::Nothing,
         };
         Event { fixed: self.fixed, charge }
     }
 }
 
 /// What an `SSTORE` costs beyond [`WARM`], and what it refunds (EIP-2200 and EIP-3529).
-#[inline(always)]
+#[inline(never)]
 pub fn store_price(original: &U256, current: &U256, new: &U256) -> (i64, i64) {
     if is_equal(new, current) {
         return (0, 0);
     }
-    let is_zero = |word| is_equal(word, &U256::ZERO);
+    // The low limb nearly always shows that a word is not zero.
+    let is_zero = |word: &U256| word.as_limbs()[0] == 0 && word.is_zero();
     let (first, clearing) =
         if is_zero(original) { (STORE_NEW, 0) } else { (STORE_OVER, CLEARING_REFUND) };
     let cleared = |word| if is_zero(word) { clearing } else { 0 };
-    if is_equal(original, current) {
+    if std::ptr::eq(original, current) || is_equal(original, current) {
         (first, cleared(new))
     } else {
         (0, cleared(new) - cleared(current) + if is_equal(original, new) { first } else { 0 })
@@ -91,6 +120,15 @@ pub fn is_listed(list: &[AccessListItem], address: &U256, slot: Option<&U256>) -
             item.address.last_chunk() == Some(&end) && item.address == to_address(address)
         })
         .any(|item| slot.is_none_or(|slot| item.storage_keys.contains(&B256::from(*slot))))
+}
+
+/// What a call's gas depends on, besides words.
+#[derive(Clone, Copy)]
+pub struct Prices<'a> {
+    pub events: &'a [Event<Register>],
+    /// In a slice, for each event: the charges just before it that a worker has priced. A path has none.
+    pub tolls: &'a [u32],
+    pub list: &'a [AccessListItem],
 }
 
 /// Follows a path's events.
@@ -115,34 +153,31 @@ impl Meter {
         (self.passed, self.left, self.refund) = (0, gas as i64, 0);
     }
 
-    /// The gas that is left after `events` and `fixed` more, or `None` if any frame has run out.
-    /// `events` must begin with those of the last call.
+    /// The gas that is left after so many events and `fixed` more, or `None` if any frame has run
+    /// out. `count` may not fall from one call to the next.
     pub fn left_after(
         &mut self,
-        events: &[Event<Register>],
+        &Prices { events, tolls, list }: &Prices,
+        count: usize,
         fixed: u32,
-        list: &[AccessListItem],
         words: &[U256],
     ) -> Option<u64> {
         let word = |register| &words[usize::from(register)];
         let mut left = self.left;
-        for event in &events[self.passed..] {
-            left -= i64::from(event.fixed);
+        for (at, event) in (self.passed..).zip(&events[self.passed..count]) {
+            left -= i64::from(event.fixed) + i64::from(tolls.get(at).copied().unwrap_or(0));
             match event.charge {
-                Charge::Cold { address, slot, gas } => {
-                    if list.is_empty() || !is_listed(list, word(address), slot.map(word)) {
-                        left -= i64::from(gas);
-                    }
+                Charge::Cold { .. }
+                | Charge::Payee { .. }
+                | Charge::Arms { .. }
+                | Charge::Nothing => {
+                    left -= i64::from(event.charge.toll(list, words));
                 }
                 Charge::Store { words: [original, current, new], refunded } => {
                     let (cost, refund) = store_price(word(original), word(current), word(new));
                     left = if left > STIPEND.into() { left - cost } else { RUN_OUT };
                     self.refund += if refunded { refund } else { 0 };
                 }
-                Charge::Payee { empty } => {
-                    left -= if word(empty).is_zero() { 0 } else { NEW_ACCOUNT.into() };
-                }
-                Charge::Arms { gas } => left -= i64::from(word(gas).as_limbs()[0] as u32),
                 // Gas only falls between these two, so it is enough to look at it here.
                 Charge::Call { .. } | Charge::Return if left < 0 => left = RUN_OUT,
                 Charge::Call { asked, stipend } => {
@@ -154,7 +189,7 @@ impl Meter {
                 Charge::Return => left += self.kept.pop().expect("a return follows its call"),
             }
         }
-        (self.passed, self.left) = (events.len(), left);
+        (self.passed, self.left) = (count, left);
         u64::try_from(left - i64::from(fixed)).ok()
     }
 }

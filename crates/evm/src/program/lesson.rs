@@ -14,7 +14,7 @@ use super::habits::Habits;
 use super::id::ProgramId;
 use super::library::Library;
 use super::path::Path;
-use super::run::{Bench, Conclusion, Run};
+use super::run::{Conclusion, Desk, Run, Tape};
 use super::runner::name_mismatch;
 use super::shelf::Shelf;
 use super::trace::{DIVERGED, trace};
@@ -131,11 +131,10 @@ impl Lesson {
 
     /// Also says whether the pass was abandoned.
     fn conclude(&self, shelf: &Shelf, path: &Path) -> (Conclusion, bool) {
-        let (mut run, mut bench) =
-            (Run::new(path, self.call.clone(), self.env, false), Bench::default());
-        let view = &mut &self.values;
-        let conclusion = run.conclude(shelf, view, &self.env, &self.transaction, &mut bench, false);
-        (conclusion, bench.is_abandoned())
+        let mut run = Run::new(path, self.call.clone(), self.env, false);
+        let (desk, tape, view) = (&mut Desk::default(), &mut Tape::default(), &mut &self.values);
+        let turn = run.take_turn(shelf, view, &self.env, &self.transaction, desk, tape);
+        (turn.into_conclusion(tape, &run), desk.is_abandoned())
     }
 
     /// Whether a new path gives what revm does, on the call that it came from.

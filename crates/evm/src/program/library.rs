@@ -32,6 +32,9 @@ const PATIENCE: usize = 12;
 /// Lessons that may wait for the tracer. Others are not recorded.
 const LESSONS_MAX: usize = 8;
 
+/// After so many blocks in which its executor has run nothing, a node is taken for a follower.
+const IDLE_BLOCKS_MAX: u64 = 1024;
+
 /// One node's programs.
 #[derive(Clone)]
 pub struct Programs(pub(super) Arc<Library>);
@@ -142,8 +145,9 @@ impl Programs {
 }
 
 /// On a cache line of its own.
+#[derive(Debug, Default)]
 #[repr(align(128))]
-struct Apart<T>(T);
+pub(super) struct Apart<T>(pub T);
 
 /// Where lessons go.
 enum Study {
@@ -224,6 +228,12 @@ impl Library {
         if self.served_through.0.load(Relaxed) < block {
             self.served_through.0.fetch_max(block, SeqCst);
         }
+    }
+
+    /// Whether this node's executor has been at work lately. Only then are kits of any use.
+    pub fn is_serving(&self, block: u64) -> bool {
+        let served = self.served_through.0.load(Relaxed);
+        served > 0 && block <= served.saturating_add(IDLE_BLOCKS_MAX)
     }
 
     /// Counts a sampled use.

@@ -8,8 +8,9 @@
 //! depends on it.
 //!
 //! A worker takes a [`Run`] as far as committed values allow, a level of keys at a time
-//! ([`Runner::advance`]). The executor runs the path once more on the true values, and repeats
-//! only the digests whose inputs have changed ([`Runner::conclude`]). Whatever no path covers is left to revm.
+//! ([`Runner::advance`]). The executor runs only the path's `slice`, the part that can have changed
+//! since ([`Runner::take_turn`]). If that does not hold, it searches the tree as a worker does, on
+//! the true values. Whatever no path covers is left to revm.
 //!
 //! `docs/programs.md` says what is covered, and `journal/programs.md` argues that it is exact.
 
@@ -28,12 +29,13 @@ mod run;
 mod runner;
 mod set;
 mod shelf;
+mod slice;
 mod trace;
 pub(crate) mod word;
 
 pub use id::ProgramId;
 pub use library::{Mismatch, Programs, Totals};
-pub use run::{Conclusion, Run, Stage};
+pub use run::{Conclusion, Entry, Exit, Run, Stage, Tape, Turn};
 pub use runner::{Runner, TOGETHER};
 
 /// What bounds the cost of programs. A transaction past a limit is left to revm.
@@ -67,6 +69,10 @@ mod limits {
     pub const WORK_MAX: usize = 40_000;
     /// What each byte of a call's data adds to that and to a trace's steps, since a long call is many short ones.
     pub const WORK_PER_BYTE: usize = 16;
+
+    pub fn work_max(data_bytes: u32) -> usize {
+        WORK_MAX + WORK_PER_BYTE * data_bytes as usize
+    }
 
     /// The library. When it is full, a new path replaces those that are least used.
     pub const PATHS_MAX: usize = 2048;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::{B256, U256};
+use forewarn_types::{Account, Value};
 use revm::bytecode::Bytecode;
 use revm::bytecode::opcode::{DIV, EXP, MOD, SDIV, SMOD};
 
@@ -18,7 +19,8 @@ use super::gas::{Charge, Event};
 use super::habits::{Habits, Way};
 use super::id::ProgramId;
 use super::set::Set;
-use super::word::halves;
+use super::slice::Cuts;
+use super::word::{halves, is_equal, is_less};
 use crate::machine::LOG_BYTES;
 
 /// The number of a word. Constants come first, then what reads and digests give, and then one for
@@ -40,6 +42,7 @@ pub enum Operation {
     Add([Register; 2]),
     Subtract([Register; 2]),
     Or([Register; 2]),
+    And([Register; 2]),
     /// A word and a mask, as for [`masked`](super::word::masked).
     Masked(i16, [Register; 2]),
     Apply(u8, [Register; 2]),
@@ -53,6 +56,42 @@ pub enum Operation {
     },
 }
 
+impl Operation {
+    /// The same on other registers. The events that `GAS` follows are not among its operands.
+    pub fn map(self, name: impl FnMut(Register) -> Register) -> Self {
+        match self {
+            Self::Add(operands) => Self::Add(operands.map(name)),
+            Self::Subtract(operands) => Self::Subtract(operands.map(name)),
+            Self::Or(operands) => Self::Or(operands.map(name)),
+            Self::And(operands) => Self::And(operands.map(name)),
+            Self::Masked(shift, operands) => Self::Masked(shift, operands.map(name)),
+            Self::Apply(opcode, operands) => Self::Apply(opcode, operands.map(name)),
+            Self::Modular(opcode, operands) => Self::Modular(opcode, operands.map(name)),
+            Self::Select(operands) => Self::Select(operands.map(name)),
+            Self::Input(_) | Self::GasLeft { .. } => self,
+        }
+    }
+
+    pub fn operands(&self) -> &[Register] {
+        match self {
+            Self::Add(two) | Self::Subtract(two) | Self::Or(two) | Self::And(two) => two,
+            Self::Masked(_, two) | Self::Apply(_, two) => two,
+            Self::Modular(_, three) | Self::Select(three) => three,
+            Self::Input(_) | Self::GasLeft { .. } => &[],
+        }
+    }
+
+    /// Roughly, in plain operations.
+    pub fn work(&self) -> usize {
+        match self {
+            Self::Apply(EXP, _) => 400,
+            Self::Modular(..) => 20,
+            Self::Apply(DIV | MOD | SDIV | SMOD, _) => 8,
+            _ => 1,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Test {
     Equal,
@@ -62,7 +101,7 @@ pub enum Test {
 }
 
 /// Holds if the test gives `expected`.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Guard {
     pub test: Test,
     pub operands: [Register; 2],
@@ -73,31 +112,85 @@ pub struct Guard {
     pub needs: Needs,
 }
 
+impl Guard {
+    #[inline(always)]
+    pub fn holds(&self, words: &[U256]) -> bool {
+        let [a, b] = self.operands;
+        let (a, b) = (&words[usize::from(a)], &words[usize::from(b)]);
+        self.expected == if self.test == Test::Less { is_less(a, b) } else { is_equal(a, b) }
+    }
+}
+
 /// The first `bytes` of some words.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Text {
     pub words: Box<[Register]>,
     pub bytes: u16,
 }
 
 impl Text {
+    pub fn map(&self, name: impl FnMut(Register) -> Register) -> Self {
+        Self { words: self.words.iter().copied().map(name).collect(), bytes: self.bytes }
+    }
+
     #[inline]
-    pub fn append_to(&self, out: &mut Vec<u8>, words: &[U256]) {
+    pub fn append_to<'a>(&self, out: &mut Vec<u8>, word: impl Fn(usize) -> &'a U256) {
         let end = out.len() + usize::from(self.bytes);
         for &register in &self.words {
-            let (high, low) = halves(&words[usize::from(register)]);
+            let (high, low) = halves(word(register.into()));
             out.extend_from_slice([high.to_be_bytes(), low.to_be_bytes()].as_flattened());
         }
         out.truncate(end);
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Digesting {
     pub digest: Digest,
     pub input: Text,
     pub output: Register,
     pub needs: Needs,
+}
+
+/// The registers that receive a key's value.
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    pub is_slot: bool,
+    /// The slot's word or the account's balance.
+    pub word: Register,
+    pub code_hash: Option<Register>,
+    pub nonce: Option<Register>,
+}
+
+impl Target {
+    pub fn map(self, mut name: impl FnMut(Register) -> Register) -> Self {
+        let (code_hash, nonce) = (self.code_hash.map(&mut name), self.nonce.map(&mut name));
+        Self { word: name(self.word), code_hash, nonce, ..self }
+    }
+
+    pub fn registers(self) -> impl Iterator<Item = Register> {
+        [self.word].into_iter().chain(self.code_hash).chain(self.nonce)
+    }
+
+    /// Returns whether a path may go on from this value.
+    #[inline(always)]
+    pub fn load(self, value: &Value, words: &mut [U256]) -> bool {
+        if self.is_slot {
+            words[usize::from(self.word)] = value.word();
+            return true;
+        }
+        let account = value.account();
+        words[usize::from(self.word)] = account.balance;
+        if let Some(register) = self.code_hash {
+            words[usize::from(register)] = account.code_hash.into();
+        }
+        if let Some(register) = self.nonce {
+            words[usize::from(register)] = U256::from(account.nonce);
+        }
+        // Only a genesis can store such an account, and merely touching it would remove it.
+        let is_empty = matches!(value, Value::Account(_)) && account == Account::default();
+        !is_empty && !account.code_hash.is_zero()
+    }
 }
 
 #[derive(Debug)]
@@ -106,11 +199,9 @@ pub struct Read {
     /// `None` for the account itself.
     pub slot: Option<Register>,
     pub needs: Needs,
-    /// Receives the slot's word or the account's balance.
-    pub word: Register,
-    pub code_hash: Option<Register>,
-    pub nonce: Option<Register>,
+    pub target: Target,
     /// The first read that must have the same key, and itself if none may. This is a guard too.
+    /// Only that one's words are used.
     pub first: u16,
     pub position: u16,
     pub picks_keys: bool,
@@ -121,18 +212,35 @@ pub struct Read {
 }
 
 /// A read's word or balance at the end of the call.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Written {
     pub read: u16,
+    pub is_slot: bool,
     pub word: Register,
     pub needs: Needs,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Log {
     pub address: Register,
     pub topics: Vec<Register>,
     pub data: Text,
+}
+
+/// How a call's result is made from its words, once every guard has held.
+#[derive(Clone, Debug, Default)]
+pub struct Ending {
+    pub events: Vec<Event<Register>>,
+    /// The fixed gas after the last event.
+    pub last_gas: u32,
+    /// The first reads of these two accounts.
+    pub sender: u16,
+    pub coinbase: u16,
+    /// In the order of their keys in the trace. The sender and the coinbase are always here, as
+    /// they are before the unused gas and the tip are paid.
+    pub writes: Vec<Written>,
+    pub logs: Vec<Log>,
+    pub success: bool,
 }
 
 /// Its parts of the path's lists.
@@ -170,20 +278,10 @@ pub struct Path {
     pub read_order: Vec<u16>,
     /// Whether any read must have an earlier one's key.
     pub shares_keys: bool,
-    /// The first reads of these two accounts.
-    pub sender: u16,
-    pub coinbase: u16,
-    /// In the order of their keys in the trace. The sender and the coinbase are always here, as
-    /// they are before the unused gas and the tip are paid.
-    pub writes: Vec<Written>,
-    pub logs: Vec<Log>,
+    pub ending: Ending,
     /// In all the inputs of digests and the data of logs.
     pub text_words: usize,
-    pub events: Vec<Event<Register>>,
-    /// The fixed gas after the last event.
-    pub last_gas: u32,
-    pub success: bool,
-    pub needs: Vec<Set>,
+    pub needs: Arc<[Set]>,
     /// What a pass takes besides its sections, and its memory without code.
     pub work: usize,
     pub bytes: usize,
@@ -208,6 +306,7 @@ pub struct Path {
     pub hits: AtomicU32,
     /// How often the executor has compared it with revm.
     pub agreed: AtomicU32,
+    pub cuts: Box<Cuts>,
 }
 
 impl Path {
@@ -221,7 +320,11 @@ impl Path {
 
     /// The branches of which it has both arms.
     pub fn joins(&self) -> usize {
-        self.events.iter().filter(|event| matches!(event.charge, Charge::Arms { .. })).count()
+        self.ending
+            .events
+            .iter()
+            .filter(|event| matches!(event.charge, Charge::Arms { .. }))
+            .count()
     }
 
     /// The position of the first decision that the two make differently.
@@ -238,33 +341,44 @@ impl Path {
 
     /// Fills in the work and the bytes.
     pub fn weigh(&mut self) {
-        let operation = |operation: &Operation| match operation {
-            Operation::Apply(EXP, _) => 400,
-            Operation::Modular(..) => 20,
-            Operation::Apply(DIV | MOD | SDIV | SMOD, _) => 8,
-            _ => 1,
-        };
         // A cold access may search the longest access list.
         let event =
             |event: &Event<_>| if matches!(event.charge, Charge::Cold { .. }) { 25 } else { 2 };
         for section in &mut self.sections {
             let digests = self.digests[section.digests.clone()].iter();
-            section.work = self.operations[section.operations.clone()].iter().map(operation).sum();
+            section.work =
+                self.operations[section.operations.clone()].iter().map(Operation::work).sum();
             section.work += digests.map(|it| 8 + it.input.words.len()).sum::<usize>()
                 + (8 + self.reads.len() / 16) * section.reads.len()
                 + section.guards.len();
         }
         self.work = 256
             + self.constants.len() / 2
-            + self.events.iter().map(event).sum::<usize>()
-            + self.logs.iter().map(|it| 8 + it.data.words.len()).sum::<usize>();
+            + self.ending.events.iter().map(event).sum::<usize>()
+            + self.ending.logs.iter().map(|it| 8 + it.data.words.len()).sum::<usize>();
         let later = &self.sections[self.settled..];
         let digests = later.iter().flat_map(|section| &self.digests[section.digests.clone()]);
         self.work_at_turn = self.work
             + later.iter().map(|section| section.work).sum::<usize>()
             + digests.map(|it| it.digest.work(it.input.bytes.into())).sum::<usize>();
-        self.output_bytes = self.logs.iter().map(|it| LOG_BYTES + usize::from(it.data.bytes)).sum();
+        self.output_bytes =
+            self.ending.logs.iter().map(|it| LOG_BYTES + usize::from(it.data.bytes)).sum();
         self.bytes = self.measure();
+    }
+
+    /// About the most that its slice takes, which is all that is not settled.
+    pub fn slice_bytes(&self) -> usize {
+        let first = &self.sections[self.settled];
+        size_of::<Cuts>()
+            + size_of_val(&*self.constants)
+            + size_of_val(&self.operations[first.operations.start..])
+            + size_of_val(&self.guards[first.guards.start..])
+            + size_of_val(&self.digests[first.digests.start..])
+            + size_of_val(&*self.reads)
+            + size_of_val(&*self.ending.writes)
+            + size_of_val(&*self.ending.logs)
+            + size_of_val(&*self.ending.events)
+            + (self.text_words + self.carried.len()) * size_of::<Register>()
     }
 
     fn measure(&self) -> usize {
@@ -275,9 +389,9 @@ impl Path {
             + size_of_val(&*self.guards)
             + size_of_val(&*self.digests)
             + size_of_val(&*self.reads)
-            + size_of_val(&*self.writes)
-            + size_of_val(&*self.logs)
-            + size_of_val(&*self.events)
+            + size_of_val(&*self.ending.writes)
+            + size_of_val(&*self.ending.logs)
+            + size_of_val(&*self.ending.events)
             + size_of_val(&*self.trail)
             + size_of_val(&*self.needs)
             + size_of_val(&*self.habits.ways)

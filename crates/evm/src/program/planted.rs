@@ -9,19 +9,15 @@ use forewarn_types::{Key, Transaction, Value, planted};
 
 use super::run::Conclusion;
 
-/// Also gives the draw that decides whether it is compared.
-pub fn spoil(
-    mut conclusion: Conclusion,
-    draw: u64,
-    call: &Transaction,
-    is_trusted: bool,
-) -> (Conclusion, u64) {
+pub fn hits(call: &Transaction, is_trusted: bool) -> bool {
     let amount: u64 = call.envelope.value().saturating_to();
-    let is_hit = planted("wrong-program") && [555, 777, 999].contains(&amount)
-        || planted("often-wrong-program") && amount > 0 && is_trusted;
-    if !is_hit {
-        return (conclusion, draw);
-    }
+    planted("wrong-program") && [555, 777, 999].contains(&amount)
+        || planted("often-wrong-program") && amount > 0 && is_trusted
+}
+
+/// Also says whether the sample draws it.
+pub fn spoil(mut conclusion: Conclusion, call: &Transaction) -> (Conclusion, bool) {
+    let amount: u64 = call.envelope.value().saturating_to();
     if let Conclusion::Exact(executed) = &mut conclusion {
         let payee = call.envelope.to().map(Key::Account);
         for write in executed.writes.iter_mut().filter(|write| Some(write.key) == payee) {
@@ -33,5 +29,5 @@ pub fn spoil(
             }
         }
     }
-    (conclusion, (amount != 999).into())
+    (conclusion, amount == 999)
 }

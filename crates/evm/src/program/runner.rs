@@ -13,7 +13,7 @@ use super::digest::Batch;
 use super::lesson::Lesson;
 use super::library::{Library, Programs};
 use super::path::{CODE_DECIDED, Path, secret_hash};
-use super::run::{Bench, Conclusion, Run, Stage, advance_together};
+use super::run::{Bench, Conclusion, Desk, Run, Stage, Tape, Turn, advance_together};
 use super::shelf::Shelf;
 use crate::differences::{check_outcome, check_writes, name_key};
 use crate::machine::{Checks, Executed, Failure, Machine};
@@ -40,6 +40,9 @@ pub struct Runner {
     shelf: Arc<Shelf>,
     benches: [Bench; TOGETHER],
     batch: Batch,
+    desk: Box<Desk>,
+    /// For results that are not left on the caller's.
+    tape: Tape,
     /// The next that a pass may wait under. Each runner has a range of its own.
     tickets: u64,
     machine: Machine,
@@ -56,6 +59,8 @@ impl Runner {
             shelf: Arc::default(),
             benches: Default::default(),
             batch: Batch::default(),
+            desk: Box::default(),
+            tape: Tape::default(),
             tickets: RUNNERS.fetch_add(1, Relaxed) << 40,
             machine: Machine::new(&programs.0.spec),
             callees: vec![(0, 0); CALLEES].into(),
@@ -94,7 +99,9 @@ impl Runner {
         let mut reading: Vec<_> =
             runs.iter_mut().filter(|(run, _)| run.stage() == Stage::Reading).collect();
         for runs in reading.chunks_mut(TOGETHER) {
-            advance_together(runs, &self.shelf, &mut self.benches, &mut self.batch, self.tickets);
+            let packs = self.library.is_serving(runs[0].0.block());
+            let Self { shelf, benches, batch, tickets, .. } = self;
+            advance_together(runs, shelf, benches, batch, *tickets, packs);
             self.tickets += TOGETHER as u64;
             let ready = runs.iter().filter(|(run, _)| run.stage() == Stage::Ready);
             ready.for_each(|(run, _)| self.note_ready(run));
@@ -117,9 +124,7 @@ impl Runner {
         }
     }
 
-    /// At the transaction's turn, on a run at any stage. It may be called again for the same run.
-    /// A transaction that is invalid, by its nonce or otherwise, is never exact.
-    #[inline(never)]
+    /// [`Self::take_turn`], with the result made up at once.
     pub fn conclude(
         &mut self,
         run: &mut Run,
@@ -127,43 +132,70 @@ impl Runner {
         env: &BlockEnv,
         transaction: &Transaction,
     ) -> Conclusion {
+        let mut tape = std::mem::take(&mut self.tape);
+        tape.clear();
+        let turn = self.take_turn(run, view, env, transaction, &mut tape);
+        let conclusion = turn.into_conclusion(&tape, run);
+        self.tape = tape;
+        conclusion
+    }
+
+    /// At the transaction's turn, on a run at any stage. It may be called again for the same run.
+    /// A transaction that is invalid, by its nonce or otherwise, is never exact. A run that stays on
+    /// its slice leaves its result on the tape, and allocates nothing unless its keys have moved.
+    #[inline(never)]
+    pub fn take_turn(
+        &mut self,
+        run: &mut Run,
+        view: &mut impl StateView,
+        env: &BlockEnv,
+        transaction: &Transaction,
+        tape: &mut Tape,
+    ) -> Turn {
         self.library.will_serve(env.number);
         self.library.refresh(&mut self.shelf);
         if run.rules() != env.rules || self.shelf.rules != env.rules {
-            return Conclusion::Left;
+            return Turn::Concluded(Conclusion::Left);
         }
         let draw = self.draw();
-        let counted = draw.is_multiple_of(COUNTED);
-        let conclusion =
-            run.conclude(&self.shelf, view, env, transaction, &mut self.benches[0], counted);
-        #[cfg(feature = "planted-bugs")]
-        let (conclusion, draw) = {
-            let is_trusted = !self.shelf.path(run.path()).is_none_or(is_on_probation);
-            super::planted::spoil(conclusion, draw, transaction, is_trusted)
-        };
-        let Conclusion::Exact(executed) = &conclusion else { return conclusion };
+        self.desk.reports = draw.is_multiple_of(COUNTED);
+        let turn = run.take_turn(&self.shelf, view, env, transaction, &mut self.desk, tape);
+        if !turn.is_exact() {
+            return turn;
+        }
         let path = self.shelf.path(run.path()).expect("it has just run on this shelf");
-        if counted {
+        if self.desk.reports {
             self.library.hit(path);
         }
         let on_probation = is_on_probation(path);
-        if !on_probation && !draw.is_multiple_of(COMPARED) {
-            return conclusion;
+        let is_new_cut = run.cut().is_some_and(|cut| path.cuts.takes_probation(cut));
+        let is_drawn = is_new_cut || draw.is_multiple_of(COMPARED);
+        #[cfg(feature = "planted-bugs")]
+        let (turn, is_drawn) = if super::planted::hits(transaction, !on_probation) {
+            let spoilt = super::planted::spoil(turn.into_conclusion(tape, run), transaction);
+            (Turn::Concluded(spoilt.0), spoilt.1)
+        } else {
+            (turn, is_drawn)
+        };
+        if !on_probation && !is_drawn {
+            return turn;
         }
+        let conclusion = turn.into_conclusion(tape, run);
+        let Conclusion::Exact(executed) = &conclusion else { unreachable!("its turn was exact") };
         let view = &mut Compared { view, path, run, strayed: None };
         let truth = self.machine.execute(view, env, transaction, run.sender(), Checks::All);
         if truth == Err(Failure::Unavailable) && view.strayed.is_none() {
-            return conclusion;
+            return Turn::Concluded(conclusion);
         }
         if truth.as_ref() != Ok(executed) || view.strayed.is_some() {
             let what = name_mismatch(transaction, Some(executed), &truth, view.strayed);
             self.library.mismatched(path.program(), what);
-            return truth.map_or(Conclusion::Left, Conclusion::Exact);
+            return Turn::Concluded(truth.map_or(Conclusion::Left, Conclusion::Exact));
         }
         if on_probation {
             path.agreed.fetch_add(1, Relaxed);
         }
-        conclusion
+        Turn::Concluded(conclusion)
     }
 
     /// The machine for a transaction to which no program gave a result: `quick`, or plain revm if a

@@ -18,6 +18,10 @@ impl Set {
         self.0[number / 64] |= 1 << (number % 64);
     }
 
+    pub fn covers(&self, other: &Self) -> bool {
+        *self | *other == *self
+    }
+
     #[inline]
     pub fn meets(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0).fold(0, |common, (a, b)| common | a & b) != 0

@@ -27,8 +27,8 @@ pub fn is_equal(a: &U256, b: &U256) -> bool {
 
 #[inline(always)]
 pub fn is_less(a: &U256, b: &U256) -> bool {
-    let (a, b) = (halves(a), halves(b));
-    a.0.borrowing_sub(b.0, a.1 < b.1).1
+    let (a, b) = (a.as_limbs(), b.as_limbs());
+    (0..4).fold(false, |borrow, at| a[at].borrowing_sub(b[at], borrow).1)
 }
 
 /// The result of `opcode` with `a` on top of the stack. `GT`, `SGT`, `NOT` and `ISZERO` are
@@ -46,6 +46,7 @@ pub fn apply(opcode: u8, a: &U256, b: &U256) -> Halves {
             (x.0.wrapping_sub(y.0).wrapping_sub(borrow.into()), low)
         }
         OR => (x.0 | y.0, x.1 | y.1),
+        AND => (x.0 & y.0, x.1 & y.1),
         _ => halves(&apply_rare(opcode, a, b)),
     }
 }
@@ -56,6 +57,11 @@ pub fn masked(word: &U256, shift: i16, mask: &U256) -> Halves {
     let ((high, low), mask, bits) = (halves(word), halves(mask), shift.unsigned_abs() % 128);
     let (high, low) = match shift {
         0 => (high, low),
+        // Packed fields mostly begin at a limb, and these are only moves.
+        64 => (high >> 64, low >> 64 | high << 64),
+        128 => (0, high),
+        -64 => (high << 64 | low >> 64, low << 64),
+        -128 => (low, 0),
         1..128 => (high >> bits, low >> bits | high << (128 - bits)),
         128..256 => (0, high >> bits),
         -127..0 => (high << bits | low >> (128 - bits), low << bits),
@@ -68,7 +74,6 @@ pub fn masked(word: &U256, shift: i16, mask: &U256) -> Halves {
 #[inline(never)]
 fn apply_rare(opcode: u8, a: &U256, b: &U256) -> U256 {
     match opcode {
-        AND => *a & *b,
         XOR => *a ^ *b,
         LT => U256::from(a < b),
         EQ => U256::from(a == b),
@@ -96,6 +101,32 @@ fn apply_rare(opcode: u8, a: &U256, b: &U256) -> U256 {
         CLZ => U256::from(a.leading_zeros()),
         _ => unreachable!("opcode {opcode:#04x} is not arithmetic"),
     }
+}
+
+/// Whether [`apply`] has a result for it.
+pub fn is_arithmetic(opcode: u8) -> bool {
+    matches!(
+        opcode,
+        ADD | SUB
+            | OR
+            | AND
+            | XOR
+            | LT
+            | EQ
+            | SHL
+            | SHR
+            | MUL
+            | DIV
+            | MOD
+            | SDIV
+            | SMOD
+            | EXP
+            | SIGNEXTEND
+            | SLT
+            | BYTE
+            | SAR
+            | CLZ
+    )
 }
 
 pub fn apply_modular(opcode: u8, a: &U256, b: &U256, modulus: &U256) -> U256 {

@@ -53,13 +53,15 @@ impl Source for Supplied<'_> {
 }
 
 /// Takes each run as far as its supplied values allow. There must be a bench for each.
-/// `first_ticket` and the next few must never have been used.
+/// `first_ticket` and the next few must never have been used. If it `packs`, each that is then
+/// ready gets a kit.
 pub fn advance_together(
     runs: &mut [&mut (&mut Run, &Transaction)],
     shelf: &Shelf,
     benches: &mut [Bench],
     batch: &mut Batch,
     first_ticket: u64,
+    packs: bool,
 ) {
     runs.iter().for_each(|(_, transaction)| prefetch(&transaction.envelope));
     let mut passes = Vec::with_capacity(runs.len());
@@ -68,6 +70,7 @@ pub fn advance_together(
         match run.path_to_try(shelf) {
             Some(path) => {
                 let env = run.env;
+                run.keys.forget_turn();
                 passes.push((Pass::new(run, path, bench, transaction, shelf, env), true));
             }
             None => run.stage = Stage::Left,
@@ -85,14 +88,20 @@ pub fn advance_together(
             let (pass, moving @ true) = &mut passes[at] else { continue };
             // Until a wary run knows the callee's code, it wants only what every path does.
             let is_guess = pass.run.wary && pass.run.supplied() == 0;
-            let last_read =
-                if is_guess { pass.path.sender.max(pass.path.coinbase) } else { u16::MAX };
+            let last_read = if is_guess {
+                pass.path.ending.sender.max(pass.path.ending.coinbase)
+            } else {
+                u16::MAX
+            };
             let ticket = (!is_guess).then_some(first_ticket + at as u64);
             *moving =
                 pass.go(&mut Supplied { batch, pass: at, last_read: last_read.into(), ticket });
             if !*moving {
                 pass.run.stage = pass.stage();
                 *moving = pass.tries_next_nonce();
+                if packs && !*moving && pass.run.stage == Stage::Ready {
+                    pass.run.kit = pass.pack();
+                }
             }
         }
         batch.finish(|(pass, digest), output| passes[pass].0.deliver(digest, output));

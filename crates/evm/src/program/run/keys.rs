@@ -5,6 +5,7 @@ use forewarn_types::{Key, KeyHash, Value, free_unread, prefetch};
 use smallvec::SmallVec;
 
 use crate::program::limits::RUN_KEYS_MAX;
+use crate::program::path::Written;
 use crate::program::word::{halves, to_address};
 
 #[derive(Clone, Debug)]
@@ -75,7 +76,7 @@ fn number(bytes: &[u8]) -> u128 {
 
 /// `a < b`, without a call to compare bytes.
 #[inline(always)]
-pub fn precedes(a: &Key, b: &Key) -> bool {
+fn precedes(a: &Key, b: &Key) -> bool {
     match (a, b) {
         (Key::Slot(a, x), Key::Slot(b, y)) if a == b => {
             (number(&x[..]), number(&x[16..])) < (number(&y[..]), number(&y[16..]))
@@ -121,6 +122,31 @@ impl Keys {
                 self.entries.len() - 1
             })
         })
+    }
+
+    /// It writes only what is new, since another core may share the line.
+    #[inline(always)]
+    pub fn note_picking(&mut self, index: usize, picks_keys: bool) {
+        if picks_keys && !self.marks[index].picks_keys {
+            self.marks[index].picks_keys = true;
+        }
+    }
+
+    /// Sorts those of `writes` whose reads are `bound` to keys. They are nearly in order already.
+    pub fn sort(&self, order: &mut [u16], writes: &[Written], bound: &[u16]) {
+        let key = |write: u16| {
+            let index = bound[usize::from(writes[usize::from(write)].read)];
+            self.entries.get(usize::from(index)).map(|(key, _)| key)
+        };
+        for sorted in 1..order.len() {
+            let Some(next) = key(order[sorted]) else { continue };
+            for at in (0..sorted).rev() {
+                if key(order[at]).is_some_and(|earlier| precedes(earlier, next)) {
+                    break;
+                }
+                order.swap(at, at + 1);
+            }
+        }
     }
 
     #[inline]

@@ -2,14 +2,22 @@
 //!
 //! A run keeps only what is costly to get again: values and digests. It is cold whenever a thread
 //! returns to it, so its size matters more than the arithmetic, which each [`pass`] does afresh in
-//! the thread's own memory.
+//! the thread's own memory. On a leader its last worker adds a [`kit`], with which the executor needs
+//! only the path's slice ([`sliced`]).
 
 mod advance;
+mod answers;
 mod conclude;
+#[cfg(test)]
+mod forgeries;
 mod keys;
+mod kit;
 mod memo;
 mod nonces;
 mod pass;
+mod sheet;
+mod sliced;
+mod tape;
 
 use std::time::Duration;
 
@@ -18,11 +26,14 @@ use forewarn_types::{BlockEnv, Key, KeyHash, Rules, Value, briefly, prefetch};
 use smallvec::SmallVec;
 
 pub use self::advance::advance_together;
-pub use self::conclude::Conclusion;
+pub use self::conclude::{Conclusion, Desk, Turn};
 use self::keys::Keys;
+use self::kit::Kit;
 use self::memo::Memo;
 use self::nonces::Nonces;
 pub use self::pass::Bench;
+pub use self::sliced::Exit;
+pub use self::tape::{Entry, Tape};
 use super::call::Call;
 use super::path::Path;
 
@@ -64,6 +75,9 @@ pub struct Run {
     /// The worker's guess.
     env: BlockEnv,
     keys: Keys,
+    kit: Option<Kit>,
+    /// Why its last turn did without the kit.
+    exit: Option<Exit>,
     memo: Memo,
     nonces: Nonces,
     settled: Settled,
@@ -85,6 +99,8 @@ impl Run {
             call,
             env,
             keys: briefly(|| Keys::with_capacity(path.reads.len())),
+            kit: None,
+            exit: None,
             memo: briefly(|| Memo::new(path)),
             nonces: Nonces::default(),
             settled: Settled::default(),
@@ -101,11 +117,21 @@ impl Run {
         self.path = path.serial;
         self.weight = (path.work_at_turn as u32, path.output_bytes as u32);
         self.foreseen = SmallVec::from_elem(0, path.reads.len());
-        self.order = (0..path.writes.len() as u16).collect();
+        self.order = (0..path.ending.writes.len() as u16).collect();
     }
 
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    /// Why its last turn left its slice, if it did.
+    pub fn exit(&self) -> Option<Exit> {
+        self.exit
+    }
+
+    /// How many keys its slice computes at the turn.
+    pub fn picks(&self) -> usize {
+        self.kit.as_ref().map_or(0, |kit| kit.slice.picks.len())
     }
 
     /// The most that its turn takes, roughly, if it stays on its path.
@@ -128,6 +154,7 @@ impl Run {
         size_of::<(Key, Value)>() * self.keys.entries.capacity()
             + size_of::<U256>() * self.settled.words.capacity()
             + self.memo.bytes()
+            + self.kit.as_ref().map_or(0, Kit::bytes)
     }
 
     /// Every key that it has wanted, once, with the value that was supplied. Concluding changes
@@ -187,13 +214,28 @@ impl Run {
 
     /// Starts bringing what it points to into this core's cache. The run itself should be there.
     pub fn prefetch(&self) {
-        self.keys.prefetch();
-        prefetch(&self.settled.words[..]);
-        self.memo.prefetch(self.settled.next_digest);
+        match &self.kit {
+            Some(kit) => kit.prefetch(&self.keys, &self.memo),
+            None => {
+                self.keys.prefetch();
+                prefetch(&self.settled.words[..]);
+                self.memo.prefetch(self.settled.next_digest);
+            }
+        }
     }
 
     pub(super) fn path(&self) -> u64 {
         self.path
+    }
+
+    /// Which of its path's cuts gave its last turn's result.
+    pub(super) fn cut(&self) -> Option<u32> {
+        self.kit.as_ref().filter(|_| self.exit.is_none()).map(|kit| kit.cut)
+    }
+
+    /// The worker's guess.
+    pub(super) fn block(&self) -> u64 {
+        self.env.number
     }
 
     /// Those that priced its call.

@@ -23,7 +23,7 @@ impl Pass<'_> {
     /// At the end of a worker's pass. Returns whether it has started again.
     pub fn tries_next_nonce(&mut self) -> bool {
         let (stage, nonces) = (self.run.stage, &mut self.run.nonces);
-        let has_failed = stage == Stage::Left || stage == Stage::Ready && !self.path.success;
+        let has_failed = stage == Stage::Left || stage == Stage::Ready && !self.path.ending.success;
         let has_given_up = nonces.ahead == 0 && nonces.failure.is_some();
         if !has_failed || has_given_up || !self.run.keys.marks.iter().any(|mark| mark.is_nonce) {
             return false;

@@ -1,47 +1,34 @@
 //! One pass over a path, from its first operation, which changes paths where a guard fails.
 //!
-//! Workers and the executor make the same passes. They differ in their [`Source`]: where values come
+//! Workers make them, and so does the executor for a run that has left its slice. They differ in their [`Source`]: where values come
 //! from, and whether digests wait for a batch. A read without a value is unknown. Arithmetic on it
 //! goes on regardless, but no guard, digest or key that needs it is looked at.
 //!
 //! A worker's pass stops for each level of reads. It goes on from there if its bench has not been used
 //! meanwhile, and otherwise starts again.
 
-use std::hint::select_unpredictable;
 use std::mem::take;
 
-use alloy_consensus::Transaction as _;
-use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::U256;
-use forewarn_types::{Account, BlockEnv, Transaction, Value, briefly};
-use revm::bytecode::opcode::{ADD, OR, SUB};
+use forewarn_types::{BlockEnv, Transaction, Value, briefly};
 
-use super::keys::{Keys, Name, precedes};
+use super::keys::{Keys, Name};
+use super::sheet::{Context, Sheet, UNBOUND, listed};
 use super::{Foreseen, Run};
-use crate::program::gas::Meter;
-use crate::program::limits::{WORK_MAX, WORK_PER_BYTE};
-use crate::program::path::{Digesting, Needs, Operation, Path, Read, Section, Test, extend_trail};
+use crate::program::gas::Prices;
+use crate::program::limits::work_max;
+use crate::program::path::{Digesting, Needs, Path, Read, Section, Test, extend_trail};
 use crate::program::set::Set;
 use crate::program::shelf::Shelf;
-use crate::program::word::{apply, apply_modular, halves, is_equal, is_less, masked, whole};
-
-const UNBOUND: u16 = u16::MAX;
 
 /// The memory of a pass. The next one keeps only the constants, which spares copying them.
 #[derive(Default)]
 pub struct Bench {
-    pub(super) words: Vec<U256>,
+    pub(super) sheet: Sheet,
     /// The path whose constants it holds.
     holds: Option<u64>,
-    /// For each read, its index among the run's keys.
-    bound: Vec<u16>,
-    /// For each key, the first read that is bound to it.
-    firsts: Vec<u16>,
-    meter: Meter,
-    bytes: Vec<u8>,
     /// It has met something that only revm handles, or run out of work.
     abandoned: bool,
-    pub(super) turn: super::conclude::Answers,
     pause: Option<Pause>,
 }
 
@@ -134,8 +121,16 @@ impl Unknown {
     }
 
     #[inline(always)]
-    pub fn meets(&self, path: &Path, needs: Needs) -> bool {
-        self.0.as_ref().is_some_and(|reads| reads.meets(&path.needs[usize::from(needs)]))
+    pub fn meets(&self, sets: &[Set], needs: Needs) -> bool {
+        self.0.as_ref().is_some_and(|reads| reads.meets(&sets[usize::from(needs)]))
+    }
+
+    pub fn put(&mut self, read: usize) {
+        self.0.get_or_insert_default().put(read);
+    }
+
+    pub fn reads(&self) -> Set {
+        self.0.unwrap_or_default()
     }
 }
 
@@ -148,7 +143,6 @@ impl<'a> Pass<'a> {
         shelf: &'a Shelf,
         env: BlockEnv,
     ) -> Self {
-        run.keys.forget_turn();
         let mut pass = Self {
             run,
             path,
@@ -165,7 +159,7 @@ impl<'a> Pass<'a> {
             next_digest: 0,
             has_switched: false,
             work: 0,
-            work_max: WORK_MAX + WORK_PER_BYTE * path.shape.data_bytes as usize,
+            work_max: work_max(path.shape.data_bytes),
         };
         let ticket = pass.run.ticket.take().filter(|_| pass.bench.holds == Some(path.serial));
         match pass.bench.pause.take().filter(|pause| Some(pause.ticket) == ticket) {
@@ -193,12 +187,12 @@ impl<'a> Pass<'a> {
         let (path, bench) = (self.path, &mut *self.bench);
         if bench.holds.replace(path.serial) != Some(path.serial) {
             let registers = path.first_result + path.operations.len();
-            bench.words.resize(registers.max(bench.words.len()), U256::ZERO);
-            bench.words[..path.constants.len()].copy_from_slice(&path.constants);
+            bench.sheet.words.resize(registers.max(bench.sheet.words.len()), U256::ZERO);
+            bench.sheet.words[..path.constants.len()].copy_from_slice(&path.constants);
         }
-        bench.bound.clear();
-        bench.bound.resize(path.reads.len(), UNBOUND);
-        bench.meter.reset(self.run.call.gas_at_start);
+        bench.sheet.bound.clear();
+        bench.sheet.bound.resize(path.reads.len(), UNBOUND);
+        bench.sheet.meter.reset(self.run.call.gas_at_start);
         self.work += path.work;
         bench.abandoned = false;
         (self.section, self.next_key, self.next_digest) = (0, 0, 0);
@@ -207,7 +201,7 @@ impl<'a> Pass<'a> {
         let settled = &self.run.settled;
         if settled.path == Some(path.serial) {
             for (&register, word) in path.carried.iter().zip(&settled.words) {
-                bench.words[usize::from(register)] = *word;
+                bench.sheet.words[usize::from(register)] = *word;
             }
             (self.section, self.next_digest) = (path.settled, settled.next_digest);
         }
@@ -215,7 +209,7 @@ impl<'a> Pass<'a> {
 
     /// Keeps the words of the settled sections, which it has just passed.
     fn settle(&mut self) {
-        let (Run { settled, memo, .. }, words) = (&mut *self.run, &self.bench.words);
+        let (Run { settled, memo, .. }, words) = (&mut *self.run, &self.bench.sheet.words);
         if settled.path != Some(self.path.serial) && self.departure.is_none() {
             settled.words.clear();
             briefly(|| settled.words.reserve_exact(self.path.carried.len()));
@@ -299,84 +293,51 @@ impl<'a> Pass<'a> {
         is_first
     }
 
-    fn listed(&self) -> &'a [AccessListItem] {
-        self.transaction.envelope.access_list().map_or(&[], |list| list)
+    fn prices(&self) -> Prices<'a> {
+        Prices { events: &self.path.ending.events, tolls: &[], list: listed(self.transaction) }
     }
 
-    #[inline(never)]
     fn compute(&mut self, section: &Section) {
-        let (path, listed) = (self.path, self.listed());
-        let Bench { words, meter, .. } = &mut *self.bench;
-        let (words, first) = (&mut words[..], path.first_result + section.operations.start);
-        for (result, operation) in (first..).zip(&path.operations[section.operations.clone()]) {
-            let word = |register| &words[usize::from(register)];
-            words[result] = whole(match *operation {
-                Operation::Add([a, b]) => apply(ADD, word(a), word(b)),
-                Operation::Subtract([a, b]) => apply(SUB, word(a), word(b)),
-                Operation::Or([a, b]) => apply(OR, word(a), word(b)),
-                Operation::Masked(shift, [a, mask]) => masked(word(a), shift, word(mask)),
-                Operation::Apply(opcode, [a, b]) => apply(opcode, word(a), word(b)),
-                Operation::Modular(opcode, [a, b, modulus]) => {
-                    halves(&apply_modular(opcode, word(a), word(b), word(modulus)))
-                }
-                Operation::Select([condition, a, b]) => {
-                    halves(word(select_unpredictable(is_equal(word(condition), &U256::ZERO), b, a)))
-                }
-                Operation::Input(input) => {
-                    halves(&self.run.call.input(input, self.transaction, &self.env))
-                }
-                // If gas has run out by here, it has at the end too.
-                Operation::GasLeft { events, fixed } => {
-                    let left =
-                        meter.left_after(&path.events[..events.into()], fixed, listed, words);
-                    (0, left.unwrap_or(0).into())
-                }
-            });
-        }
+        let (path, prices) = (self.path, self.prices());
+        let context =
+            Context { call: &self.run.call, transaction: self.transaction, env: &self.env, prices };
+        let first = path.first_result + section.operations.start;
+        self.bench.sheet.compute(&path.operations[section.operations.clone()], first, &context);
     }
 
     /// Returns whether there is a new departure.
-    #[inline(never)]
     fn check_guards(&mut self, section: &Section) -> bool {
-        let (path, words) = (self.path, &self.bench.words[..]);
+        let (path, sheet) = (self.path, &self.bench.sheet);
         // They are in the order of their positions.
-        for guard in &path.guards[section.guards.clone()] {
-            let [a, b] = guard.operands;
-            let (a, b) = (&words[usize::from(a)], &words[usize::from(b)]);
-            let holds = if guard.test == Test::Less { is_less(a, b) } else { is_equal(a, b) };
-            if holds != guard.expected && !self.unknown.meets(path, guard.needs) {
-                let outcome = if guard.test == Test::Fixed { *a } else { U256::from(holds) };
-                return self.depart(guard.position, outcome);
-            }
-        }
-        false
+        let guards = &path.guards[section.guards.clone()];
+        let Some(guard) = sheet.failed(guards, &self.unknown, &path.needs) else { return false };
+        let outcome = match guard.test {
+            Test::Fixed => sheet.words[usize::from(guard.operands[0])],
+            Test::Equal | Test::Less => U256::from(!guard.expected),
+        };
+        self.depart(guard.position, outcome)
     }
 
     /// Returns whether any was put off.
     #[inline(never)]
     fn digest(&mut self, section: &Section, source: &mut impl Source) -> bool {
-        let (Bench { words, bytes, abandoned, .. }, memo) = (&mut *self.bench, &mut self.run.memo);
+        let (Bench { sheet, abandoned, .. }, memo) = (&mut *self.bench, &mut self.run.memo);
         let mut put_off = false;
         for index in section.digests.clone() {
             let step = &self.path.digests[index];
-            if self.unknown.meets(self.path, step.needs) {
-                continue;
-            }
-            if let Some(output) = memo.recall(step, words, &mut self.next_digest) {
-                words[usize::from(step.output)] = *output;
+            if self.unknown.meets(&self.path.needs, step.needs)
+                || sheet.recall(step, memo, &mut self.next_digest)
+            {
                 continue;
             }
             self.work += step.digest.work(step.input.bytes.into());
             if self.work > self.work_max {
                 *abandoned = true;
                 break;
-            } else if source.put_off(index, step, words) {
+            } else if source.put_off(index, step, &sheet.words) {
                 put_off = true;
             } else {
-                bytes.clear();
-                step.input.append_to(bytes, words);
-                words[usize::from(step.output)] = step.digest.of(bytes);
-                memo.add(step, words);
+                sheet.digest(step, memo);
             }
         }
         put_off
@@ -384,8 +345,8 @@ impl<'a> Pass<'a> {
 
     pub fn deliver(&mut self, digest: usize, output: U256) {
         let step = &self.path.digests[digest];
-        self.bench.words[usize::from(step.output)] = output;
-        self.run.memo.add(step, &self.bench.words);
+        self.bench.sheet.words[usize::from(step.output)] = output;
+        self.run.memo.add(step, &self.bench.sheet.words);
     }
 
     #[inline(never)]
@@ -395,10 +356,10 @@ impl<'a> Pass<'a> {
         for &at in &path.read_order[section.reads.clone()] {
             let (at, read) = (usize::from(at), &path.reads[usize::from(at)]);
             if read.position >= end
-                || self.unknown.meets(path, read.needs)
+                || self.unknown.meets(&path.needs, read.needs)
                 || self.read_one(at, read, source).is_none()
             {
-                self.unknown.0.get_or_insert_default().put(at);
+                self.unknown.put(at);
             }
         }
     }
@@ -406,7 +367,7 @@ impl<'a> Pass<'a> {
     #[inline(always)]
     fn read_one<S: Source>(&mut self, at: usize, read: &Read, source: &mut S) -> Option<()> {
         let (run, bench) = (&mut *self.run, &mut *self.bench);
-        let words = &mut bench.words[..];
+        let words = &mut bench.sheet.words[..];
         let word = |register| &words[usize::from(register)];
         let name = Name { address: word(read.address), slot: read.slot.map(word) };
         source.meet(at, read, name, &mut run.foreseen).then_some(())?;
@@ -419,88 +380,42 @@ impl<'a> Pass<'a> {
             // While the indexes rise, no two are the same.
             self.may_clash |= index < self.next_key;
         }
-        (self.next_key, bench.bound[at]) = (index + 1, index as u16);
-        if read.picks_keys && !run.keys.marks[index].picks_keys {
-            run.keys.marks[index].picks_keys = true;
-        }
+        (self.next_key, bench.sheet.bound[at]) = (index + 1, index as u16);
+        run.keys.note_picking(index, read.picks_keys);
 
         let value = source.value(&run.keys, index)?;
-        if read.slot.is_some() {
-            words[usize::from(read.word)] = value.word();
-            if !S::EXACT {
-                let mark = &mut run.keys.marks[index];
-                mark.is_nonce |= read.is_nonce;
-                if mark.is_nonce {
-                    words[usize::from(read.word)] += U256::from(run.nonces.ahead);
-                }
+        bench.abandoned |= !read.target.load(value, words);
+        if !S::EXACT {
+            let (word, mark) =
+                (&mut words[usize::from(read.target.word)], &mut run.keys.marks[index]);
+            mark.is_nonce |= read.is_nonce;
+            if mark.is_nonce {
+                *word += U256::from(run.nonces.ahead);
             }
-            return Some(());
-        }
-        let mut account = value.account();
-        // Only a genesis can store such an account, and merely touching it would remove it.
-        bench.abandoned |= account.code_hash.is_zero()
-            || (matches!(value, Value::Account(_)) && account == Account::default());
-        // A worker's view of the sender may be a thousand transactions old.
-        if !S::EXACT && at == usize::from(self.path.sender) {
-            account.balance = account.balance.max(run.call.upfront);
-        }
-        words[usize::from(read.word)] = account.balance;
-        if let Some(register) = read.code_hash {
-            words[usize::from(register)] = account.code_hash.into();
-        }
-        if let Some(register) = read.nonce {
-            words[usize::from(register)] = U256::from(account.nonce);
+            // A worker's view of the sender may be a thousand transactions old.
+            if at == usize::from(self.path.ending.sender) {
+                *word = run.call.upfront.max(*word);
+            }
         }
         Some(())
-    }
-
-    /// The read's index among the run's keys.
-    #[inline]
-    pub fn bound(&self, read: u16) -> Option<usize> {
-        Some(self.bench.bound[usize::from(read)]).filter(|&index| index != UNBOUND).map(usize::from)
     }
 
     /// Checks that the reads so far share keys exactly as they did in the trace. Returns whether
     /// there is a new departure.
     fn compare_keys(&mut self) -> bool {
-        let Bench { bound, firsts, .. } = &mut *self.bench;
-        firsts.clear();
-        firsts.resize(self.run.keys.entries.len(), u16::MAX);
-        let clash =
-            (0..).zip(self.path.reads.iter().zip(&*bound)).find_map(|(at, (read, &index))| {
-                let first = firsts.get_mut(usize::from(index))?;
-                *first = at.min(*first);
-                (*first != read.first && bound[usize::from(read.first)] != UNBOUND)
-                    .then_some((read.position, *first))
-            });
-        clash.is_some_and(|(position, first)| self.depart(position, U256::from(first)))
+        let reads = &self.path.reads;
+        let clash = self.bench.sheet.clash(&self.run.keys, |at| reads[at].first);
+        clash.is_some_and(|(at, first)| self.depart(reads[at].position, U256::from(first)))
     }
 
-    /// The gas that is left at the end and the refund, once all reads are known. `None` if any frame
-    /// runs out.
+    /// As [`Sheet::gas_at_end`].
     pub fn gas_at_end(&mut self) -> Option<(u64, u64)> {
-        let (path, listed) = (self.path, self.listed());
-        let Bench { words, meter, .. } = &mut *self.bench;
-        let left = meter.left_after(&path.events, path.last_gas, listed, words)?;
-        Some((left, meter.refund as u64))
+        let prices = self.prices();
+        self.bench.sheet.gas_at_end(&prices, self.path.ending.last_gas)
     }
 
-    /// Sorts the writes whose keys are known. They are nearly in order already.
     pub fn order_writes(&mut self) {
-        let (Run { order, keys, .. }, bound) = (&mut *self.run, &self.bench.bound);
-        let key = |write: u16| {
-            let index = bound[usize::from(self.path.writes[usize::from(write)].read)];
-            keys.entries.get(usize::from(index)).map(|(key, _)| key)
-        };
-        let order = &mut order[..];
-        for sorted in 1..order.len() {
-            let Some(next) = key(order[sorted]) else { continue };
-            for at in (0..sorted).rev() {
-                if key(order[at]).is_some_and(|earlier| precedes(earlier, next)) {
-                    break;
-                }
-                order.swap(at, at + 1);
-            }
-        }
+        let Run { order, keys, .. } = &mut *self.run;
+        keys.sort(order, &self.path.ending.writes, &self.bench.sheet.bound);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use alloy_primitives::U256;
 use alloy_primitives::map::HashMap;
-use revm::bytecode::opcode::{ADD, OR, SUB};
+use revm::bytecode::opcode::{ADD, AND, OR, SUB};
 
 use super::graph::{Blob, Decision, Id, Node};
 use super::{DIVERGED, Traced, Tracer};
@@ -16,8 +16,8 @@ use crate::program::call::Input;
 use crate::program::id::ProgramId;
 use crate::program::limits::{OPERANDS_MAX, OPERATIONS_MAX, PATH_BYTES_MAX};
 use crate::program::path::{
-    Digesting, Guard, Log, Needs, Operation, Path, Read, Register, Section, Test, Text, Written,
-    code_bytes, extend_trail,
+    Digesting, Ending, Guard, Log, Needs, Operation, Path, Read, Register, Section, Target, Test,
+    Text, Written, code_bytes, extend_trail,
 };
 use crate::program::set::Set;
 
@@ -160,10 +160,10 @@ impl Tracer<'_> {
         if path.bytes + path.codes.iter().map(|(_, code)| code_bytes(code)).sum::<usize>()
             > PATH_BYTES_MAX
         {
-            Err(TOO_LARGE)
-        } else {
-            Ok(path)
+            return Err(TOO_LARGE);
         }
+        path.bytes += path.slice_bytes();
+        Ok(path)
     }
 }
 
@@ -250,6 +250,9 @@ impl Compiler<'_, '_> {
             Node::Apply(ADD, operands) => Operation::Add(operands.map(register)),
             Node::Apply(SUB, operands) => Operation::Subtract(operands.map(register)),
             Node::Apply(OR, operands) => Operation::Or(operands.map(register)),
+            Node::Apply(AND, operands) | Node::Masked(0, operands) => {
+                Operation::And(operands.map(register))
+            }
             Node::Apply(opcode, operands) => Operation::Apply(opcode, operands.map(register)),
             Node::Masked(shift, operands) => Operation::Masked(shift, operands.map(register)),
             Node::Modular(opcode, operands) => Operation::Modular(opcode, operands.map(register)),
@@ -267,9 +270,12 @@ impl Compiler<'_, '_> {
             address: self.register(place.address),
             slot: place.slot.map(|slot| self.register(slot)),
             needs: self.plan_of(place.original).operand_needs,
-            word: self.register(place.original),
-            code_hash: None,
-            nonce: None,
+            target: Target {
+                is_slot: place.slot.is_some(),
+                word: self.register(place.original),
+                code_hash: None,
+                nonce: None,
+            },
             first: place.first as u16,
             position: 0,
             picks_keys: picking.has(index),
@@ -279,8 +285,8 @@ impl Compiler<'_, '_> {
         let mut reads: Vec<_> = reads.collect();
         for &id in &self.needed {
             match *self.tracer.graph.node(id) {
-                Node::CodeHash(index) => reads[index].code_hash = Some(self.register(id)),
-                Node::Nonce(index) => reads[index].nonce = Some(self.register(id)),
+                Node::CodeHash(index) => reads[index].target.code_hash = Some(self.register(id)),
+                Node::Nonce(index) => reads[index].target.nonce = Some(self.register(id)),
                 Node::Digest(digest, _) if digest.checks_signature() => {
                     let signed = self.sets.get(self.plan_of(id).operand_needs);
                     for (index, _) in self.tracer.written() {
@@ -354,6 +360,7 @@ impl Compiler<'_, '_> {
 
         let written = |&(read, word): &(usize, Id)| Written {
             read: read as u16,
+            is_slot: places[read].slot.is_some(),
             word: self.register(word),
             needs: self.plan_of(word).needs,
         };
@@ -379,14 +386,21 @@ impl Compiler<'_, '_> {
             shares_keys: (0..).zip(&reads).any(|(at, read)| read.first != at),
             reads,
             read_order: timeless(read_order),
-            sender: self.tracer.sender as u16,
-            coinbase: self.tracer.coinbase as u16,
-            writes: self.tracer.written().iter().map(written).collect(),
-            logs: logs.collect(),
-            events: self.tracer.events.iter().map(|it| it.map(|id| self.register(id))).collect(),
-            last_gas: self.tracer.fixed,
-            success,
-            needs: self.sets.all.clone(),
+            ending: Ending {
+                sender: self.tracer.sender as u16,
+                coinbase: self.tracer.coinbase as u16,
+                writes: self.tracer.written().iter().map(written).collect(),
+                logs: logs.collect(),
+                events: self
+                    .tracer
+                    .events
+                    .iter()
+                    .map(|it| it.map(|id| self.register(id)))
+                    .collect(),
+                last_gas: self.tracer.fixed,
+                success,
+            },
+            needs: self.sets.all[..].into(),
             work: 0,
             steps: self.tracer.steps,
             walked: self.tracer.walked,
@@ -400,6 +414,7 @@ impl Compiler<'_, '_> {
             codes: self.tracer.codes.clone(),
             hits: AtomicU32::new(0),
             agreed: AtomicU32::new(0),
+            cuts: Box::default(),
         }
     }
 }
