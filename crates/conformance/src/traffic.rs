@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use alloy_consensus::TxEip1559;
+use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{Address, U256, hex};
 use forewarn_bench::wallets::{BASE_FEE, CHAIN_ID};
 use forewarn_bench::workload::{Kind, Payment, Senders, uneven};
@@ -27,17 +28,18 @@ const UNANSWERED_MAX: usize = 300;
 pub struct Traffic {
     world: World,
     nonces: Vec<u64>,
-    /// The rest of a sender's turn, and answers that are not due yet.
-    turn: VecDeque<Payment>,
-    answers: VecDeque<Payment>,
+    /// For each part: the rest of a sender's turn, and answers that are not due yet.
+    queues: Vec<[VecDeque<Payment>; 2]>,
     random: SmallRng,
+    /// Every transaction has it.
+    pub access_list: AccessList,
 }
 
 impl Traffic {
-    /// For a workload of one part.
+    /// A workload's parts get equal shares.
     pub fn new(kind: Kind, wallets: u32, seed: u64) -> (Self, State) {
         let slots = 20 * u64::from(wallets);
-        let world = World::new(Recipe { workloads: vec![kind], wallets, slots, seed });
+        let world = World::new(Recipe { workloads: kind.parts(), wallets, slots, seed });
         let mut state = State::default();
         for (address, code) in world.contracts() {
             state.install(address, hex::decode(code).expect("it is hexadecimal").into());
@@ -60,17 +62,19 @@ impl Traffic {
             }
         }
         let (nonces, random) = (vec![0; wallets as usize], SmallRng::seed_from_u64(seed));
-        (Self { world, nonces, turn: VecDeque::new(), answers: VecDeque::new(), random }, state)
+        let queues = vec![Default::default(); world.parts.len()];
+        (Self { world, nonces, queues, random, access_list: AccessList::default() }, state)
     }
 
-    fn draw(&mut self) -> Payment {
-        if self.answers.len() > UNANSWERED_MAX {
-            self.turn.extend(self.answers.pop_front());
+    fn draw(&mut self, part: usize) -> Payment {
+        let [turn, answers] = &mut self.queues[part];
+        if answers.len() > UNANSWERED_MAX {
+            turn.extend(answers.pop_front());
         }
-        if let Some(payment) = self.turn.pop_front() {
+        if let Some(payment) = turn.pop_front() {
             return payment;
         }
-        let (workload, random) = (&self.world.parts[0].workload, &mut self.random);
+        let (workload, random) = (&self.world.parts[part].workload, &mut self.random);
         let (mut sender, mut answerer) = (uneven(self.nonces.len() as u64, random) as u32, 0);
         match workload.senders() {
             Senders::Runs { count, .. } => sender %= count,
@@ -80,12 +84,12 @@ impl Traffic {
         for step in 0..workload.turn() {
             let amount = random.random_range(1..=10_000);
             let payment = Payment { sender, amount, targets: [0, answerer], ..Payment::default() };
-            self.turn.push_back(workload.draw(payment, step, random));
+            turn.push_back(workload.draw(payment, step, random));
         }
         if let Senders::Answered { .. } = workload.senders() {
-            self.answers.push_back(workload.answer(&self.turn[0], random));
+            answers.push_back(workload.answer(&turn[0], random));
         }
-        self.turn.pop_front().expect("a turn has a payment")
+        turn.pop_front().expect("a turn has a payment")
     }
 }
 
@@ -93,8 +97,10 @@ impl Iterator for Traffic {
     type Item = Sent;
 
     fn next(&mut self) -> Option<Sent> {
-        let payment = self.draw();
-        let call = self.world.parts[0].workload.call(&payment);
+        let parts = self.queues.len();
+        let part = if parts == 1 { 0 } else { self.random.random_range(0..parts) };
+        let payment = self.draw(part);
+        let call = self.world.parts[part].workload.call(&payment);
         let nonce = &mut self.nonces[payment.sender as usize];
         *nonce += 1;
         let transaction = TxEip1559 {
@@ -105,6 +111,7 @@ impl Iterator for Traffic {
             to: call.to.into(),
             value: U256::from(call.value),
             input: call.input,
+            access_list: self.access_list.clone(),
             ..TxEip1559::default()
         };
         Some(Sent::new(self.world.wallets.address(payment.sender), transaction))
