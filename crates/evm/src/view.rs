@@ -41,6 +41,15 @@ pub trait StateView {
         self.changed(key, seen)
     }
 
+    /// The key's value, unless that is known to be the one that this view's owner supplied. It spares
+    /// a look at that one, which is in another core's cache.
+    #[inline(always)]
+    fn newer(&mut self, key: &Key, hash: KeyHash) -> Result<Option<Value>, Unavailable> {
+        /// No key has it, since a slot of zero is absent.
+        static NO_VALUE: Value = Value::Slot(U256::ZERO);
+        self.changed_by_hash(key, hash, &NO_VALUE)
+    }
+
     /// How much longer the run may take, if there is a limit. At zero it ends as [`Unavailable`].
     fn time_left(&mut self) -> Option<Duration> {
         None

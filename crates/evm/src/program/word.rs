@@ -58,14 +58,14 @@ pub fn masked(word: &U256, shift: i16, mask: &U256) -> Halves {
     let (high, low) = match shift {
         0 => (high, low),
         // Packed fields mostly begin at a limb, and these are only moves.
-        64 => (high >> 64, low >> 64 | high << 64),
-        128 => (0, high),
-        -64 => (high << 64 | low >> 64, low << 64),
+        _ if shift == 64 => (high >> 64, low >> 64 | high << 64),
+        _ if shift == -64 => (high << 64 | low >> 64, low << 64),
         -128 => (low, 0),
         1..128 => (high >> bits, low >> bits | high << (128 - bits)),
-        128..256 => (0, high >> bits),
+        128 => (0, high),
+        129..256 => (0, high >> bits),
         -127..0 => (high << bits | low >> (128 - bits), low << bits),
-        -255..=-128 => (low << bits, 0),
+        -255..-128 => (low << bits, 0),
         _ => (0, 0),
     };
     (high & mask.0, low & mask.1)

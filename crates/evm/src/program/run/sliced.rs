@@ -163,7 +163,8 @@ impl Sliced {
         for &read in &slice.watched {
             let index = usize::from(bound[usize::from(read)]);
             let (key, seen) = &entries[index];
-            match said.note(index, view.changed_by_hash(key, hashes[index], seen)) {
+            let newer = view.newer(key, hashes[index]);
+            match said.note(index, newer.map(|value| value.filter(|value| value != seen))) {
                 Answer::AsSupplied => {}
                 Answer::Other(_) => self.causes.push(Cause::Changed(read)),
                 Answer::NotAsked | Answer::Unavailable => return Err(Exit::Other),
