@@ -36,5 +36,5 @@ pub use roots::{check_header, check_state_root};
 pub use schedule::{Schedule, Timing};
 pub use subject::{Groundwork, Reads, Subject, check_deadline};
 pub use tally::{Ruling, Tally};
-pub use votes::{Checked, Mark, Part, Report, Task, Verdict, Vote};
+pub use votes::{Mark, Report, Task, Verdict, Vote};
 pub use window::{Lineage, Window};

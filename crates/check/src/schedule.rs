@@ -4,28 +4,26 @@
 //! falls silent, declines, finds a difference, takes too long, or was away when the block came. So
 //! nobody owes anything after an absence.
 //!
-//! A stand-in lacks the values, so it costs several times the check. While clients wait, patience is short,
+//! A stand-in lacks the values, so it costs several times the check. Clients wait, so patience is short,
 //! and standing in for every late share would make a busy cluster busier for good. So such a *race* is run only
 //! while half of the nodes keep up, by one that does, and out of a budget. While that lasts, the shares of a
 //! follower that has stalled are raced from the start.
 //!
 //! **Safety** does not depend on who was asked, or on any timing. A share ends with a pass from any node
 //! but its block's maker, for that very block by its hash. So a schedule needs no disk: the next leader
-//! starts from the furthest position that anybody has heard of, and the checkers repeat their votes.
+//! starts from the last pass in its log, and asks afresh.
 //!
 //! Times are from any monotonic clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forewarn_block::Shares;
 use forewarn_types::NodeId;
 
 use crate::paces::Paces;
-use crate::{Checked, Mark, Part, Report, Task, Verdict, Vote};
+use crate::{Mark, Report, Task, Verdict, Vote};
 
-/// About five minutes of blocks under load. Later ones wait their turn.
-const BLOCKS_MAX: usize = 1 << 16;
 /// Votes for blocks that are yet to be added. Any more are dropped, and their shares checked again.
 const EARLY_VOTES_MAX: usize = 1 << 18;
 /// Only the oldest so many of the shares that are left can get a stand-in.
@@ -58,23 +56,20 @@ pub struct Timing {
 
 pub struct Schedule {
     timing: Timing,
-    checked: Checked,
-    /// The blocks after that, each with whether some of it is let by without a check.
-    blocks: VecDeque<(Mark, bool)>,
-    passed: u64,
+    /// The block up to which no share is left, and the last that was added.
+    checked: u64,
+    last: u64,
     left: BTreeMap<Task, Left>,
     early: BTreeMap<(Task, NodeId), Verdict>,
     peers: BTreeMap<NodeId, Peer>,
     paces: Paces,
-    /// Stands for a node that has yet to report.
-    unheard: Peer,
-    /// The budget for races, in shares. `None` if nobody waits, and every late share gets a stand-in.
-    credit: Option<usize>,
+    /// The budget for races, in shares.
+    credit: usize,
 }
 
 /// A share that has not passed.
 struct Left {
-    maker: Option<NodeId>,
+    maker: NodeId,
     holder: Option<NodeId>,
     /// How many stand-ins it has had.
     orders: u32,
@@ -87,7 +82,8 @@ struct Left {
     declined: Vec<NodeId>,
 }
 
-#[derive(Clone, Copy)]
+/// One that has yet to report is absent.
+#[derive(Clone, Copy, Default)]
 struct Peer {
     present_until: Duration,
     first: u64,
@@ -96,35 +92,16 @@ struct Peer {
     stalled_until: Duration,
 }
 
-fn earn(credit: &mut Option<usize>, shares: usize) {
-    *credit = credit.map(|it| (it + shares).min(RACES_SAVED_MAX * SHARES_PER_RACE));
+fn earn(credit: &mut usize, shares: usize) {
+    *credit = (*credit + shares).min(RACES_SAVED_MAX * SHARES_PER_RACE);
 }
 
 impl Schedule {
-    pub fn new(checked: Checked, timing: Timing, now: Duration) -> Self {
-        let (blocks, passed, left, early, peers, stalled_until) = Default::default();
-        let unheard =
-            Peer { present_until: now + timing.silence, first: 0, last: 0, stalled_until };
-        Self {
-            timing,
-            checked,
-            blocks,
-            passed,
-            left,
-            early,
-            peers,
-            paces: Paces::default(),
-            unheard,
-            credit: None,
-        }
-    }
-
-    /// For blocks that clients wait for: a node that has yet to report is absent.
-    pub(crate) fn for_held(checked: Checked, timing: Timing) -> Self {
-        let mut schedule = Self::new(checked, timing, Duration::ZERO);
-        schedule.unheard.present_until = Duration::ZERO;
-        schedule.credit = Some(RACES_SAVED_MAX * SHARES_PER_RACE);
-        schedule
+    /// For the blocks after `checked`.
+    pub fn new(checked: u64, timing: Timing) -> Self {
+        let (left, early, peers, paces) = Default::default();
+        let credit = RACES_SAVED_MAX * SHARES_PER_RACE;
+        Self { timing, checked, last: checked, left, early, peers, paces, credit }
     }
 
     /// For later blocks and orders.
@@ -133,7 +110,7 @@ impl Schedule {
     }
 
     /// Takes every share from its holder.
-    pub(crate) fn ask_afresh(&mut self) {
+    pub fn ask_afresh(&mut self) {
         self.left.values_mut().for_each(|left| left.holder = None);
     }
 
@@ -147,45 +124,35 @@ impl Schedule {
         self.paces.note(id, took.min(2 * self.timing.patience));
     }
 
-    pub fn checked(&self) -> Checked {
+    pub fn checked(&self) -> u64 {
         self.checked
     }
 
-    /// How many blocks have passed whole since the last call.
-    pub fn take_passed(&mut self) -> u64 {
-        std::mem::take(&mut self.passed)
-    }
-
-    /// The block to [add](Self::add) next, if there is room.
-    pub fn wanted(&self) -> Option<u64> {
-        (self.blocks.len() < BLOCKS_MAX).then(|| self.end())
-    }
-
-    fn end(&self) -> u64 {
-        self.checked.through.number + 1 + self.blocks.len() as u64
+    fn advance(&mut self) {
+        self.checked = self.left.keys().next().map_or(self.last, |task| task.block.number - 1);
     }
 
     fn peer(&self, id: NodeId) -> Peer {
-        *self.peers.get(&id).unwrap_or(&self.unheard)
+        self.peers.get(&id).copied().unwrap_or_default()
     }
 
     fn is_present(&self, id: NodeId, now: Duration) -> bool {
         now < self.peer(id).present_until
     }
 
-    /// Takes the next block of the leader's log, committed or not. One that is not drawn is let by.
-    pub fn add(&mut self, block: Mark, shares: Option<&Shares>, is_drawn: bool, now: Duration) {
-        assert_eq!(block.number, self.end(), "blocks are added in order");
-        self.blocks.push_back((block, !is_drawn));
+    /// Takes the next block of the leader's log, committed or not.
+    pub fn add(&mut self, block: Mark, shares: &Shares, now: Duration) {
+        assert_eq!(block.number, self.last + 1, "blocks are added in order");
+        self.last = block.number;
         if block.number.is_multiple_of(RANKING_BLOCKS) {
             self.paces.rank();
         }
-        let (maker, due) = (shares.map(|it| it.maker), now + self.timing.patience);
-        let holders = shares.map_or(vec![None], |it| it.all().into_iter().map(Some).collect());
-        for named in holders.into_iter().filter(|_| is_drawn) {
-            let (holder, (differed, declined)) = (named.filter(|_| named != maker), <_>::default());
+        let (maker, due) = (shares.maker, now + self.timing.patience);
+        for share in shares.all() {
+            let (holder, (differed, declined)) =
+                ((share != maker).then_some(share), <_>::default());
             earn(&mut self.credit, 1);
-            let task = Task { block, part: named.map_or(Part::Whole, Part::Share) };
+            let task = Task { block, share };
             self.left.insert(
                 task,
                 Left { maker, holder, orders: 0, due, raced: None, differed, declined },
@@ -200,23 +167,15 @@ impl Schedule {
         self.advance();
     }
 
-    /// Takes the next block, whose shares are known to have passed.
-    pub fn add_passed(&mut self, block: Mark) {
-        assert_eq!(block.number, self.end(), "blocks are added in order");
-        self.blocks.push_back((block, false));
-        self.advance();
-    }
-
-    /// Takes all of a report but its position, which the caller must first find in its own chain.
     pub fn hear(&mut self, from: NodeId, report: &Report, now: Duration) {
         let (Report { first, last, .. }, present_until) = (report, now + self.timing.silence);
         let mut peer = Peer { present_until, first: *first, last: *last, ..self.peer(from) };
-        if self.credit.is_some() && report.votes.iter().any(|it| it.verdict == Verdict::Passed) {
+        if report.votes.iter().any(|it| it.verdict == Verdict::Passed) {
             peer.stalled_until = Duration::ZERO;
         }
         self.peers.insert(from, peer);
         for vote in &report.votes {
-            if vote.task.block.number < self.end() {
+            if vote.task.block.number <= self.last {
                 self.count(from, *vote, now);
             } else if self.early.len() < EARLY_VOTES_MAX {
                 self.early.insert((vote.task, from), vote.verdict);
@@ -227,7 +186,7 @@ impl Schedule {
 
     fn count(&mut self, from: NodeId, Vote { task, verdict }: Vote, now: Duration) {
         let is_wrong = self.left.get(&task).is_some_and(|left| self.is_wrong(left, now));
-        let Some(left) = self.left.get_mut(&task).filter(|it| it.maker != Some(from)) else {
+        let Some(left) = self.left.get_mut(&task).filter(|it| it.maker != from) else {
             return;
         };
         let was_holder = left.holder.take_if(|holder| *holder == from).is_some();
@@ -241,12 +200,7 @@ impl Schedule {
         match verdict {
             Verdict::Differed => note(&mut left.differed),
             Verdict::Passed if !is_wrong => _ = self.left.remove(&task),
-            Verdict::Skipped if left.differed.is_empty() => {
-                self.left.remove(&task);
-                let place = task.block.number - self.checked.through.number - 1;
-                self.blocks[place as usize].1 = true;
-            }
-            Verdict::Declined | Verdict::Passed | Verdict::Skipped => note(&mut left.declined),
+            Verdict::Declined | Verdict::Passed => note(&mut left.declined),
         }
     }
 
@@ -262,34 +216,17 @@ impl Schedule {
         watched.find(|(_, left)| self.is_wrong(left, now)).map(|(task, _)| task.block)
     }
 
-    fn advance(&mut self) {
-        let first_left = self.left.keys().next().map_or(u64::MAX, |task| task.block.number);
-        while let Some((block, is_let_by)) = self.blocks.pop_front_if(|it| it.0.number < first_left)
-        {
-            let sound_after = if is_let_by { block.number } else { self.checked.sound_after };
-            self.passed += u64::from(!is_let_by);
-            self.checked = Checked { through: block, sound_after };
-        }
-    }
-
-    /// Moves on to a position in the leader's own chain that an earlier leader reached, or that an
-    /// operator has accepted.
-    pub fn skip_to(&mut self, checked: Checked) {
-        let number = checked.through.number;
-        if number > self.checked.through.number {
-            self.blocks.retain(|(block, _)| block.number > number);
-            self.left.retain(|task, _| task.block.number > number);
-            self.checked = checked;
-            self.advance();
-        }
+    /// Takes the blocks up to that one for checked.
+    pub(crate) fn skip_to(&mut self, number: u64) {
+        self.left.retain(|task, _| task.block.number > number);
+        self.last = self.last.max(number);
+        self.advance();
     }
 
     /// Those of `followers` that new blocks should name, quickest first: see [`Shares::deal`]. If none has the
     /// newest blocks, they are those that are present.
     pub fn fit(&self, followers: &[NodeId], now: Duration) -> Vec<NodeId> {
-        let faults = |id: &NodeId| {
-            (!self.is_present(*id, now), self.peer(*id).last < self.checked.through.number)
-        };
+        let faults = |id: &NodeId| (!self.is_present(*id, now), self.peer(*id).last < self.checked);
         let least = followers.iter().map(faults).min();
         let mut fit =
             Vec::from_iter(followers.iter().copied().filter(|id| Some(faults(id)) == least));
@@ -299,7 +236,7 @@ impl Schedule {
 
     fn is_fit(&self, id: NodeId, now: Duration) -> bool {
         let Peer { present_until, last, stalled_until, .. } = self.peer(id);
-        (stalled_until..present_until).contains(&now) && last >= self.checked.through.number
+        (stalled_until..present_until).contains(&now) && last >= self.checked
     }
 
     /// Finds stand-ins among `followers`. The caller tells each, and the message may be lost.
@@ -326,7 +263,7 @@ impl Schedule {
                     || left.declined.contains(id)
                     || is_race && (left.holder == Some(*id) || !self.is_fit(*id, now));
                 let has_block = self.peer(*id).last >= task.block.number;
-                left.maker != Some(*id) && !is_out && has_block && self.is_present(*id, now)
+                left.maker != *id && !is_out && has_block && self.is_present(*id, now)
             });
             let load = |id: &NodeId| loads.get(id).copied().unwrap_or_default();
             let best = able.filter(|id| load(id) < ORDERS_MAX).min_by_key(|id| {
@@ -335,8 +272,8 @@ impl Schedule {
             });
             if let Some(stand_in) = best {
                 *loads.entry(stand_in).or_default() += 1;
-                self.credit = self.credit.map(|it| it - usize::from(is_race) * SHARES_PER_RACE);
-                let doublings = self.credit.map_or(0, |_| left.orders.min(DOUBLINGS_MAX));
+                self.credit -= usize::from(is_race) * SHARES_PER_RACE;
+                let doublings = left.orders.min(DOUBLINGS_MAX);
                 left.due = now + self.timing.stand_in_patience * (1 << doublings);
                 (left.holder, left.orders) = (Some(stand_in), left.orders.saturating_add(1));
                 left.raced = is_race.then_some(now);
@@ -360,12 +297,12 @@ impl Schedule {
         } else if is_overdue {
             let stalled_until = now + self.timing.stand_in_patience.max(self.timing.silence);
             self.peers.insert(holder, Peer { stalled_until, ..self.peer(holder) });
-            left.holder.take_if(|_| self.credit.is_none() || now >= left.due + LATENESS_MAX);
+            left.holder.take_if(|_| now >= left.due + LATENESS_MAX);
         }
     }
 
     fn is_worth_a_race(&self, left: &Left, now: Duration) -> bool {
-        match self.credit.unwrap_or(0) / SHARES_PER_RACE {
+        match self.credit / SHARES_PER_RACE {
             0 => false,
             1..RACES_RESERVED => left.due + RESERVE_LATENESS.max(self.timing.patience) <= now,
             _ => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use forewarn_block::{Block, Shares};
 use forewarn_types::{NodeId, planted};
 
-use crate::{Checked, Mark, Part, Report, Schedule, Task, Timing, Verdict};
+use crate::{Mark, Report, Schedule, Task, Timing, Verdict};
 
 /// A checker has twice the usual time, which is taken to be within these bounds.
 const USUAL_MIN: Duration = Duration::from_millis(4);
@@ -81,10 +81,6 @@ impl Default for Tally {
     }
 }
 
-fn after(number: u64) -> Checked {
-    Checked::after(Mark { number, hash: Default::default() })
-}
-
 impl Tally {
     /// How often each node must report, with or without votes.
     pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,7 +108,7 @@ impl Tally {
         are_doubtful: bool,
         now: Duration,
     ) {
-        let (mut schedule, mut last) = (Schedule::for_held(after(head), self.timing()), head);
+        let (mut schedule, mut last) = (Schedule::new(head, self.timing()), head);
         self.reports.iter().for_each(|(from, (report, at))| schedule.hear(*from, report, *at));
         let mut malformed = None;
         for block in held {
@@ -120,7 +116,7 @@ impl Tally {
                 (last, malformed) = (last + 1, Some(last + 1));
                 break;
             };
-            schedule.add(block, Some(shares), true, now);
+            schedule.add(block, shares, now);
             last = block.number;
         }
         // Their votes went to another leader.
@@ -142,20 +138,26 @@ impl Tally {
         self.office = None;
     }
 
-    /// This node has appended its next block. One that is not drawn passes without a check.
-    pub fn add(&mut self, term: u64, block: Mark, shares: &Shares, is_drawn: bool, now: Duration) {
+    /// This node has appended its next block.
+    pub fn add(&mut self, term: u64, block: Mark, shares: &Shares, now: Duration) {
         let timing = self.timing();
         let Some(office) = self.office.as_mut().filter(|it| it.term == term) else { return };
         if office.passed == office.last {
             // A correction may have come between.
-            office.schedule.skip_to(after(block.number - 1));
+            office.schedule.skip_to(block.number - 1);
             office.passed = block.number - 1;
         }
         office.schedule.set_timing(timing);
-        office.schedule.add(block, Some(shares), is_drawn, now);
+        office.schedule.add(block, shares, now);
         office.last = block.number;
         office.proposed.push_front(now);
         office.proposed.truncate(TIMED_BLOCKS_MAX);
+    }
+
+    /// For planted bugs alone: the blocks so far pass, whatever their checkers find.
+    #[doc(hidden)]
+    pub fn pass_unchecked(&mut self) {
+        self.office.iter_mut().for_each(|office| office.schedule.skip_to(office.last));
     }
 
     /// `from` must be a member.
@@ -168,13 +170,12 @@ impl Tally {
         }
         if let Some(office) = &mut self.office {
             for vote in &mut report.votes {
-                let is_unheard = vote.verdict == Verdict::Differed && planted("no-withdrawal");
-                if vote.verdict == Verdict::Skipped || is_unheard {
+                if vote.verdict == Verdict::Differed && planted("no-withdrawal") {
                     vote.verdict = Verdict::Declined;
                 }
                 let age = office.last.checked_sub(vote.task.block.number);
                 let proposed = age.and_then(|age| office.proposed.get(age as usize));
-                if let Some(at) = proposed.filter(|_| vote.task.part == Part::Share(from)) {
+                if let Some(at) = proposed.filter(|_| vote.task.share == from) {
                     office.schedule.time(from, now - *at);
                     let usual = self.usual
                         * if *at + self.usual < now { USUAL_STEPS + 2 } else { USUAL_STEPS - 3 }
@@ -213,7 +214,7 @@ impl Tally {
         let Some(office) = self.office.as_mut().filter(|it| it.passed < it.last) else {
             return Vec::new();
         };
-        let (term, kept) = (office.term, office.schedule.checked().through.number);
+        let (term, kept) = (office.term, office.schedule.checked());
         let mut rulings = Vec::new();
         if std::mem::replace(&mut office.passed, kept) < kept {
             rulings.push(Ruling::Pass { term, through: kept });

@@ -2,10 +2,9 @@
 //!
 //! ```text
 //! mark      varint number, 32 hash
-//! checked   mark, varint the last block that was let by without a check
-//! task      mark, then byte 0 for the whole block, or byte 1 and the share's checker
-//! vote      task, byte verdict: 0 passed, 1 differed, 2 declined, 3 skipped
-//! report    varint first, varint last, list of at most one checked, list of votes
+//! task      mark, byte 1, the share's checker
+//! vote      task, byte verdict: 0 passed, 1 differed, 2 declined
+//! report    varint first, varint last, byte 0, list of votes
 //! ```
 
 use alloy_primitives::B256;
@@ -26,34 +25,11 @@ impl Mark {
     }
 }
 
-/// How far no share is left to check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Checked {
-    pub through: Mark,
-    /// Every share of every later block has passed. This one was left out, or came before the checks
-    /// began.
-    pub sound_after: u64,
-}
-
-impl Checked {
-    /// Checks begin after this block.
-    pub fn after(block: Mark) -> Self {
-        Self { through: block, sound_after: block.number }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Part {
-    /// Of a block that has no shares.
-    Whole,
-    /// All that names this checker, whoever checks it in the end.
-    Share(NodeId),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Task {
     pub block: Mark,
-    pub part: Part,
+    /// All that names this checker, whoever checks it in the end.
+    pub share: NodeId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +38,6 @@ pub enum Verdict {
     Differed,
     /// This node cannot say: it has no room, or a read failed, or it made the block.
     Declined,
-    /// The state before the block is no longer kept.
-    Skipped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,8 +53,6 @@ pub struct Report {
     pub first: u64,
     /// The newest block that it has.
     pub last: u64,
-    /// The furthest that it has heard of.
-    pub checked: Option<Checked>,
     pub votes: Vec<Vote>,
 }
 
@@ -99,34 +71,18 @@ impl Wire for Mark {
     }
 }
 
-impl Wire for Checked {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.through.encode(out);
-        put_varint(out, self.sound_after);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (through, sound_after): (Mark, _) = (reader.read()?, reader.varint()?);
-        let checked = Some(Self { through, sound_after }).filter(|_| sound_after <= through.number);
-        checked.ok_or(DecodeError("the sound blocks begin after they end"))
-    }
-}
-
 impl Wire for Task {
     fn encode(&self, out: &mut Vec<u8>) {
         self.block.encode(out);
-        match self.part {
-            Part::Whole => out.push(0),
-            Part::Share(checker) => {
-                out.push(1);
-                checker.encode(out);
-            }
-        }
+        out.push(1);
+        self.share.encode(out);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (block, is_share) = (reader.read()?, reader.flag()?);
-        Ok(Self { block, part: if is_share { Part::Share(reader.read()?) } else { Part::Whole } })
+        match (reader.read()?, reader.flag()?) {
+            (block, true) => Ok(Self { block, share: reader.read()? }),
+            (_, false) => Err(DecodeError("a task names no share")),
+        }
     }
 }
 
@@ -137,10 +93,9 @@ impl Wire for Vote {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        use Verdict::{Declined, Differed, Passed, Skipped};
+        use Verdict::{Declined, Differed, Passed};
         let (task, code) = (reader.read()?, reader.byte()?);
-        let verdict =
-            [Passed, Differed, Declined, Skipped].into_iter().find(|it| *it as u8 == code);
+        let verdict = [Passed, Differed, Declined].into_iter().find(|it| *it as u8 == code);
         Ok(Self { task, verdict: verdict.ok_or(DecodeError("unknown kind of verdict"))? })
     }
 }
@@ -149,16 +104,14 @@ impl Wire for Report {
     fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.first);
         put_varint(out, self.last);
-        Vec::from_iter(self.checked).encode(out);
+        out.push(0);
         self.votes.encode(out);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            first: reader.varint()?,
-            last: reader.varint()?,
-            checked: reader.list(1)?.pop(),
-            votes: reader.list(Self::VOTES_MAX)?,
-        })
+        match (reader.varint()?, reader.varint()?, reader.flag()?) {
+            (first, last, false) => Ok(Self { first, last, votes: reader.list(Self::VOTES_MAX)? }),
+            _ => Err(DecodeError("a report has an unknown part")),
+        }
     }
 }

@@ -16,8 +16,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_cluster::{Access, AccessChange, Command, Order, Orderer};
 use forewarn_config::{
-    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster,
-    parse_block_interval, parse_cache, parse_share, parse_witness_share,
+    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_audit_share,
+    parse_block_interval, parse_cache, parse_witness_share,
 };
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
@@ -76,11 +76,9 @@ pub struct Settings {
     /// The most of the cache for checking witnessed hints, up to 0.5; 0 leaves plain key hints [default: 0.36]
     #[arg(long, value_name = "SHARE", value_parser = parse_witness_share)]
     witness_share: Option<f64>,
-    #[arg(long, value_name = "SHARE", value_parser = parse_share, help = format!(
-        "The share of blocks that followers execute again, from 0 to 1 [default: {}]",
-        NodeConfig::AUDIT_SHARE
-    ))]
-    audit_share: Option<f64>,
+    /// Earlier releases had this, and 1 still means what it did.
+    #[arg(long = "audit-share", value_name = "1", value_parser = parse_audit_share, hide = true)]
+    _audit_share: Option<()>,
     /// Whether common calls run as programs; with false, revm runs everything [default: true]
     #[arg(long, value_name = "true|false")]
     programs: Option<bool>,
@@ -98,7 +96,6 @@ impl Settings {
         config.disk = self.disk.unwrap_or(config.disk);
         config.warming = self.warming.unwrap_or(config.warming);
         config.witness_share = self.witness_share.unwrap_or(config.witness_share);
-        config.audit_share = self.audit_share.unwrap_or(config.audit_share);
         config.min_block_interval = self.min_block_interval.unwrap_or(config.min_block_interval);
         config.programs = self.programs.unwrap_or(config.programs);
         config.worker_threads = self.worker_threads.map(usize::from).or(config.worker_threads);

@@ -48,5 +48,5 @@ pub use periods::Periods;
 pub use rules::{Head, Revision, RuleChange, Rulebook};
 pub use sites::Sites;
 pub use state::{ClusterState, LastBackup, Outcome, Record, Stamp};
-pub use sweep::{STRIPES, Sweep, Verdict};
+pub use sweep::Sweep;
 pub use trust::{Anchor, Grant, Holder, OperatorRole, Trust};

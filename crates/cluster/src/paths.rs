@@ -100,20 +100,16 @@ impl DisabledPaths {
         self.paths == other.paths
     }
 
-    /// The blocks up to `head` that are still to be checked.
-    pub fn unchecked(&self, head: u64) -> u64 {
-        if self.paths.is_empty() { 0 } else { self.sweep.unchecked(head) }
-    }
-
     /// Changes whenever the sweep starts again.
-    pub fn round(&self) -> (usize, u64, Option<u32>) {
+    fn round(&self) -> (usize, u64, Option<u32>) {
         (self.paths.len(), self.founded_at, self.revival())
     }
 
-    /// Only for paths that the cluster has, since it names them by their count.
-    pub fn progress(&self) -> Progress {
+    /// What the leader must order, if anything, before the paths can be revived. Each new one begins a sweep.
+    pub fn end_of_sweep(&self) -> Option<Progress> {
         let (paths, founded_at, revival) = self.round();
-        Progress { round: (paths, founded_at), sweep: self.sweep.clone(), revival }
+        let end = Progress { round: (paths, founded_at), sweep: self.sweep.end(), revival };
+        (paths > 0 && !self.sweep.is_over()).then_some(end)
     }
 
     /// A path keeps its first reason. A new one starts the sweep again.
@@ -168,10 +164,9 @@ impl DisabledPaths {
         Ok(())
     }
 
-    /// Whether every block in doubt is checked, and an operator has seen each path's alarm.
+    /// Whether the sweep is over, and an operator has seen each path's alarm.
     fn is_settled(&self) -> bool {
-        self.paths.values().all(|reason| reason.is_acknowledged)
-            && self.sweep.through.is_some_and(|through| self.sweep.unchecked(through) == 0)
+        self.paths.values().all(|reason| reason.is_acknowledged) && self.sweep.is_over()
     }
 
     /// A restored cluster may give old numbers to new blocks. It checks afresh what nobody has accepted.

@@ -1,9 +1,10 @@
-//! How far revm has run again the blocks that a disabled path may have served.
+//! How far 0.6.0 and earlier had run again the blocks that a disabled path may have served. Every block is now
+//! checked before it is shown, so no node sweeps. But old orders must give the state that they gave then.
 
 use std::ops::Range;
 
-/// Block `n` is number `n / STRIPES` of stripe `n % STRIPES`. Followers check different stripes.
-pub const STRIPES: usize = 16;
+/// Block `n` is number `n / STRIPES` of stripe `n % STRIPES`.
+const STRIPES: usize = 16;
 
 /// Nodes' copies merge in any order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
@@ -21,32 +22,9 @@ pub struct Sweep {
     pub beyond_history: u64,
 }
 
-/// What revm made of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// As is each block before it, from this one on.
-    SoundFrom(u64),
-    Wrong,
-    /// It needs a value that this node no longer keeps.
-    Unreadable,
-    /// Its state is no longer kept, nor any earlier block's.
-    TooOld,
-}
-
 impl Sweep {
-    /// The newest come first: a bug that has just shown is likeliest to have struck there.
-    pub fn next_in(&self, stripe: usize, head: u64) -> Option<u64> {
-        let (length, checked) = (self.length(stripe, head), &self.checked[stripe]);
-        let next = match checked {
-            _ if checked.is_empty() => length.checked_sub(1),
-            _ if checked.end < length => Some(checked.end),
-            _ => checked.start.checked_sub(1).filter(|next| *next < length),
-        };
-        Some(next? * STRIPES as u64 + stripe as u64)
-    }
-
     /// The blocks up to `head` that are still to be checked.
-    pub fn unchecked(&self, head: u64) -> u64 {
+    pub(crate) fn unchecked(&self, head: u64) -> u64 {
         let left = |(stripe, checked): (usize, &Range<u64>)| {
             let length = self.length(stripe, head);
             length - checked.end.min(length).saturating_sub(checked.start)
@@ -54,21 +32,15 @@ impl Sweep {
         self.checked.iter().enumerate().map(left).fold(0, u64::saturating_add)
     }
 
-    pub fn note(&mut self, block: u64, verdict: Verdict) {
-        let (stripe, place) = (block as usize % STRIPES, block / STRIPES as u64);
-        let mut noted = Self::default();
-        let start = match verdict {
-            Verdict::SoundFrom(first) => place - (block - first) / STRIPES as u64,
-            Verdict::TooOld => 0,
-            Verdict::Wrong | Verdict::Unreadable => place,
-        };
-        match verdict {
-            Verdict::SoundFrom(_) => {}
-            Verdict::Wrong => noted.first_wrong = Some(block),
-            Verdict::Unreadable | Verdict::TooOld => noted.beyond_history = block,
-        }
-        noted.checked[stripe] = start..place + 1;
-        self.merge(&noted);
+    pub(crate) fn is_over(&self) -> bool {
+        self.through.is_some_and(|through| self.unchecked(through) == 0)
+    }
+
+    /// What ends it, when merged. Blocks that it had yet to reach are noted as not checked.
+    pub(crate) fn end(&self) -> Self {
+        let through = self.through.unwrap_or(0);
+        let checked = std::array::from_fn(|stripe| 0..self.length(stripe, through));
+        Self { through: Some(through), checked, first_wrong: None, beyond_history: through }
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {

@@ -41,7 +41,7 @@ impl NodeFolder {
 /// Leaves out each unknown setting that it `may_ignore`.
 pub(crate) fn read(source: &str, may_ignore: impl Fn(&str) -> bool) -> Result<NodeConfig, Mistake> {
     let mut root = DeTable::parse(source).map_err(|error| Mistake::of(source, &error))?;
-    let mut ignored = retired::take(root.get_mut())?;
+    let mut ignored = retired::take(source, root.get_mut(), &may_ignore)?;
     loop {
         let error = match serde::Deserialize::deserialize(Deserializer::from(root.clone())) {
             Ok(config) => return Ok(NodeConfig { ignored, ..config }),

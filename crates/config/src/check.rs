@@ -53,7 +53,6 @@ impl NodeConfig {
         vec![
             ("cache", check_cache(self.cache)),
             ("witness_share", check_witness_share(self.witness_share)),
-            ("audit_share", check_share(self.audit_share)),
             ("min_block_interval", check_block_interval(self.min_block_interval)),
             (
                 "worker_threads",
@@ -166,10 +165,6 @@ fn check_cache(cache: ByteSize) -> Result<(), String> {
     Ok(())
 }
 
-fn check_share(share: f64) -> Result<(), String> {
-    if (0.0..=1.0).contains(&share) { Ok(()) } else { Err("must be from 0 to 1".into()) }
-}
-
 /// The store and the cache's entries need the rest.
 fn check_witness_share(share: f64) -> Result<(), String> {
     if (0.0..=0.5).contains(&share) { Ok(()) } else { Err("must be from 0 to 0.5".into()) }
@@ -192,10 +187,4 @@ pub fn parse_block_interval(text: &str) -> Result<Duration, String> {
 pub fn parse_cache(text: &str) -> Result<ByteSize, String> {
     let cache = crate::parse_size(text)?;
     check_cache(cache).map(|()| cache)
-}
-
-/// Parses a command line's share by the file's rules.
-pub fn parse_share(text: &str) -> Result<f64, String> {
-    let share = text.parse().map_err(|_| "must be a number from 0 to 1")?;
-    check_share(share).map(|()| share)
 }

@@ -10,7 +10,7 @@ use crate::{Faults, NodeConfig, Upkeep};
 
 impl Display for NodeConfig {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        let Self { id, witness_share, audit_share, listen, cluster, logging, faults, .. } = self;
+        let Self { id, witness_share, listen, cluster, logging, faults, .. } = self;
         let (cache, disk, warming) = (exact(self.cache), value(self.disk), value(self.warming));
         let worker_threads = optional("worker_threads", self.worker_threads, "4");
         let (rpc, peers, admin) = (value(&listen.rpc), value(&listen.peers), value(&listen.admin));
@@ -47,9 +47,6 @@ warming = {warming}
 # When this node leads, followers send it the values that they have read. This is the most of the
 # cache that goes to checking them, from 0 (hints carry keys only) to 0.5.
 witness_share = {witness_share:?}
-
-# The share of committed blocks that followers execute again to check the leader, from 0 to 1.
-audit_share = {audit_share:?}
 
 # Whether common calls run as programs, which this node derives and checks against revm. With false,
 # the EVM runs every transaction, at up to twice the cost. Give every node the same value.

@@ -24,9 +24,6 @@ pub struct NodeConfig {
     /// The most of the cache that goes to checking witnessed hints. Zero leaves plain key hints.
     #[serde(default = "default_witness_share")]
     pub witness_share: f64,
-    /// The share of committed blocks that the followers, between them, execute again.
-    #[serde(default = "default_audit_share")]
-    pub audit_share: f64,
     /// Whether common calls run as programs. Without them revm runs everything, at two to three times
     /// the cost: for an operator who has cause to distrust them.
     #[serde(default = "default_programs")]
@@ -143,9 +140,6 @@ pub struct Faults {
 }
 
 impl NodeConfig {
-    /// The default: a wrong result in a block that is not audited is never noticed.
-    pub const AUDIT_SHARE: f64 = 1.0;
-
     /// A node with every default.
     pub fn new(id: NodeId, listen: Listen, cluster: Cluster) -> Self {
         Self {
@@ -154,7 +148,6 @@ impl NodeConfig {
             disk: DiskModel::default(),
             warming: Warming::default(),
             witness_share: default_witness_share(),
-            audit_share: default_audit_share(),
             programs: default_programs(),
             stretches: default_stretches(),
             min_block_interval: Duration::ZERO,
@@ -252,8 +245,4 @@ fn default_stretches() -> bool {
 
 fn default_programs() -> bool {
     true
-}
-
-fn default_audit_share() -> f64 {
-    NodeConfig::AUDIT_SHARE
 }

@@ -27,7 +27,6 @@ fn faulty() -> NodeConfig {
         warming: Warming::Own,
         worker_threads: Some(3),
         witness_share: 0.25,
-        audit_share: 0.125,
         min_block_interval: Duration::from_millis(100),
         ..example()
     }
@@ -76,7 +75,6 @@ fn a_mistake_is_named_with_its_line() {
         ("copy_rate = \"200MiB\"", "copy_rate = 200", "give a unit"),
         ("warming = \"hints\"", "warming = hints", "quote"),
         ("disk = \"none\"", "disk = \"ssd\"", "`io2`"),
-        ("audit_share = 1.0", "audit_share = 5", "from 0 to 1"),
         ("min_block_interval = \"0s\"", "min_block_interval = \"2s\"", "at most 500ms"),
         ("# worker_threads = 4", "worker_threads = 0", "from 1 to"),
         ("id = 2\n", "id = 9\n", "not in cluster.members"),
@@ -98,6 +96,22 @@ fn a_limit_on_old_state_is_ignored_and_the_operator_is_told() {
     let config = NodeConfig::parse(&format!("history_blocks = 5_000\n{}", example()), false);
     assert_eq!(config, Ok(NodeConfig { ignored: vec!["history_blocks".into()], ..example() }));
     assert!(forewarn_config::ignoring("history_blocks").ends_with("Delete that line"));
+}
+
+#[test]
+fn only_an_audit_share_that_a_release_wrote_by_default_loads_but_any_does_from_a_backup() {
+    let text = |share: &str| format!("# Mine.\naudit_share = {share}\n{}", example());
+    let ignored = || Ok(NodeConfig { ignored: vec!["audit_share".into()], ..example() });
+    for whole in ["1", "1.0", "1e0"] {
+        assert_eq!(NodeConfig::parse(&text(whole), false), Ok(example()));
+    }
+    assert_eq!(NodeConfig::parse(&text("0.03125"), false), ignored());
+    for other in ["0", "0.99", "1e-12", "5", "nan", "\"all\""] {
+        let mistake = NodeConfig::parse(&text(other), true).unwrap_err();
+        assert!(mistake.line == 2 && mistake.message.contains("Remove it"), "{mistake}");
+        let is_retired = forewarn_config::is_retired;
+        assert_eq!(NodeConfig::parse_later(&text(other), false, is_retired), ignored());
+    }
 }
 
 #[test]

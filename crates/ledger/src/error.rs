@@ -14,13 +14,8 @@ pub enum Error {
     #[error("block {number} is past the head, block {head}")]
     Future { number: u64, head: u64 },
     #[error(
-        "historical state at block {number} is not available: this node's history window starts \
-         at block {oldest}"
-    )]
-    OutsideWindow { number: u64, oldest: u64 },
-    #[error(
         "historical state at block {number} is not available: the audit found a wrong block, and \
-         this value was last written before this node's history window"
+         this value was last written before this node's history"
     )]
     Doubted { number: u64 },
     #[error("this node's records disagree about {key:?}, and its log cannot decide: {cause}")]

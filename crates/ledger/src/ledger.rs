@@ -322,11 +322,6 @@ impl Ledger {
         self.0.head_number.load(SeqCst)
     }
 
-    /// The log's last block, which may not be committed.
-    pub fn last_logged(&self) -> u64 {
-        self.0.log.end().block
-    }
-
     /// The head's number, as it moves.
     pub fn heads(&self) -> watch::Receiver<u64> {
         self.0.heads.subscribe()
@@ -413,13 +408,6 @@ impl Ledger {
 
     fn link_of(&self, number: u64) -> &AtomicU64 {
         &self.0.links[number as usize % self.0.links.len()]
-    }
-
-    /// The term in which a committed block, other than 0, was made. It reads the log.
-    pub fn term_of(&self, number: u64) -> Result<u64> {
-        self.check_committed(number)?;
-        let index = self.0.log.index_of_block(number)?;
-        Ok(self.0.log.shape().id_at(index).term)
     }
 
     /// The log may hold later blocks, but they may yet be discarded.

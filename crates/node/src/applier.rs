@@ -237,7 +237,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         };
         began_ms.into_iter().for_each(|it| _ = self.replica.chain_began_ms.set(it));
         let auditor = self.replica.auditor.clone();
-        node.site.keep_base(ledger, log, move || auditor.checked().unwrap_or(0))?;
+        node.site.keep_base(ledger, log, move || auditor.checked())?;
         self.replica.auditor.caught_up();
         self.replica.archiver.caught_up();
         let replica = node.replica.wait().clone();

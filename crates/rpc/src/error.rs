@@ -111,13 +111,9 @@ impl Error {
 
 impl From<forewarn_ledger::Error> for Error {
     fn from(error: forewarn_ledger::Error) -> Self {
-        use forewarn_ledger::Error::{
-            Alone, Doubted, Future, NoRoom, OutsideWindow, Thinned, Unconfirmed,
-        };
+        use forewarn_ledger::Error::{Alone, Doubted, Future, NoRoom, Thinned, Unconfirmed};
         match error {
-            Future { .. } | OutsideWindow { .. } | Doubted { .. } | Thinned { .. } => {
-                Self::failed(error)
-            }
+            Future { .. } | Doubted { .. } | Thinned { .. } => Self::failed(error),
             NoRoom => Self::out_of_memory(),
             // That passes once peers or an archive are in reach, or a scan has ended.
             Alone { .. } | Unconfirmed { .. } => {

@@ -8,8 +8,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use forewarn_block::Block;
 use forewarn_check::{
-    Finding, Groundwork, Lineage, Mark, Part, Report, Ruling, Subject, Tally, Task, Verdict, Vote,
-    Window,
+    Finding, Groundwork, Lineage, Mark, Report, Ruling, Subject, Tally, Task, Verdict, Vote, Window,
 };
 use forewarn_evm::{Machine, StateView, Unavailable};
 use forewarn_ledger::testing::SPEC;
@@ -139,15 +138,15 @@ impl World {
         checks.window.applied(replica.head().number());
         let has_share = block.shares.iter().any(|it| it.maker != id && it.all().contains(&id));
         if take(&mut checks.window, block) && checks.first.is_some() && has_share {
-            self.check(id, Task { block: Mark::of(block), part: Part::Share(id) });
+            self.check(id, Task { block: Mark::of(block), share: id });
         }
     }
 
-    fn check(&mut self, id: NodeId, task @ Task { block, part }: Task) {
+    fn check(&mut self, id: NodeId, task @ Task { block, share }: Task) {
         let Process { checks, replica, station, .. } = self.process(id).expect("it runs");
         let lineage = checks.window.lineage(block.number, block.hash);
-        let mut verdict = match (lineage.filter(|_| block.number > replica.head().number()), part) {
-            (Some(lineage), Part::Share(share)) => {
+        let mut verdict = match lineage.filter(|_| block.number > replica.head().number()) {
+            Some(lineage) => {
                 let shares = lineage.block().shares.iter();
                 let indexes = Vec::from_iter(shares.flat_map(|it| it.transactions_of(share)));
                 let own = if share == id { &indexes[..] } else { &[] };
@@ -197,7 +196,7 @@ impl World {
         let Process { checks, core, .. } = self.process(id).expect("it runs");
         checks.report_at_ms = now_ms + Tally::REPORT_INTERVAL.as_millis() as u64;
         if let Some((first, leader)) = checks.first.zip(core.status().leader) {
-            let report = Report { first, last: checks.window.last(), checked: None, votes };
+            let report = Report { first, last: checks.window.last(), votes };
             self.post_letter(id, leader, || Letter::Report(id, report.clone()));
         }
     }

@@ -34,9 +34,11 @@ impl World {
         for (block, bytes) in turn.blocks {
             if process.core.propose(self.now_ms, term, block.number(), bytes) {
                 let shares = block.shares.as_ref().expect("a leader sealed it");
+                tally.add(term, Mark::of(&block), shares, now);
                 // That bug is to reach the books, and a check would stop it.
-                let is_drawn = self.setup.wiring_bug != Some(WiringBug::ForgetWritesEarly);
-                tally.add(term, Mark::of(&block), shares, is_drawn, now);
+                if self.setup.wiring_bug == Some(WiringBug::ForgetWritesEarly) {
+                    tally.pass_unchecked();
+                }
             }
         }
         if wants_blank

@@ -96,7 +96,6 @@ codes! {
         RootMismatch,
         SelfRepaired,
         ProgramRetired,
-        AuditBehind,
         BlockTimeAhead,
         ArchiveFailing,
         ArchiveMoving,
@@ -309,8 +308,9 @@ impl Board {
 #[test]
 fn no_alarm_hides_another_and_each_keeps_its_start_while_it_holds() {
     let mut board = Board::default();
-    let (full, behind) = (alarm!(DiskFull, "full").because("/srv"), alarm!(AuditBehind, "behind"));
-    board.update(1, vec![alarm!(AuditBehind, "in other words")], Audience::Client);
+    let (full, behind) =
+        (alarm!(DiskFull, "full").because("/srv"), alarm!(ArchiveBehind, "behind"));
+    board.update(1, vec![alarm!(ArchiveBehind, "in other words")], Audience::Client);
     let both = board.update(2, vec![behind.clone(), full.clone()], Audience::Client);
     assert_eq!(Vec::from_iter(both.iter().map(|it| it.since)), [2, 1]);
     assert_eq!(both.text(|_| true).unwrap(), "full; behind");

@@ -62,7 +62,7 @@ pub use witnesses::Witnesses;
 pub fn planted(bug: &str) -> bool {
     static CHOSEN: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("FOREWARN_PLANTED_BUG").unwrap_or_default());
-    *CHOSEN == bug || PLANTED_HERE.get() == bug
+    CHOSEN.split(',').any(|it| it == bug) || PLANTED_HERE.get() == bug
 }
 
 #[cfg(not(feature = "planted-bugs"))]

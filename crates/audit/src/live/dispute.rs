@@ -145,9 +145,7 @@ impl Dispute {
                 self.record.halt.merge(&theirs);
                 (self.record.halt != theirs).then(|| self.tell_halt(from))
             }
-            Message::Report(_)
-            | Message::Orders(_)
-            | Message::Votes { .. }
+            Message::Votes { .. }
             | Message::StandIn(_)
             | Message::Blame(_)
             | Message::Inquiry(_)

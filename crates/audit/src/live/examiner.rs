@@ -11,7 +11,6 @@ use forewarn_ledger::{Ledger, Overlay};
 use forewarn_types::{Key, Niceness, NodeId, Value, Write};
 
 use super::dispute::Event;
-use super::makers::Makers;
 use super::message::Question;
 use super::recall::Recall;
 use super::whole::{count, examine};
@@ -24,22 +23,22 @@ const ERRANDS_MAX: usize = 8;
 pub(super) type Errand = (NodeId, Question);
 
 pub(super) struct Examiner {
+    id: NodeId,
     ledger: Ledger,
     recall: Arc<Recall>,
-    makers: Arc<Makers>,
     errands: Receiver<Errand>,
     events: Sender<Event>,
 }
 
 impl Examiner {
     pub fn new(
+        id: NodeId,
         ledger: Ledger,
         recall: Arc<Recall>,
-        makers: Arc<Makers>,
         events: Sender<Event>,
     ) -> (Self, Sender<Errand>) {
         let (send, errands) = bounded(ERRANDS_MAX);
-        (Self { ledger, recall, makers, errands, events }, send)
+        (Self { id, ledger, recall, errands, events }, send)
     }
 
     pub fn run_errands(self, stopped: &Receiver<()>) {
@@ -83,7 +82,8 @@ impl Examiner {
         };
         let verdict =
             conclude(block.number(), old_value.and_then(|()| examine(&self.ledger, &block)))?;
-        if verdict.is_ok() && self.makers.is_own(&self.ledger, &block).ok()? {
+        // It would execute its own block on the state that made it wrong, and agree.
+        if verdict.is_ok() && block.shares.as_ref().is_some_and(|it| it.maker == self.id) {
             return None;
         }
         if let Err(difference) = &verdict {
@@ -161,8 +161,7 @@ mod tests {
         let Ok(Event::Found { question, .. }) = found.try_recv() else { panic!("nobody is asked") };
         follower.commit_entries(&[entry]);
         let recall = Recall::open(&dir, disk, ledger.clone(), Programs::new(ledger.spec()));
-        let (examiner, _) =
-            Examiner::new(ledger, recall.into(), Makers::open(3, &dir).into(), events);
+        let (examiner, _) = Examiner::new(3, ledger, recall.into(), events);
         examiner.answer(2, question)
     }
 

@@ -1,8 +1,5 @@
 //! The audit's small files: a magic, a value, and the BLAKE3 digest of both.
 
-use std::io::{self, ErrorKind};
-use std::path::Path;
-
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 
 /// Its last byte is the version.
@@ -26,12 +23,4 @@ pub fn decode<T: Wire>(magic: Magic, bytes: &[u8]) -> Result<T, DecodeError> {
         return Err(DecodeError("the file does not match its digest"));
     }
     Ok(value)
-}
-
-/// `None` if there is no file.
-pub fn read<T: Wire>(magic: Magic, path: &Path) -> io::Result<Option<T>> {
-    match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => decode(magic, &bytes?).map(Some).map_err(io::Error::other),
-    }
 }

@@ -4,19 +4,19 @@
 //! 0 ask     varint block, 32 its hash, varint head, list of at most one key
 //! 1 sound   varint block
 //! 2 halt    varint accepted block, list of at most two: varint wrong block, text
-//! 4 report  as in `forewarn_check`
 //! 5 blame   32 a block's hash, 32 a transaction's, flag fatal
-//! 7 orders  varint the schedule's name, checked, list of tasks
 //! 8 votes   a report, on blocks that have yet to pass; varint µs by the sender's clock; list of each
 //!           vote's three varint µs and a byte, for metrics
 //! 9 stand in  list of tasks, likewise
 //! 10 inquiry  varint ticket, varint block, key
 //! 11 value    varint ticket, 32 Keccak-256 of the key's value after that block, flag bare
-//! 12 mistaken  nothing; from cluster version 6
+//! 12 mistaken  nothing
 //! ```
+//!
+//! 0.6.0 also sends the kinds 4 and 7, about its check of applied blocks. It needs no answer to them.
 
 use alloy_primitives::B256;
-use forewarn_check::{Checked, Report, Task};
+use forewarn_check::{Report, Task};
 use forewarn_types::Key;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 
@@ -33,8 +33,6 @@ pub enum Message {
         block: u64,
     },
     Halt(Halt),
-    Report(Report),
-    Orders(Orders),
     Votes {
         report: Report,
         sent_us: u64,
@@ -61,16 +59,6 @@ pub struct Inquiry {
     pub key: Key,
 }
 
-/// From the leader to a follower.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Orders {
-    /// When this changes, the leader lacks the votes so far.
-    pub schedule: u64,
-    pub checked: Checked,
-    /// What the follower is to stand in for.
-    pub tasks: Vec<Task>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Question {
     pub block: u64,
@@ -80,6 +68,12 @@ pub struct Question {
     pub head: u64,
     /// A key whose old value in the block is not what the asker held.
     pub doubted: Option<Key>,
+}
+
+impl Message {
+    pub fn is_obsolete(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(4 | 7))
+    }
 }
 
 impl Wire for Message {
@@ -99,10 +93,6 @@ impl Wire for Message {
             Self::Halt(halt) => {
                 out.push(2);
                 halt.encode(out);
-            }
-            Self::Report(report) => {
-                out.push(4);
-                report.encode(out);
             }
             Self::Votes { report, sent_us, laps } => {
                 out.push(8);
@@ -133,12 +123,6 @@ impl Wire for Message {
                 out.push((*is_bare).into());
             }
             Self::Mistaken => out.push(12),
-            Self::Orders(Orders { schedule, checked, tasks }) => {
-                out.push(7);
-                put_varint(out, *schedule);
-                checked.encode(out);
-                tasks.encode(out);
-            }
         }
     }
 
@@ -152,16 +136,10 @@ impl Wire for Message {
             }),
             1 => Self::Sound { block: reader.varint()? },
             2 => Self::Halt(reader.read()?),
-            4 => Self::Report(reader.read()?),
             5 => Self::Blame(Blame {
                 block: reader.array()?.into(),
                 transaction: reader.array()?.into(),
                 is_fatal: reader.flag()?,
-            }),
-            7 => Self::Orders(Orders {
-                schedule: reader.varint()?,
-                checked: reader.read()?,
-                tasks: reader.list(Report::VOTES_MAX)?,
             }),
             8 => Self::Votes {
                 report: reader.read()?,

@@ -12,10 +12,9 @@
 //! In an applied block, a difference that a second follower also finds halts the cluster. One that
 //! it does not find is this replica's own, which then holds itself damaged. Both alarms survive a
 //! restart. Every node also compares each block's old values with those in its cache (`lookout`).
-//! In a halt, the followers check the earlier blocks that nobody has (`lookback`).
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
-//! retired on every node (`recall`). The followers then check earlier blocks between them (`sweeper`).
+//! retired on every node (`recall`).
 //!
 //! A node that has only one record of a value asks a peer before it shows that to a client (`inquiries`).
 
@@ -27,9 +26,7 @@ mod examiner;
 mod file;
 mod findings;
 mod inquiries;
-mod lookback;
 mod lookout;
-mod makers;
 mod message;
 mod ordered;
 mod recall;
@@ -37,7 +34,6 @@ mod replicas;
 mod retirements;
 mod scanner;
 mod shares;
-mod sweeper;
 mod whole;
 mod withdrawals;
 
@@ -60,7 +56,7 @@ use forewarn_disk::Disk;
 use forewarn_evm::Programs;
 use forewarn_ledger::Ledger;
 use forewarn_types::wire::Wire;
-use forewarn_types::{Entry, NodeId, Versions};
+use forewarn_types::{Entry, NodeId, planted};
 pub use message::Message;
 use parking_lot::Mutex;
 pub use retirements::inherit_retirements;
@@ -71,12 +67,9 @@ use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Errand, Examiner};
 use self::inquiries::Asker;
-use self::lookback::Lookback;
-use self::makers::Makers;
 use self::message::Inquiry;
 use self::recall::Recall;
-use self::shares::{Courier, Desk, Lane, Note, Teller, Worker};
-use self::sweeper::Sweeper;
+use self::shares::{Desk, Lane, Note, Objector, Teller, Worker, last_sound};
 use self::withdrawals::Withdrawals;
 use crate::{Difference, Error, Result};
 
@@ -121,8 +114,6 @@ pub struct Auditor {
     ledger: Ledger,
     recall: Arc<Recall>,
     desk: Arc<Desk>,
-    /// For the courier.
-    letters: Sender<(NodeId, Message)>,
     /// It ends with its thread.
     teller: std::sync::Weak<Mutex<Teller>>,
     notes: Sender<Note>,
@@ -141,12 +132,9 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// `share` is the part of all blocks, from 0 to 1, that the followers audit between them. With 0
-    /// this node checks no block unless it is asked.
     /// Those of `programs` that were ever retired are retired again before this returns.
     pub fn start(
         id: NodeId,
-        share: f64,
         data_dir: &Path,
         disk: Disk,
         ledger: Ledger,
@@ -155,9 +143,8 @@ impl Auditor {
     ) -> Result<Self> {
         let (file, record) = AlarmFile::open(data_dir, disk.clone(), ledger.clone())?;
         let (alarm, halt) = (file.subscribe(), file.halt.subscribe());
-        let makers = Arc::new(Makers::open(id, data_dir));
         let (notes, noted) = unbounded();
-        let desk = Arc::new(Desk::new(id, share, ledger.clone(), notes.clone()));
+        let desk = Arc::new(Desk::new(id, ledger.clone(), notes.clone()));
         let (contradictions, contradicted) = bounded(1);
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
@@ -166,39 +153,14 @@ impl Auditor {
         let asker = Asker::new(id, cluster.clone());
         let for_ledger = asker.clone();
         ledger.consult_peers(move |block, key, poll| for_ledger.ask(block, key, poll));
-        let (courier, letters) = Courier::new(
-            desk.clone(),
-            (data_dir, disk.clone()),
-            cluster.clone(),
-            alarm.clone(),
-            events.clone(),
-        );
+        let objector = Objector::new(desk.clone(), alarm.clone(), events.clone());
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs.clone()));
-        let (examiner, errands) =
-            Examiner::new(ledger.clone(), recall.clone(), makers.clone(), events.clone());
+        let (examiner, errands) = Examiner::new(id, ledger.clone(), recall.clone(), events.clone());
         let withdrawals = Withdrawals::new(id, ledger.clone(), recall.clone(), events.clone());
         let culprits = withdrawals.culprits.clone();
         let teller = Teller::new(desk.clone(), cluster.clone(), events.clone(), culprits);
         let telling = Arc::new(Mutex::new(teller));
         let teller = Arc::downgrade(&telling);
-        let sweeper = Sweeper {
-            id,
-            ledger: ledger.clone(),
-            recall: recall.clone(),
-            desk: desk.clone(),
-            cluster: cluster.clone(),
-            alarm: alarm.clone(),
-            events: events.clone(),
-        };
-        let lookback = Lookback {
-            id,
-            ledger: ledger.clone(),
-            desk: desk.clone(),
-            cluster: cluster.clone(),
-            alarm: alarm.clone(),
-            halt: halt.clone(),
-            events: events.clone(),
-        };
         let (dispute, peers) = (Dispute::new(id, record), cluster.clone());
         let is_informed = Arc::<AtomicBool>::default();
         let driver = Driver {
@@ -216,12 +178,8 @@ impl Auditor {
             let mut threads = Vec::new();
             for lane in Lane::ALL {
                 let (name, count) = lane.threads();
-                for (desk, makers, programs) in
-                    vec![(desk.clone(), makers.clone(), programs.clone()); count]
-                {
-                    threads.push(
-                        named(name).spawn(move || Worker::run(desk, makers, programs, lane))?,
-                    );
+                for (desk, programs) in vec![(desk.clone(), programs.clone()); count] {
+                    threads.push(named(name).spawn(move || Worker::run(desk, programs, lane))?);
                 }
             }
             let teller_stopped = stopped.clone();
@@ -230,14 +188,11 @@ impl Auditor {
             let errands_stopped = stopped.clone();
             let run_errands = move || examiner.run_errands(&errands_stopped);
             threads.push(named("audit-errand").spawn(run_errands)?);
-            let (courier_stopped, sweeper_stopped) = (stopped.clone(), stopped.clone());
-            threads.push(named("audit-courier").spawn(move || courier.run(&courier_stopped))?);
-            threads.push(named("audit-sweep").spawn(move || sweeper.run(&sweeper_stopped))?);
             let ended = stopped.clone();
-            threads.push(named("audit-lookback").spawn(move || lookback.run(&ended))?);
+            threads.push(named("audit-objector").spawn(move || objector.run(&ended))?);
             ledger.note_scan(forewarn_ledger::Scan::Awaited);
             let (own, ended) = (ledger.clone(), stopped.clone());
-            let scan = move || scanner::run(&own, share >= 1.0, &ended);
+            let scan = move || scanner::run(&own, &ended);
             threads.push(named("audit-scan").spawn(scan)?);
             let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
             let answer = move || {
@@ -262,7 +217,6 @@ impl Auditor {
             id,
             cluster,
             desk,
-            letters,
             teller,
             notes,
             asker,
@@ -338,9 +292,14 @@ impl Auditor {
         self.withdrawals.culprits.lock().barred(Instant::now())
     }
 
-    /// The block up to which the cluster has no share left to check, if this node has heard. It is applied.
-    pub fn checked(&self) -> Option<u64> {
-        self.desk.news.read().checked.map(|checked| checked.through.number)
+    /// The last block that may go to an archive. Every applied one has passed, but a halt may name it.
+    pub fn checked(&self) -> u64 {
+        if self.is_informed() { last_sound(&self.ledger, self.alarm.borrow().as_ref()) } else { 0 }
+    }
+
+    /// Whether no check of a share is under way.
+    pub fn is_idle(&self) -> bool {
+        self.desk.is_idle()
     }
 
     /// On a leader, the followers to whom a new block should give its roots, and the leader's own
@@ -353,7 +312,7 @@ impl Auditor {
     /// Call on the applier's thread, just before it applies `block`: afterwards this replica has
     /// only the block's own word for the values that it replaced.
     pub fn before_apply(&self, block: &Arc<Block>) {
-        if self.desk.is_on() && self.alarm.borrow().is_none() {
+        if self.alarm.borrow().is_none() && !planted("no-checks") {
             lookout::check(&self.ledger, block, &self.contradictions);
         }
     }
@@ -361,9 +320,6 @@ impl Auditor {
     /// Takes a message that another node's auditor sent. It may take the lock of consensus, but never waits for a disk.
     pub fn receive(&self, from: NodeId, message: &Bytes) {
         match Message::from_bytes(message) {
-            Ok(message @ (Message::Report(_) | Message::Orders(_))) => {
-                drop(self.letters.try_send((from, message)))
-            }
             Ok(message @ (Message::Votes { .. } | Message::StandIn(_))) => {
                 if let Some(teller) = self.teller.upgrade() {
                     Teller::tell(&teller, &self.notes, from, message);
@@ -383,6 +339,7 @@ impl Auditor {
             }
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
+            Err(_) if Message::is_obsolete(message) => {}
             Err(error) => tracing::warn!(from, "ignored an audit message: {error}"),
         }
     }
@@ -454,10 +411,9 @@ impl Auditor {
         alarm::conditions(self.alarm(), self.program_alarm())
             .chain(self.withdrawals.alarms())
             .chain(stalled)
-            .chain(self.desk.news.read().warning.clone())
     }
 
-    /// That a program is retired, and what revm has found of its calls. The node works on.
+    /// That a program is retired. The node works on.
     pub fn program_alarm(&self) -> Option<String> {
         self.recall.alarm()
     }
@@ -468,7 +424,7 @@ impl Auditor {
         self.recall.update([]);
     }
 
-    /// What the cluster has yet to hear of the paths that this node has found wrong, and of its sweep.
+    /// What the cluster has yet to hear of the paths that this node has found wrong.
     pub fn report(&self) -> Option<Command> {
         self.recall.report(self.cluster.leader() == Some(self.id))
     }
@@ -523,7 +479,7 @@ impl Driver {
                 recv(ticks) -> _ => Event::Tick,
                 recv(stopped) -> _ => break,
             };
-            if matches!(event, Event::Tick) && self.ledger.cluster().version() >= Versions::SIXTH {
+            if matches!(event, Event::Tick) {
                 for peer in self.asker.take_mistaken() {
                     self.cluster.send(peer, Message::Mistaken.to_bytes());
                 }

@@ -1,11 +1,10 @@
 //! Keeps this node's compiled paths in step with those that the cluster has disabled.
 //!
-//! A path that this node finds wrong is disabled here at once. It reaches the others through the log, as
-//! does the sweep's progress. Until then it waits in `data/retired`, since there may be no leader.
+//! A path that this node finds wrong is disabled here at once. It reaches the others through the log.
+//! Until then it waits in `data/retired`, since there may be no leader.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use forewarn_cluster::{Command, DisabledPaths, PathId, Reason, Sweep};
 use forewarn_disk::Disk;
@@ -16,9 +15,6 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 use super::retirements;
-
-/// Each report is an entry of the log. A follower that stops loses this much of its sweep.
-const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 const _: () = assert!(DisabledPaths::MAX == Programs::RETIRED_MAX);
 
@@ -31,8 +27,7 @@ enum File {
 
 pub(super) struct Recall {
     /// The cluster's, and what this node has yet to report. Never held during I/O.
-    pub paths: Mutex<DisabledPaths>,
-    reported_at: Mutex<Instant>,
+    paths: Mutex<DisabledPaths>,
     file: Mutex<File>,
     /// What was last written there.
     saved: Mutex<DisabledPaths>,
@@ -61,10 +56,8 @@ impl Recall {
         });
         let mut paths = ledger.cluster().disabled_paths().clone();
         old.iter().flatten().for_each(|old| paths.merge(old));
-        let (paths, reported_at) = (paths.into(), Instant::now().into());
         let recall = Self {
-            paths,
-            reported_at,
+            paths: paths.into(),
             file,
             saved: Mutex::default(),
             path,
@@ -77,8 +70,7 @@ impl Recall {
     }
 
     /// Takes in the cluster's paths, what this node's own have met, and those `found` by the audit.
-    /// Returns the last block that any disabled path has served in this process.
-    pub fn update(&self, found: impl IntoIterator<Item = Mismatch>) -> u64 {
+    pub fn update(&self, found: impl IntoIterator<Item = Mismatch>) {
         let (mut paths, state) = (self.paths.lock(), self.ledger.cluster());
         let found = found.into_iter().chain(self.programs.take_mismatches()).map(|it| {
             let id = it.program.to_bytes()[..].try_into().expect("an id has one length");
@@ -95,40 +87,23 @@ impl Recall {
         for (id, Reason { why, .. }) in paths.iter().filter(|(id, _)| !before.contains(id)) {
             tracing::error!("{} is retired on every node: {why}", program(id));
         }
-        paths.iter().map(|(id, _)| self.programs.retire(program(id))).max().unwrap_or(0)
+        paths.iter().for_each(|(id, _)| _ = self.programs.retire(program(id)));
     }
 
     /// The command that would tell the cluster what only this node knows. Also sets the metrics.
     pub fn report(&self, is_leader: bool) -> Option<Command> {
-        // In this order. Whoever leads after these paths have committed disables them first, so every
-        // block that they served is in this leader's log by now, or is one of its own.
-        let (state, served) = (self.ledger.cluster(), self.update([]));
-        let (agreed, mut paths) = (state.disabled_paths(), self.paths.lock());
-        let (count, is_agreed) = (paths.iter().len(), paths.has_the_paths_of(agreed));
-        if is_leader && is_agreed && count > 0 {
-            paths.sweep.through.get_or_insert(served.max(self.ledger.last_logged()));
-        }
-        let own = paths.clone();
-        drop(paths);
-
-        let left = own.unchecked(self.ledger.head_number());
+        let state = self.ledger.cluster();
+        self.update([]);
+        let (agreed, own) = (state.disabled_paths(), self.paths.lock().clone());
+        let count = own.iter().len();
         gauge!("forewarn_programs_retired").set(count as f64);
         gauge!("forewarn_program_alarm").set(u8::from(self.alarm().is_some()));
-        gauge!("forewarn_program_blocks_unchecked").set(left as f64);
-        if !is_agreed {
+        if !own.has_the_paths_of(agreed) {
             self.save(&own);
             return Some(Command::DisablePaths(own.into()));
         }
         self.remove_file(count > 0);
-        let news = |sweep: &Sweep| (sweep.through, sweep.first_wrong);
-        let mut reported_at = self.reported_at.lock();
-        let is_due = left == 0
-            || news(&own.sweep) != news(&agreed.sweep)
-            || reported_at.elapsed() >= REPORT_INTERVAL;
-        (count > 0 && own.sweep != agreed.sweep && is_due).then(|| {
-            *reported_at = Instant::now();
-            Command::NoteSweep(own.progress().into())
-        })
+        agreed.end_of_sweep().filter(|_| is_leader).map(|it| Command::NoteSweep(it.into()))
     }
 
     /// If the disk fails, the next report tries again.
@@ -159,36 +134,20 @@ impl Recall {
         is_sure.then(|| retirements::export(&self.paths.lock()))
     }
 
-    /// It stands until every block is checked and an operator has seen it.
+    /// It stands until an operator has seen it.
     pub fn alarm(&self) -> Option<String> {
-        let (paths, head) = (self.paths.lock(), self.ledger.head_number());
-        let (left, sweep) = (paths.unchecked(head), &paths.sweep);
-        let unseen = paths.iter().find(|(_, reason)| !reason.is_acknowledged);
-        let (id, Reason { why, .. }) = unseen.or(paths.iter().next().filter(|_| left > 0))?;
+        let paths = self.paths.lock();
+        let (id, Reason { why, .. }) = paths.iter().find(|(_, reason)| !reason.is_acknowledged)?;
         let others = match paths.iter().len() {
             1 => String::new(),
             DisabledPaths::MAX.. => ", with all others".into(),
             count => format!(", with {} more", count - 1),
         };
-        let through = sweep.through.map_or(head, |through| through.min(head));
-        let progress = match left {
-            0 => format!("revm has checked its calls up to block {through}"),
-            _ => {
-                format!("revm is checking its calls up to block {through}, with {left} blocks left")
-            }
-        };
-        let found = match sweep.first_wrong {
-            Some(block) => format!("the first wrong block that it has found is {block}"),
-            None => "it has found no wrong block".into(),
-        };
-        let gap = match sweep.beyond_history {
+        let left = match paths.sweep.first_wrong.unwrap_or(0).max(paths.sweep.beyond_history) {
             0 => String::new(),
-            block => format!(", but blocks up to {block} need `forewarn replay`"),
+            block => format!("; an earlier release left blocks up to {block} to `forewarn replay`"),
         };
-        Some(format!(
-            "{} disagreed with revm and is retired{others} ({why}); {progress}, and {found}{gap}",
-            program(id)
-        ))
+        Some(format!("{} disagreed with revm and is retired{others} ({why}){left}", program(id)))
     }
 }
 

@@ -1,14 +1,14 @@
 //! Scans the store against the state root once a read has met a value that the log can neither confirm nor
 //! contradict, as when it comes from a genesis that was dropped. A store that fails is copied from a peer.
 //!
-//! That is only where every block is checked before it is applied, and none has caused a halt. Elsewhere the root itself may be wrong,
+//! That is only while no block has caused a halt. Otherwise the root itself may be wrong,
 //! and every node would give up a sound store. So such a store is kept, with an alarm, and confirms nothing.
 
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use forewarn_ledger::{Ledger, Scan};
-use forewarn_types::Niceness;
+use forewarn_types::{Niceness, planted};
 
 use crate::offline::check_snapshot;
 use crate::{Error, Progress, Result};
@@ -18,14 +18,14 @@ const THREADS: usize = 2;
 /// Wrong sums make every read of their bucket ask again. So the rest is this many times as long as the scan.
 const REST: u32 = 100;
 
-pub(super) fn run(ledger: &Ledger, is_root_checked: bool, stopped: &Receiver<()>) {
+pub(super) fn run(ledger: &Ledger, stopped: &Receiver<()>) {
     Niceness::Upkeep.set();
     let mut rest = Duration::ZERO;
     while stopped.recv_timeout(POLL + rest) == Err(RecvTimeoutError::Timeout) {
         rest = Duration::ZERO;
         if ledger.take_undecided() && !ledger.is_unsound() {
             let began = Instant::now();
-            match scan(ledger, is_root_checked) {
+            match scan(ledger) {
                 Ok(()) => rest = began.elapsed() * REST,
                 Err(error) => tracing::warn!("this node cannot scan its store: {error}"),
             }
@@ -33,7 +33,7 @@ pub(super) fn run(ledger: &Ledger, is_root_checked: bool, stopped: &Receiver<()>
     }
 }
 
-fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
+fn scan(ledger: &Ledger) -> Result<()> {
     let snapshot = ledger.store().snapshot()?;
     // First, since the block may leave the log during the scan.
     let block = snapshot.position().block;
@@ -45,7 +45,9 @@ fn scan(ledger: &Ledger, is_root_checked: bool) -> Result<()> {
         }
         // A wrong block may explain that. So the store is kept, and the scan has shown nothing.
         Err(Error::State { .. }) if ledger.doubted_by_audit() >= block.max(1) => {}
-        Err(Error::State { .. }) if is_root_checked && ledger.doubted_by_audit() == 0 => {
+        Err(Error::State { .. })
+            if ledger.doubted_by_audit() == 0 && !planted("pass-unchecked") =>
+        {
             tracing::error!("this node's store contradicts its state root");
             ledger.condemn_store();
         }
@@ -98,7 +100,7 @@ mod tests {
             if is_wrong {
                 invent(ledger);
             }
-            scan(ledger, true).unwrap();
+            scan(ledger).unwrap();
             assert_eq!(read(ledger), (!is_wrong).then_some(Value::Absent), "{doubted}");
             assert!(!ledger.is_unsound());
             assert_eq!(ledger.root_alarm().is_some(), is_wrong && doubted == 1);
@@ -109,7 +111,7 @@ mod tests {
     #[should_panic(expected = "known bug W23-stores-that-are-wrong-alike")]
     fn stores_that_go_wrong_alike_after_a_scan_give_no_wrong_read() {
         let TestChain { ledger, .. } = &among_stores_alike();
-        scan(ledger, true).unwrap();
+        scan(ledger).unwrap();
         invent(ledger);
         assert!(
             read(ledger).is_none_or(|it| it.is_absent()),

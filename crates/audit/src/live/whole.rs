@@ -1,5 +1,4 @@
-//! Checks a whole block that is already applied, on this replica's history. That is for a second
-//! opinion, for the sweep, and for a block that has no shares.
+//! Checks a whole block that is already applied, on this replica's history. That is for a second opinion.
 //!
 //! Execution starts from the block's own old values, so a leader that executed on a stale one would
 //! agree with itself. They are checked apart, against the writes before them. That is slow, so a
@@ -32,59 +31,36 @@ pub(super) fn last_accepted(ledger: &Ledger) -> Option<u64> {
     Some(doubted.min(ledger.head_number()))
 }
 
-/// All but its old values.
-pub(super) fn examine(ledger: &Ledger, block: &Arc<Block>) -> Result<()> {
-    examine_with(ledger, block, &mut StateRoots::default())
+/// One that an operator asked for lies within what `clear-halt` accepts, where no difference counts.
+pub(super) fn check_correction(block: &Block) -> Result<(), Difference> {
+    block.correction().map_or(Ok(()), |_| Err(Difference::of(block, "it replaces the state root")))
 }
 
-pub(super) fn examine_with(
-    ledger: &Ledger,
-    block: &Arc<Block>,
-    roots: &mut StateRoots,
-) -> Result<()> {
+/// All but its old values.
+pub(super) fn examine(ledger: &Ledger, block: &Arc<Block>) -> Result<()> {
     check_header(block)?;
-    if block.correction().is_some() {
-        // One that an operator asked for lies within what `clear-halt` accepts.
-        return Err(Difference::of(block, "it replaces the state root").into());
-    }
+    check_correction(block)?;
     // A machine keeps the memory of its largest transaction, so none outlives a block.
     let executed = execute_again(ledger, &mut Machine::new(ledger.spec()), block);
     if let Ok(()) | Err(Error::Ledger(Doubted { .. })) = executed {
-        roots.check(ledger, &Lineage::alone(block.clone()))?;
+        StateRoots::default().check(ledger, &Lineage::alone(block.clone()))?;
     }
     executed
 }
 
-/// `doubted` gets the key that differs.
-pub(super) fn check_old_values(
-    ledger: &Ledger,
-    block: &Block,
-    doubted: &mut Option<Key>,
-) -> Result<()> {
-    // Then execution does not believe them either.
-    if block.number() <= ledger.doubted_by_audit() {
-        return Ok(());
-    }
-    compare_old_values(ledger, block, doubted)
-}
-
-fn compare_old_values(ledger: &Ledger, block: &Block, doubted: &mut Option<Key>) -> Result<()> {
+fn compare_old_values(ledger: &Ledger, block: &Block) -> Result<()> {
     for write in &block.writes {
         match ledger.written_before(&write.key, block.number(), Priority::Audit) {
             // It was last written before this node's history.
             Err(Doubted { .. }) => {}
-            held => check_old(block, write, &held?).inspect_err(|_| *doubted = Some(write.key))?,
+            held => check_old(block, write, &held?)?,
         }
     }
     Ok(())
 }
 
 /// A block whose word is in doubt, and was taken for want of history, can be found wrong but not right.
-pub(super) fn execute_again(
-    ledger: &Ledger,
-    machine: &mut Machine,
-    block: &Arc<Block>,
-) -> Result<()> {
+fn execute_again(ledger: &Ledger, machine: &mut Machine, block: &Arc<Block>) -> Result<()> {
     let lineage = Lineage::alone(block.clone());
     let view = Before::new(ledger, &lineage, Priority::Audit);
     let claimed = ledger.old_values(block).collect();
@@ -93,7 +69,7 @@ pub(super) fn execute_again(
     let read = before.view.was_exact();
     if let Err(Doubted { .. }) = read {
         // Only a later block has a word for that value, and it may be the wrong one. These need none.
-        compare_old_values(ledger, block, &mut None)?;
+        compare_old_values(ledger, block)?;
     }
     read?;
     verdict?;
@@ -185,9 +161,8 @@ mod tests {
     }
 
     /// What a halted follower that has dropped its genesis finds of a payment. The payee had 5 wei.
-    fn examine_payment(leaders_balance: u64, extra_gas: u64) -> Result<()> {
-        let (mut calls, writes) =
-            with_balance(leaders_balance).execute([Wallet::new(0).pay(PAYEE, 1)]);
+    fn examine_payment(extra_gas: u64) -> Result<()> {
+        let (mut calls, writes) = with_balance(5).execute([Wallet::new(0).pay(PAYEE, 1)]);
         calls[0].outcome.gas_used += extra_gas;
         let mut follower = with_balance(5);
         let block = follower.commit_results(calls, writes);
@@ -198,16 +173,9 @@ mod tests {
 
     #[test]
     fn in_a_halt_a_block_with_keys_from_before_the_log_can_be_found_wrong_but_not_right() {
-        let [wrong, right] = [1, 0].map(|extra_gas| examine_payment(5, extra_gas));
+        let [wrong, right] = [1, 0].map(examine_payment);
         assert!(matches!(wrong, Err(Error::Difference(_))), "{wrong:?}");
         assert!(matches!(right, Err(Error::Ledger(Doubted { .. }))), "{right:?}");
-    }
-
-    #[test]
-    #[should_panic(expected = "known bug halt-on-a-trimmed-cluster")]
-    fn in_a_halt_a_wrong_old_value_from_before_the_log_is_found() {
-        let is_found = matches!(examine_payment(4, 0), Err(Error::Difference(_)));
-        assert!(is_found, "known bug halt-on-a-trimmed-cluster");
     }
 
     /// Block 2 reads the payee's balance, which block 3 is the first to write. `spoiled` has a wrong old value.

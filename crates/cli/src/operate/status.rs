@@ -126,7 +126,7 @@ impl Survey {
     fn unfinished_upgrade(&self) -> Option<String> {
         let version = self.leader()?.1.cluster_version;
         // An alarm speaks for an older one, which needs no `finalize-upgrade` to rise.
-        if self.leader()?.1.alarms.get(Code::ClusterTooOld).is_some() {
+        if self.reports().any(|(_, it)| it.alarms.get(Code::ClusterTooOld).is_some()) {
             return None;
         }
         let behind = self.reports().filter(|(_, it)| it.newest_version <= version);

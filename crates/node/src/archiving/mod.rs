@@ -218,7 +218,7 @@ impl Archiver {
         let view = View {
             state,
             ready_periods: self.ready_periods.load(Relaxed),
-            checked_block: self.auditor.checked().unwrap_or(0),
+            checked_block: self.auditor.checked(),
             base_block: self.own.log.base().block,
             checkpoint_ms: ms_to_copy(&self.upkeep, self.own.ledger.store().entry_bytes()),
             leader: *self.leader.lock(),
@@ -229,7 +229,7 @@ impl Archiver {
     }
 
     fn take_stock(&self) {
-        let (state, checked) = (self.own.ledger.cluster(), self.auditor.checked().unwrap_or(0));
+        let (state, checked) = (self.own.ledger.cluster(), self.auditor.checked());
         let frozen = self.own.ledger.index().periods();
         let dropped = self.own.ledger.index().first_period();
         let mut unsure = self.ready_periods.load(Relaxed).max(dropped)..frozen;

@@ -7,12 +7,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use forewarn_block::Block;
-use forewarn_check::{
-    Checked, Difference, Groundwork, Lineage, Mark, Part, Task, Verdict, Vote, Window,
-};
+use forewarn_check::{Difference, Finding, Groundwork, Lineage, Mark, Task, Verdict, Vote, Window};
 use forewarn_ledger::Ledger;
-use forewarn_types::NodeId;
-use forewarn_types::alarm::Alarm;
+use forewarn_types::{NodeId, planted};
 use parking_lot::{Mutex, RwLock};
 
 use super::lane::{Lane, Queue};
@@ -21,6 +18,7 @@ use super::stopwatch::{Kind, Lap};
 use super::teller::Note;
 use super::worker::Outcome;
 use crate::live::culprits::Blame;
+use crate::live::whole::check_correction;
 
 /// Orders for blocks that have yet to come. Any more, or for a block further off, are declined.
 const EARLY_BLOCKS_MAX: u64 = 8;
@@ -41,8 +39,6 @@ pub enum Arrival {
 
 pub struct Desk {
     pub(super) id: NodeId,
-    /// The part of all blocks that is checked.
-    share: f64,
     pub(super) ledger: Ledger,
     intake: Mutex<Intake>,
     pub(super) queues: [Queue<Piece>; Lane::ALL.len()],
@@ -55,14 +51,6 @@ pub struct Desk {
     passed: AtomicU64,
     /// The first held block that does not decode.
     malformed: Mutex<Option<u64>>,
-    /// What the courier has learnt.
-    pub news: RwLock<News>,
-}
-
-#[derive(Default)]
-pub struct News {
-    pub checked: Option<Checked>,
-    pub warning: Option<Alarm>,
 }
 
 struct Intake {
@@ -77,8 +65,8 @@ struct Books {
     notes: Sender<Note>,
     queued_bytes: [AtomicUsize; 2],
     running: Mutex<BTreeSet<Task>>,
-    /// For the courier, which takes them many times a second.
-    finished: Mutex<Vec<(Task, Outcome)>>,
+    /// For the objector, which takes them many times a second.
+    findings: Mutex<Vec<(Mark, Box<Finding>)>>,
 }
 
 /// A task that is under way. It ends when its last piece is dropped.
@@ -99,12 +87,10 @@ pub(super) struct Piece {
 
 impl Books {
     fn finish(&self, task: Task, outcome: Outcome, lap: Lap) {
-        if task.part != Part::Whole {
-            self.running.lock().remove(&task);
-            let _ = self.notes.send(Note::Voted(Vote { task, verdict: outcome.verdict() }, lap));
-        }
-        if task.part == Part::Whole || outcome.verdict() == Verdict::Differed {
-            self.finished.lock().push((task, outcome));
+        self.running.lock().remove(&task);
+        let _ = self.notes.send(Note::Voted(Vote { task, verdict: outcome.verdict() }, lap));
+        if let Outcome::Differed(finding) = outcome {
+            self.findings.lock().push((task.block, finding));
         }
     }
 }
@@ -113,7 +99,6 @@ impl Outcome {
     pub fn verdict(&self) -> Verdict {
         match self {
             Self::Passed => Verdict::Passed,
-            Self::Skipped => Verdict::Skipped,
             Self::Declined => Verdict::Declined,
             Self::Differed(_) => Verdict::Differed,
         }
@@ -160,31 +145,16 @@ impl Drop for Job {
 }
 
 impl Desk {
-    pub(in crate::live) fn new(
-        id: NodeId,
-        share: f64,
-        ledger: Ledger,
-        notes: Sender<Note>,
-    ) -> Self {
+    pub(in crate::live) fn new(id: NodeId, ledger: Ledger, notes: Sender<Note>) -> Self {
         let intake = Mutex::new(Intake {
             window: Window::new(ledger.head()),
             first: None,
             early: BTreeSet::new(),
         });
-        let (queues, fit, stalled_at, passed, malformed, news, queued_bytes, running, finished) =
+        let (queues, fit, stalled_at, passed, malformed, queued_bytes, running, findings) =
             Default::default();
-        let books = Arc::new(Books { notes, queued_bytes, running, finished });
-        Self { id, share, ledger, intake, queues, books, fit, stalled_at, passed, malformed, news }
-    }
-
-    pub fn is_on(&self) -> bool {
-        self.share > 0.0
-    }
-
-    /// By its hash, so that no rhythm in the traffic can fall between checks.
-    pub(super) fn is_drawn(&self, block: &Block) -> bool {
-        let draw = u32::from_be_bytes(*block.hash.first_chunk().expect("a hash has 32 bytes"));
-        f64::from(draw) < self.share * 2f64.powi(32) || self.is_on() && block.correction().is_some()
+        let books = Arc::new(Books { notes, queued_bytes, running, findings });
+        Self { id, ledger, intake, queues, books, fit, stalled_at, passed, malformed }
     }
 
     /// It takes its share of every block after those that it has had.
@@ -221,9 +191,15 @@ impl Desk {
         let has_share = block.shares.as_ref().is_some_and(|it| {
             it.maker != self.id && (it.roots == self.id || it.checkers.contains(&self.id))
         });
-        if is_new && first.is_some() && has_share && self.is_drawn(block) {
+        if is_new
+            && first.is_some()
+            && let Err(difference) = check_correction(block)
+        {
+            self.books.findings.lock().push((Mark::of(block), Box::new(difference.into())));
+        }
+        if is_new && first.is_some() && has_share && !planted("no-checks") {
             let indexes = block.shares.iter().flat_map(|it| it.transactions_of(self.id));
-            let task = Task { block: Mark::of(block), part: Part::Share(self.id) };
+            let task = Task { block: Mark::of(block), share: self.id };
             let lineage = window.lineage(block.number(), block.hash).expect("it was just added");
             // Under the lock, so that the block is not applied before its hints' values are taken.
             let groundwork = groundwork(&Vec::from_iter(indexes));
@@ -248,7 +224,7 @@ impl Desk {
         self.intake.lock().window.withdraw();
     }
 
-    /// Begins a task that the leader has ordered, unless it is under way. For a whole block it may read the log.
+    /// Begins a task that the leader has ordered, unless it is under way.
     pub(super) fn stand_in(&self, task: Task) {
         if self.books.running.lock().contains(&task) {
             return;
@@ -265,17 +241,13 @@ impl Desk {
         let recent = {
             let Intake { window, early, .. } = &mut *self.intake.lock();
             let is_near = (1..=EARLY_BLOCKS_MAX).contains(&number.saturating_sub(window.last()));
-            if task.part != Part::Whole && is_near && early.len() < EARLY_MAX {
+            if is_near && early.len() < EARLY_MAX {
                 early.insert(task);
                 return;
             }
             window.lineage(number, hash)
         };
-        let logged = || {
-            let block = self.ledger.block(number).map_err(|it| Outcome::failed(number, it.into()));
-            block.ok()?.filter(|block| block.hash == hash).map(Lineage::alone)
-        };
-        match recent.or_else(|| (task.part == Part::Whole).then(logged)?).filter(|_| number > 0) {
+        match recent.filter(|_| number > 0) {
             Some(lineage) => self.begin(task, lineage, None, Duration::ZERO),
             None => self.books.finish(task, Outcome::Declined, Lap::default()),
         }
@@ -294,7 +266,7 @@ impl Desk {
         let queued = books.queued_bytes[usize::from(is_late)].fetch_add(bytes, Relaxed);
         books.running.lock().insert(task);
         let has_room = queued <= QUEUED_BYTES_MAX[usize::from(is_late)];
-        let pieces = has_room.then(|| cut(task.part, &lineage, groundwork)).flatten();
+        let pieces = has_room.then(|| cut(task.share, &lineage, groundwork)).flatten();
         let outcome = if pieces.is_some() { Outcome::Passed } else { Outcome::Declined };
         let mut pieces = pieces.unwrap_or_default();
         let (pieces_left, begun) = (pieces.len().into(), Instant::now());
@@ -314,11 +286,12 @@ impl Desk {
         if job.is_late { head.max(self.passed.load(Relaxed)) >= number } else { head > number }
     }
 
-    pub(super) fn take_finished(&self) -> Vec<(Task, Outcome)> {
-        let finished = std::mem::take(&mut *self.books.finished.lock());
-        let mut running = self.books.running.lock();
-        finished.iter().for_each(|(task, _)| _ = running.remove(task));
-        finished
+    pub fn is_idle(&self) -> bool {
+        self.books.running.lock().is_empty()
+    }
+
+    pub(super) fn take_findings(&self) -> Vec<(Mark, Box<Finding>)> {
+        std::mem::take(&mut *self.books.findings.lock())
     }
 
     /// Ends the workers.
@@ -334,7 +307,7 @@ fn a_share_is_declined_while_those_that_wait_hold_too_much_memory() {
 
     let (mut leader, follower) = (TestChain::default(), TestChain::default());
     let (notes, noted) = crossbeam_channel::unbounded();
-    let desk = Desk::new(1, 1.0, follower.ledger.clone(), notes);
+    let desk = Desk::new(1, follower.ledger.clone(), notes);
     desk.caught_up();
     desk.books.queued_bytes[0].store(QUEUED_BYTES_MAX[0], Relaxed);
     let mut is_declined = || {
@@ -355,10 +328,10 @@ fn an_order_that_overtakes_its_block_waits_for_it() {
     use forewarn_ledger::testing::TestChain;
 
     let (follower, (notes, noted)) = (TestChain::default(), crossbeam_channel::unbounded());
-    let desk = Desk::new(1, 1.0, follower.ledger.clone(), notes);
+    let desk = Desk::new(1, follower.ledger.clone(), notes);
     let mut block = Block::clone(&TestChain::default().commit([]));
     block.shares = Some(Shares { maker: 0, roots: 2, checkers: Vec::new() });
-    let task = Task { block: Mark::of(&block), part: Part::Share(2) };
+    let task = Task { block: Mark::of(&block), share: 2 };
     let rival = Task { block: Mark { hash: Default::default(), ..task.block }, ..task };
     [task, rival].into_iter().for_each(|task| desk.stand_in(task));
     assert!(noted.is_empty());

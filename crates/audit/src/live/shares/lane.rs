@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::thread::{self, Thread};
 
-use forewarn_disk::Priority;
 use forewarn_types::Niceness;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -18,13 +17,11 @@ pub enum Lane {
     Roots,
     /// Other followers' shares. They lack their values, and must not make this node late with its own.
     StandIn,
-    /// Whole blocks that are applied already. These mostly wait for the disk.
-    Late,
 }
 
 impl Lane {
-    pub const ALL: [Self; 6] =
-        [Self::Ordinary, Self::Reading, Self::Costly, Self::Roots, Self::StandIn, Self::Late];
+    pub const ALL: [Self; 5] =
+        [Self::Ordinary, Self::Reading, Self::Costly, Self::Roots, Self::StandIn];
 
     /// A piece without hints mostly waits for the disk, so there are more threads than a lane keeps busy.
     pub const fn threads(self) -> (&'static str, usize) {
@@ -34,7 +31,6 @@ impl Lane {
             Self::Costly => ("check-costly", 6),
             Self::Roots => ("check-roots", 1),
             Self::StandIn => ("check-stand-in", 6),
-            Self::Late => ("check-late", 4),
         }
     }
 
@@ -43,12 +39,7 @@ impl Lane {
         match self {
             Self::Ordinary | Self::Reading | Self::Costly | Self::Roots => Niceness::Pipeline,
             Self::StandIn => Niceness::Api,
-            Self::Late => Niceness::Upkeep,
         }
-    }
-
-    pub(super) fn priority(self) -> Priority {
-        if self == Self::Late { Priority::Audit } else { Priority::Needed }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Cuts a share into pieces, so that it takes about as long as one of them while cores are idle.
 
-use forewarn_check::{Groundwork, Lineage, Part};
+use forewarn_check::{Groundwork, Lineage};
+use forewarn_types::NodeId;
 
 use super::lane::Lane;
 use super::stopwatch::Kind;
@@ -25,7 +26,6 @@ pub(super) enum Work {
     /// Hashes a part of the write set ahead of [`Self::StateRoot`], which does whatever is left.
     Writes(usize),
     StateRoot,
-    Whole,
 }
 
 impl Work {
@@ -34,13 +34,12 @@ impl Work {
     }
 }
 
-/// The longest come first. A stand-in has no `groundwork`. `None` if the block has no such part.
+/// The longest come first. A stand-in has no `groundwork`. `None` if the block has no shares.
 pub(super) fn cut(
-    part: Part,
+    share: NodeId,
     lineage: &Lineage,
     groundwork: Option<Vec<Option<Groundwork>>>,
 ) -> Option<Vec<(Lane, Work)>> {
-    let Part::Share(share) = part else { return Some(vec![(Lane::Late, Work::Whole)]) };
     let (block, shares) = (lineage.block(), lineage.block().shares.as_ref()?);
     let [ordinary, reading, roots] = match groundwork {
         Some(_) => [Lane::Ordinary, Lane::Reading, Lane::Roots],

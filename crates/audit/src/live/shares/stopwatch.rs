@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use forewarn_block::Shares;
-use forewarn_check::{Part, Verdict, Vote};
+use forewarn_check::{Verdict, Vote};
 use forewarn_types::NodeId;
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
 use metrics::{Counter, counter};
@@ -123,7 +123,7 @@ impl Stopwatch {
             votes.iter().zip(laps).filter(|it| it.0.verdict == Verdict::Passed)
         {
             if let Some(block) = self.blocks.iter_mut().find(|it| it.number == task.block.number)
-                && let Some(place) = block.left.iter().position(|it| Part::Share(*it) == task.part)
+                && let Some(place) = block.left.iter().position(|it| *it == task.share)
             {
                 block.left.swap_remove(place);
                 (block.from, block.lap, block.voting, block.heard) = (from, *lap, voting, now);

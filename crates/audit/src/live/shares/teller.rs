@@ -10,7 +10,7 @@ use crossbeam_channel::{Receiver, Sender, select_biased};
 use forewarn_block::Block;
 use forewarn_check::{Difference, Mark, Report, Ruling, Tally, Task, Vote};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Niceness, NodeId};
+use forewarn_types::{Niceness, NodeId, planted};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -143,13 +143,11 @@ impl Teller {
             Note::Proposed { term, block } => {
                 let shares = block.shares.as_ref().expect("a leader's blocks have shares");
                 self.stopwatch.proposed(block.number(), shares, now);
-                return self.tally.add(
-                    term,
-                    Mark::of(&block),
-                    shares,
-                    self.desk.is_drawn(&block),
-                    now,
-                );
+                self.tally.add(term, Mark::of(&block), shares, now);
+                if planted("pass-unchecked") {
+                    self.tally.pass_unchecked();
+                }
+                return;
             }
             Note::Following => self.tally.leave_office(),
             Note::CaughtUp => {}
@@ -175,7 +173,7 @@ impl Teller {
         self.votes.truncate(Report::VOTES_MAX);
         let (votes, laps) = self.votes.drain(..).unzip();
         let Some((first, last)) = self.desk.span() else { return };
-        let report = Report { first, last, checked: None, votes };
+        let report = Report { first, last, votes };
         match self.cluster.leader() {
             Some(leader) if leader == self.desk.id => self.tally.hear(leader, report, now),
             Some(leader) => {
@@ -189,11 +187,14 @@ impl Teller {
     fn rule(&mut self, mut members: Vec<NodeId>, now: Duration) {
         let cleared = Some(self.desk.ledger.doubted_by_audit()).filter(|it| *it < u64::MAX);
         let mut orders = BTreeMap::<NodeId, Vec<Task>>::new();
+        let first = self.tally.awaited();
         for ruling in self.tally.rule(&members, cleared.unwrap_or(0), now) {
             match ruling {
                 Ruling::Pass { term, through } => {
                     self.cluster.pass(term, through);
                     self.stopwatch.passed(through, now);
+                    counter!("forewarn_audit_blocks_total", "outcome" => "matched")
+                        .increment(first.map_or(0, |first| through + 1 - first));
                 }
                 Ruling::Withdraw { term, kept, wrong, were_own } => {
                     tracing::error!("two checkers have found block {wrong} wrong");

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use forewarn_check::{Lineage, Subject};
+use forewarn_disk::Priority;
 use forewarn_evm::{Machine, Programs, StateView, Unavailable};
 use forewarn_ledger::Ledger;
 use forewarn_protocol::Hint;
@@ -36,7 +37,7 @@ impl Warming {
         let lessons = Lessons { machine: Machine::new, ..Lessons::new(programs.clone()) };
         let warmer = Warmer::new(Tier::Large, ledger.spec(), &lessons, ledger.state().clone());
         // A node that makes no hints has no other way to learn programs.
-        let purpose = Purpose::Check { priority: lane.priority(), teaches: lane == Lane::Reading };
+        let purpose = Purpose::Check { priority: Priority::Needed, teaches: lane == Lane::Reading };
         Self { ledger: ledger.clone(), warmer: warmer.for_purpose(purpose) }
     }
 

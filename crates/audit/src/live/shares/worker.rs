@@ -18,9 +18,8 @@ use super::pieces::{Wanted, Work};
 use super::warming::Warming;
 use crate::Error;
 use crate::live::before::{Before, Noting};
-use crate::live::makers::Makers;
 use crate::live::ordered::check_ordered;
-use crate::live::whole::{StateRoots, check_old_values, count, examine};
+use crate::live::whole::{StateRoots, count};
 
 /// After so many rounds of reads a transaction is still run to find its cold keys. Then it waits for each in turn.
 const GUESSING_ROUNDS: usize = 4;
@@ -31,7 +30,6 @@ const ASKING_TIME: Duration = Duration::from_secs(3);
 
 pub(super) enum Outcome {
     Passed,
-    Skipped,
     Declined,
     Differed(Box<Finding>),
 }
@@ -41,9 +39,8 @@ impl Outcome {
     pub fn join(&mut self, other: Self) {
         let gravity = |outcome: &Self| match outcome {
             Self::Passed => 0,
-            Self::Skipped => 1,
-            Self::Declined => 2,
-            Self::Differed(_) => 3,
+            Self::Declined => 1,
+            Self::Differed(_) => 2,
         };
         if gravity(&other) > gravity(self) {
             *self = other;
@@ -53,11 +50,6 @@ impl Outcome {
     pub fn failed(block: u64, error: Error) -> Self {
         match error {
             Error::Difference(difference) => Self::Differed(Box::new(difference.into())),
-            Error::Ledger(forewarn_ledger::Error::OutsideWindow { .. }) => {
-                tracing::warn!("block {block} has left this node's history without its audit");
-                count("skipped");
-                Self::Skipped
-            }
             error => {
                 tracing::warn!("could not audit block {block}: {error}");
                 count("failed");
@@ -69,7 +61,6 @@ impl Outcome {
 
 pub struct Worker {
     desk: Arc<Desk>,
-    makers: Arc<Makers>,
     lane: Lane,
     programs: Programs,
     /// Plain revm, which alone gives verdicts.
@@ -84,22 +75,13 @@ pub struct Worker {
 
 impl Worker {
     /// Returns when the desk is closed.
-    pub fn run(desk: Arc<Desk>, makers: Arc<Makers>, programs: Programs, lane: Lane) {
+    pub fn run(desk: Arc<Desk>, programs: Programs, lane: Lane) {
         lane.niceness().set();
         let checked = ["read", "hint"]
             .map(|it| counter!("forewarn_audit_transactions_total", "values" => it));
         let (reader, roots) = (desk.ledger.state().reader(), StateRoots::default());
-        let mut worker = Self {
-            desk,
-            makers,
-            lane,
-            programs,
-            machine: None,
-            warming: None,
-            reader,
-            roots,
-            checked,
-        };
+        let mut worker =
+            Self { desk, lane, programs, machine: None, warming: None, reader, roots, checked };
         while let Some(Piece { job, work }) = worker.desk.queues[lane as usize].pop() {
             last_words::begin(&job);
             let (kind, taken) = (work.kind(), Instant::now());
@@ -114,7 +96,7 @@ impl Worker {
     fn check(&mut self, job: &Job, work: Work) -> Result<Outcome, Error> {
         let (ledger, block) = (&self.desk.ledger, job.lineage.block());
         match work {
-            _ if !matches!(work, Work::Whole) && self.desk.is_moot(job) => {
+            _ if self.desk.is_moot(job) => {
                 return Ok(Outcome::Declined);
             }
             Work::Transactions(_, wanted) => return self.check_transactions(job, wanted),
@@ -124,16 +106,6 @@ impl Worker {
             }
             Work::Writes(part) => _ = job.lineage.claims().change(part),
             Work::StateRoot => self.roots.check(ledger, &job.lineage)?,
-            Work::Whole if self.makers.is_own(ledger, block)? => return Ok(Outcome::Declined),
-            Work::Whole => {
-                let mut doubted = None;
-                match check_old_values(ledger, block, &mut doubted) {
-                    Err(Error::Difference(difference)) => {
-                        return Ok(Outcome::Differed(Finding { difference, doubted }.into()));
-                    }
-                    old_values => old_values.and_then(|()| examine(ledger, block))?,
-                }
-            }
         }
         Ok(Outcome::Passed)
     }
@@ -145,7 +117,7 @@ impl Worker {
         self.checked[0].increment((wanted.len() - hinted) as u64);
         self.checked[1].increment(hinted as u64);
         let mut subjects = Subject::identify(ledger.spec().chain_id, lineage, wanted)?;
-        let mut before = Before::new(ledger, lineage, self.lane.priority());
+        let mut before = Before::new(ledger, lineage, Priority::Needed);
         before.gives_up = &is_moot;
         // Every read from here on is of this block's state, or a later one's.
         let applied = ledger.head_number();

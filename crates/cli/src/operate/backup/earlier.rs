@@ -194,7 +194,7 @@ pub fn check_if_backup(dir: &Path) -> Result<Option<u64>> {
 fn read_notes(from: &Path) -> Result<(Option<Notes>, Option<NodeConfig>)> {
     let Some(notes) = Notes::read(from)? else { return Ok((None, None)) };
     let path = from.join(NOTES_FILE);
-    let settings = NodeConfig::parse(&notes.settings, false)
+    let settings = NodeConfig::parse_later(&notes.settings, false, forewarn_config::is_retired)
         .map_err(|mistake| anyhow!("the settings in {}, {mistake}", path.display()))?;
     forewarn_audit::inherit_retirements(&notes.retirements)
         .with_context(|| format!("the retired programs in {} are damaged", path.display()))?;
