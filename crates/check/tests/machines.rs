@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_block::Shares;
-use forewarn_check::{Mark, Part, Report, Ruling, Tally, Task, Verdict, Vote};
+use forewarn_check::{Mark, Report, Ruling, Tally, Task, Verdict, Vote};
 use forewarn_types::NodeId;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -87,10 +87,10 @@ fn run(per_second: u64, odd: &[Machine]) -> Outcome {
                 let is_hinted = |index: &usize| origins[*index] == id && node.backlog == 0;
                 let (reads, work) =
                     cost(&shares, id, shares.transactions_of(id).filter(is_hinted).count());
-                let task = Task { block, part: Part::Share(id) };
+                let task = Task { block, share: id };
                 node.queues[0].push_back((task, at + DELIVERY + reads, work));
             }
-            tally.add(1, block, &shares, true, now);
+            tally.add(1, block, &shares, now);
             blocks.push((at, shares));
         }
         for (id, node) in (0..).zip(&mut nodes) {
@@ -120,10 +120,7 @@ fn run(per_second: u64, odd: &[Machine]) -> Outcome {
             }
             if !votes.is_empty() || at == 0 || at >= node.reported + 100_000 {
                 node.reported = at;
-                post.insert(
-                    (at + HOP, id),
-                    Report { first: 1, last: node.last, checked: None, votes },
-                );
+                post.insert((at + HOP, id), Report { first: 1, last: node.last, votes });
             }
         }
         for ((_, from), report) in post.extract_if(..(at + 1, 0), |_, _| true) {
@@ -134,7 +131,7 @@ fn run(per_second: u64, odd: &[Machine]) -> Outcome {
                 Ruling::Pass { through, .. } => {
                     waits.extend(blocks[waits.len()..through as usize].iter().map(|it| at - it.0));
                 }
-                Ruling::StandIn { node, task: task @ Task { block, part: Part::Share(share) } } => {
+                Ruling::StandIn { node, task: task @ Task { block, share } } => {
                     let (made, shares) = &blocks[block.number as usize - 1];
                     let (reads, work) = cost(shares, share, 0);
                     let ready = (at + HOP).max(made + DELIVERY) + reads;

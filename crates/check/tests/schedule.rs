@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U256};
 use forewarn_block::Shares;
-use forewarn_check::Verdict::{Declined, Differed, Passed, Skipped};
-use forewarn_check::{Checked, Mark, Part, Report, Schedule, Task, Timing, Verdict, Vote};
+use forewarn_check::Verdict::{Declined, Differed, Passed};
+use forewarn_check::{Mark, Report, Schedule, Task, Timing, Verdict, Vote};
 use forewarn_types::NodeId;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -23,7 +23,7 @@ fn mark(number: u64) -> Mark {
 }
 
 fn task(number: u64, share: NodeId) -> Task {
-    Task { block: mark(number), part: Part::Share(share) }
+    Task { block: mark(number), share }
 }
 
 struct Story {
@@ -34,23 +34,24 @@ struct Story {
 impl Story {
     /// Block 1 has the shares of nodes 1 and 2, and node 2 has passed its own.
     fn new(maker: NodeId) -> Self {
-        let mut schedule = Schedule::new(Checked::after(mark(0)), TIMING, ms(0));
-        schedule.add(mark(1), Some(&Shares { maker, roots: 2, checkers: vec![1] }), true, ms(0));
+        let mut schedule = Schedule::new(0, TIMING);
+        schedule.add(mark(1), &Shares { maker, roots: 2, checkers: vec![1] }, ms(0));
         let mut story = Self { schedule, now: ms(0) };
+        assert!(story.stand_ins(0, &FOLLOWERS).is_empty());
         story.vote(2, task(1, 2), Passed);
         story
     }
 
     fn vote(&mut self, from: NodeId, task: Task, verdict: Verdict) -> u64 {
         let votes = vec![Vote { task, verdict }];
-        self.schedule.hear(from, &Report { first: 1, last: 9, checked: None, votes }, self.now);
-        self.schedule.checked().through.number
+        self.schedule.hear(from, &Report { first: 1, last: 9, votes }, self.now);
+        self.schedule.checked()
     }
 
     /// The stand-ins that are named at that time, when only these nodes have reported.
     fn stand_ins(&mut self, at: u64, present: &[NodeId]) -> Vec<NodeId> {
         self.now = ms(at);
-        let report = Report { first: 1, last: 9, checked: None, votes: Vec::new() };
+        let report = Report { first: 1, last: 9, votes: Vec::new() };
         present.iter().for_each(|id| self.schedule.hear(*id, &report, self.now));
         self.schedule.orders(&FOLLOWERS, self.now).into_iter().map(|(id, _)| id).collect()
     }
@@ -60,13 +61,8 @@ impl Story {
 fn a_block_is_checked_once_every_share_of_it_and_of_all_before_has_passed() {
     let mut story = Story::new(0);
     assert_eq!(story.vote(3, task(2, 3), Passed), 0);
-    story.schedule.add(
-        mark(2),
-        Some(&Shares { maker: 0, roots: 3, checkers: vec![] }),
-        true,
-        ms(0),
-    );
-    assert_eq!(story.schedule.checked().through, mark(0));
+    story.schedule.add(mark(2), &Shares { maker: 0, roots: 3, checkers: vec![] }, ms(0));
+    assert_eq!(story.schedule.checked(), 0);
     assert_eq!(story.vote(1, task(1, 1), Passed), 2);
 }
 
@@ -102,7 +98,7 @@ fn a_checker_that_reports_but_does_not_check_loses_its_share_and_its_turns() {
 #[test]
 fn nobody_waits_for_a_node_to_check_what_came_while_it_was_away() {
     let mut story = Story::new(0);
-    story.schedule.hear(1, &Report { first: 2, last: 0, checked: None, votes: vec![] }, ms(0));
+    story.schedule.hear(1, &Report { first: 2, last: 0, votes: vec![] }, ms(0));
     assert_eq!(story.stand_ins(0, &[]), [2]);
 }
 
@@ -130,18 +126,6 @@ fn a_share_that_all_decline_rests_and_is_tried_again() {
     assert_eq!(story.stand_ins(20, &FOLLOWERS), [1]);
 }
 
-#[test]
-fn what_is_let_by_without_a_check_is_not_called_sound() {
-    let mut story = Story::new(0);
-    story.vote(1, task(1, 1), Skipped);
-    assert_eq!(story.schedule.checked(), Checked::after(mark(1)));
-    story.schedule.add(mark(2), None, false, ms(0));
-    story.schedule.add(mark(3), None, true, ms(0));
-    assert_eq!(story.stand_ins(0, &FOLLOWERS), [1]);
-    story.vote(1, Task { block: mark(3), part: Part::Whole }, Passed);
-    assert_eq!(story.schedule.checked(), Checked { through: mark(3), sound_after: 2 });
-}
-
 /// Nodes stop and start, leaders change, and messages are lost. Then the faults end.
 #[test]
 fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
@@ -150,19 +134,28 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
         is_down: bool,
         first: u64,
         tasks: Vec<Task>,
-        heard: Option<Checked>,
     }
+    // A step lasts so long that a silence is the tally's, since some of the schedule's limits are fixed times.
+    let steps = |count: u64| ms(50 * count);
+    // A stand-in's time doubles three times, to 40 steps.
+    let timing = Timing { silence: steps(10), patience: steps(20), stand_in_patience: steps(5) };
     for seed in 0..200 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let (mut nodes, mut leader, start) = (vec![Node::default(); 5], 0, Checked::after(mark(0)));
+        let (mut nodes, mut leader, mut added) = (vec![Node::default(); 5], 0, 0);
         let (mut blocks, mut passed) = (Vec::<Shares>::new(), BTreeSet::new());
-        let mut schedule = Schedule::new(start, TIMING, ms(0));
-        for now in (0..700).map(ms) {
-            let (is_stormy, any) = (now < ms(400), rng.random_range(0..5));
+        let mut schedule = Schedule::new(0, timing);
+        for now in (0..700).map(steps) {
+            let (is_stormy, any) = (now < steps(400), rng.random_range(0..5));
             let last = blocks.len() as u64;
             if is_stormy && rng.random_ratio(1, 40) && !nodes[usize::from(any)].is_down {
-                let heard = nodes[usize::from(any)].heard.unwrap_or(start);
-                (leader, schedule) = (any, Schedule::new(heard, TIMING, now));
+                // The last passes may not have committed.
+                added = schedule.checked().saturating_sub(rng.random_range(0..3));
+                (leader, schedule) = (any, Schedule::new(added, timing));
+                for (number, shares) in (1..).zip(&blocks).skip(added as usize) {
+                    schedule.add(mark(number), shares, now);
+                }
+                added = last;
+                schedule.ask_afresh();
             } else if any != leader
                 && rng.random_ratio(1, 8)
                 && (is_stormy || nodes[usize::from(any)].is_down)
@@ -181,8 +174,9 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
                     .for_each(|id| nodes[usize::from(id)].tasks.push(task(last + 1, id)));
                 blocks.push(shares);
             }
-            while let Some(number) = schedule.wanted().filter(|it| *it <= last) {
-                schedule.add(mark(number), Some(&blocks[number as usize - 1]), true, now);
+            if added < last {
+                added = last;
+                schedule.add(mark(last), &blocks[last as usize - 1], now);
             }
             for (id, node) in (0..).zip(&mut nodes).filter(|(_, node)| !node.is_down) {
                 let done = Vec::from_iter(node.tasks.extract_if(.., |_| rng.random()));
@@ -193,13 +187,7 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
                 );
                 let votes = done.into_iter().map(|task| Vote { task, verdict: Passed }).collect();
                 if !(is_stormy && rng.random_ratio(1, 10)) {
-                    node.heard.into_iter().for_each(|heard| schedule.skip_to(heard));
-                    schedule.hear(
-                        id,
-                        &Report { first: node.first, last, checked: None, votes },
-                        now,
-                    );
-                    node.heard = Some(schedule.checked());
+                    schedule.hear(id, &Report { first: node.first, last, votes }, now);
                 }
             }
             for (id, task) in schedule.orders(&followers, now) {
@@ -208,9 +196,9 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
                     .tasks
                     .extend((!is_stormy || rng.random_ratio(9, 10)).then_some(task));
             }
-            let checked = schedule.checked().through.number;
+            let checked = schedule.checked();
             for (number, shares) in
-                (1..=checked).zip(&blocks).filter(|_| now.as_millis().is_multiple_of(20))
+                (1..=checked).zip(&blocks).filter(|_| now.as_millis().is_multiple_of(20 * 50))
             {
                 assert!(
                     shares.all().into_iter().all(|id| passed.contains(&task(number, id))),
@@ -218,11 +206,7 @@ fn under_faults_no_share_is_passed_over_and_all_are_checked_in_the_end() {
                 );
             }
         }
-        assert_eq!(
-            schedule.checked(),
-            Checked { through: mark(400), sound_after: 0 },
-            "seed {seed}"
-        );
+        assert_eq!(schedule.checked(), 400, "seed {seed}");
     }
 }
 

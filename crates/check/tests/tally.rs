@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_block::Shares;
-use forewarn_check::{Mark, Part, Report, Ruling, Tally, Task, Verdict, Vote};
+use forewarn_check::{Mark, Report, Ruling, Tally, Task, Verdict, Vote};
 
 const RUN_MS: u64 = 10_000;
 
@@ -33,9 +33,9 @@ fn run(speed: impl Fn(u16, u64) -> u64) -> Outcome {
             let checkers =
                 Vec::from_iter((1..9).filter(|id| speed(*id, ms.saturating_sub(20)) > 0));
             for &id in &checkers {
-                queues[usize::from(id)].push_back((Task { block, part: Part::Share(id) }, 100));
+                queues[usize::from(id)].push_back((Task { block, share: id }, 100));
             }
-            tally.add(1, block, &Shares { maker: 0, roots: 8, checkers }, true, now);
+            tally.add(1, block, &Shares { maker: 0, roots: 8, checkers }, now);
         }
         for (id, queue) in (0..).zip(&mut queues).filter(|(id, _)| *id == 0 || speed(*id, ms) > 0) {
             let (mut left, mut votes) = (speed(id, ms), Vec::new());
@@ -46,7 +46,7 @@ fn run(speed: impl Fn(u16, u64) -> u64) -> Outcome {
             queue.iter_mut().take(1).for_each(|(_, work)| *work -= left);
             if !votes.is_empty() || ms % 100 == 0 {
                 let last = made_at.len() as u64;
-                tally.hear(id, Report { first: 1, last, checked: None, votes }, now);
+                tally.hear(id, Report { first: 1, last, votes }, now);
             }
         }
         for ruling in tally.rule(&members, 0, now) {

@@ -71,6 +71,7 @@ fn assert_true_history(devnet: &Devnet, id: u8, receipt: &serde_json::Value) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_corrupt_leader_that_waits_for_no_check_halts_the_cluster_until_an_operator_clears_it() {
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE]), Wallet::new(0));
     assert!(fails(&mut devnet.command(&["clear-halt"])).contains("not halted"));
@@ -135,6 +136,7 @@ fn a_corrupt_leader_that_waits_for_no_check_halts_the_cluster_until_an_operator_
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_is_not_cleared_while_a_node_with_another_state_runs() {
     let untouched = Address::repeat_byte(0x79);
     let (mut devnet, mut wallet) = (cluster(CORRUPT, &[PAYEE, untouched]), Wallet::new(0));

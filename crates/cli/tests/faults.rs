@@ -2,6 +2,7 @@
 
 mod harness;
 
+use harness::wrong::NO_CHECKS;
 use harness::{Devnet, Ports, eventually, forewarn, succeeds};
 use serde_json::Value;
 
@@ -24,7 +25,7 @@ fn one_fault_of_each_kind_of_machine_disk_and_network_breaks_no_promise() {
 
 #[test]
 fn nodes_that_have_only_just_come_back_are_read_stopped_and_found_sound() {
-    keeps("replayable", "--faults 3 --no-calm --fault-kinds empty,roll-back,blackout");
+    keeps("replayable", "--faults 3 --no-calm --fault-kinds empty,roll-back,blackout", "");
 }
 
 #[test]
@@ -155,24 +156,26 @@ fn a_given_endpoint_that_is_promoted_is_known_to_have_restarted() {
     assert_eq!(Vec::from_iter(events.lines().filter_map(restarted)), [1]);
 }
 
-/// The audit is off, or the node would catch a stale value before a client did.
+/// For nodes with [`NO_CHECKS`], or one would catch a stale value before a client did.
 const AT_FILLS: &str = "--faults 0 --seconds 10 --aim fills --cache 256KiB \
-                        --devnet=--fill-delay=500ms --devnet=--audit-share=0";
+                        --devnet=--fill-delay=500ms";
 const AT_REFUSALS: &str = "--faults 12 --fault-kinds mute --aim refusals --rate 3000";
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn clients_that_aim_at_a_stale_fill_break_no_promise() {
-    keeps("exact-reads", AT_FILLS);
+    keeps("exact-reads", AT_FILLS, NO_CHECKS);
 }
 
 #[test]
 fn clients_that_aim_at_an_uncommitted_refusal_break_no_promise() {
-    keeps("resubmission-is-safe", AT_REFUSALS);
+    keeps("resubmission-is-safe", AT_REFUSALS, "");
 }
 
-fn keeps(promise: &str, flags: &str) {
+fn keeps(promise: &str, flags: &str, bugs: &str) {
     let ports = Ports::take();
-    let verdict = last_line(&succeeds(&mut faults(&ports, &format!("{flags} --seed 1"))));
+    let mut command = faults(&ports, &format!("{flags} --seed 1"));
+    let verdict = last_line(&succeeds(command.env("FOREWARN_PLANTED_BUG", bugs)));
     assert!(verdict["promises"][promise]["checks"].as_u64() > Some(0), "{verdict}");
 }
 
@@ -245,7 +248,10 @@ mod planted {
 
     #[test]
     fn no_lease_check() {
-        assert!(wrong_answers("no-lease-check", AT_FILLS, &["exact-reads"], 1) > 0);
+        assert!(
+            wrong_answers(&format!("no-lease-check,{NO_CHECKS}"), AT_FILLS, &["exact-reads"], 1)
+                > 0
+        );
     }
 
     #[test]

@@ -21,7 +21,7 @@ const RETURNS: &str = "6244aa205ff3";
 
 #[test]
 fn a_node_keeps_within_its_cache_and_a_gibibyte_under_the_largest_calls_traces_and_reads() {
-    let devnet = Devnet::start(4, &["--audit-share", "0"]);
+    let devnet = Devnet::start(4, &[]);
     let (id, mut wallet) = (devnet.follower(), Wallet::new(0));
     let (client, to) = (devnet.client(id), Address::repeat_byte(0xaa));
     let logged = client.send(&wallet.sign(None.into(), U256::ZERO, &hex::decode(LOGS).unwrap()));

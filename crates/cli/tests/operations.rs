@@ -229,7 +229,7 @@ fn an_updated_backup_is_restored_to_any_block_with_its_settings() {
     let restore = |new: &Devnet, block: u64| {
         let mut command =
             new.command(&["restore", "--lose-later-blocks", "--hosts", &hosts(new, 5)]);
-        command.args(["--to-block", &block.to_string(), "--audit-share", "0.5", "--from"]);
+        command.args(["--to-block", &block.to_string(), "--witness-share", "0.5", "--from"]);
         command.arg(&backup);
         command
     };
@@ -240,7 +240,7 @@ fn an_updated_backup_is_restored_to_any_block_with_its_settings() {
         succeeds(&mut restore(&new, receipts[..kept].last().map_or(0, block_of)));
         let config = forewarn_config::NodeFolder::new(new.node_dir(4)).load_config().unwrap();
         assert_eq!(
-            (config.cache_bytes(), config.programs, config.worker_threads, config.audit_share),
+            (config.cache_bytes(), config.programs, config.worker_threads, config.witness_share),
             (48 << 20, false, Some(2), 0.5)
         );
         start_nodes(&mut new, 5);

@@ -27,21 +27,27 @@ struct Bank {
 
 impl Bank {
     fn start(flags: &[&str]) -> Self {
+        Self::with(flags, BUG.1)
+    }
+
+    fn with(flags: &[&str], bugs: &'static str) -> Self {
         let mut devnet = Devnet::start(5, flags);
         devnet.stop();
-        devnet.env.push(BUG);
+        devnet.env.push((BUG.0, bugs));
         devnet.open(&[]);
         Self { devnet, wallet: Wallet::new(0) }
     }
 
     /// Node 0 leads, and waits for no check.
     fn unchecked() -> Self {
-        let mut bank = Self::start(&[]);
-        bank.devnet.stop();
-        bank.devnet.pass_unchecked(0);
-        bank.devnet.open(&[]);
+        let bank = Self::with(&[], "wrong-program,pass-unchecked");
         bank.lead_with(0);
         bank
+    }
+
+    /// A wrong result is shown, and only a leader's sample can find it.
+    fn without_checks() -> Self {
+        Self::with(&[], "wrong-program,pass-unchecked,no-checks")
     }
 
     /// Returns its block.
@@ -103,8 +109,8 @@ impl Bank {
 }
 
 #[test]
-fn the_leaders_sample_brings_earlier_wrong_blocks_to_light_and_the_bug_never_returns() {
-    let mut bank = Bank::start(&["--audit-share", "0"]);
+fn the_leaders_sample_retires_a_program_and_the_bug_never_returns() {
+    let mut bank = Bank::without_checks();
     bank.lead_with(1);
     bank.teach();
     let (first, credited) = bank.credit(UNSAMPLED);
@@ -115,8 +121,7 @@ fn the_leaders_sample_brings_earlier_wrong_blocks_to_light_and_the_bug_never_ret
     assert_eq!(bank.credit(UNSAMPLED).1, UNSAMPLED + 1);
     assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
 
-    let found = format!("the first wrong block that it has found is {first}");
-    bank.await_alarms(&["halted", "is retired", "has checked", &found]);
+    bank.await_alarms(&["is retired"]);
     bank.await_metric("forewarn_program_alarm", 1.0);
     let log = fs::read_to_string(bank.devnet.node_dir(2).join("node.log")).unwrap();
     assert!(log.contains(&format!("account {PAYEE}: the program changes it")), "{log}");
@@ -134,11 +139,14 @@ fn the_leaders_sample_brings_earlier_wrong_blocks_to_light_and_the_bug_never_ret
     bank.assert_revm_serves();
     bank.await_metric("forewarn_programs_retired", 1.0);
     assert_eq!(bank.devnet.problems(), "");
+    bank.devnet.stop();
+    let error = fails(&mut bank.devnet.node_command(0, &["replay"]));
+    assert!(error.contains(&format!("block {first} differs")), "{error}");
 }
 
 #[test]
 fn a_mismatch_that_spoiled_no_block_raises_an_alarm_and_payments_go_on() {
-    let mut bank = Bank::start(&["--audit-share", "0"]);
+    let mut bank = Bank::without_checks();
     bank.lead_with(1);
     bank.teach();
     bank.devnet.end_node(4, Signal::KILL);
@@ -146,7 +154,7 @@ fn a_mismatch_that_spoiled_no_block_raises_an_alarm_and_payments_go_on() {
     // The node that missed it hears from the others.
     bank.devnet.end_node(1, Signal::TERM);
     [1, 4].into_iter().for_each(|id| bank.devnet.start_node(id));
-    bank.await_alarms(&["is retired", &PAYEE.to_string(), "has checked", "no wrong block"]);
+    bank.await_alarms(&["is retired", &PAYEE.to_string()]);
     bank.await_metric("forewarn_program_alarm", 1.0);
     bank.devnet.wait_until_serving(4);
     bank.lead_with(4);
@@ -157,7 +165,7 @@ fn a_mismatch_that_spoiled_no_block_raises_an_alarm_and_payments_go_on() {
 
 #[test]
 fn a_revived_program_serves_on_every_node_until_it_is_found_wrong_again() {
-    let mut bank = Bank::start(&["--audit-share", "0"]);
+    let mut bank = Bank::without_checks();
     let revive = |bank: &Bank| bank.devnet.command(&["clear-halt", "--revive-programs"]);
     assert!(fails(&mut revive(&bank)).contains("no program is retired"));
     bank.lead_with(1);
@@ -182,13 +190,13 @@ fn a_revived_program_serves_on_every_node_until_it_is_found_wrong_again() {
         });
     }
     assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
-    bank.await_alarms(&["is retired", "has checked"]);
+    bank.await_alarms(&["is retired"]);
     bank.assert_revm_serves();
 }
 
 #[test]
 fn a_program_stays_retired_although_every_nodes_record_of_it_is_damaged() {
-    let mut bank = Bank::start(&["--audit-share", "0"]);
+    let mut bank = Bank::without_checks();
     bank.lead_with(1);
     bank.teach();
     assert_eq!(bank.credit(SAMPLED).1, SAMPLED);
@@ -210,7 +218,7 @@ fn an_audit_retires_the_program_and_a_backup_leads_back_to_before_its_block() {
     succeeds(bank.devnet.command(&["backup"]).arg("--to").arg(&backup));
     bank.pay(5);
     let wrong = bank.pay(UNSAMPLED);
-    bank.await_alarms(&["halted", "is retired", &format!("has found is {wrong}")]);
+    bank.await_alarms(&["halted", "is retired", &format!("block {wrong} differs")]);
     succeeds(bank.devnet.command(&["backup"]).arg("--to").arg(&backup));
     let nonce = bank.wallet.nonce;
     bank.clear();
@@ -238,7 +246,7 @@ fn a_program_that_reads_a_wrong_value_is_retired() {
     let mut bank = Bank::unchecked();
     bank.teach();
     let wrong = bank.pay(MISREAD);
-    let found = format!("has found is {wrong}");
+    let found = format!("block {wrong} differs");
     bank.await_alarms(&["halted", "the block takes it to hold", "is retired", &found]);
     bank.clear();
     bank.assert_revm_serves();
@@ -253,12 +261,7 @@ fn a_wrong_result_is_withdrawn_and_its_program_retired_and_the_call_gets_the_rig
         let client = bank.devnet.client(0);
         assert!(client.metric(r#"forewarn_audit_transactions_total{values="hint"}"#) > 0.0);
         assert_eq!(bank.credit(wei).1, wei);
-        bank.await_alarms(&[
-            "No client saw it",
-            "is retired",
-            &PAYEE.to_string(),
-            "no wrong block",
-        ]);
+        bank.await_alarms(&["No client saw it", "is retired", &PAYEE.to_string()]);
         println!("{} withdrawals", client.metric("forewarn_withdrawals_total"));
         bank.assert_revm_serves();
         bank.devnet.stop();

@@ -318,6 +318,33 @@ fn a_leader_that_takes_rules_before_their_time_is_caught_before_anybody_sees_its
     (0..=head).for_each(|at| assert_eq!(block(&node, at)["baseFeePerGas"], "0x7"));
 }
 
+/// No check withdraws a wrong block here, so the receipts show what the leader's programs gave.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn programs_charge_for_the_precompile_of_a_later_fork_as_revm_does() {
+    use alloy_eips::eip2930::AccessListItem;
+    // Asks for the code size of `P256VERIFY`, which is warm from Osaka on.
+    const LOOKER: [u8; 14] = hex!("6005 80 6009 5f 39 5f f3  610100 3b 00");
+    // Its data, a push, and a warm access.
+    const GAS: u64 = 21_000 + 4 * 16 + 3 + 100;
+
+    let mut devnet = start_with_genesis("osaka", "prague");
+    devnet.stop_checking();
+    operate(&devnet, "set-rules --fork osaka");
+    let (node, mut wallet) = (devnet.client(1), Wallet::new(1));
+    let looker = wallet.address.create(0).into();
+    node.send(&wallet.sign(TxKind::Create, U256::ZERO, &LOOKER));
+    let address = Address::left_padding_from(&hex!("0100"));
+    wallet.access_list = vec![AccessListItem { address, storage_keys: Vec::new() }].into();
+    (0..30).for_each(|_| drop(node.send(&wallet.sign(looker, U256::ZERO, b"look"))));
+    wallet.access_list = Default::default();
+    for _ in 0..3 {
+        assert_eq!(number(&node.send(&wallet.sign(looker, U256::ZERO, b"look"))["gasUsed"]), GAS);
+    }
+    devnet.stop();
+    succeeds(&mut devnet.node_command(1, &["replay"]));
+}
+
 #[test]
 fn a_keyless_deployment_may_have_the_signature_of_a_system_transaction() {
     use alloy_consensus::{SignableTransaction, TxEip1559};

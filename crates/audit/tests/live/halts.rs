@@ -1,12 +1,9 @@
 //! A difference in a block that is applied halts the cluster, or takes its one finder out.
 
-use std::time::{Duration, Instant};
-
 use alloy_primitives::U256;
 use bytes::Bytes;
 use forewarn_audit::{Alarm, Message};
 use forewarn_block::{Alone, Block, Body, Changes, Lattice, Shares, Tip, seal_correction};
-use forewarn_config::NodeConfig;
 use forewarn_disk::Priority;
 use forewarn_ledger::testing::{REGISTER, Wallet, contract, register_slot};
 use forewarn_types::wire::Wire;
@@ -26,29 +23,17 @@ fn each_mistake_of_the_leader_halts_every_node_and_sound_blocks_do_not() {
 }
 
 #[test]
-fn an_old_value_that_a_followers_memory_contradicts_halts_every_node_in_a_block_that_is_not_drawn()
-{
+fn an_old_value_that_a_followers_memory_contradicts_halts_every_node_with_no_share() {
     let (words, mistake) = MISTAKES[6];
-    let mut replicas = Replicas::auditing(f64::MIN_POSITIVE);
+    let mut replicas = Replicas::new();
     replicas.commit(SOUND);
     replicas.chains[4]
         .ledger
         .state()
         .load_blocking(register_slot(1), Priority::Background)
         .unwrap();
-    [SOUND, SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
+    [SOUND, SOUND, mistake].into_iter().for_each(|mistake| replicas.commit_unchecked(mistake));
     (0..NODES).for_each(|id| replicas.await_halt(id, 4, words));
-}
-
-#[test]
-fn by_default_a_wrong_result_halts_the_cluster_in_a_block_that_a_lesser_share_would_not_draw() {
-    let (words, mistake) = MISTAKES[3];
-    let mut replicas = Replicas::auditing(NodeConfig::AUDIT_SHARE);
-    replicas.commit(mistake);
-    assert!(replicas.chains[0].ledger.head().hash[0] >= 0x20, "one in eight would draw it");
-    let committed = Instant::now();
-    (0..NODES).for_each(|id| replicas.await_halt(id, 1, words));
-    assert!(committed.elapsed() < Duration::from_secs(6), "{:?}", committed.elapsed());
 }
 
 #[test]
@@ -158,7 +143,7 @@ fn overwrite_a_wrong_slot(is_cached: bool) -> Replicas {
     let mut replicas = Replicas::new();
     // A check takes a value that a recent block wrote from that block, so this one writes another.
     replicas.commit_calls([Wallet::new(1).register(2, 1)], SOUND);
-    await_that("block 1 is checked", || (0..NODES).all(|id| replicas.checked(id) == Some(1)));
+    replicas.await_verdicts();
     let (ledger, key) = (&replicas.chains[3].ledger, register_slot(1));
     let rot = Write { key, old: Value::Absent, new: Value::slot(U256::MAX) };
     ledger.state().apply(ledger.position(), &[rot]).unwrap();
@@ -180,9 +165,9 @@ fn so_is_one_whose_cache_has_a_wrong_slot_that_the_block_overwrites() {
 #[test]
 fn a_wrong_slot_that_only_a_store_has_is_found_or_leaves_no_trace() {
     let replicas = overwrite_a_wrong_slot(false);
-    await_that("block 2 is judged", || {
-        replicas.alarm(3).is_some() || replicas.checked(3) == Some(2)
-    });
+    replicas.await_verdicts();
+    // A difference is raised, and a second opinion given.
+    std::thread::sleep(std::time::Duration::from_millis(300));
     assert!(matches!(replicas.alarm(3), None | Some(Alarm::Damaged(_))));
     assert!([0, 1, 2, 4].into_iter().all(|id| replicas.alarm(id).is_none()));
     let value = |id: usize, block| {
@@ -220,15 +205,12 @@ fn a_halt_outlasts_absences_and_restarts_until_an_operator_clears_it() {
 }
 
 #[test]
-fn a_halt_finds_an_earlier_wrong_block_that_was_not_drawn() {
-    for (words, mistake) in MISTAKES {
-        let mut replicas = Replicas::auditing(f64::MIN_POSITIVE);
-        replicas.commit(SOUND);
-        replicas.commit(mistake);
-        // A follower's memory then contradicts block 5, which halts the cluster with no draw.
-        let state = replicas.chains[4].ledger.state();
-        state.load_blocking(register_slot(1), Priority::Background).unwrap();
-        [SOUND, SOUND, MISTAKES[6].1].into_iter().for_each(|mistake| replicas.commit(mistake));
-        (0..NODES).for_each(|id| replicas.await_halt(id, 2, words));
-    }
+fn nothing_from_a_wrong_block_on_counts_as_checked_for_an_archive() {
+    let (mut replicas, (words, mistake)) = (Replicas::new(), MISTAKES[0]);
+    [SOUND, SOUND, mistake].into_iter().for_each(|mistake| replicas.commit(mistake));
+    (0..NODES).for_each(|id| replicas.await_halt(id, 3, words));
+    let checked = || replicas.auditors[1].read().as_ref().unwrap().checked();
+    await_that("it is informed", || checked() == 2);
+    replicas.auditors[0].read().as_ref().unwrap().clear_halt();
+    await_that("the block is accepted", || checked() == 3);
 }

@@ -3,7 +3,6 @@
 mod halts;
 mod makers;
 mod messages;
-mod position;
 mod replicas;
 mod retirements;
 #[path = "../support/mod.rs"]

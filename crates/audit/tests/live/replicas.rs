@@ -58,23 +58,13 @@ pub struct Replicas {
     pub chains: Vec<TestChain>,
     pub wallet: Wallet,
     pub rulings: (Sender<Payload>, Receiver<Payload>),
-    pub share: f64,
 }
 
 impl Replicas {
     pub fn new() -> Self {
-        Self::auditing(1.0)
-    }
-
-    pub fn auditing(share: f64) -> Self {
         let chains = (0..NODES).map(|_| TestChain::default()).collect();
-        let replicas = Self {
-            auditors: Arc::default(),
-            chains,
-            wallet: Wallet::new(0),
-            rulings: unbounded(),
-            share,
-        };
+        let replicas =
+            Self { auditors: Arc::default(), chains, wallet: Wallet::new(0), rulings: unbounded() };
         (0..NODES).for_each(|id| replicas.start(id));
         replicas
     }
@@ -88,7 +78,7 @@ impl Replicas {
         });
         let (data_dir, disk) = (chain.data_dir(), Disk::cached().unwrap());
         let (ledger, programs) = (chain.ledger.clone(), Programs::new(chain.ledger.spec()));
-        let auditor = Auditor::start(id, self.share, &data_dir, disk, ledger, programs, links);
+        let auditor = Auditor::start(id, &data_dir, disk, ledger, programs, links);
         *self.auditors[usize::from(id)].write() =
             Some(auditor.inspect(Auditor::caught_up).unwrap());
     }
@@ -96,14 +86,6 @@ impl Replicas {
     pub fn stop(&self, id: NodeId) {
         let auditor = self.auditors[usize::from(id)].write().take();
         drop(auditor);
-    }
-
-    /// Leaves them as a restore does, with no record of how far the audit had come.
-    pub fn stop_and_forget(&self) {
-        (0..NODES).for_each(|id| self.stop(id));
-        self.chains
-            .iter()
-            .for_each(|it| std::fs::remove_file(it.data_dir().join("checked")).unwrap());
     }
 
     /// What the leader makes of a block that it finds committed when it takes office.
@@ -125,7 +107,7 @@ impl Replicas {
         seal(&mut self.chains[0], 0, [self.wallet.register(1, self.wallet.nonce + 1)], mistake)
     }
 
-    /// Applies a block with no pass, as if the leader had not drawn it. Block `n`'s transaction is the share
+    /// Applies a block with no pass, as if a second checker had passed it. Block `n`'s transaction is the share
     /// of node `1 + n % 4`.
     pub fn commit(&mut self, mistake: Mistake) {
         let call = self.wallet.register(1, self.wallet.nonce + 1);
@@ -137,18 +119,20 @@ impl Replicas {
         self.commit_entry(entry);
     }
 
-    /// A block as 0.4.0 would check it, with no shares.
-    pub fn commit_whole(&mut self, mistake: Mistake) {
-        let value = self.wallet.nonce + 1;
-        let (mut transactions, mut writes) =
-            self.chains[0].execute([self.wallet.register(1, value)]);
+    /// Applies a block of which no node takes a share.
+    pub fn commit_unchecked(&mut self, mistake: Mistake) {
+        let call = self.wallet.register(1, self.wallet.nonce + 1);
+        let (mut transactions, mut writes) = self.chains[0].execute([call]);
         mistake(&mut transactions[0], &mut writes);
         let entry = self.chains[0].seal(transactions, writes);
         self.commit_entry(entry);
     }
 
-    pub fn checked(&self, id: NodeId) -> Option<u64> {
-        self.auditors[usize::from(id)].read().as_ref()?.checked()
+    /// Waits for the verdict of each node on any share that it has begun.
+    pub fn await_verdicts(&self) {
+        let is_idle =
+            |it: &RwLock<Option<Auditor>>| it.read().as_ref().is_none_or(Auditor::is_idle);
+        await_that("every check has ended", || self.auditors.iter().all(is_idle));
     }
 
     pub fn commit_entry(&mut self, entry: Entry) {

@@ -1,13 +1,13 @@
-//! Compiled paths that a wrong block disables, and the check of their earlier calls.
+//! Compiled paths that a wrong block disables.
 
 use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::U256;
 use forewarn_audit::{Auditor, inherit_retirements};
-use forewarn_cluster::{Command, Orderer};
+use forewarn_cluster::Command;
 use forewarn_disk::Priority;
-use forewarn_ledger::testing::{REGISTER, Wallet, register_slot};
+use forewarn_ledger::testing::{Wallet, register_slot};
 use forewarn_types::{Account, Key, Value};
 use parking_lot::RwLock;
 
@@ -28,7 +28,7 @@ fn the_retired_programs_of_0_4_0_move_to_the_log_and_a_damaged_copy_then_goes_to
     assert!(damaged.exists() && noted(&replicas).is_none());
 
     replicas.start(2);
-    let words = ["is retired (block 40", "has checked its calls up to block 40", "found is 6"];
+    let words = ["is retired (block 40", "blocks up to 6 to `forewarn replay`"];
     (0..NODES).for_each(|id| replicas.await_program_alarm(id, &words));
     replicas.commit_reports();
     assert!(!damaged.exists() && !sound.exists() && noted(&replicas).is_some());
@@ -43,8 +43,6 @@ fn a_finding_that_no_leader_has_taken_outlasts_a_restart() {
     let reports = |it: &RwLock<Option<Auditor>>| it.read().as_ref().unwrap().report().is_some();
     await_that("a node has found it", || replicas.auditors.iter().any(reports));
     (0..NODES).for_each(|id| replicas.stop(id));
-    // So that nobody finds it again.
-    replicas.share = 0.0;
     (0..NODES).for_each(|id| replicas.start(id));
     assert!(replicas.auditors.iter().any(reports));
     (0..NODES).for_each(|id| replicas.await_program_alarm(id, &["is retired (block 1"]));
@@ -69,38 +67,16 @@ fn a_wrong_old_balance_in_a_plain_transfer_of_a_sound_leader_halts_every_node_an
 }
 
 #[test]
-fn a_wrong_result_retires_its_program_and_the_followers_that_are_up_find_the_first_such_block() {
-    let (words, mistake) = MISTAKES[3];
-    let mut replicas = Replicas::new();
-    // Block 6 comes before the audit begins. It is in a stripe of node 3, which is down throughout.
-    replicas.stop_and_forget();
-    (1..40).for_each(|block| replicas.commit(if block == 6 { mistake } else { SOUND }));
-    [0, 1, 2, 4].into_iter().for_each(|id| replicas.start(id));
+fn a_wrong_result_retires_its_program_on_a_node_that_was_down_too() {
+    let (mut replicas, (words, mistake)) = (Replicas::new(), MISTAKES[3]);
+    replicas.stop(3);
     replicas.commit(mistake);
-    let found =
-        ["is retired (block 40", words, "has checked its calls up to block 40", "found is 6"];
+    let found = ["is retired (block 1", words];
     [0, 1, 2, 4].into_iter().for_each(|id| replicas.await_program_alarm(id, &found));
 
     (0..NODES).for_each(|id| replicas.stop(id));
-    replicas.start(0);
-    assert!(replicas.program_alarm(0).is_some_and(|alarm| alarm.contains("found is 6")));
-    replicas.start(3);
-    replicas.await_program_alarm(3, &found);
-}
-
-#[test]
-fn a_wrong_result_has_the_same_contracts_other_functions_checked_too() {
-    let mut replicas = Replicas::new();
-    // Block 1 comes before the audit begins, and has the same mistake under another selector.
-    replicas.stop_and_forget();
-    let other = Wallet::new(1).sign(REGISTER.into(), U256::ZERO, &[1; 64]);
-    replicas.commit_calls([other], MISTAKES[0].1);
-    (2..40).for_each(|_| replicas.commit(SOUND));
-    (0..NODES).for_each(|id| replicas.start(id));
-    replicas.commit(MISTAKES[0].1);
-    replicas.await_program_alarm(0, &["has checked its calls up to block 40"]);
-    let alarm = replicas.program_alarm(0).unwrap();
-    assert!(alarm.ends_with("found is 1"), "{alarm}");
+    [0, 3].into_iter().for_each(|id| replicas.start(id));
+    [0, 3].into_iter().for_each(|id| replicas.await_program_alarm(id, &found));
 }
 
 /// The leader's cache holds the slot, as it does whatever the leader has just run on.
@@ -163,23 +139,6 @@ fn retires_a_program(replicas: &mut Replicas) -> bool {
         thread::sleep(Duration::from_millis(100));
         (0..NODES).all(|id| replicas.program_alarm(id).is_some())
     })
-}
-
-#[test]
-fn the_check_of_a_retired_program_does_not_believe_old_values() {
-    let mut replicas = Replicas::new();
-    // Nobody audits these. The second is consistent with itself, and the third with the second.
-    replicas.stop_and_forget();
-    [SOUND, MISTAKES[6].1, SOUND].into_iter().for_each(|mistake| replicas.commit(mistake));
-    (0..NODES).for_each(|id| replicas.start(id));
-
-    // The news of a mismatch in another chain's calls of the register.
-    let mut other = Replicas::new();
-    other.commit(MISTAKES[3].1);
-    other.await_program_alarm(0, &["is retired"]);
-    let exported = other.auditors[0].read().as_ref().unwrap().retirements().unwrap();
-    replicas.order(Orderer::Operator, inherit_retirements(&exported).unwrap().unwrap());
-    (0..NODES).for_each(|id| replicas.await_halt(id, 2, "the block takes it to hold 0x29b"));
 }
 
 #[test]

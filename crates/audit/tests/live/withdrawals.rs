@@ -59,7 +59,9 @@ fn a_wrong_block_that_never_commits_raises_no_alarm() {
         |_| Vec::new(),
     );
     (0..9).for_each(|_| replicas.commit(SOUND));
-    await_that("all are checked", || (0..NODES).all(|id| replicas.checked(id) == Some(9)));
+    replicas.await_verdicts();
+    // A difference would be raised, and a second opinion given.
+    std::thread::sleep(Duration::from_millis(300));
     assert!((0..NODES).all(|id| replicas.alarm(id).is_none()));
 }
 

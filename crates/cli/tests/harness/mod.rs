@@ -8,7 +8,7 @@ mod pauses;
 mod ports;
 mod process;
 pub mod socket;
-mod wrong;
+pub mod wrong;
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -105,11 +105,13 @@ pub struct Devnet {
     pub ports: Ports,
     /// For the nodes that start from now on.
     pub env: Vec<(&'static str, &'static str)>,
+    /// The bugs of each node that is started by itself from now on.
+    planted: HashMap<u8, &'static str>,
     scratch: TempDir,
 }
 
 impl Devnet {
-    /// Starts `nodes` nodes with small caches, on [`write_genesis`]'s chain, auditing every block.
+    /// Starts `nodes` nodes with small caches, on [`write_genesis`]'s chain.
     pub fn start(nodes: u8, flags: &[&str]) -> Self {
         let mut devnet = Self::unstarted();
         let genesis = devnet.scratch().join("genesis.json");
@@ -119,7 +121,6 @@ impl Devnet {
             ["--nodes", &nodes],
             ["--genesis", genesis.to_str().unwrap()],
             ["--cache", "64MiB"],
-            ["--audit-share", "1"],
             ["--worker-threads", "2"],
         ];
         let defaults = defaults.into_iter().filter(|[flag, _]| !flags.contains(flag)).flatten();
@@ -136,6 +137,7 @@ impl Devnet {
             clocks: HashMap::new(),
             ports: Ports::take(),
             env: Vec::new(),
+            planted: HashMap::new(),
             scratch: tempfile::tempdir().unwrap(),
         }
     }
@@ -263,6 +265,7 @@ impl Devnet {
         let mut command = Command::new(executable);
         command.args(["node", "--dir"]).arg(self.node_dir(id)).stdin(Stdio::null());
         command.envs(self.env.clone());
+        command.envs(self.planted.get(&id).map(|bugs| ("FOREWARN_PLANTED_BUG", bugs)));
         if let Some(clock) = self.clocks.get(&id) {
             clock.govern(&mut command);
         }

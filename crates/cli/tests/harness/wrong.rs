@@ -1,13 +1,14 @@
 //! Makes nodes compute wrong results, and waits for them to notice.
 
 use alloy_primitives::{Address, U256};
-use forewarn_config::NodeFolder;
 use forewarn_disk::Disk;
 use forewarn_store::Store;
 use forewarn_types::{Account, Key, Write};
 use serde_json::json;
 
 use super::{Devnet, Signal, eventually};
+
+pub const NO_CHECKS: &str = "pass-unchecked,no-checks";
 
 impl Devnet {
     /// As [`Self::rot`], and the node builds its sums from that store. So only other machines can tell.
@@ -57,10 +58,20 @@ impl Devnet {
 
     /// From its next start, the node as leader waits for no check. Followers still make theirs, so a wrong
     /// block is shown, and then halts the cluster.
-    pub fn pass_unchecked(&self, id: u8) {
-        let folder = NodeFolder::new(self.node_dir(id));
-        let mut config = folder.load_config().unwrap();
-        config.audit_share = 1e-12;
-        folder.save_config(&config).unwrap();
+    pub fn pass_unchecked(&mut self, id: u8) {
+        self.planted.entry(id).or_insert("pass-unchecked");
+    }
+
+    /// From its next start.
+    pub fn plant(&mut self, id: u8, bugs: &'static str) {
+        self.planted.insert(id, bugs);
+    }
+
+    /// Starts every node again, so that none checks a block, or confirms a read.
+    pub fn stop_checking(&mut self) {
+        self.stop();
+        self.env.push(("FOREWARN_PLANTED_BUG", NO_CHECKS));
+        self.open(&[]);
+        self.ids().into_iter().for_each(|id| self.plant(id, NO_CHECKS));
     }
 }

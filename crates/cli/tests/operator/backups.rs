@@ -213,6 +213,7 @@ fn a_write_may_take_longer_than_a_peer_would_wait() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_during_the_copy_is_noted() {
     let mut devnet = with_a_large_state();
     invent(&mut devnet, 2, &[PAYEE]);
@@ -237,8 +238,10 @@ fn a_halt_during_the_copy_is_noted() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_wrong_block_that_no_audit_noted_is_not_restored() {
-    let mut devnet = Devnet::start(5, &["--audit-share", "0"]);
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.stop_checking();
     invent(&mut devnet, 2, &[PAYEE]);
     succeeds(&mut devnet.command(&["move-leader", "--to", "2"]));
     let wrong = block_of(&devnet.client(2).send(&Wallet::new(0).pay(PAYEE, 1)));

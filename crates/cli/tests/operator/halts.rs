@@ -2,11 +2,13 @@
 
 use alloy_primitives::{TxKind, hex};
 
+use crate::harness::wrong::NO_CHECKS;
 use crate::harness::{fails, succeeds};
 use crate::read_faults::ReadFaults;
 use crate::*;
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_is_not_cleared_past_a_member_that_is_behind_or_down() {
     let mut devnet = Devnet::start(5, &[]);
     invent(&mut devnet, 2, &[PAYEE, Address::repeat_byte(0x79)]);
@@ -28,6 +30,7 @@ fn a_halt_is_not_cleared_past_a_member_that_is_behind_or_down() {
 
 /// While the halt lasts, no copy of the state passes its check, and only a leader can end the halt.
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halted_cluster_starts_again_beside_a_node_that_was_emptied_for_it() {
     let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     invent(&mut devnet, 2, &[PAYEE]);
@@ -127,6 +130,7 @@ fn pay_through_all(devnet: &Devnet, wallet: &mut Wallet) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
     let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
     damage_alarms(&devnet, &[0, 1, 3, 4]);
@@ -140,16 +144,12 @@ fn a_halt_outlasts_damage_to_every_nodes_record_of_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_outlasts_damage_to_every_record_and_the_emptying_of_a_majority() {
     let mut devnet = stopped_in_a_halt();
     damage_alarms(&devnet, &[0, 1, 3, 4]);
-    // Or the audit, or the check of a retired program's blocks, would soon raise a forgotten halt again.
-    for folder in (0..5).map(|id| NodeFolder::new(devnet.node_dir(id))) {
-        let mut config = folder.load_config().unwrap();
-        config.audit_share = 0.0;
-        folder.save_config(&config).unwrap();
-        let _ = fs::remove_file(folder.data().join("retired"));
-    }
+    // Or the audit could raise a forgotten halt again.
+    (0..5).for_each(|id| devnet.plant(id, NO_CHECKS));
     for emptied in [0, 1] {
         starts_with_alarms(&mut devnet, "halted");
         devnet.stop();
@@ -160,6 +160,7 @@ fn a_halt_outlasts_damage_to_every_record_and_the_emptying_of_a_majority() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_backup_keeps_its_halt_without_its_notes_until_the_halt_is_cleared() {
     let mut devnet = Devnet::start(5, &[]);
     let wrong = halt_for_a_wrong_balance(&mut devnet);
@@ -180,6 +181,7 @@ fn a_backup_keeps_its_halt_without_its_notes_until_the_halt_is_cleared() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn no_node_serves_the_wrong_block_or_a_later_one_until_the_halt_is_cleared() {
     let mut devnet = Devnet::start(5, &[]);
     let wrong = halt_for_a_wrong_balance(&mut devnet);
@@ -202,6 +204,7 @@ fn no_node_serves_the_wrong_block_or_a_later_one_until_the_halt_is_cleared() {
 
 /// Node 4 stops before the wrong block, so its store passes the check of a copy, and it knows of no halt.
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_node_that_rejoins_in_a_halt_from_a_donor_that_lags_is_halted_too() {
     let mut devnet = Devnet::start(5, &[]);
     invent(&mut devnet, 2, &[PAYEE]);
@@ -233,6 +236,7 @@ fn a_node_that_rejoins_in_a_halt_from_a_donor_that_lags_is_halted_too() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn one_sound_record_brings_a_halt_back_and_a_minority_of_damaged_ones_stops_nothing() {
     let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
     damage_alarms(&devnet, &[0, 1, 3]);
@@ -247,6 +251,7 @@ fn one_sound_record_brings_a_halt_back_and_a_minority_of_damaged_ones_stops_noth
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_comes_back_whole_after_a_fault_that_kept_every_node_from_reading_it() {
     let mut devnet = stopped_in_a_halt();
     let faults = ReadFaults::new(&mut devnet);
@@ -259,6 +264,7 @@ fn a_halt_comes_back_whole_after_a_fault_that_kept_every_node_from_reading_it() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_lost() {
     let mut devnet = Devnet::start(5, &[]);
     let wrong = halt_for_a_wrong_balance(&mut devnet);
@@ -286,8 +292,10 @@ fn stores_that_a_wrong_root_discredits_are_kept_when_records_of_the_halt_are_los
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_wrong_root_that_no_audit_has_caught_is_corrected_in_place() {
-    let (mut devnet, mut wallet) = (Devnet::start(5, &["--audit-share", "0"]), Wallet::new(0));
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
+    devnet.stop_checking();
     let check = |devnet: &Devnet| succeeds(&mut devnet.command(&["clear-halt", "--check-root"]));
     invent(&mut devnet, 2, &[PAYEE]);
     let said = check(&devnet);
@@ -306,6 +314,7 @@ fn a_wrong_root_that_no_audit_has_caught_is_corrected_in_place() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_cleared_halt_stays_cleared_while_no_node_can_read_its_record() {
     let (mut devnet, mut wallet) = (stopped_in_a_halt(), Wallet::new(2));
     starts_with_alarms(&mut devnet, HALTED);

@@ -36,6 +36,7 @@ fn commands_work_with_no_thread_to_spare() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_halt_is_not_cleared_beside_a_replica_with_another_state() {
     let mut devnet = Devnet::start(5, &[]);
     devnet.add_replica(5);

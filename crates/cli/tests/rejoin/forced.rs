@@ -188,20 +188,7 @@ fn a_forced_start_waits_for_an_archive_that_is_away_unless_that_is_named_too() {
 
 #[test]
 fn a_forced_start_keeps_what_a_former_volume_holds_and_waits_while_that_is_away() {
-    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(|upkeep, scratch| {
-        with_own_volume(upkeep, scratch);
-        let save = |id| {
-            fs::copy(
-                scratch.join(format!("cluster/node{id}/data/checked")),
-                scratch.join("checked"),
-            )
-        };
-        assert!((0..5).any(|id| save(id).is_ok()));
-    });
-    // As if they had stopped before they noted any check after the genesis.
-    for id in [one, other] {
-        fs::copy(chain.devnet.scratch().join("checked"), chain.data(id).join("checked")).unwrap();
-    }
+    let (mut chain, [one, other, emptied, lost @ ..], archived) = left_behind(with_own_volume);
     let [former, new, away] =
         [&format!("own/node-{emptied}"), "new", "away"].map(|it| chain.devnet.scratch().join(it));
     fs::create_dir(&new).unwrap();

@@ -44,6 +44,7 @@ fn a_wrong_value_that_only_the_genesis_could_contradict_is_repaired() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
     const REPLICA: u8 = 5;
     let idle = |number: u8| Address::repeat_byte(0x80 + number);
@@ -61,7 +62,8 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
         let folder = NodeFolder::new(devnet.node_dir(id));
         let mut config = folder.load_config().unwrap();
         // No sums, and no scan repairs a store.
-        (config.witness_share, config.audit_share) = (0.0, 0.99);
+        config.witness_share = 0.0;
+        devnet.pass_unchecked(id);
         folder.save_config(&config).unwrap();
         devnet.start_node(id);
         devnet.wait_until_serving(id);
@@ -105,12 +107,13 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
 
 #[test]
 fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read() {
-    read_with_a_wrong_majority(1.0);
+    read_with_a_wrong_majority(false);
 }
 
 #[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
 fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_blocks() {
-    let chain = read_with_a_wrong_majority(0.99);
+    let chain = read_with_a_wrong_majority(true);
     // The root may be the wrong one, so the store is kept.
     chain.devnet.await_alarm(0, "root-mismatch");
     assert_unconfirmed(&chain.devnet, 0, WRONG_ALIKE, &json!("latest"));
@@ -120,7 +123,7 @@ fn a_majority_of_stores_that_are_wrong_alike_give_no_wrong_read_with_unchecked_b
 fn one_wrong_peer_fails_no_read_of_a_sound_node_without_sums_and_is_repaired() {
     const WRONG: u8 = 1;
     let idle = Vec::from_iter((0x80..0xc0).map(Address::repeat_byte));
-    let chain = without_sums(1.0, |id| if id == WRONG { &idle[1..] } else { &[] });
+    let chain = without_sums(false, |id| if id == WRONG { &idle[1..] } else { &[] });
     let ask =
         |address| chain.devnet.client(0).try_call("eth_getBalance", json!([address, "latest"]));
     assert_eq!(eventually("its store has matched the root", || ask(&idle[0]).ok()), "0x0");
@@ -138,7 +141,7 @@ fn assert_unconfirmed(devnet: &Devnet, id: u8, address: Address, block: &serde_j
 }
 
 /// A trimmed cluster, in which each node's store has invented the balances that are `wrong` for it.
-fn without_sums<'a>(audit_share: f64, wrong: impl Fn(u8) -> &'a [Address]) -> Chain {
+fn without_sums<'a>(is_unchecked: bool, wrong: impl Fn(u8) -> &'a [Address]) -> Chain {
     let mut chain = Chain::start(5, with_two_archives);
     chain.outgrow(&[0, 1, 2, 3, 4]);
     let has_none = |id| parts(&chain.data(id).join("genesis")).is_empty();
@@ -150,7 +153,10 @@ fn without_sums<'a>(audit_share: f64, wrong: impl Fn(u8) -> &'a [Address]) -> Ch
         devnet.rot(id, wrong(id));
         let folder = NodeFolder::new(devnet.node_dir(id));
         let mut config = folder.load_config().unwrap();
-        (config.witness_share, config.audit_share) = (0.0, audit_share);
+        config.witness_share = 0.0;
+        if is_unchecked {
+            devnet.pass_unchecked(id);
+        }
         folder.save_config(&config).unwrap();
         devnet.start_node(id);
         devnet.wait_until_serving(id);
@@ -159,8 +165,8 @@ fn without_sums<'a>(audit_share: f64, wrong: impl Fn(u8) -> &'a [Address]) -> Ch
 }
 
 /// No node has sums. The read must fail.
-fn read_with_a_wrong_majority(audit_share: f64) -> Chain {
-    let mut chain = without_sums(audit_share, |id| if id < 4 { &[WRONG_ALIKE] } else { &[] });
+fn read_with_a_wrong_majority(is_unchecked: bool) -> Chain {
+    let mut chain = without_sums(is_unchecked, |id| if id < 4 { &[WRONG_ALIKE] } else { &[] });
     let devnet = &mut chain.devnet;
     let ask = |devnet: &Devnet, id, address: Address| {
         devnet.client(id).try_call("eth_getBalance", json!([address, "latest"]))
