@@ -54,6 +54,8 @@ pub struct LogRef<'a> {
 }
 
 const HEAD_BYTES: usize = Address::len_bytes() + 1 + size_of::<u32>();
+/// Past this, the processor notices a run of reads by itself.
+const START_BYTES: usize = 512;
 
 impl Logs {
     pub fn len(&self) -> usize {
@@ -62,6 +64,12 @@ impl Logs {
 
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    /// Starts fetching the first of them.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.bytes[..self.bytes.len().min(START_BYTES)]);
     }
 
     #[inline]
@@ -138,8 +146,6 @@ impl Gatherer {
     /// a level at a time, so that their misses overlap.
     pub fn of(transactions: &[Unsealed]) -> Self {
         const GROUP: usize = 16;
-        /// Past this, the processor notices a run of reads by itself.
-        const START_BYTES: usize = 512;
         let start = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(START_BYTES)]);
         let mut gatherer = Self::with_capacity(transactions.len());
         for group in transactions.chunks(GROUP) {

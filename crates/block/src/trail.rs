@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use forewarn_types::wire::{DecodeError, Reader, Wire, put_varint};
-use forewarn_types::{Key, Value, Write};
+use forewarn_types::{Key, Value, Write, prefetch};
 
 use crate::Block;
 use crate::changes::History;
@@ -151,6 +151,19 @@ impl Trail {
 
     fn steps(&self, place: usize) -> Range<usize> {
         self.starts[place] as usize..self.starts[place + 1] as usize
+    }
+
+    /// Starts fetching what [`Self::prefetch_writers`] reads.
+    #[inline]
+    pub fn prefetch_place(&self, place: usize) {
+        prefetch(&self.starts[place..place + 2]);
+    }
+
+    /// Starts fetching what [`Self::left_before`] reads first.
+    #[inline]
+    pub fn prefetch_writers(&self, place: usize) {
+        let steps = self.steps(place);
+        prefetch(&self.writers[steps.start.midpoint(steps.end)]);
     }
 
     /// The place of a key that was written, but is not in the write set.

@@ -6,9 +6,9 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use foldhash::fast::RandomState;
 use forewarn_block::{Block, Lattice, Trail};
 use forewarn_types::Key;
-use hashbrown::HashTable;
 
 use crate::Difference;
+use crate::places::Places;
 use crate::stamps::{Stamp, Stamps};
 
 /// One for all blocks, so that a search of several hashes its key once. Clients choose keys, so it is
@@ -22,7 +22,7 @@ const PART_WRITES: usize = 2048;
 pub(crate) struct Hashed<'a>(&'a Key, pub u64);
 
 impl<'a> Hashed<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(key: &'a Key) -> Self {
         Self(key, HASHER.hash_one(key))
     }
@@ -33,10 +33,10 @@ pub fn unfold_trail(block: &Block) -> Result<Trail, Difference> {
     Trail::unfold(block).map_err(|error| Difference::of(block, format!("its trail is {error}")))
 }
 
-/// Each index is built by the first check that needs it, so a node with no share pays for none.
+/// The trail is unfolded by the first check that needs it, so a node with no share does not pay for that.
 pub struct Claims {
     block: Arc<Block>,
-    places: OnceLock<HashTable<u32>>,
+    pub(crate) places: Places,
     trail: OnceLock<Result<Trail, Difference>>,
     changes: Vec<OnceLock<Box<Lattice>>>,
     /// Its own in its window, and for each write, that of the last before it. See [`Stamps`].
@@ -46,14 +46,19 @@ pub struct Claims {
 
 impl Claims {
     pub(crate) fn new(block: Arc<Block>) -> Self {
-        let changes = vec![OnceLock::new(); block.writes.len().div_ceil(PART_WRITES)];
-        let (places, trail, stamp, earlier) = Default::default();
-        Self { block, places, trail, changes, stamp, earlier }
+        Self::hashed(block).0
     }
 
     pub(crate) fn stamped(block: Arc<Block>, stamps: &Stamps, stamp: Stamp) -> Self {
+        let (claims, hashes) = Self::hashed(block);
+        Self { stamp, earlier: stamps.put(&hashes, stamp), ..claims }
+    }
+
+    fn hashed(block: Arc<Block>) -> (Self, Vec<u64>) {
         let hashes = Vec::from_iter(block.writes.iter().map(|write| Hashed::new(&write.key).1));
-        Self { stamp, earlier: stamps.put(&hashes, stamp), ..Self::new(block) }
+        let changes = vec![OnceLock::new(); block.writes.len().div_ceil(PART_WRITES)];
+        let (places, (trail, stamp, earlier)) = (Places::new(&hashes), Default::default());
+        (Self { block, places, trail, changes, stamp, earlier }, hashes)
     }
 
     pub fn block(&self) -> &Arc<Block> {
@@ -66,7 +71,7 @@ impl Claims {
 
     /// Builds what the check of any transaction needs.
     pub fn index(&self) {
-        let _ = (self.trail(), self.places());
+        let _ = self.trail();
     }
 
     /// How many parts its write set has, for [`Self::change`].
@@ -87,18 +92,6 @@ impl Claims {
     /// The key's index in the write set.
     #[inline]
     pub(crate) fn place(&self, Hashed(key, hash): Hashed) -> Option<usize> {
-        let is_it = |place: &u32| self.block.writes[*place as usize].key == *key;
-        self.places().find(hash, is_it).map(|it| *it as usize)
-    }
-
-    #[inline]
-    fn places(&self) -> &HashTable<u32> {
-        self.places.get_or_init(|| {
-            let writes = &self.block.writes;
-            let hash = |place: &u32| Hashed::new(&writes[*place as usize].key).1;
-            let mut places = HashTable::with_capacity(writes.len());
-            (0..writes.len() as u32).for_each(|it| _ = places.insert_unique(hash(&it), it, hash));
-            places
-        })
+        self.places.of(hash).find(|place| self.block.writes[*place].key == *key)
     }
 }

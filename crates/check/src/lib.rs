@@ -21,7 +21,9 @@
 
 mod claims;
 mod difference;
+mod foresight;
 mod paces;
+mod places;
 mod roots;
 mod schedule;
 mod stamps;

@@ -10,6 +10,7 @@ use forewarn_evm::{Checks, Executed, Machine, Rehearsal, StateView, Unavailable}
 use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, planted, prefetch};
 
 use crate::claims::Hashed;
+use crate::foresight::foresee;
 use crate::{Difference, Finding, Lineage, check_old};
 
 /// The leader and its followers find senders with the same arithmetic, which is our own. So one
@@ -27,6 +28,13 @@ pub struct Groundwork {
     pub rehearsal: Option<Box<Rehearsal>>,
     /// It is likely to take far longer than a payment.
     pub is_costly: bool,
+}
+
+impl Groundwork {
+    fn prefetch(&self) {
+        prefetch(&*self.transaction);
+        self.reads.iter().for_each(|it| prefetch(&it.values[..it.values.len().min(SCANNED_MAX)]));
+    }
 }
 
 /// Values from this node's own state.
@@ -81,6 +89,13 @@ impl Subject {
         wanted: impl IntoIterator<Item = (usize, Option<Groundwork>)>,
     ) -> Result<Vec<Self>, Difference> {
         let (block, mut subjects, mut unknown) = (lineage.block(), Vec::new(), Vec::new());
+        // Other cores made all this, and the runs will need it.
+        let wanted = Vec::from_iter(wanted);
+        for (index, groundwork) in &wanted {
+            prefetch(&block.transactions[*index]);
+            groundwork.iter().for_each(Groundwork::prefetch);
+        }
+        wanted.iter().for_each(|(index, _)| block.transactions[*index].outcome.logs.prefetch());
         for (index, groundwork) in wanted {
             let Included { raw, hash, .. } = &block.transactions[index];
             let mut groundwork = groundwork.filter(|it| it.transaction.hash == *hash);
@@ -112,7 +127,15 @@ impl Subject {
         for (at, sender) in unknown.iter().zip(Transaction::recover_senders(&signed)) {
             check_sender(block, subjects[*at].index, sender)?;
         }
+        foresee(lineage, subjects.iter().flat_map(Self::hinted_keys));
         Ok(subjects)
+    }
+
+    /// As [`foresee`] takes them.
+    fn hinted_keys(&self) -> impl Iterator<Item = (&Key, usize, u64)> {
+        self.reads.iter().flat_map(|Reads { since, values }| {
+            values.iter().take(SCANNED_MAX).map(|(key, _)| (key, self.index, *since))
+        })
     }
 
     pub fn index(&self) -> usize {
@@ -157,8 +180,6 @@ impl Subject {
         let (block, Ok(trail)) = (lineage.block(), lineage.claims().trail()) else {
             return Vec::new();
         };
-        // Other cores made them all, and the run will need each.
-        self.reads.iter().for_each(|reads| prefetch(&reads.values[..]));
         trail.written_by(self.index).for_each(|place| prefetch(trail.net(block, place)));
         (trail.written_by(self.index))
             .filter(|place| trail.left_before(block, *place, self.index).is_none())
@@ -180,8 +201,6 @@ impl Subject {
     ) -> Result<(), Finding> {
         let (block, index, trail) = (lineage.block(), self.index, lineage.claims().trail()?);
         let included = &block.transactions[index];
-        let hinted = self.reads.iter().flat_map(|reads| &reads.values).take(SCANNED_MAX);
-        hinted.for_each(|(key, _)| lineage.prefetch(Hashed::new(key)));
         let mut view = self.at_its_turn(lineage, (applied, state))?;
         assert!(
             !(planted("fatal-check") && included.raw.windows(20).any(|it| it == [0x77; 20])),
@@ -252,7 +271,6 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
         let (lineage, trail, Subject { index, reads, .. }) =
             (self.lineage, self.trail, self.subject);
         let (block, hashed) = (lineage.block(), Hashed::new(key));
-        lineage.prefetch(hashed);
         let written = lineage.claims().place(hashed);
         let place = written.or_else(|| trail.place_of_restored(block, key));
         if let Some(left) = place.and_then(|place| trail.left_before(block, place, *index)) {

@@ -133,8 +133,9 @@ impl Lineage {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, key: Hashed) {
-        self.1.iter().for_each(|stamps| stamps.prefetch(key.1));
+    pub(crate) fn prefetch(&self, hash: u64) {
+        self.claims().places.prefetch(hash);
+        self.1.iter().for_each(|stamps| stamps.prefetch(hash));
     }
 
     /// What the newest of the ancestors after block `number` to write the key left. `place` is the key's in
@@ -146,17 +147,26 @@ impl Lineage {
         key: Hashed,
         place: Option<usize>,
     ) -> Option<&Value> {
+        let mut writers = self.writers_after(number, key.1, place)?;
+        writers.find_map(|claims| Some(&claims.block().writes[claims.place(key)?].new))
+    }
+
+    /// Those of these ancestors that may have written a key with this hash, newest first.
+    #[inline]
+    pub(crate) fn writers_after(
+        &self,
+        number: u64,
+        hash: u64,
+        place: Option<usize>,
+    ) -> Option<impl Iterator<Item = &Claims>> {
         let count = self.block().number().saturating_sub(number + 1) as usize;
         let (own, ancestors) = self.0.split_last()?;
         let ancestors = &ancestors[ancestors.len().saturating_sub(count)..];
         let (oldest, stamps) =
             (ancestors.first()?, self.1.as_ref().expect("ancestors are stamped"));
-        let last = place.map_or_else(|| stamps.get(key.1), |it| own.earlier[it]);
-        if last.is_before(oldest.stamp) {
-            return None;
-        }
-        let mut ancestors = ancestors.iter().rev().skip_while(|it| last.is_before(it.stamp));
-        ancestors.find_map(|claims| Some(&claims.block().writes[claims.place(key)?].new))
+        let last = place.map_or_else(|| stamps.get(hash), |it| own.earlier[it]);
+        let ancestors = ancestors.iter().rev().skip_while(move |it| last.is_before(it.stamp));
+        (!last.is_before(oldest.stamp)).then_some(ancestors.map(|it| &**it))
     }
 
     /// The block itself, or one of these ancestors.
