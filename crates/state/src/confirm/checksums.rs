@@ -32,10 +32,13 @@ struct Set {
 impl Set {
     #[inline]
     fn put(&mut self, tag: u32, checksum: u32) {
-        let last = self.entries.len() - 1;
-        let at = self.entries.iter().position(|it| it.0 == tag).unwrap_or(last);
-        self.entries.copy_within(..at, 1);
-        self.entries[0] = (tag, checksum);
+        let mut moved = (tag, checksum);
+        for entry in &mut self.entries {
+            moved = std::mem::replace(entry, moved);
+            if moved.0 == tag {
+                break;
+            }
+        }
     }
 }
 

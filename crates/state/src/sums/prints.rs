@@ -29,6 +29,10 @@ const DATED_SETS: usize = 63;
 /// Sets whose misses of the processor's cache overlap.
 const GROUP: usize = 32;
 
+/// The tags in a word, and a one in each.
+const WORD_WAYS: usize = 4;
+const EACH_WAY: u64 = 0x0001_0001_0001_0001;
+
 /// Each way's, or zero if it is empty. The last is unused.
 type Tags = [u16; WAYS + 1];
 
@@ -90,23 +94,55 @@ impl Set {
         })
     }
 
-    /// Puts a print in way `to`. Those from there on move up, and the one in way `gone` is lost.
+    /// The first way with this tag. For whoever holds [`Prints::dates`].
     #[inline(always)]
-    fn put(&self, tags: Tags, (to, gone): (usize, usize), tag: u16, term: u64) {
+    fn way_of(&self, tag: u16) -> Option<usize> {
+        const LOW: u64 = 0x7fff * EACH_WAY;
+        let found = self.tags.iter().rev().fold(0, |found, word| {
+            let differing = word.load(Relaxed) ^ (u64::from(tag) * EACH_WAY);
+            let equal = !(((differing & LOW) + LOW) | differing | LOW);
+            // The product has the four ways' bits side by side.
+            found << WORD_WAYS | (equal >> 15).wrapping_mul(0x1000_2000_4000_8000) >> 60
+        });
+        Some(found.trailing_zeros() as usize).filter(|way| *way < WAYS)
+    }
+
+    /// Puts a print in the first way. Those before way `gone` move up, and the one there is lost.
+    #[inline(always)]
+    fn put_first(&self, gone: usize, tag: u16, term: u64) {
+        self.change(|| {
+            let shift = |moved, word: &AtomicU64| {
+                let old = word.load(Relaxed);
+                word.store(moved, Relaxed);
+                old
+            };
+            self.terms[..=gone].iter().fold(term, shift);
+            interleave(true);
+            let mut moved = u64::from(tag);
+            for (first, word) in (0..=gone).step_by(WORD_WAYS).zip(&self.tags) {
+                let (old, kept) =
+                    (word.load(Relaxed), u64::MAX.unbounded_shl(16 * (gone + 1 - first) as u32));
+                word.store(old & kept | (old << 16 | moved) & !kept, Relaxed);
+                moved = old >> 48;
+            }
+        });
+    }
+
+    /// Puts a print in an empty way.
+    fn put(&self, way: usize, tag: u16, term: u64) {
+        self.change(|| {
+            self.terms[way].store(term, Relaxed);
+            interleave(true);
+            self.tags[way / WORD_WAYS].fetch_or(u64::from(tag) << (way % WORD_WAYS * 16), Relaxed);
+        });
+    }
+
+    #[inline(always)]
+    fn change(&self, change: impl FnOnce()) {
         let version = self.version.load(Relaxed);
         self.version.store(version + 1, Relaxed);
         fence(Release);
-        for way in (to..gone).rev() {
-            self.terms[way + 1].store(self.terms[way].load(Relaxed), Relaxed);
-        }
-        self.terms[to].store(term, Relaxed);
-        interleave(true);
-        let mut pairs = tags.map(u16::to_le_bytes);
-        pairs.copy_within(to..gone, to + 1);
-        pairs[to] = tag.to_le_bytes();
-        for (word, bytes) in self.tags.iter().zip(pairs.as_flattened().as_chunks().0) {
-            word.store(u64::from_le_bytes(*bytes), Relaxed);
-        }
+        change();
         self.version.store(version + 2, Release);
     }
 }
@@ -184,8 +220,10 @@ impl Prints {
 
     /// Takes the writes of `block`.
     pub fn write(&self, block: u64, prints: &[(Class, u64)]) {
-        self.change(block, prints, |tags, tag| {
-            Some((0, ways(tags, tag, 1).next().unwrap_or(WAYS - 1)))
+        self.change(block, prints, |set, tag, term| {
+            let gone = set.way_of(tag).unwrap_or(WAYS - 1);
+            set.put_first(gone, tag, term);
+            Some((0, gone))
         });
     }
 
@@ -193,9 +231,10 @@ impl Prints {
     ///
     /// A set with an empty way has never lost a print. So if a key has a later value, its class is there.
     pub fn refill(&self, block: u64, prints: &[(Class, u64)]) {
-        self.change(block, prints, |tags, tag| {
-            let empty = ways(tags, 0, 1).next()?;
-            ways(tags, tag, 1).next().is_none().then_some((empty, empty))
+        self.change(block, prints, |set, tag, term| {
+            let empty = set.way_of(0).filter(|_| set.way_of(tag).is_none())?;
+            set.put(empty, tag, term);
+            Some((empty, empty))
         });
     }
 
@@ -206,24 +245,21 @@ impl Prints {
         self.date(&mut dates);
     }
 
-    /// `choose` gives the ways for [`Set::put`].
+    /// `put` says which way it has given a print, and which has lost one.
     #[inline(always)]
     fn change(
         &self,
         block: u64,
         prints: &[(Class, u64)],
-        choose: impl Fn(&Tags, u16) -> Option<(usize, usize)>,
+        put: impl Fn(&Set, u16, u64) -> Option<(usize, usize)>,
     ) {
         let mut dates = self.dates.lock().expect("no holder panics");
         for prints in prints.chunks(GROUP) {
-            // One line of each first, so that the walks of the page tables overlap too.
-            prints.iter().for_each(|(class, _)| prefetch(&self.sets[class.set as usize].tags[0]));
-            prints.iter().for_each(|(class, _)| prefetch(&self.sets[class.set as usize].terms));
+            prints.iter().for_each(|(class, _)| self.prefetch(*class));
             for &(class, term) in prints {
-                let set = &self.sets[class.set as usize];
-                let tags = set.tags();
-                let Some((to, gone)) = choose(&tags, class.tag) else { continue };
-                set.put(tags, (to, gone), class.tag, term);
+                let Some((to, gone)) = put(&self.sets[class.set as usize], class.tag, term) else {
+                    continue;
+                };
                 if let Some(blocks) = dates.blocks.get_mut(class.set as usize) {
                     blocks.copy_within(to..gone, to + 1);
                     blocks[to] = block;

@@ -62,3 +62,27 @@ fn nearly_all_writes_after_the_horizon_have_prints_and_they_fill_most_of_the_roo
         assert!(lost < after.len() / 50 && after.len() > prints.bytes() / 16, "{lost}");
     });
 }
+
+#[test]
+fn a_set_has_its_last_written_classes_newest_first() {
+    let test = || {
+        let (prints, mut expected) = (Prints::new(0, 0, 0), Vec::new());
+        for term in 0..20_000 {
+            let own = prints.classes(BUCKET)(rand::random_range(0..=40) * 1638);
+            if term % 50 == 7 {
+                prints.refill(1, &[(own, term)]);
+                let is_new = expected.iter().all(|(it, _)| *it != own);
+                expected.extend(is_new.then_some((own, term)));
+            } else {
+                prints.write(1, &[(own, term)]);
+                expected.retain(|(it, _)| *it != own);
+                expected.insert(0, (own, term));
+            }
+            expected.truncate(WAYS);
+            assert!(prints.of(BUCKET)[..] == expected);
+        }
+    };
+    let mut config = shuttle::Config::new();
+    config.max_steps = shuttle::MaxSteps::None;
+    shuttle::Runner::new(shuttle::scheduler::RoundRobinScheduler::new(1), config).run(test);
+}
