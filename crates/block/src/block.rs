@@ -3,13 +3,16 @@
 use alloy_consensus::Header;
 use alloy_primitives::B256;
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{BlockEnv, ChainSpec, Key, Rules, Value, Write, free_unread};
+use forewarn_types::{BlockEnv, ChainSpec, Key, Rules, Value, Write, free_unread, prefetch};
 
 use crate::checksums::{self, Checksums, damaged};
 use crate::contents::Contents;
 use crate::frame::Frame;
 use crate::gateways::Parties;
 use crate::{Included, Lattice, Shares, gateways, header};
+
+/// How many transactions ahead a pass over a block fetches. Another core has usually written them.
+const AHEAD: usize = 4;
 
 /// What the transactions before one in its block add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -193,17 +196,18 @@ impl Block {
     }
 
     pub fn sound_transactions(&self) -> impl ExactSizeIterator<Item = &Included> + Clone {
-        (0..self.checksums.transactions.len()).map(|index| self.sound_transaction(index))
+        (0..self.checksums.transactions.len()).map(|index| {
+            self.transactions.get(index + 2 * AHEAD).inspect(|it| prefetch(*it));
+            self.transactions.get(index + AHEAD).inspect(|it| it.prefetch_bytes());
+            self.sound_transaction(index)
+        })
     }
 
     pub fn sound_writes(&self) -> impl Iterator<Item = &Write> {
-        (0..self.checksums.writes.len()).map(|index| self.sound_write(index))
-    }
-
-    /// All that a client can see of it.
-    pub fn assert_sound(&self) {
-        self.sound_head().sound_transactions().for_each(drop);
-        self.sound_writes().for_each(drop);
+        (0..self.checksums.writes.len()).map(|index| {
+            self.writes.get(index + 4 * AHEAD).inspect(|it| prefetch(*it));
+            self.sound_write(index)
+        })
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use alloy_consensus::Header;
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U256};
 use foldhash::quality::FixedState;
 use forewarn_types::{Rules, Value, Write};
 
@@ -46,22 +46,30 @@ pub(crate) fn of_write(Write { key, old, new }: &Write) -> u32 {
     let mut hasher = FixedState::default().build_hasher();
     key.hash(&mut hasher);
     for value in [old, new] {
-        let (kind, word) = match value {
-            Value::Absent => (0, &[][..]),
-            Value::Slot(word) => (1, &word.as_limbs()[..]),
+        // Whole words of 128 bits, which the hasher takes with no branch.
+        let (kind, nonce, word) = match value {
+            Value::Absent => (0, 0, &U256::ZERO),
+            Value::Slot(word) => (1, 0, word),
             Value::Account(account) => {
-                (account.nonce, &account.code_hash).hash(&mut hasher);
-                (2, &account.balance.as_limbs()[..])
+                write_word(&mut hasher, &U256::from_le_bytes(account.code_hash.0));
+                (2, account.nonce, &account.balance)
             }
             Value::Code(code) => {
                 code.original_byte_slice().hash(&mut hasher);
-                (3, &[][..])
+                (3, 0, &U256::ZERO)
             }
         };
-        word.iter().for_each(|limb| hasher.write_u64(*limb));
-        hasher.write_u128(kind);
+        write_word(&mut hasher, word);
+        hasher.write_u128(kind << 64 | u128::from(nonce));
     }
     hasher.finish() as u32
+}
+
+#[inline(always)]
+fn write_word(hasher: &mut impl Hasher, word: &U256) {
+    for [low, high] in word.as_limbs().as_chunks().0 {
+        hasher.write_u128(u128::from(*high) << 64 | u128::from(*low));
+    }
 }
 
 /// Nothing in this memory can be trusted now, and the node has all of it on disk. So it ends.

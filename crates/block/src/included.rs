@@ -29,6 +29,13 @@ pub struct Included<L = Logs> {
 pub type Unsealed = Included<Vec<Log>>;
 
 impl Included {
+    /// Starts fetching its raw bytes and its logs, or their starts.
+    #[inline]
+    pub fn prefetch_bytes(&self) {
+        prefetch_start(&self.outcome.logs.bytes);
+        prefetch_start(&self.raw);
+    }
+
     pub fn to_unsealed(&self) -> Unsealed {
         let Outcome { success, gas_used, ref logs } = self.outcome;
         let owned = |log: LogRef| {
@@ -54,8 +61,6 @@ pub struct LogRef<'a> {
 }
 
 const HEAD_BYTES: usize = Address::len_bytes() + 1 + size_of::<u32>();
-/// Past this, the processor notices a run of reads by itself.
-const START_BYTES: usize = 512;
 
 impl Logs {
     pub fn len(&self) -> usize {
@@ -64,12 +69,6 @@ impl Logs {
 
     pub fn is_empty(&self) -> bool {
         self.count == 0
-    }
-
-    /// Starts fetching the first of them.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.bytes[..self.bytes.len().min(START_BYTES)]);
     }
 
     #[inline]
@@ -93,6 +92,13 @@ impl fmt::Debug for Logs {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_list().entries(self.iter()).finish()
     }
+}
+
+#[inline]
+fn prefetch_start(bytes: &[u8]) {
+    /// Past this, the processor notices a run of reads by itself.
+    const START_BYTES: usize = 512;
+    prefetch(&bytes[..bytes.len().min(START_BYTES)]);
 }
 
 /// Lays transactions out, each after its logs.
@@ -146,15 +152,14 @@ impl Gatherer {
     /// a level at a time, so that their misses overlap.
     pub fn of(transactions: &[Unsealed]) -> Self {
         const GROUP: usize = 16;
-        let start = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(START_BYTES)]);
         let mut gatherer = Self::with_capacity(transactions.len());
         for group in transactions.chunks(GROUP) {
             let first_logs = || group.iter().flat_map(|it| it.outcome.logs.iter().take(GROUP));
             first_logs().for_each(prefetch);
-            group.iter().for_each(|included| start(&included.raw));
+            group.iter().for_each(|included| prefetch_start(&included.raw));
             first_logs().for_each(|log| {
                 prefetch(log.topics());
-                start(&log.data.data);
+                prefetch_start(&log.data.data);
             });
             for Included { raw, hash, sender, outcome } in group {
                 for Log { address, data } in &outcome.logs {

@@ -95,7 +95,7 @@ impl Subject {
             prefetch(&block.transactions[*index]);
             groundwork.iter().for_each(Groundwork::prefetch);
         }
-        wanted.iter().for_each(|(index, _)| block.transactions[*index].outcome.logs.prefetch());
+        wanted.iter().for_each(|(index, _)| block.transactions[*index].prefetch_bytes());
         for (index, groundwork) in wanted {
             let Included { raw, hash, .. } = &block.transactions[index];
             let mut groundwork = groundwork.filter(|it| it.transaction.hash == *hash);

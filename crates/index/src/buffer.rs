@@ -21,6 +21,8 @@ use crate::{Kind, Posted, Posting};
 
 /// A slot, and a quarter of a chain's head.
 pub const POSTING_BYTES: usize = 17;
+/// Heads whose misses of the processor's cache overlap. With a whole block's, the first are gone again.
+const GROUP: usize = 128;
 
 pub struct Buffer {
     /// Its blocks follow this one.
@@ -63,18 +65,20 @@ impl Buffer {
     pub fn insert(&self, block: &Posted) {
         let start = self.filled.load(Relaxed);
         let (mut filled, step) = (start, (block.edge.block - self.after) << 32);
-        block.all_tags().for_each(|tag| prefetch(self.head(tag)));
-        block.all_tags().for_each(|tag| {
-            let head = self.head(tag);
-            let next = head.load(Relaxed);
-            // A popular topic may come once for each of a block's transactions.
-            if next as usize <= start || self.slots[next as usize - 1][0].load(Relaxed) != tag {
-                self.slots[filled][0].store(tag, Relaxed);
-                self.slots[filled][1].store(step | u64::from(next), Relaxed);
-                filled += 1;
-                head.store(filled as u32, Release);
+        for tags in iter::once(&block.own_tags()[..]).chain(block.tags.chunks(GROUP)) {
+            tags.iter().for_each(|tag| prefetch(self.head(*tag)));
+            for &tag in tags {
+                let head = self.head(tag);
+                let next = head.load(Relaxed);
+                // A popular topic may come once for each of a block's transactions.
+                if next as usize <= start || self.slots[next as usize - 1][0].load(Relaxed) != tag {
+                    self.slots[filled][0].store(tag, Relaxed);
+                    self.slots[filled][1].store(step | u64::from(next), Relaxed);
+                    filled += 1;
+                    head.store(filled as u32, Release);
+                }
             }
-        });
+        }
         self.filled.store(filled, Release);
     }
 

@@ -174,7 +174,10 @@ pub struct Posted {
 
 impl Posted {
     pub(crate) fn all_tags(&self) -> impl Iterator<Item = u64> + Clone {
-        let own = [self.edge.link, Kind::Time.exact(self.time_ms), Kind::Size.exact(self.bytes)];
-        own.into_iter().chain(self.tags.iter().copied())
+        self.own_tags().into_iter().chain(self.tags.iter().copied())
+    }
+
+    pub(crate) fn own_tags(&self) -> [u64; 3] {
+        [self.edge.link, Kind::Time.exact(self.time_ms), Kind::Size.exact(self.bytes)]
     }
 }

@@ -251,13 +251,13 @@ impl Ledger {
             return Ok(None);
         };
         let block = decoded.map_or_else(|| self.decode(*number, bytes), Ok)?;
-        block.assert_sound();
+        // First, since it also shows that the block is sound.
+        let posted = shared.tagger.posted(&block);
         check_parent(&self.head(), &block)?;
         if block.correction().is_some() {
             shared.state.condemn_sums();
             shared.doubt.note_correction(block.number());
         }
-        let posted = shared.tagger.posted(&block);
         shared.index.add(&posted);
         self.store().set_tie(Tie { hash: block.hash, corrected: shared.doubt.corrected() });
 

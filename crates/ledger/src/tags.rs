@@ -110,8 +110,10 @@ impl Tagger {
         Edge::new(number, self.hash(&hash[..]))
     }
 
-    /// The tags of its writes come first, in the writes' order.
+    /// The tags of its writes come first, in the writes' order. It reads all that a client can see of the block
+    /// through the `sound_` methods, and so panics if a bit of that has flipped.
     pub fn posted(&self, block: &Block) -> Posted {
+        block.sound_head();
         let expected = block.writes.len() + 10 * block.transactions.len();
         let mut hashes = SipHashes::<1, 3>::new(&self.0.0, expected);
         let mut kinds = Vec::with_capacity(expected);
@@ -142,10 +144,10 @@ impl Tagger {
 
 #[inline(always)]
 fn for_each_subject(block: &Block, mut visit: impl FnMut(Subject)) {
-    block.writes.iter().for_each(|write| visit(Subject::Key(&write.key)));
+    block.sound_writes().for_each(|write| visit(Subject::Key(&write.key)));
     // Most logs repeat the contract and the event of one shortly before.
     let (mut events, mut turn) = ([None; 4], 0);
-    for included in &block.transactions {
+    for included in block.sound_transactions() {
         visit(Subject::Transaction(&included.hash));
         if let Some(outline) = Outline::of(&included.raw) {
             visit(Subject::Nonce(&included.sender, outline.nonce));
