@@ -16,8 +16,9 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 /// Frees a list whose items are known to own nothing. Dropping them, or even iterating, would wait for each.
 #[inline]
-pub fn free_unread<T>(items: Vec<T>) {
-    drop(Vec::from_iter(items.into_iter().map(std::mem::ManuallyDrop::new)));
+pub fn free_unread<T>(mut items: Vec<T>) {
+    // SAFETY: a shorter list only leaks.
+    unsafe { items.set_len(0) };
 }
 
 #[inline]
