@@ -37,7 +37,7 @@ use forewarn_disk::{Disk, Priority};
 pub use forewarn_store::{Error, Result};
 use forewarn_store::{Options, Store};
 use forewarn_types::alarm::Alarm;
-use forewarn_types::{Helper, Key, Moment, Niceness, Position, Value, Write};
+use forewarn_types::{Helper, Key, Moment, Niceness, Position, Value, Write, prefetch};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 
@@ -218,10 +218,11 @@ impl<B: Backing> State<B> {
     /// For the thread that applies, before it applies them. Never starts or waits for a read.
     pub fn contradiction<'a>(&self, writes: &'a [Write]) -> Option<(&'a Write, Value)> {
         let (cache, mut names) = (&self.0.cache, Vec::new());
-        cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
-        writes.chunks(GROUP).zip(names.chunks(GROUP)).find_map(|(writes, names)| {
-            cache.prefetch(names, false);
-            writes.iter().zip(names).find_map(|(write, name)| {
+        writes.chunks(GROUP).find_map(|writes| {
+            prefetch(writes);
+            cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
+            cache.prefetch(&names, false);
+            writes.iter().zip(&names).find_map(|(write, name)| {
                 let held = cache.get(*name, Use::Speculative, &mut Usage::default(), None);
                 let held = held.ok()?;
                 (held != write.old).then_some((write, held))
