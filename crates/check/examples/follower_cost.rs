@@ -1,6 +1,6 @@
 //! What one follower of eight pays for a real chain, with no network and no log.
 //!
-//! `follower_cost DATA SCRATCH [CACHE_MIB]` takes a stopped node's `data/`, such as one that `forewarn bench --keep`
+//! `follower_cost DATA SCRATCH [CACHE_MIB [heir]]` takes a stopped node's `data/`, such as one that `forewarn bench --keep`
 //! leaves, and a folder on the same file system. As on a node, one thread decodes each block, another reads and
 //! checks an eighth of its transactions, and a third applies it. Figures are µs of CPU, after the first quarter of the blocks.
 
@@ -35,6 +35,8 @@ const AGE: u64 = 6;
 /// Transactions whose keys are read together.
 const HINTED_TOGETHER: usize = 16;
 const CHECKED_TOGETHER: usize = 12;
+/// Blocks whose writes a follower caches, unless it is the heir.
+const KEPT_EVERY: u64 = 16;
 const POLL_EVERY: Duration = Duration::from_micros(250);
 
 /// One of this follower's transactions.
@@ -198,7 +200,7 @@ fn check(
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument =
-        |at| std::env::args().nth(at).ok_or("usage: follower_cost DATA SCRATCH [CACHE_MIB]");
+        |at| std::env::args().nth(at).ok_or("usage: follower_cost DATA SCRATCH [CACHE_MIB [heir]]");
     let (from, scratch) = (PathBuf::from(argument(1)?), tempfile::tempdir_in(argument(2)?)?);
     let cache_bytes = argument(3).map_or(Ok(1024usize), |it| it.parse())? << 20;
     let (genesis, folders) = (read_genesis(&from)?, Folders::new(&from));
@@ -241,6 +243,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 (began, counts) = (process_cpu_time(), (0, 0));
             }
             counts = (counts.0 + block.transactions.len(), counts.1 + block.writes.len());
+            if argument(4).is_ok() || block.number().is_multiple_of(KEPT_EVERY) {
+                ledger.state().keep_next_writes();
+            }
             times.of("each: apply", || {
                 assert!(ledger.state().contradiction(&block.writes).is_none());
                 ledger.apply(entry, Some(block)).expect("it is the next block");

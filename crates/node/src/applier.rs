@@ -19,11 +19,13 @@ use crate::removal::REMOVED;
 use crate::replica::Replica;
 use crate::retry::{RETRY_DELAY, patiently};
 use crate::router::Term;
-use crate::standby::Standby;
 use crate::{Node, workers};
 
 /// A founder catches up sooner, while the first block is at hand.
 const SHORT_CHAIN_BLOCKS: u64 = 256;
+/// The heir, which stands first when the leader goes, caches what every block writes. The other followers take
+/// one block in so many, which finds the same hot keys more slowly.
+const SAMPLE_EVERY: u64 = 16;
 
 /// Opens the node's data, and follows the cluster until replication stops.
 pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
@@ -44,7 +46,6 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     if !node.peers.is_replica() {
         crate::canvass::start(node.clone())?;
     }
-    let standby = Standby::start(replica.ledger.state().clone())?;
     let herald = Arc::new(Herald::new(replica.ledger.position().index));
     let (news, early, listener) = (events.news(), herald.clone(), replica.clone());
     thread::Builder::new().name("herald".into()).spawn(move || {
@@ -55,7 +56,7 @@ pub(crate) fn run(node: &Arc<Node>) -> Result<()> {
     })?;
     Niceness::Pipeline.set();
     let (mut applier, mut host) =
-        (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: (&**node, standby) });
+        (Applier::default(), Wiring { replica, learnt: Instant::now(), rest: &**node });
     for event in events {
         host.learnt = Instant::now();
         node.tree.source.wait().wake();
@@ -116,7 +117,7 @@ impl<Rest> Audience for Wiring<'_, Rest> {
     }
 }
 
-impl Host for Wiring<'_, (&Node, Standby)> {
+impl Host for Wiring<'_, &Node> {
     fn head(&self) -> u64 {
         self.replica.ledger.head_number()
     }
@@ -134,7 +135,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn take_office(&mut self, term: u64, held: Vec<Option<Arc<Block>>>) {
         let Replica { ledger, auditor, replication, .. } = self.replica;
-        self.rest.0.peers.set_leading(true);
+        self.rest.peers.set_leading(true);
         if self.replica.note_last_break() > 1 {
             // This store may be all that is left of that pass.
             replication.pass(term, ledger.position().block);
@@ -173,11 +174,11 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn stand_by(&mut self, block: Arc<Block>, leader: NodeId) {
-        let (Node { peers, .. }, standby) = &self.rest;
-        self.replica.ledger.state().hurry_sums(Urgency::Soon);
+        let (peers, state) = (&self.rest.peers, self.replica.ledger.state());
+        state.hurry_sums(Urgency::Soon);
         let turn = peers.members().turn_after_heir(peers.id(), leader, self.replica.vitals.heir());
-        if !peers.is_replica() {
-            standby.follow(block, turn == 0);
+        if !peers.is_replica() && (turn == 0 || block.number().is_multiple_of(SAMPLE_EVERY)) {
+            state.keep_next_writes();
         }
     }
 
@@ -194,7 +195,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
         crate::planted::spoil_state(ledger);
         loop {
             let tip = patiently(self.replica, || ledger.tip()).context("cannot start leading")?;
-            let Err(error) = lead(self.rest.0, self.replica, term, tip) else { break };
+            let Err(error) = lead(self.rest, self.replica, term, tip) else { break };
             tracing::error!("cannot start a leader's threads, and so hands over: {error}");
             // If every node is short of threads, this is how fast leadership goes round.
             thread::sleep(RETRY_DELAY);
@@ -211,7 +212,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
 
     fn follow(&mut self, term: u64, leader: Option<NodeId>) {
         self.replica.router.step_down();
-        self.rest.0.peers.set_leading(false);
+        self.rest.peers.set_leading(false);
         self.replica.auditor.follow();
         let gateway = self.replica.router.gateway();
         if leader.is_some() {
@@ -223,7 +224,7 @@ impl Host for Wiring<'_, (&Node, Standby)> {
     }
 
     fn serve(&mut self) -> Result<()> {
-        let (node, Replica { log, ledger, router, .. }) = (self.rest.0, self.replica);
+        let (node, Replica { log, ledger, router, .. }) = (self.rest, self.replica);
         node.site.recovery.caught_up().unwrap_or_else(|error| tracing::warn!("{error}"));
         router.gateway().applied(log.shape().id_at(ledger.position().index).term);
         crate::remembered::keep(node.remembered.clone(), log.clone(), ledger.clone())?;

@@ -43,7 +43,6 @@ mod self_repair;
 mod settled;
 mod signals;
 mod stall;
-mod standby;
 mod strength;
 pub mod successor;
 mod tree;

@@ -31,6 +31,7 @@ mod sync;
 mod witnesses;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use forewarn_disk::{Disk, Priority};
@@ -111,6 +112,8 @@ struct Inner<B> {
     checksums: Checksums,
     /// Held while a block is applied.
     applying: Mutex<()>,
+    /// See [`State::keep_next_writes`].
+    keeps_writes: AtomicBool,
     /// Hashes a large block's writes for the sums.
     helper: OnceLock<Option<Helper>>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
@@ -193,6 +196,7 @@ impl<B: Backing> State<B> {
             codes: Default::default(),
             checksums,
             applying,
+            keeps_writes: false.into(),
             helper: OnceLock::new(),
             sums,
             growth: Growth::default(),
@@ -296,8 +300,15 @@ impl<B: Backing> State<B> {
             Some(sums) => self.write_sums_and_entries(&sums, position.block, writes),
             None => self.write_entries(writes),
         }
+        self.0.keeps_writes.fetch_and(writes.is_empty(), Relaxed);
         self.report_bytes();
         Ok(())
+    }
+
+    /// Has the next block that writes anything count as a real use of those keys, as it was on its leader.
+    /// That keeps a follower's cache like the leader's, for the day it leads.
+    pub fn keep_next_writes(&self) {
+        self.0.keeps_writes.store(true, Relaxed);
     }
 
     fn write_sums_and_entries(&self, sums: &Sums, block: u64, writes: &[Write]) {
@@ -312,8 +323,9 @@ impl<B: Backing> State<B> {
     fn write_entries(&self, writes: &[Write]) {
         let (Inner { cache, checksums, .. }, mut names) = (&*self.0, Vec::new());
         cache.namer.names(writes.iter().map(|write| &write.key), &mut names);
+        let usage = if self.0.keeps_writes.load(Relaxed) { Use::Real } else { Use::Speculative };
         for (writes, names) in writes.chunks(GROUP).zip(names.chunks(GROUP)) {
-            cache.prefetch(names, false);
+            cache.prefetch(names, usage.is_real());
             checksums.prefetch(names);
             for (write, name) in writes.iter().zip(names) {
                 checksums.write(*name, &write.new);
@@ -325,7 +337,7 @@ impl<B: Backing> State<B> {
                 {
                     continue;
                 }
-                cache.write(*name, &write.new);
+                cache.write(*name, &write.new, usage);
             }
         }
         writes.iter().for_each(|write| self.0.shelf.remove(&write.key));

@@ -220,6 +220,16 @@ fn a_fill_never_returns_after_its_write_was_flushed_and_evicted() {
 }
 
 #[test]
+fn a_fill_never_replaces_a_write_that_is_kept() {
+    fn keep_and_write(race: &Race) {
+        race.state.keep_next_writes();
+        race.write();
+    }
+    holds_only_by_the_lease(REWRITTEN, &[keep_and_write, Race::read]);
+    holds_only_by_the_lease(REWRITTEN, &[keep_and_write, Race::evict, Race::read]);
+}
+
+#[test]
 fn a_fill_never_revives_a_deleted_key() {
     holds_only_by_the_lease(DELETED, &[write_flush_evict, Race::read]);
 }

@@ -105,6 +105,9 @@ proptest! {
                     reader.read(&wants, |loaded| answers.push(loaded));
                 }
                 3 | 4 => {
+                    if seed % 3 == 0 {
+                        node.state.keep_next_writes();
+                    }
                     node.write(key, value_for(&key, seed));
                     let wanted = waiting.values_mut().filter(|(other, _)| *other == key);
                     wanted.for_each(|(_, values)| values.push(value_for(&key, seed)));
@@ -171,6 +174,21 @@ fn accounts_that_gain_and_lose_code_stay_within_the_budget() {
     }
     let bytes = node.state.entry_bytes();
     assert!((BYTES * 9 / 10..=BYTES).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn only_the_block_that_is_to_be_kept_gets_entries_and_they_outlast_a_flood_of_prefetches() {
+    let (mut node, value) = (Node::new(1 << 20), Value::slot(U256::ONE));
+    node.write(slot(0), value.clone());
+    for _ in 0..2 {
+        node.state.keep_next_writes();
+        node.state.apply(Position::default(), &[]).unwrap();
+        node.write(slot(1), value.clone());
+    }
+    node.write(slot(2), value.clone());
+    (3..50_000).for_each(|number| _ = node.touch(slot(number), Use::Speculative));
+    let resident = [0, 1, 2].map(|number| node.state.resident(&slot(number), Use::Speculative));
+    assert_eq!(resident, [None, Some(value), None]);
 }
 
 #[test]

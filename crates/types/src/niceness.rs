@@ -17,7 +17,7 @@ pub enum Niceness {
     Ordinary = 0,
     /// Hinters and preparers of large transactions, which may be as many as the others.
     Costly = 4,
-    /// The audit, the standby and checking a copy: a third of a busy thread's share. Any lower, and the
+    /// The audit and checking a copy: a third of a busy thread's share. Any lower, and the
     /// locks that they take for an instant would be held for long while they wait for a core.
     Upkeep = 5,
     /// A tenth of that share. With less, a node that is never idle would not finish one.

@@ -191,32 +191,39 @@ impl Cache {
         #[cfg(any(test, feature = "planted-bugs"))]
         let version = if self.skips_lease_check { set.version() } else { version };
         let Some(locked) = set.lock_unwritten(version) else { return false };
-        let way = if let Some((way, _)) = self.find(set, name) {
-            _ = usage.is_real().then(|| set.warm(way));
-            way
-        } else {
-            // Read under the lock, so that a set that has been shrunk is not widened again.
-            let ways = self.ways.load(Relaxed);
-            let (way, was_empty) =
-                locked.admit(name, usage.is_real(), ways, |way| self.load(name, way).name());
-            if was_empty {
-                self.entries.fetch_add(1, Relaxed);
-            }
-            way
-        };
-        self.put(name, way, value, usage);
+        self.put(name, self.make_way(&locked, name, usage), value, usage);
         self.unlock(locked);
         true
     }
 
-    /// Updates the key's entry, if it has one, and voids its leases. One thread at a time.
+    /// The key's way, which it is given if it has none.
     #[inline]
-    pub fn write(&self, name: Name, value: &Value) {
+    fn make_way(&self, locked: &Locked, name: Name, usage: Use) -> usize {
+        let set = self.set(name);
+        if let Some((way, _)) = self.find(set, name) {
+            _ = usage.is_real().then(|| set.warm(way));
+            return way;
+        }
+        // Read under the lock, so that a set that has been shrunk is not widened again.
+        let ways = self.ways.load(Relaxed);
+        let (way, was_empty) =
+            locked.admit(name, usage.is_real(), ways, |way| self.load(name, way).name());
+        if was_empty {
+            self.entries.fetch_add(1, Relaxed);
+        }
+        way
+    }
+
+    /// Updates the key's entry, and voids its leases. Only a real use gives it one. One thread at a time.
+    #[inline]
+    pub fn write(&self, name: Name, value: &Value, usage: Use) {
         let set = self.set(name);
         let Some(locked) = set.lock_to_write() else { return };
-        if let Some((way, _)) = self.find(set, name) {
-            self.put(name, way, value, Use::Speculative);
-        }
+        let way = match usage.is_real() {
+            true => Some(self.make_way(&locked, name, usage)),
+            false => self.find(set, name).map(|(way, _)| way),
+        };
+        way.inspect(|way| self.put(name, *way, value, usage));
         self.unlock(locked);
     }
 

@@ -182,7 +182,7 @@ impl<B: Buckets> State<B> {
     /// Changes the key's entry in the cache, if it has one, as a stale fill or a flipped bit would.
     #[cfg(feature = "planted-bugs")]
     pub fn spoil_cache(&self, key: &Key, value: &Value) {
-        self.0.cache.write(self.0.cache.namer.name(key), value);
+        self.0.cache.write(self.0.cache.namer.name(key), value, Use::Speculative);
     }
 
     /// Gives the key the checksum of `value`, as another key with the same tag would.
