@@ -215,6 +215,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let ((to_check, lineages), (to_apply, blocks)) = (sync_channel(1), sync_channel(1));
     let (mut began, entries, mut counts) = (Duration::ZERO, &entries, (0, 0));
+    let (disk_fills, mut fills) = (|| ledger.state().usage().disk_fills, 0);
     thread::scope(|scope| {
         start_thread(scope, "herald", move || {
             let mut window = Window::new(ledger.head());
@@ -240,7 +241,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for (entry, block) in entries.iter().zip(blocks) {
             if block.number() == warm_up as u64 + 1 {
                 times.0.lock().expect("no panic").clear();
-                (began, counts) = (process_cpu_time(), (0, 0));
+                (began, counts, fills) = (process_cpu_time(), (0, 0), disk_fills());
             }
             counts = (counts.0 + block.transactions.len(), counts.1 + block.writes.len());
             if argument(4).is_ok() || block.number().is_multiple_of(KEPT_EVERY) {
@@ -265,7 +266,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             each(time, if name.starts_with("own") { own_count } else { counts.0 })
         );
     }
-    println!("all {:.2}", each(&all, counts.0));
+    let fills = (disk_fills() - fills) as f64 / own_count as f64;
+    println!("all {:.2}, own: keys from disk {fills:.2}", each(&all, counts.0));
     let [transactions, writes] = [counts.0, counts.1].map(|it| it / (entries.len() - warm_up));
     println!("A block has {transactions} transactions and {writes} writes");
     Ok(())
