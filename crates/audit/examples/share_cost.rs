@@ -120,7 +120,11 @@ fn main() -> Result<(), Box<dyn Error>> {
                 );
                 (place, write)
             })));
-            let reads = Some(Reads::new(number.saturating_sub(1 + age), state.reads.split_off(0)));
+            let reads = Some(Reads::new(
+                number.saturating_sub(1 + age),
+                state.reads.split_off(0),
+                Default::default(),
+            ));
             let groundwork = Groundwork {
                 transaction: transaction.into(),
                 sender,

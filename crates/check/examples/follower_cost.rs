@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use forewarn_block::{Block, Genesis};
 use forewarn_check::{Groundwork, Lineage, Reads, Subject, Window};
 use forewarn_disk::{Disk, DiskModel, Priority};
-use forewarn_evm::{Checks, Machine, StateView, Unavailable};
+use forewarn_evm::{Checks, Digests, Machine, Preimages, StateView, Unavailable};
 use forewarn_ledger::{Folders, Ledger, Options, read_genesis};
 use forewarn_log::{Log, LogReader};
 use forewarn_state::{Reader, State, Urgency, Use, Want};
@@ -44,6 +44,7 @@ struct Own {
     index: usize,
     transaction: Arc<Transaction>,
     keys: Vec<Key>,
+    preimages: Preimages,
 }
 
 /// The state of the rehearsal, which notes what is read.
@@ -51,6 +52,7 @@ struct Noting {
     genesis: Store,
     written: HashMap<Key, Value>,
     keys: Vec<Key>,
+    digests: Digests,
 }
 
 impl StateView for Noting {
@@ -62,6 +64,10 @@ impl StateView for Noting {
 
     fn block_hash(&mut self, _: u64) -> Result<B256, Unavailable> {
         Err(Unavailable)
+    }
+
+    fn digests(&mut self) -> Option<&mut Digests> {
+        Some(&mut self.digests)
     }
 }
 
@@ -83,8 +89,9 @@ fn rehearse(
     store: Store,
     log: &LogReader,
 ) -> Result<Vec<(Entry, Vec<Own>)>, Box<dyn Error>> {
-    let mut state = Noting { genesis: store, written: HashMap::default(), keys: Vec::new() };
-    let (mut machine, mut all) = (Machine::new(&genesis.spec), Vec::new());
+    let (written, keys, digests) = Default::default();
+    let mut state = Noting { genesis: store, written, keys, digests };
+    let (mut machine, mut all) = (Machine::quick(&genesis.spec), Vec::new());
     for number in 1..=log.end().block {
         let bytes = log.block(number)?;
         let (block, mut own) = (Block::decode(&genesis.spec, &bytes)?, Vec::new());
@@ -92,7 +99,8 @@ fn rehearse(
             let transaction = Arc::new(Transaction::decode(included.raw.to_vec().into())?);
             let (env, sender) = (block.env(), included.sender);
             let _ = machine.execute(&mut state, &env, &transaction, sender, Checks::Speculative);
-            own.push(Own { index, transaction, keys: state.keys.split_off(0) });
+            let preimages = std::mem::take(&mut state.digests).preimages();
+            own.push(Own { index, transaction, keys: state.keys.split_off(0), preimages });
         }
         state.written.extend(block.writes.iter().map(|write| (write.key, write.new.clone())));
         let payload = Payload::Block { number, bytes };
@@ -162,14 +170,19 @@ fn check(
 ) {
     let (state, spec) = (ledger.state(), ledger.spec());
     let (mut reader, mut machine) = (state.reader(), Machine::for_checks(spec));
-    for (lineage, own) in lineages {
+    for (lineage, mut own) in lineages {
         let (applied, block) = (ledger.head_number(), lineage.block());
         let since = applied.saturating_sub(AGE).max(lineage.floor());
-        let values = times.of("own: reads", || hint(state, &mut reader, &own));
+        let reads =
+            times.of("own: reads", || {
+                let all = hint(state, &mut reader, &own).into_iter().zip(&mut own);
+                Vec::from_iter(all.map(|(values, it)| {
+                    Reads::new(since, values, std::mem::take(&mut it.preimages))
+                }))
+            });
         let groundwork =
-            own.into_iter().zip(values).map(|(Own { index, transaction, .. }, values)| {
-                let (sender, reads) =
-                    (block.transactions[index].sender, Some(Reads::new(since, values)));
+            own.into_iter().zip(reads).map(|(Own { index, transaction, .. }, reads)| {
+                let (sender, reads) = (block.transactions[index].sender, Some(reads));
                 (
                     index,
                     Some(Groundwork {

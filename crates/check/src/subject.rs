@@ -6,18 +6,16 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256};
 use forewarn_block::{Block, Included, Trail};
 use forewarn_evm::differences::{check_outcome, check_writes};
-use forewarn_evm::{Checks, Executed, Machine, Rehearsal, StateView, Unavailable};
+use forewarn_evm::{Checks, Executed, Machine, Preimages, Rehearsal, StateView, Unavailable};
 use forewarn_types::{Key, Outcome, Refusal, Transaction, Value, planted, prefetch};
 
 use crate::claims::Hashed;
 use crate::foresight::foresee;
-use crate::{Difference, Finding, Lineage, check_old};
+use crate::{Difference, Finding, Lineage, Reads, check_old};
 
-/// The leader and its followers find senders with the same arithmetic, which is our own. So one
-/// transaction in so many is also put to libsecp256k1, which takes as long as all the rest of a check.
+/// The leader and its followers find senders and hashes with the same arithmetic, which is our own. So one
+/// transaction in so many is put to the libraries alone, which takes as long as all the rest of a check.
 const LIBRARY_ONE_IN: u8 = 32;
-/// More values than this are sorted, and searched by halves.
-const SCANNED_MAX: usize = 48;
 
 /// What a node has computed itself of a transaction that it forwarded. No other node's word is in it.
 pub struct Groundwork {
@@ -33,42 +31,7 @@ pub struct Groundwork {
 impl Groundwork {
     fn prefetch(&self) {
         prefetch(&*self.transaction);
-        self.reads.iter().for_each(|it| prefetch(&it.values[..it.values.len().min(SCANNED_MAX)]));
-    }
-}
-
-/// Values from this node's own state.
-#[derive(Debug)]
-pub struct Reads {
-    since: u64,
-    values: Vec<(Key, Value)>,
-}
-
-impl Reads {
-    /// Each was its key's committed value at block `since`, or at a later one before the transaction's.
-    pub fn new(since: u64, mut values: Vec<(Key, Value)>) -> Self {
-        if values.len() > SCANNED_MAX {
-            values.sort_unstable_by_key(|(key, _)| *key);
-        }
-        Self { since, values }
-    }
-
-    /// Whether the blocks since they were read are all at hand.
-    pub fn serve(&self, lineage: &Lineage) -> bool {
-        self.since >= lineage.floor()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.values.capacity() * size_of::<(Key, Value)>()
-    }
-
-    #[inline]
-    fn get(&self, key: &Key) -> Option<&Value> {
-        let place = match self.values.len() {
-            ..=SCANNED_MAX => self.values.iter().position(|(read, _)| read == key),
-            _ => self.values.binary_search_by(|(read, _)| read.cmp(key)).ok(),
-        };
-        Some(&self.values[place?].1)
+        self.reads.iter().for_each(Reads::prefetch);
     }
 }
 
@@ -99,7 +62,7 @@ impl Subject {
         for (index, groundwork) in wanted {
             let Included { raw, hash, .. } = &block.transactions[index];
             let mut groundwork = groundwork.filter(|it| it.transaction.hash == *hash);
-            let reads = groundwork.as_mut().and_then(|it| it.reads.take());
+            let mut reads = groundwork.as_mut().and_then(|it| it.reads.take());
             let rehearsal = groundwork.as_mut().and_then(|it| it.rehearsal.take()).into();
             // By the block's hash too, which the transaction's sender could not choose.
             let is_sampled = (block.hash[31] ^ hash[31]).is_multiple_of(LIBRARY_ONE_IN);
@@ -111,6 +74,7 @@ impl Subject {
                     let transaction = Transaction::decode_submitted(raw.clone(), chain_id);
                     let transaction = transaction.map_err(|why| invalid(block, index, why))?;
                     if is_sampled {
+                        reads.iter_mut().for_each(|it| it.preimages = Preimages::default());
                         check_sender(block, index, transaction.recover_sender())?;
                         transaction.recover_authorities_singly();
                     } else {
@@ -128,14 +92,17 @@ impl Subject {
             check_sender(block, subjects[*at].index, sender)?;
         }
         foresee(lineage, subjects.iter().flat_map(Self::hinted_keys));
+        Preimages::hash_all(
+            subjects.iter_mut().filter_map(|it: &mut Self| Some(&mut it.reads.as_mut()?.preimages)),
+        );
         Ok(subjects)
     }
 
     /// As [`foresee`] takes them.
     fn hinted_keys(&self) -> impl Iterator<Item = (&Key, usize, u64)> {
-        self.reads.iter().flat_map(|Reads { since, values }| {
-            values.iter().take(SCANNED_MAX).map(|(key, _)| (key, self.index, *since))
-        })
+        self.reads
+            .iter()
+            .flat_map(|reads| reads.first().iter().map(|(key, _)| (key, self.index, reads.since)))
     }
 
     pub fn index(&self) -> usize {
@@ -288,6 +255,10 @@ impl<S: StateView> StateView for AtItsTurn<'_, S> {
             self.wrong_old = wrong.map(|difference| Finding { difference, doubted: Some(*key) });
         }
         Ok(held)
+    }
+
+    fn hash_of(&self, input: &[u8]) -> Option<B256> {
+        self.subject.reads.as_ref()?.preimages.hash_of(input)
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Unavailable> {

@@ -192,7 +192,8 @@ impl Chain {
             |key: &Key| Some(value(&self.blocks[rng.random_range(parent - 1..=parent)].1, key));
         let rehearsal =
             Rehearser::new(&SPEC).rehearse(&mut read, 1, &transaction, sender).map(Box::new);
-        let reads = rng.random_ratio(7, 8).then(|| Reads::new(since as u64, values));
+        let reads =
+            rng.random_ratio(7, 8).then(|| Reads::new(since as u64, values, Default::default()));
         rng.random_ratio(7, 8).then(|| Groundwork {
             transaction: transaction.into(),
             sender,

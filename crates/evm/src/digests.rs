@@ -21,6 +21,7 @@ use revm::primitives::hardfork::SpecId;
 
 use crate::environment::{Context, spec_id};
 use crate::planted;
+use crate::preimages::Preimages;
 use crate::program::digest::parse_signed;
 use crate::repeats::Repeats;
 use crate::view::StateView;
@@ -162,6 +163,15 @@ impl Digests {
             }
         }
         inputs
+    }
+
+    pub fn preimages(&self) -> Preimages {
+        let mut preimages = Preimages::with_capacity(self.entries.len());
+        for entry in self.entries.iter().filter(|entry| entry.function == KECCAK) {
+            let (_, input) = entry.question(&self.bytes);
+            preimages.push(input.len(), |bytes| bytes.extend_from_slice(input));
+        }
+        preimages
     }
 
     /// The price of all its precompiles.

@@ -14,6 +14,7 @@ mod gauge;
 mod machine;
 mod modexp;
 mod planted;
+mod preimages;
 mod program;
 mod refusal;
 mod rehearsal;
@@ -28,6 +29,7 @@ mod writes;
 
 pub use digests::{Digests, Inputs};
 pub use machine::{Checks, Executed, Failure, Machine};
+pub use preimages::Preimages;
 pub use program::{
     Conclusion, Entry, Exit, Mismatch, ProgramId, Programs, Run, Runner, Stage, TOGETHER, Tape,
     Totals, Turn,

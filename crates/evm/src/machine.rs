@@ -395,4 +395,9 @@ impl StateView for LentView {
     fn digests(&mut self) -> Option<&mut Digests> {
         if self.lends_digests { self.view().digests() } else { None }
     }
+
+    fn hash_of(&self, input: &[u8]) -> Option<B256> {
+        // SAFETY: as in `Self::view`.
+        unsafe { self.view?.as_ref() }.hash_of(input)
+    }
 }

@@ -13,6 +13,7 @@ use revm::interpreter::{Gas, InstructionContext, InstructionResult, InterpreterR
 
 use crate::environment::Context;
 use crate::machine::LentView;
+use crate::view::StateView;
 
 const BYTES_MAX: usize = 1 << 20;
 /// More than a copy or a hash costs.
@@ -79,7 +80,7 @@ pub(crate) struct Hashes {
     bytes: usize,
 }
 
-/// revm's `KECCAK256`, unless revm has already hashed that input.
+/// revm's `KECCAK256`, unless revm has already hashed that input, or the view has.
 pub(crate) fn keccak(
     InstructionContext { interpreter, host }: InstructionContext<
         '_,
@@ -89,14 +90,16 @@ pub(crate) fn keccak(
 ) -> Result<(), InstructionResult> {
     let [offset, length] =
         [0, 1].map(|at| interpreter.stack.peek(at).unwrap_or_default().saturating_to::<usize>());
-    let Hashes { rounds, results, .. } = &mut host.journaled_state.database.0.hashes;
-    let is_remembered = *rounds > PLAIN_ROUNDS_MAX
-        && (1..BYTES_MAX).contains(&length)
+    let view = &host.journaled_state.database.0;
+    let is_there = (1..BYTES_MAX).contains(&length)
         && offset.saturating_add(length) <= interpreter.memory.len();
-    let recall = |results: &HashMap<_, _>| {
-        results.get(&*interpreter.memory.slice_len(offset, length)).copied()
+    let is_remembered = is_there && view.hashes.rounds > PLAIN_ROUNDS_MAX;
+    let recall = || {
+        let input = &*interpreter.memory.slice_len(offset, length);
+        let repeated = || view.hashes.results.as_ref()?.get(input).copied();
+        view.hash_of(input).map(Into::into).or_else(repeated)
     };
-    if let Some(hash) = results.as_ref().filter(|_| is_remembered).and_then(recall)
+    if let Some(hash) = is_there.then(recall).flatten()
         && interpreter.gas.record_regular_cost(host.cfg.gas_params.keccak256_cost(length))
     {
         let stack = interpreter.stack.data_mut();

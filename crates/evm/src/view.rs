@@ -65,6 +65,11 @@ pub trait StateView {
     fn digests(&mut self) -> Option<&mut Digests> {
         None
     }
+
+    /// For a checker's machine: the input's Keccak hash, if it is among some [`Preimages`](crate::Preimages).
+    fn hash_of(&self, _input: &[u8]) -> Option<B256> {
+        None
+    }
 }
 
 impl<V: StateView + ?Sized> StateView for &mut V {
@@ -90,6 +95,10 @@ impl<V: StateView + ?Sized> StateView for &mut V {
 
     fn digests(&mut self) -> Option<&mut Digests> {
         (**self).digests()
+    }
+
+    fn hash_of(&self, input: &[u8]) -> Option<B256> {
+        (**self).hash_of(input)
     }
 }
 

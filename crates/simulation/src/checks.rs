@@ -86,7 +86,8 @@ impl StateView for Applied<'_> {
 
 impl Default for Checks {
     fn default() -> Self {
-        let (window, machine) = (Window::new(WORKLOAD.genesis.block().into()), Machine::new(&SPEC));
+        let (window, machine) =
+            (Window::new(WORKLOAD.genesis.block().into()), Machine::for_checks(&SPEC));
         let (tally, first, report_at_ms, findings, cleared) = Default::default();
         Self { window, tally, machine, first, report_at_ms, findings, cleared }
     }

@@ -24,7 +24,7 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256};
 use foldhash::HashMap;
 use forewarn_disk::Priority;
-use forewarn_evm::{Digests, Machine, Programs, Run};
+use forewarn_evm::{Digests, Machine, Preimages, Programs, Run};
 use forewarn_protocol::cost::{Cost, Costs};
 use forewarn_protocol::{HINT_KEYS_MAX, HINT_WITNESS_BYTES_MAX, Hint};
 use forewarn_state::Use;
@@ -223,6 +223,14 @@ impl<T> Warmed<T> {
         let Self { tag, pack, digests, witnesses, .. } = self;
         let values = if let Pack::Values(values) = pack { values } else { HashMap::default() };
         (tag, Progress { values, digests, witnesses })
+    }
+
+    /// What its runs gave to Keccak.
+    pub fn preimages(&self) -> Preimages {
+        match &self.pack {
+            Pack::Run(run) => run.preimages(),
+            Pack::Values(_) => self.digests.preimages(),
+        }
     }
 
     /// What a follower tells the leader.

@@ -101,6 +101,20 @@ fn a_run_wants_its_keys_a_level_at_a_time() {
 }
 
 #[test]
+fn a_run_gives_its_checker_the_inputs_that_it_hashed() {
+    // It stores the hash of its data, in the slot that the hash of that hash names.
+    let state = state_with(&hex!("6024 5f 5f 37  6024 5f 20  80 5f 52  6020 5f 20  55"));
+    let mut rig = Rig::new(&SPEC);
+    rig.learn(&state, &ENV, &call(1));
+    let mut preimages = warm(&mut rig, &state, &call(7)).preimages();
+    forewarn_evm::Preimages::hash_all([&mut preimages].into_iter());
+    let data = fields(CONTRACT, 1, &[U256::from(7)]).input;
+    for input in [&data[..], &keccak256(&data)[..]] {
+        assert_eq!(preimages.hash_of(input), Some(keccak256(input)));
+    }
+}
+
+#[test]
 fn a_blocked_run_forecasts_its_counter_along_the_likeliest_path() {
     let ((mut rig, mut state), sent) = (counter(), call(0));
     // The worker sees the record that reverts.

@@ -92,7 +92,8 @@ impl Hinter {
             self.took = now - begun;
             shared.spoiler.spoil(fault, &mut warmed, &shared.ledger);
             self.hints.push((ticket, warmed.hint()));
-            let reads = |since| (ticket, Reads::new(since, warmed.pack.into_values()));
+            let preimages = warmed.preimages();
+            let reads = |since| (ticket, Reads::new(since, warmed.pack.into_values(), preimages));
             self.reads.extend(warmed.tag.0.read_since.map(reads));
         });
         while let Some((_, ticket)) = self.late.pop_front_if(|(due, _)| *due <= now) {

@@ -240,7 +240,9 @@ impl Station {
                 }
                 let (ticket, since) = warmed.tag;
                 self.gateway.hinted(ticket, warmed.hint(), pipeline_time(now_ms));
-                self.gateway.keep_reads(ticket, Reads::new(since, warmed.pack.into_values()));
+                let preimages = warmed.preimages();
+                let reads = Reads::new(since, warmed.pack.into_values(), preimages);
+                self.gateway.keep_reads(ticket, reads);
             });
         }
         self.gateway.end_waits(pipeline_time(now_ms), &mut self.effects);

@@ -4,6 +4,8 @@ use alloy_primitives::U256;
 use forewarn_types::{briefly, prefetch};
 use smallvec::SmallVec;
 
+use super::Run;
+use crate::preimages::Preimages;
 use crate::program::digest::Digest;
 use crate::program::path::{Digesting, Path};
 use crate::program::word::is_equal;
@@ -90,5 +92,19 @@ impl Memo {
             self.words.push(words[usize::from(step.output)]);
             self.words.extend(step.input.words.iter().map(|&at| words[usize::from(at)]));
         }
+    }
+}
+
+impl Run {
+    pub fn preimages(&self) -> Preimages {
+        let Memo { entries, words } = &self.memo;
+        let mut preimages = Preimages::with_capacity(entries.len());
+        for entry in entries.iter().filter(|entry| entry.digest == Digest::Keccak) {
+            let length = usize::from(entry.bytes);
+            let input = words[usize::from(entry.start) + 1..].iter().take(length.div_ceil(32));
+            preimages
+                .push(length, |bytes| input.for_each(|it| bytes.extend(it.to_be_bytes::<32>())));
+        }
+        preimages
     }
 }
