@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use foldhash::HashMap;
@@ -38,6 +38,8 @@ const CHECKED_TOGETHER: usize = 12;
 /// Blocks whose writes a follower caches, unless it is the heir.
 const KEPT_EVERY: u64 = 16;
 const POLL_EVERY: Duration = Duration::from_micros(250);
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
 
 /// One of this follower's transactions.
 struct Own {
@@ -84,11 +86,7 @@ impl StateView for Applied<'_> {
 }
 
 /// Each block's entry, and what its hints would read.
-fn rehearse(
-    genesis: &Genesis,
-    store: Store,
-    log: &LogReader,
-) -> Result<Vec<(Entry, Vec<Own>)>, Box<dyn Error>> {
+fn rehearse(genesis: &Genesis, store: Store, log: &LogReader) -> Outcome<Vec<(Entry, Vec<Own>)>> {
     let (written, keys, digests) = Default::default();
     let mut state = Noting { genesis: store, written, keys, digests };
     let (mut machine, mut all) = (Machine::quick(&genesis.spec), Vec::new());
@@ -110,12 +108,7 @@ fn rehearse(
 }
 
 /// A ledger at the genesis, with its sums.
-fn open(
-    from: &Path,
-    data: &Path,
-    log: LogReader,
-    cache_bytes: usize,
-) -> Result<Ledger, Box<dyn Error>> {
+fn open(from: &Path, data: &Path, log: LogReader, cache_bytes: usize) -> Outcome<Ledger> {
     let (from, to) = (Folders::new(from), Folders::new(data));
     std::os::unix::fs::symlink(from.genesis.canonicalize()?, &to.genesis)?;
     Checkpoint::link(&from.genesis, &to.store)?;
@@ -211,7 +204,7 @@ fn check(
     }
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
+fn main() -> Outcome<()> {
     let argument =
         |at| std::env::args().nth(at).ok_or("usage: follower_cost DATA SCRATCH [CACHE_MIB [heir]]");
     let (from, scratch) = (PathBuf::from(argument(1)?), tempfile::tempdir_in(argument(2)?)?);
@@ -229,6 +222,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let ((to_check, lineages), (to_apply, blocks)) = (sync_channel(1), sync_channel(1));
     let (mut began, entries, mut counts) = (Duration::ZERO, &entries, (0, 0));
     let (disk_fills, mut fills) = (|| ledger.state().usage().disk_fills, 0);
+    let mut applying = Duration::ZERO;
     thread::scope(|scope| {
         start_thread(scope, "herald", move || {
             let mut window = Window::new(ledger.head());
@@ -252,7 +246,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             });
         });
         for (entry, block) in entries.iter().zip(blocks) {
-            if block.number() == warm_up as u64 + 1 {
+            let block_number = block.number();
+            if block_number == warm_up as u64 + 1 {
                 times.0.lock().expect("no panic").clear();
                 (began, counts, fills) = (process_cpu_time(), (0, 0), disk_fills());
             }
@@ -260,11 +255,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             if argument(4).is_ok() || block.number().is_multiple_of(KEPT_EVERY) {
                 ledger.state().keep_next_writes();
             }
+            let started = Instant::now();
             times.of("each: apply", || {
                 assert!(ledger.state().contradiction(&block.writes).is_none());
                 ledger.apply(entry, Some(block)).expect("it is the next block");
                 ledger.state().set_leaders_horizon(ledger.state().horizon());
             });
+            applying +=
+                if block_number > warm_up as u64 { started.elapsed() } else { Duration::ZERO };
         }
     });
     ledger.store().flush()?;
@@ -279,6 +277,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             each(time, if name.starts_with("own") { own_count } else { counts.0 })
         );
     }
+    print!("apply by the clock {:.2}, ", each(&applying, counts.0));
     let fills = (disk_fills() - fills) as f64 / own_count as f64;
     println!("all {:.2}, own: keys from disk {fills:.2}", each(&all, counts.0));
     let [transactions, writes] = [counts.0, counts.1].map(|it| it / (entries.len() - warm_up));
