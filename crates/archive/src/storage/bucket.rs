@@ -9,14 +9,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::{
-    Certificate, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    Certificate, ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig,
 };
 
 use super::replies::{Checking, Refusal};
-use super::{Backend, Storage};
+use super::{Backend, Silence, Storage};
 use crate::Objects;
 
 /// A request that is given up still sends the chunk that it has begun.
@@ -29,6 +31,7 @@ struct Bucket {
     summing: AmazonS3,
     needs_sums: Arc<AtomicBool>,
     prefix: Path,
+    silence: Duration,
 }
 
 /// The objects under `prefix` in a bucket. `variables` are the environment's, of which the usual `AWS_*`
@@ -42,12 +45,14 @@ pub fn bucket(
     // The library would not repeat a put whose connection was reset.
     let once = RetryConfig { max_retries: 0, ..Default::default() };
     let builder = settings(variables)?.with_bucket_name(name).with_retry(once);
-    let builder = builder.with_http_connector(Checking);
+    // Objects are deleted one at a time, and some servers lack the request for many.
+    let builder = builder.with_http_connector(Checking).with_disable_bulk_delete(true);
     let summing = builder.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
     let (store, needs_sums) = (builder.build()?, Arc::default());
     let prefix = Path::parse(prefix).map_err(io::Error::other)?;
     let place = format!("s3://{name}/{prefix}").trim_end_matches('/').into();
-    Storage::start(place, Bucket { store, summing, needs_sums, prefix }, deadline)
+    let bucket = Bucket { store, summing, needs_sums, prefix, silence: Duration::MAX };
+    Storage::start(place, bucket, deadline)
 }
 
 fn settings(variables: impl IntoIterator<Item = (String, String)>) -> io::Result<AmazonS3Builder> {
@@ -131,6 +136,29 @@ impl Bucket {
     fn path(&self, name: &str) -> Path {
         self.prefix.parts().chain(Path::from(name).parts()).collect()
     }
+
+    /// Dropping a request closes its connection, so the next try has another.
+    async fn hear<T>(&self, answer: impl Future<Output = T>) -> io::Result<T> {
+        let silent = |_| io::Error::new(ErrorKind::TimedOut, Silence(self.silence));
+        tokio::time::timeout(self.silence, answer).await.map_err(silent)
+    }
+
+    /// It may take any time, while its bytes keep coming.
+    async fn download(&self, path: &Path, range: Range<u64>) -> io::Result<Result<Bytes, Error>> {
+        let options = GetOptions::new().with_range(Some(range));
+        let (mut bytes, mut chunks) = match self.hear(self.store.get_opts(path, options)).await? {
+            Ok(it) => {
+                (Vec::with_capacity((it.range.end - it.range.start) as usize), it.into_stream())
+            }
+            Err(error) => return Ok(Err(error)),
+        };
+        loop {
+            match self.hear(chunks.try_next()).await? {
+                Ok(Some(chunk)) => bytes.extend_from_slice(&chunk),
+                end => return Ok(end.map(|_| bytes.into())),
+            }
+        }
+    }
 }
 
 impl Backend for Bucket {
@@ -140,13 +168,17 @@ impl Backend for Bucket {
         error.kind() != ErrorKind::PermissionDenied
     }
 
+    fn impatient(&self, silence: Duration) -> Self {
+        Self { silence, ..self.clone() }
+    }
+
     async fn get(self, name: String, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let path = self.path(&name);
-        match self.store.get_range(&path, range.clone()).await {
+        match self.download(&path, range.clone()).await? {
             Ok(bytes) => Ok(Some(bytes)),
             Err(Error::NotFound { .. }) => Ok(None),
             // No error of its own says that the range starts past the end.
-            Err(error) => match self.store.head(&path).await {
+            Err(error) => match self.hear(self.store.head(&path)).await? {
                 Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
                 _ => Err(failure(error)),
             },
@@ -159,7 +191,8 @@ impl Backend for Bucket {
             let chunks = bytes.chunks(CHUNK_BYTES).map(|it| bytes.slice_ref(it)).collect();
             let is_summed = self.needs_sums.load(Relaxed);
             let store = if is_summed { &self.summing } else { &self.store };
-            let error = match store.put_opts(&self.path(&name), chunks, mode.clone().into()).await {
+            let path = self.path(&name);
+            let error = match self.hear(store.put_opts(&path, chunks, mode.clone().into())).await? {
                 Err(Error::AlreadyExists { .. }) if !replaces => return Ok(false),
                 Err(error) => failure(error),
                 Ok(_) => return Ok(true),
@@ -173,7 +206,8 @@ impl Backend for Bucket {
 
     async fn list(self, folder: String, of_folders: bool) -> io::Result<Vec<String>> {
         let folder = self.path(&folder);
-        let listed = self.store.list_with_delimiter(Some(&folder)).await.map_err(failure)?;
+        let listed =
+            self.hear(self.store.list_with_delimiter(Some(&folder))).await?.map_err(failure)?;
         let paths = match of_folders {
             true => listed.common_prefixes,
             false => listed.objects.into_iter().map(|it| it.location).collect(),
@@ -184,7 +218,7 @@ impl Backend for Bucket {
     }
 
     async fn delete(self, name: String) -> io::Result<()> {
-        match self.store.delete(&self.path(&name)).await {
+        match self.hear(self.store.delete(&self.path(&name))).await? {
             Err(Error::NotFound { .. }) => Ok(()),
             deleted => deleted.map_err(failure),
         }

@@ -1,7 +1,8 @@
 //! [`Objects`] in a folder or in S3-compatible storage. Opening either does no I/O on it.
 //!
 //! Calls run on the storage's own threads, so one that hangs holds its caller only until the deadline. One that
-//! fails in a way that may pass is made again. Whatever is not a clear answer is an error, and never "none".
+//! fails in a way that may pass is made again, and so is one on which a bucket falls silent. Whatever is not a clear
+//! answer is an error, and never "none".
 
 mod bucket;
 mod folder;
@@ -24,6 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::Objects;
+use crate::part::OBJECT_BYTES;
 
 /// Under way at once. Those that have outlived their deadline count, so a volume that hangs takes no more
 /// threads or memory than this.
@@ -37,6 +39,12 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)
 const BRIEF_PATIENCE: Duration = Duration::from_millis(250);
 /// A read is tried again for this part of its deadline, since another archive may have the object.
 const READ_PATIENCE_DIVISOR: u32 = 8;
+/// A first try may be silent for this part of the deadline, and each later one for twice as long.
+const SILENCE_DIVISOR: u32 = 8;
+/// But at least for this long. A server that is merely slow would otherwise never be heard out.
+const SILENCE_MIN: Duration = Duration::from_secs(2);
+/// Of a call's tries, so many are given up for silence. The next has all the time that is left.
+const SILENT_TRIES_MAX: u32 = 2;
 
 /// Calls to any folder that have outlived their deadline.
 static HUNG_CALLS: AtomicUsize = AtomicUsize::new(0);
@@ -67,6 +75,22 @@ trait Backend: Clone + Send + Sync + 'static {
     fn bound(&self) -> Option<Self> {
         None
     }
+
+    /// For a try that fails with [`Silence`] after so long. One in a folder cannot be called off.
+    fn impatient(&self, _silence: Duration) -> Self {
+        self.clone()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("no answer in {0:?}")]
+struct Silence(Duration);
+
+#[derive(Clone, Copy)]
+enum Access {
+    Read,
+    /// With how many bytes it sends.
+    Write(usize),
 }
 
 struct Storage<B> {
@@ -92,30 +116,43 @@ impl<B: Backend> Storage<B> {
         Ok(Arc::new(Self { backend, caller: caller.into() }))
     }
 
-    fn read<T: Send + 'static, F: Answer<T>>(&self, request: impl Fn(B) -> F) -> io::Result<T> {
-        self.call(self.caller.deadline / READ_PATIENCE_DIVISOR, request)
-    }
-
-    /// One that fails may cost a whole checkpoint.
-    fn write<T: Send + 'static, F: Answer<T>>(&self, request: impl Fn(B) -> F) -> io::Result<T> {
-        self.call(self.caller.deadline, request)
-    }
-
-    /// No try begins once `patience` has passed since the first failure.
+    /// No try begins once its patience has passed since the first failure.
     fn call<T: Send + 'static, F: Answer<T>>(
         &self,
-        patience: Duration,
+        access: Access,
         request: impl Fn(B) -> F,
     ) -> io::Result<T> {
-        let Caller { deadline, has_answered, .. } = &*self.caller;
+        let Caller { deadline, ref has_answered, .. } = *self.caller;
+        let (patience, sent) = match access {
+            Access::Read => (deadline / READ_PATIENCE_DIVISOR, 0),
+            // One that fails may cost a whole checkpoint.
+            Access::Write(bytes) => (deadline, bytes),
+        };
         let is_brief = B::IS_FOLDER || !has_answered.load(Relaxed);
         let patience = if is_brief { patience.min(BRIEF_PATIENCE) } else { patience };
-        let (end, mut first_failure, mut pause) = (Instant::now() + *deadline, None, PAUSES[0]);
+        // Nothing shows how far a put has come. So it is silent only once the slowest link would have carried it.
+        let sending = deadline.mul_f64(sent as f64 / OBJECT_BYTES as f64);
+        let (mut end, mut first_failure, mut pause) = (Instant::now() + deadline, None, PAUSES[0]);
+        let (mut silent_tries, first_silence) = (0, SILENCE_MIN.max(deadline / SILENCE_DIVISOR));
         loop {
-            let error = match self.try_once(end, request(self.backend.clone())) {
+            let may_end =
+                !B::IS_FOLDER && first_silence < deadline && silent_tries < SILENT_TRIES_MAX;
+            let silence = deadline.min(first_silence * (1 << silent_tries) + sending);
+            let backend = self.backend.impatient(if may_end { silence } else { Duration::MAX });
+            // A write's silent try costs it none of its time.
+            let more = if may_end && matches!(access, Access::Write(_)) {
+                silence
+            } else {
+                Duration::ZERO
+            };
+            let error = match self.try_once(end + more, request(backend)) {
                 Err(error) => error,
                 answer => return answer.inspect(|_| has_answered.store(true, Relaxed)),
             };
+            if error.get_ref().is_some_and(|it| it.is::<Silence>()) {
+                (end, first_failure, silent_tries) = (end + more, None, silent_tries + 1);
+                continue;
+            }
             let last = end.min(*first_failure.get_or_insert_with(Instant::now) + patience);
             if !B::may_pass(&error) || Instant::now() + pause >= last {
                 return Err(io::Error::new(error.kind(), format!("{self}: {error}")));
@@ -148,31 +185,32 @@ impl<B: Backend> Storage<B> {
 
 impl<B: Backend> Objects for Storage<B> {
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
-        self.read(|it| it.get(name.into(), range.clone()))
+        self.call(Access::Read, |it| it.get(name.into(), range.clone()))
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
-        self.write(|it| it.put(name.into(), bytes.clone(), false))
+        self.call(Access::Write(bytes.len()), |it| it.put(name.into(), bytes.clone(), false))
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.write(|it| it.put(name.into(), bytes.clone(), true)).map(drop)
+        self.call(Access::Write(bytes.len()), |it| it.put(name.into(), bytes.clone(), true))
+            .map(drop)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.read(|it| it.list(folder.into(), false))
+        self.call(Access::Read, |it| it.list(folder.into(), false))
     }
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.read(|it| it.list(folder.into(), true))
+        self.call(Access::Read, |it| it.list(folder.into(), true))
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.write(|it| it.delete(name.into()))
+        self.call(Access::Write(0), |it| it.delete(name.into()))
     }
 
     fn tidy(&self, folder: &str) -> io::Result<()> {
-        if B::IS_FOLDER { self.write(|it| it.tidy(folder.into())) } else { Ok(()) }
+        if B::IS_FOLDER { self.call(Access::Write(0), |it| it.tidy(folder.into())) } else { Ok(()) }
     }
 
     fn bound(&self) -> Option<Arc<dyn Objects>> {

@@ -19,8 +19,17 @@ const NEEDS_A_SUM: &str = "<Error><Code>InvalidRequest</Code><Message>Content-MD
     is required for Put Object requests with Object Lock parameters</Message></Error>";
 /// In place of a status: the connection is closed with the request unread.
 const RESET: u16 = 0;
+/// The connection stays open, and nothing comes.
+const SILENT: u16 = 1;
+/// The same after the head of a reply, and half of its body.
+const HALF: u16 = 2;
+/// The body comes a byte a second.
+const SLOW: u16 = 3;
+/// With this deadline a try may be silent for 2 s.
+const SHORT_DEADLINE: Duration = Duration::from_secs(16);
 
-/// A bucket on loopback that gives these replies in turn, and then the last for ever. It fails any `HEAD`.
+/// A bucket on loopback that gives these replies in turn, and then the last for ever. It fails any `HEAD`,
+/// and has no bulk delete.
 fn replying(replies: &[(u16, &str)], deadline: Duration) -> Arc<dyn Objects> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let variables = [
@@ -31,21 +40,36 @@ fn replying(replies: &[(u16, &str)], deadline: Duration) -> Arc<dyn Objects> {
     ];
     let mut left = Vec::from_iter(replies.iter().map(|it| (it.0, it.1.to_string())));
     thread::spawn(move || {
+        let mut held = Vec::new();
         for mut stream in listener.incoming().flatten() {
             let mut verb = [0; 4];
             let _ = stream.read_exact(&mut verb);
             let (status, body) = match &verb {
                 b"HEAD" => (500, String::new()),
+                b"POST" => (501, String::new()),
                 _ if left.len() > 1 => left.remove(0),
                 _ => left[0].clone(),
             };
-            if status != RESET {
+            let (length, last) = (body.len(), body.len().saturating_sub(1));
+            let head = format!(
+                "etag: 1\r\nconnection: close\r\ncontent-length: {length}\r\ncontent-range: bytes 0-{last}/{length}"
+            );
+            if status == HALF {
+                let _ = write!(stream, "HTTP/1.1 206 X\r\n{head}\r\n\r\n{}", &body[..length / 2]);
+            } else if status == SLOW {
+                let _ = write!(stream, "HTTP/1.1 206 X\r\n{head}\r\n\r\n");
+                for byte in body.bytes() {
+                    thread::sleep(Duration::from_secs(1));
+                    let _ = stream.write_all(&[byte]);
+                }
+            }
+            if [SILENT, HALF, SLOW].contains(&status) {
+                held.push(stream);
+            } else if status != RESET {
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 let lines = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
                 let has_sum = lines.iter().any(|it| it.starts_with("x-amz-checksum-"));
                 let status = if has_sum && body == NEEDS_A_SUM { 200 } else { status };
-                let head =
-                    format!("etag: 1\r\nconnection: close\r\ncontent-length: {}", body.len());
                 let _ = write!(stream, "HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
                 let _ = stream.read_to_end(&mut Vec::new());
             }
@@ -61,6 +85,41 @@ fn a_put_outlasts_resets_and_a_busy_server() {
     let objects = replying(&replies, DEADLINE);
     assert_eq!(objects.get("a", 0..1).unwrap(), None);
     assert!(objects.put_if_absent("a", "x".into()).unwrap());
+}
+
+#[test]
+fn a_write_outlasts_two_silent_tries() {
+    let after_silence = || replying(&[(SILENT, ""), (SILENT, ""), (200, "")], SHORT_DEADLINE);
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(after_silence().put_if_absent("a", "x".into()).unwrap()));
+        scope.spawn(|| after_silence().delete("a").unwrap());
+    });
+}
+
+#[test]
+fn a_put_of_a_whole_part_is_repeated_though_its_first_try_took_the_deadline() {
+    let objects = replying(&[(SILENT, ""), (200, "")], Duration::from_secs(8));
+    assert!(objects.put_if_absent("a", vec![0; 16 << 20].into()).unwrap());
+}
+
+#[test]
+fn a_read_outlasts_a_silence_before_its_reply_and_one_within() {
+    let listing = "<ListBucketResult></ListBucketResult>";
+    let objects = replying(&[(SILENT, ""), (200, listing)], SHORT_DEADLINE);
+    assert!(objects.list("a").unwrap().is_empty());
+    let objects = replying(&[(SILENT, ""), (HALF, "abcd"), (206, "abcd")], SHORT_DEADLINE);
+    assert_eq!(objects.get("a", 0..9).unwrap().unwrap(), "abcd");
+}
+
+#[test]
+fn a_slow_reply_is_no_silence() {
+    let objects = replying(&[(SLOW, "abcd"), (403, "")], SHORT_DEADLINE);
+    assert_eq!(objects.get("a", 0..9).unwrap().unwrap(), "abcd");
+}
+
+#[test]
+fn a_delete_needs_no_bulk_request() {
+    replying(&[(200, "")], DEADLINE).delete("a").unwrap();
 }
 
 #[test]
