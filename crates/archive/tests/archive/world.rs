@@ -250,6 +250,17 @@ impl World {
         self.truth[period as usize].1.iter().all(|(name, bytes)| get(name).as_ref() == Some(bytes))
     }
 
+    /// As a copy of one that the cluster has thinned.
+    fn has_thin(&self, store: usize, period: u64) -> bool {
+        let get = |name: &str| self.stores[store].get(name, 0..1 << 30).ok().flatten();
+        let has = |(name, bytes): (&String, &Bytes)| match name.rsplit_once('.') {
+            Some((stem, "blocks" | "index")) => get(&format!("{stem}.thin")).is_some(),
+            _ => get(name).as_ref() == Some(bytes),
+        };
+        self.state.archives().thinned().is_some_and(|it| period <= it.period)
+            && self.truth[period as usize].1.iter().all(has)
+    }
+
     /// Every archive that counts holds all that is ready beyond doubt, and no node has an alarm.
     pub fn is_settled(&mut self) -> bool {
         let counted = self.state.archives().iter().filter(|it| it.1.counts(self.state.nodes()));
@@ -424,7 +435,8 @@ impl World {
                 if job.task == Task::Add && matches!(outcome, Ok((_, None))) {
                     assert!(job.period < self.ready_periods);
                     // A second try, since one answer may be lost.
-                    let has = (0..2).any(|_| self.has(self.homes[&job.archive], job.period));
+                    let has = (0..2).any(|_| self.has(self.homes[&job.archive], job.period))
+                        || self.has_thin(self.homes[&job.archive], job.period);
                     let visits = self.visits.entry((job.archive, job.period)).or_default();
                     *visits.entry(id).or_default() |= has;
                 }
