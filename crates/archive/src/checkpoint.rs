@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use forewarn_block::Lattice;
 use forewarn_cluster::ClusterState;
-use forewarn_cluster::archives::{CheckpointId, Finding, Holding};
+use forewarn_cluster::archives::{CheckpointId, Checkpoints, Finding, Holding};
 use forewarn_types::tagged::{self, Raw};
 use forewarn_types::wire::{DecodeError, Reader, Wire};
 use forewarn_types::{Key, Position, Value};
@@ -86,7 +86,7 @@ impl From<CheckpointId> for Name {
 
 impl Checkpoint {
     /// A restore reads so many blocks before its checkpoint, at least.
-    pub const BLOCKS_BEFORE: u64 = 512;
+    pub const BLOCKS_BEFORE: u64 = Checkpoints::BLOCKS_BEFORE;
 
     /// Reads no entry.
     pub fn open(archive: &Archive, id: CheckpointId) -> Result<Self> {

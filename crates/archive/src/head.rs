@@ -19,7 +19,7 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, Beginning, CheckpointId, Holding, SealId};
 use forewarn_cluster::{Access, Decrees};
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{NodeId, Position, Version, tagged};
+use forewarn_types::{Position, Version, tagged};
 
 use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
 use crate::backup::gaps::{Gaps, Lack};
@@ -132,6 +132,26 @@ impl Head {
         self.marks.last().map(|it| it.at).unwrap_or_default()
     }
 
+    /// Every addition and removal. A node that is behind must undo neither.
+    fn knows_members_of(&self, other: &Self) -> bool {
+        let none = Decrees::default();
+        let [own, theirs] = [self, other].map(|it| it.notes.decrees.as_ref().unwrap_or(&none));
+        let is_known =
+            |id| own.members.iter().any(|it| it.contains(id)) || own.removed.contains(&id);
+        theirs.members.iter().flat_map(|it| it.ids()).all(is_known)
+            && theirs.removed.is_subset(&own.removed)
+    }
+
+    /// Indexes and members go back at a forced start, which an order of a later term ends.
+    fn knows_orders_of(&self, other: &Self) -> bool {
+        let last = |it: &Self| it.notes.decrees.as_ref().map(|it| it.last).unwrap_or_default();
+        let index = |it: &Self| it.notes.access.as_ref().map(|it| it.0);
+        last(self).term > last(other).term
+            || last(self) >= last(other)
+                && index(self) >= index(other)
+                && self.knows_members_of(other)
+    }
+
     /// It is read back, since older ones are deleted on its word, and a put that is repeated meets itself.
     pub fn write(&self, archive: &Archive, number: u64) -> Result<()> {
         let ([first, second], objects) = (paths(&archive.home, number), &archive.objects);
@@ -237,11 +257,9 @@ pub fn pin(
     let ordered = |it: &Head| it.notes.access.as_ref().map(|it| it.0);
     let gist =
         |it: &Head| (it.id, it.tip, it.checkpoints.clone(), it.notes.wrong_block, ordered(it));
-    // A node that is behind must not take a new member out again.
-    let names_members = |it: &Head| members(own).is_subset(&members(it));
     let is_current = |it: &Found| {
         it.damaged.is_none()
-            && it.head.as_ref().is_some_and(|it| gist(it) == gist(own) && names_members(it))
+            && it.head.as_ref().is_some_and(|it| gist(it) == gist(own) && it.knows_members_of(own))
     };
     let files = archive.objects.list(&format!("{}/heads", archive.home))?;
     let has_both = |number| COPIES.iter().all(|copy| files.contains(&format!("{number}.{copy}")));
@@ -270,6 +288,8 @@ pub fn pin(
     for (&other, Found { head, .. }) in found.range(..number) {
         let is_behind = |it: &Head| {
             (it.end().index, newest(it), ordered(it)) <= (own.end().index, newest(&own), ordered(&own))
+                // A node that is behind may reach further, by the tail of a checkpoint that has since been lost.
+                && own.knows_orders_of(it)
                 // A lost archive may turn up again, with blocks that were given up.
                 && (it.beginning == own.beginning || it.tip.is_none())
                 && (newest(it).is_none() || newest(&own).is_some())
@@ -284,10 +304,6 @@ pub fn pin(
         }
     }
     outcome
-}
-
-fn members(head: &Head) -> BTreeSet<NodeId> {
-    head.notes.decrees.iter().flat_map(|it| &it.members).flat_map(|it| it.ids()).collect()
 }
 
 /// Deletes a damaged head. `own` are checkpoints that a listing must show.

@@ -15,7 +15,9 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use forewarn_cluster::archives::{ArchiveId, Finding, Holding, Job, Keeping, LANES, Reach, Task};
+use forewarn_cluster::archives::{
+    ArchiveId, Archives, Finding, Holding, Job, Keeping, LANES, Reach, Task,
+};
 use forewarn_cluster::{ClusterState, Command};
 use forewarn_types::alarm::Alarm;
 use forewarn_types::{NodeId, alarm};
@@ -156,7 +158,7 @@ impl Retention {
             let (period, step) = (kept.periods, holding.lanes[lane].step);
             return Some(Job { archive, task: Task::Review, period, step });
         }
-        let first = roll.first_restorable(archive, view.state.archives().lost());
+        let first = roll.first_restorable(archive, view.state.archives());
         let job = next_job((archive, holding, first), lane, view, self.timing)?;
         let wait_ms = rank(self.id, holding, &job, view.leader)? * self.patience(lane, view);
         (self.places[place].lanes[lane].due?.1 + wait_ms <= view.now_ms).then_some(job)
@@ -190,7 +192,17 @@ impl Retention {
     pub fn see(&mut self, place: usize, token: u64, view: &View) -> Result<Option<u64>, String> {
         let place = &mut self.places[place];
         let Some(held) = place.holding(view) else { return Ok(None) };
-        place.roll.see(held, token).map(Some)
+        let left = place.roll.see(held, token)?;
+        match view.base_block > 0 && !view.state.archives().can_restore(held.1) {
+            true => Err("its volume has no checkpoint yet, and cannot be restored".into()),
+            false => Ok(Some(left)),
+        }
+    }
+
+    /// The first block from whose checkpoint that archive could be restored, or 0.
+    pub fn first_restorable(&self, archive: ArchiveId, state: &Archives) -> u64 {
+        let each = self.places.iter().map(|it| it.roll.first_restorable(archive, state));
+        each.fold(state.first_restorable(), u64::max)
     }
 
     /// The oldest period that was absent from a place, until all have been found there since.
@@ -353,14 +365,22 @@ impl Retention {
                 unthinned
                     .because(format!("another history there needs them. Move or delete {head}"))
             }));
-            let first = place.roll.first_restorable(archive, view.state.archives().lost());
-            if first > 0 && holding.counts(nodes) && !holding.has_checkpoint_from(first) {
+            let first = place.roll.first_restorable(archive, view.state.archives());
+            // Until then the archive that it replaces, or another node's volume, must stay.
+            let is_relied_on = view.base_block > 0 && !holding.is_inherited;
+            if (first > 0 || is_relied_on)
+                && holding.counts(nodes)
+                && !holding.has_checkpoint_from(first)
+            {
                 let useless =
                     alarm!(ArchiveBehind, "archive {} cannot be restored from yet", number);
-                all.push(useless.because(format!(
-                    "after its lost period it needs a checkpoint of block {first} or later, which the nodes make \
-                     once the chain is that long"
-                )));
+                all.push(useless.because(match first > view.checked_block {
+                    true => format!(
+                        "after its lost period it needs a checkpoint of block {first} or later, which the nodes make \
+                         once the chain is that long"
+                    ),
+                    false => "it needs a checkpoint, which the nodes make by themselves".into(),
+                }));
             }
             // Every node that may be down has had its turn.
             let turns = nodes.voters.majority() as u64;
@@ -403,7 +423,7 @@ impl Retention {
                 place.lost_head.1 = view.now_ms + self.timing.patience;
             }
             let Some((archive, holding)) = place.holding(view) else { continue };
-            let first = place.roll.first_restorable(archive, view.state.archives().lost());
+            let first = place.roll.first_restorable(archive, view.state.archives());
             for (lane, watch) in place.lanes.iter_mut().enumerate() {
                 let step = holding.lanes[lane].step;
                 let job = next_job((archive, holding, first), lane, view, self.timing);
@@ -464,7 +484,7 @@ fn next_job(
         let work = holding.summaries.next(holding.periods());
         return work.map(|_| job(Task::Summarise, holding.summaries.batches));
     } else if lane == Task::Make.lane() {
-        // A node trims without one, and each would carry some of the backlog as its tail.
+        // Each would carry some of the backlog as its tail, and one that cannot is of no use until the end.
         let waits =
             holding.owner().is_some() && view.ready_periods > holding.periods() + BEHIND_MAX;
         return checkpoint_task(holding, first, view, timing)

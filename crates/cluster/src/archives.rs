@@ -296,7 +296,7 @@ impl Holding {
         is_majority(nodes, |id| self.nodes.get(id) == Some(&Keeping::Durable))
     }
 
-    /// Whether a cluster could be restored from it alone.
+    /// One that its periods reach. See [`Archives::can_restore`].
     pub fn has_checkpoint(&self) -> bool {
         self.has_checkpoint_from(0)
     }

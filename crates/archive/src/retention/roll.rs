@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use forewarn_cluster::archives::{ArchiveId, CheckpointId, Holding, SealId};
+use forewarn_cluster::archives::{ArchiveId, Archives, CheckpointId, Holding, SealId};
 
 use super::Timing;
 use crate::{Absent, Checkpoint, Result, RollCall};
@@ -72,9 +72,10 @@ impl Roll {
     }
 
     /// The first block whose checkpoint a restore could begin with, or 0.
-    pub fn first_restorable(&self, archive: ArchiveId, lost: &[u64]) -> u64 {
+    pub fn first_restorable(&self, archive: ArchiveId, state: &Archives) -> u64 {
+        let lost = state.lost();
         let gap = self.gap.filter(|it| self.archive == Some(archive) && lost.contains(&it.period));
-        gap.map_or(0, |it| it.last_block + Checkpoint::BLOCKS_BEFORE)
+        gap.map_or(0, |it| it.last_block + Checkpoint::BLOCKS_BEFORE).max(state.first_restorable())
     }
 
     pub fn next(

@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use forewarn_archive::testing::Chain;
 use forewarn_archive::{Checkpoint, Notes, Result, Saved};
-use forewarn_cluster::archives::Holding;
+use forewarn_cluster::archives::{CheckpointId, Holding};
 use forewarn_cluster::{Command, Decrees, Order, Orderer};
-use forewarn_types::{Member, Members, NodeId, Payload};
+use forewarn_types::{LogId, Member, Members, NodeId, Payload};
 
 use crate::world::{CLUSTER, TIMING, World};
 
@@ -176,7 +176,6 @@ fn a_snapshots_head_whose_tail_lies_in_a_lost_period_is_no_other_history() {
 
 /// A forced start waits for every member that the heads name, and do not know as removed.
 #[test]
-#[should_panic(expected = "known bug former-member")]
 fn a_head_learns_of_a_members_removal_with_no_new_period_or_order() {
     let (mut world, _) = World::in_memory(1, 5, (1, true), Chain::new(3, 3, 10));
     world.pins = true;
@@ -197,5 +196,68 @@ fn a_head_learns_of_a_members_removal_with_no_new_period_or_order() {
     assert_eq!(asked_after(5, &[]), [0, 1, 2, 3, 4]);
     assert_eq!(asked_after(6, &[]), [0, 1, 2, 3, 4, 5]);
     assert_eq!(asked_after(5, &[]), [0, 1, 2, 3, 4, 5], "a node that is behind took a member out");
-    assert_eq!(asked_after(5, &[5]), [0, 1, 2, 3, 4], "known bug former-member");
+    assert_eq!(asked_after(5, &[5]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_head_that_reaches_further_by_a_lost_checkpoint_deletes_none_that_knows_more() {
+    for (order, members) in [(9, 5), (1, 6)] {
+        let (mut world, stores) = World::in_memory(1, 5, (1, true), Chain::new(6, 3, 10));
+        (world.ready_periods, world.unsealed) = (3, 2);
+        world.run_until(|it| it.state.archives().iter().any(|it| it.1.has_checkpoint()));
+        world.run_until(|it| it.safe_periods() == 3);
+        stores[0].shelf().objects.retain(|name, _| !name.contains("/heads/"));
+        let archive = &world.nodes[0].archives()[0];
+        let lagging = world.state.archives().get(&archive.id()).unwrap();
+        let current = Holding { checkpoints: Default::default(), ..lagging.clone() };
+        for (holding, index, count) in [(&current, order, members), (lagging, 1, 5)] {
+            let mut decrees = world.state.decrees(LogId { term: 1, index });
+            decrees.members =
+                Some(Members((0..count).map(|id| Member::new(id, "h:1".into())).collect()));
+            let (access, decrees) = (Some((index, Default::default())), Some(decrees));
+            let notes = Notes { access, decrees, ..Notes::default() };
+            forewarn_archive::pin(archive, holding, &*world.chain, notes).unwrap();
+        }
+        let [Ok(only)] = &histories(&world, 0)[..] else { panic!("there is not just one") };
+        let decrees = only.notes().decrees.as_ref().unwrap();
+        assert_eq!(only.end().block, 11);
+        assert_eq!(
+            (decrees.last.index, decrees.staying_members().0.len()),
+            (order, members.into())
+        );
+    }
+}
+
+#[test]
+fn an_archive_that_returns_after_thinning_is_not_relied_on_for_its_old_checkpoint() {
+    let (mut world, stores) = World::in_memory(1, 5, (2, true), Chain::new(80, 20, 10));
+    (world.pins, world.ready_periods) = (true, 2);
+    world.run_until(|it| it.is_settled() && gives_all(it, 0) && gives_all(it, 1));
+    let id = world.nodes[0].archives()[0].id();
+    stores[0].shelf().is_away = true;
+    world.ready_periods = 80;
+    world.run_until(|it| it.safe_periods() == 80);
+    world.entries += 1;
+    let order = Order { by: Orderer::Operator, at_ms: 0, command: Command::DropWriteSets(600) };
+    Rc::make_mut(&mut world.state).apply(world.entries, &order).unwrap();
+    world.run_until(|it| it.state.archives().thinned().is_some_and(|it| it.last_block == 600));
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = 80);
+
+    // No new checkpoint can be confirmed meanwhile.
+    (world.unchecked, stores[0].shelf().is_away) = (1, false);
+    world.run_until(|it| it.state.archives().get(&id).unwrap().periods() == 80);
+    stores[1].shelf().is_away = true;
+    world.run_until(|it| it.state.archives().iter().any(|it| it.1.nodes.is_empty()));
+    let safe_block = |it: &World| it.state.archives().safe_block(it.state.nodes());
+    let can_be_restored = |it: &World| {
+        histories(it, 0).into_iter().flatten().any(|saved| {
+            let after = |it: &CheckpointId| saved.entries_after(it.block).all(|it| it.is_ok());
+            saved.end().block == it.head() && saved.checkpoints().iter().any(after)
+        })
+    };
+    assert_eq!((can_be_restored(&world), safe_block(&world)), (false, 0));
+    world.unchecked = 0;
+    world.run_until(|it| safe_block(it) == it.head());
+    world.run_for(TIMING.patience);
+    assert!(can_be_restored(&world));
 }

@@ -69,6 +69,41 @@ fn a_node_drops_only_what_its_own_volume_holds_and_volumes_repair_each_other() {
     (0..30).for_each(storm);
 }
 
+fn can_be_restored(world: &World, store: usize) -> bool {
+    let archive = world.nodes[store].archives().pop();
+    archive
+        .and_then(|it| world.state.archives().get(&it.id()))
+        .is_some_and(|it| it.has_checkpoint())
+}
+
+#[test]
+fn a_node_drops_nothing_until_its_volume_can_be_restored() {
+    let (mut world, _) = World::with_volumes(1, 4, Chain::new(60, 3, 20));
+    world.run_until(|it| {
+        assert!((0..4).all(|at| cover(it, at).safe == 0 || can_be_restored(it, at)));
+        (0..4).all(|at| cover(it, at).safe == it.head())
+    });
+}
+
+/// An operator who replaces the volumes in turn waits for the alarms, and `remove-node` for [`World::see`].
+#[test]
+fn a_volume_that_is_filled_again_counts_only_once_it_can_be_restored() {
+    let (mut world, stores) = World::with_volumes(1, 4, Chain::new(PERIODS, 3, 20));
+    world.run_until(is_whole);
+    world.nodes.iter_mut().for_each(|it| it.log.first_period = PERIODS);
+    // Its checkpoint cannot be confirmed meanwhile.
+    world.unchecked = 1;
+    stores[0].shelf().objects.clear();
+    world.run_until(|it| !can_be_restored(it, 0));
+    world.run_until(|it| cover(it, 0).held == it.head());
+    world.run_for(TIMING.patience);
+    assert!(!can_be_restored(&world, 0) && world.alarms().contains(&Code::ArchiveBehind));
+    assert!(world.see(0, 1).unwrap_err().contains("no checkpoint"));
+    world.unchecked = 0;
+    world.run_until(is_whole);
+    assert!(can_be_restored(&world, 0) && world.see(0, 1).is_ok());
+}
+
 #[test]
 fn a_copy_of_another_nodes_volume_lets_neither_drop_anything() {
     let (mut world, stores) = World::with_volumes(1, 4, Chain::new(PERIODS, 3, 20));

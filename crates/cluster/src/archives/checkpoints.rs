@@ -44,6 +44,9 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
+    /// A restore reads so many blocks before its checkpoint, at least.
+    pub const BLOCKS_BEFORE: u64 = 512;
+
     /// Those that count, the newest first.
     pub fn kept(&self) -> impl Iterator<Item = CheckpointId> + use<> {
         self.newest.into_iter().chain(self.older)

@@ -2,7 +2,7 @@
 
 use forewarn_types::NodeId;
 
-use super::{ArchiveId, Archives, Holding, Keeping, SealId, Summaries};
+use super::{ArchiveId, Archives, Checkpoints, Holding, Keeping, SealId, Summaries};
 use crate::Nodes;
 
 /// How far archives stand in for one node's log. Each is a last block, or 0. Blocks whose loss is
@@ -22,16 +22,32 @@ impl Holding {
         self.tip.map_or(0, |tip| tip.last_block)
     }
 
-    fn last_block_if_sound(&self) -> u64 {
+    pub fn last_block_if_sound(&self) -> u64 {
         if self.suspects.is_empty() { self.last_block() } else { 0 }
     }
 }
 
 impl Archives {
-    /// The last block of the [safe periods](Self::safe_periods), or 0. An archive counts only if it could
-    /// give the state there too, and so has a checkpoint, and only while none of its periods is in doubt.
+    /// The first block whose checkpoint is of use, or 0. A restore applies the write sets after it, and an archive that
+    /// was away gets the thin periods without them.
+    pub fn first_restorable(&self) -> u64 {
+        self.thinned.map_or(0, |it| it.last_block + Checkpoints::BLOCKS_BEFORE)
+    }
+
+    /// Whether a cluster could be restored from that archive alone, up to its last period.
+    pub fn can_restore(&self, holding: &Holding) -> bool {
+        holding.has_checkpoint_from(self.first_restorable())
+    }
+
+    /// The last block that may leave a log for that archive, whether shared or a volume, or 0. It must be able to give
+    /// the state there too, and none of its periods may be in doubt.
+    fn stands_in_through(&self, holding: &Holding) -> u64 {
+        if self.can_restore(holding) { holding.last_block_if_sound() } else { 0 }
+    }
+
+    /// The last block of the [safe periods](Self::safe_periods) that could be restored, or 0.
     pub fn safe_block(&self, nodes: &Nodes) -> u64 {
-        self.held_twice(nodes, |it| if it.has_checkpoint() { it.last_block_if_sound() } else { 0 })
+        self.held_twice(nodes, |it| self.stands_in_through(it))
     }
 
     /// For one node's own use: the same, and an archive of which the log knows nothing.
@@ -81,7 +97,7 @@ impl Archives {
             // Its volume is away, and its own disk may have no room for history.
             (Some(Keeping::Own), None) => (0, last_block(true), 0),
             (Some(Keeping::Own), Some(own)) => {
-                (own.last_block_if_sound(), offered, own.last_block())
+                (self.stands_in_through(own), offered, own.last_block())
             }
             _ => (self.safe_block(nodes), offered, last_block(false)),
         };

@@ -218,6 +218,12 @@ impl Formers {
         !self.linked.lock().is_empty()
     }
 
+    /// The first block of the last segment that 0.4.0 has moved to the present volume, or 0.
+    pub fn moved_through(&self) -> u64 {
+        let linked = self.linked.lock().clone();
+        linked.iter().filter(|it| self.is_present(it.0)).map(|it| it.1.block + 1).max().unwrap_or(0)
+    }
+
     /// Forgets each folder whose last link has been replaced by a copy. They are copied oldest first.
     pub fn look_at_links(&self, log: &LogReader) {
         let mut left = self.linked.lock().clone();

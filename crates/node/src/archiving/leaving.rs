@@ -175,7 +175,10 @@ impl Archiver {
         let mut own = own.filter(|it| it.1.counts(state.nodes()));
         if let Some((&archive, holding)) = own.find(|it| holds(base, it.1.last_block())) {
             // Until then only the former one can be restored from.
-            if holding.tip.is_some() && !holding.has_checkpoint() {
+            let first = self.machine.lock().first_restorable(archive, state.archives());
+            let is_outdone = !holding.has_checkpoint_from(first)
+                && state.archives().iter().any(|it| it.1.has_checkpoint_from(first));
+            if holding.tip.is_some() && (is_outdone || !state.archives().can_restore(holding)) {
                 return;
             }
             let read = periods_read.entry(archive).or_default();
@@ -232,9 +235,15 @@ impl Archiver {
         let is_logged = |it: &Reached| logged.contains_key(&it.for_jobs.id());
         let is_current = self.is_current()
             && self.reached.lock().iter().all(|it| it.as_ref().is_some_and(is_logged));
-        let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), 0);
         let annexed = self.annex.last_block(state.archives());
-        let safe = self.upkeep.keeping().map_or(annexed, |_| cover.safe);
+        let safe = match self.upkeep.keeping() {
+            None => annexed,
+            // These blocks have left the log already.
+            Some(Keeping::Own) => {
+                state.archives().volume_of(self.id).map_or(0, Holding::last_block_if_sound)
+            }
+            Some(_) => state.archives().safe_block(state.nodes()),
+        };
         Some(self.own.log.base()).filter(|it| is_current && holds(*it, safe.max(given_up)))
     }
 }

@@ -366,7 +366,10 @@ impl Archived for Archiver {
         let annexed = self.annex.last_block(state.archives());
         let former = self.formers.last_block(state.archives()).max(annexed);
         let cover = state.archives().cover(state.nodes(), self.id, self.upkeep.keeping(), former);
-        Cover { stored: cover.stored.max(annexed), ..cover }
+        // Those left the node's disk long ago. To wait for a checkpoint would take the volume's room twice.
+        let own = state.archives().volume_of(self.id).filter(|_| self.volume.is_some());
+        let moved = own.map_or(0, |it| it.last_block_if_sound().min(self.formers.moved_through()));
+        Cover { safe: cover.safe.max(moved), stored: cover.stored.max(annexed), ..cover }
     }
 
     fn why_never_safe(&self) -> Option<&'static str> {

@@ -93,7 +93,7 @@ impl Pins {
 fn is_heeded(all: &Archives, node: NodeId, may_have_other_key: bool) -> bool {
     let thin = all.thinned().map(|it| it.period);
     let has_head = |it: &&Holding| {
-        it.has_checkpoint() || !may_have_other_key && it.tip.map(|it| it.period) > thin
+        all.can_restore(it) || !may_have_other_key && it.tip.map(|it| it.period) > thin
     };
     // Each other volume needs its owner's word too.
     let speaks_for = |it: &Holding| {
