@@ -211,9 +211,12 @@ pub struct BackupNotes {
 }
 
 /// The last order that a node has seen in the heads of all its archives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivedOrder {
     pub index: u64,
+    /// The members and replicas that each head names. 0.6.0 does not say.
+    #[serde(default)]
+    pub nodes: Vec<Vec<NodeId>>,
     /// How many it shares with others. None, if it has a volume of its own.
     pub shared: usize,
 }

@@ -86,9 +86,10 @@ pub struct ReplaceArgs {
 
 pub fn add(AddArgs { new, replica }: &AddArgs) -> Result<()> {
     let mut cluster = Cluster::open(&new.cluster)?;
-    join(&mut cluster, new, None, *replica)?;
+    let host = join(&mut cluster, new, None, *replica)?;
     if !new.create_only {
         cluster.print_layout();
+        cluster.await_archives_of(host.id)?;
     }
     Ok(())
 }
@@ -133,7 +134,9 @@ pub fn replace(ReplaceArgs { id, new, ignore_sites, drain }: &ReplaceArgs) -> Re
             .check(Stake::Node { old: *id, new: host.id }, &[])
             .map_err(|it| Declined::ForNow(it.to_string()))?)
     })?;
-    dismiss(&mut cluster, *id, drain, false, None)
+    dismiss(&mut cluster, *id, drain, false, None)?;
+    // Last, so that an archive which is away holds up no repair.
+    cluster.await_archives_of(host.id)
 }
 
 fn join(

@@ -48,7 +48,7 @@ pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()
     let host = cluster.host(*id)?.clone();
     if members.contains(*id) {
         print(format_args!("node {id} is a member"));
-        return Ok(());
+        return cluster.await_archives_of(*id);
     }
     ensure!(host.is_replica, "node {id} is no replica: finish its add-node, or remove-node it");
     let most = Members::VOTERS_MAX;
@@ -63,7 +63,8 @@ pub fn promote(PromoteArgs { cluster, id, lifetime }: &PromoteArgs) -> Result<()
     make_member(&mut cluster, &host, None).inspect_err(|_| {
         print(format_args!("node {id} serves nobody until this has been run again to its end"))
     })?;
-    cluster.follow_log(None).map(|_| cluster.print_layout())
+    cluster.follow_log(None).map(|_| cluster.print_layout())?;
+    cluster.await_archives_of(*id)
 }
 
 impl Cluster {

@@ -82,8 +82,8 @@ pub(crate) struct Archiver {
     machine: Mutex<Retention>,
     /// What is in each place.
     reached: Arc<Mutex<Vec<Option<Reached>>>>,
-    /// The last order that this node has seen in the head of each.
-    pinned: Mutex<Vec<u64>>,
+    /// The last order, and the members and replicas, that this node has seen in the head of each.
+    pinned: Mutex<Vec<(u64, Vec<NodeId>)>>,
     volume: Option<Volume>,
     mounts: Mounts,
     far: Arc<Far>,
@@ -145,7 +145,7 @@ impl Archiver {
             cluster: certificate_stamp(node.authority.as_bytes()),
             machine: Retention::new(id, places.len(), keeping, timing(upkeep)).into(),
             reached,
-            pinned: vec![0; places.len()].into(),
+            pinned: vec![Default::default(); places.len()].into(),
             volume,
             mounts: Mounts::of_archives(node.folder.dir()),
             far: node.site.far.clone(),

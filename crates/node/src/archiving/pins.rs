@@ -12,7 +12,7 @@ use forewarn_types::{Moment, NodeId};
 use super::Archiver;
 
 const INTERVAL: Duration = Duration::from_secs(20);
-/// After an order, whose command waits for the head, each other member looks this long after the one before.
+/// After an order or a new member, whose command waits for the head, each other member looks this long after the one before.
 const TURN: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -22,8 +22,8 @@ pub struct Pins {
     /// What the last try was for, with the halt, the last order and the members.
     tried: (Option<SealId>, Vec<CheckpointId>, Option<u64>, u64, Vec<NodeId>),
     due: Instant,
-    /// The last order that it has seen.
-    decree: u64,
+    /// The last order and the members that it has seen.
+    awaited: (u64, Vec<NodeId>),
 }
 
 impl Pins {
@@ -34,7 +34,7 @@ impl Pins {
             settings,
             tried: Default::default(),
             due: Instant::now() + INTERVAL,
-            decree: 0,
+            awaited: Default::default(),
         }
     }
 
@@ -53,10 +53,13 @@ impl Pins {
         };
         let wrong_block = archiver.auditor.wrong_block();
         let ordered = state.records().next_back().map_or(0, |it| it.stamp.index);
-        let (kept, members) = (holding.checkpoints.kept().collect(), state.nodes().ids().collect());
-        let wanted = (holding.tip, kept, wrong_block, ordered, members);
+        let (kept, members) =
+            (holding.checkpoints.kept().collect(), Vec::from_iter(state.nodes().ids()));
+        let wanted = (holding.tip, kept, wrong_block, ordered, members.clone());
         let writer = holding.owner().or(leader);
-        if std::mem::replace(&mut self.decree, state.last_decree()) != self.decree {
+        if std::mem::replace(&mut self.awaited, (state.last_decree(), members.clone()))
+            != self.awaited
+        {
             let turns = holding.nodes.range(..=self.id).count() as u32;
             self.due = self.due.min(Instant::now() + TURN * turns);
         }
@@ -81,7 +84,8 @@ impl Pins {
         if pinned.is_ok()
             && is_heeded(state.archives(), self.id, archiver.formers.may_have_other_key())
         {
-            archiver.pinned.lock()[place] = ordered;
+            archiver.pinned.lock()[place] =
+                (ordered, members.into_iter().chain(state.replicas().ids()).collect());
         }
         archiver.machine.lock().pinned(place, pinned);
     }
@@ -106,8 +110,9 @@ fn is_heeded(all: &Archives, node: NodeId, may_have_other_key: bool) -> bool {
 impl Archiver {
     /// `None` if this node has no archive.
     pub fn archived_order(&self) -> Option<ArchivedOrder> {
-        let index = self.pinned.lock().iter().copied().min()?;
-        Some(ArchivedOrder { shared: self.upkeep.shared_archives().len(), index })
+        let (indexes, nodes): (Vec<_>, _) = self.pinned.lock().iter().cloned().unzip();
+        let index = indexes.into_iter().min()?;
+        Some(ArchivedOrder { shared: self.upkeep.shared_archives().len(), index, nodes })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Orders that outlast the blocks around them.
 
+use std::time::Duration;
+
 use alloy_primitives::hex;
 use forewarn_admin::{Encoded, Request};
 use forewarn_cluster::ClusterState;
@@ -195,4 +197,24 @@ fn a_drop_of_write_sets_that_lies_past_damage_does_not_reach_the_new_clusters_bl
         (it.archive, it.archive_is_durable) = (vec![archive.clone().into()], true)
     });
     assert!(state(&started(new)).archives().is_whole());
+}
+
+#[test]
+fn a_node_is_not_confirmed_while_no_archive_names_it() {
+    let mut old = Old::start();
+    old.grow_until("forewarn_archive_safe_periods", 1);
+    old.await_head();
+    let (away, host) = (old.archive.with_extension("away"), old.devnet.host(5));
+    let add = format!("add-node --host {host}");
+    run(&old.devnet, &format!("{add} --create-only"));
+    old.devnet.start_node(5);
+    fs::rename(&old.archive, &away).unwrap();
+    let said = fails(&mut old.devnet.command(&Vec::from_iter(add.split(' '))));
+    assert!(said.contains("node 5 is added, but no archive names it"), "{said}");
+    fs::rename(&away, &old.archive).unwrap();
+    run(&old.devnet, &add);
+    (0..6).for_each(|id| old.devnet.end_node(id, Signal::KILL));
+    let objects = forewarn_archive::folder(&old.archive, Duration::from_secs(20)).unwrap();
+    let saved = forewarn_archive::Saved::find(&objects).unwrap().pop().unwrap().unwrap();
+    assert!(saved.notes().decrees.as_ref().unwrap().staying_members().contains(5));
 }
