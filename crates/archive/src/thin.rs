@@ -82,8 +82,8 @@ impl Archive {
 
 impl Saved {
     /// Notes that the cluster `heir` is restored from this history, to `block`. While that shows no head, this one
-    /// then frees no write sets. Returns the note's path, if any period is inherited. `objects` are this place, open
-    /// for writing. It makes no folder, since the nodes may run as another user.
+    /// then frees no write sets. Returns the note's name, if any period is inherited. `objects` are this place or
+    /// another archive of its cluster, open for writing. It makes no folder, since the nodes may run as another user.
     pub fn note_heir(
         &self,
         objects: &dyn Objects,
@@ -93,9 +93,13 @@ impl Saved {
         if self.periods_through(block)? <= self.beginning().period {
             return Ok(None);
         }
-        let path = format!("{}/{HEIR}{heir}", self.archive.home);
+        let home = &self.archive.home;
+        let path = format!("{home}/{HEIR}{heir}");
+        if !objects.folders("")?.iter().any(|it| **it == **home) {
+            return Err(Error::NotShown(format!("{objects}/{home}")));
+        }
         objects.replace(&path, "restored".into())?;
-        Ok(Some(format!("{objects}/{path}")))
+        Ok(Some(path))
     }
 }
 

@@ -218,12 +218,13 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
     let nodes = Vec::from_iter(members.ids().map(|id| draft.node(id)));
     let data = Vec::from_iter(nodes.iter().map(NodeFolder::data));
     data.iter().try_for_each(fs::create_dir_all)?;
+    let authority = Authority::generate()?;
     let is_new_chain = matches!(plan.origin, Origin::Genesis { .. });
     let (mut inherited, made_ms) = (None, Moment::now().wall_ms);
     let genesis = match plan.origin {
         Origin::Backup(backup) => {
             inherited.clone_from(&backup.settings);
-            unless_stopped(lock, &scratch, || backup.fill(&nodes, &members))?
+            unless_stopped(lock, &scratch, || backup.fill(&nodes, &members, &authority))?
         }
         Origin::Genesis { args, is_closed, sites } => {
             let commands = sites.commands(&members)?;
@@ -264,7 +265,6 @@ pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> 
         silenced: vec![],
         nodes: hosts,
     };
-    let authority = Authority::generate()?;
     let files = Checkpoint::read(&Folders::new(&data[0]).store)?.files;
     let state_bytes = files.iter().map(|(_, bytes)| bytes).sum();
     let (suited, mut sums_bytes_max) = (ByteSize(forewarn_state::cache_bytes_for(state_bytes)), 0);

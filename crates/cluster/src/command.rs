@@ -198,7 +198,7 @@ impl Command {
     /// Whether it holds in a cluster that is restored to a block before it.
     pub fn outlives_its_blocks(&self) -> bool {
         match self {
-            // Like any new cluster, it begins at its executable's newest version.
+            // The restore itself raises the version, as far as the old cluster had.
             Self::Announce(_) | Self::RaiseVersion(_) => false,
             Self::DisablePaths(_) | Self::AcknowledgePaths(_) => true,
             Self::NoteSweep(_) | Self::RevivePaths(_) | Self::EndForcedStart => false,

@@ -169,6 +169,10 @@ impl Authority {
         &self.certificate
     }
 
+    pub fn roots(&self) -> &Roots {
+        &self.roots
+    }
+
     /// `None` unless the cluster trusts it.
     pub fn anchor(&self) -> Option<Anchor> {
         self.roots.authorities().into_iter().find(|it| it.certificate == self.certificate)

@@ -10,7 +10,7 @@ use forewarn_archive::{Recorded, Saved};
 use forewarn_audit::{Archived, Progress, Record, Start};
 use forewarn_block::Escrow;
 use forewarn_cluster::archives::{Archives, Gaps, Inheritance};
-use forewarn_cluster::{Access, Command};
+use forewarn_cluster::{ClusterState, Command};
 use forewarn_config::Upkeep;
 use forewarn_disk::Disk;
 use forewarn_ledger::{Folders, Ledger};
@@ -47,8 +47,8 @@ pub struct Restore<'a> {
 }
 
 impl Restore<'_> {
-    /// Makes the `first` node's `data/`. Returns who may use the new cluster.
-    pub fn into_folder(self, first: &Path) -> Result<Access> {
+    /// Makes the `first` node's `data/`. Returns the new cluster's state.
+    pub fn into_folder(self, first: &Path) -> Result<ClusterState> {
         let (to, mut made) = (Folders::new(first), Err(anyhow!("the backup has no sound state")));
         for (nth, start) in self.record.starts(self.head, 0).into_iter().enumerate() {
             let Err(error) = &made else { break };
@@ -181,7 +181,7 @@ impl Restore<'_> {
     }
 
     /// Brings the state up to date, and ends the log with the entry that names the new members.
-    fn found(&self, data: &Path, mut writer: LogWriter, log: &LogReader) -> Result<Access> {
+    fn found(&self, data: &Path, mut writer: LogWriter, log: &LogReader) -> Result<ClusterState> {
         let (record, to, progress) = (self.record, Folders::new(data), &Progress::default());
         let has_genesis = log.base().index == 0 && record.states().first() == Some(&0);
         let is_copied = match has_genesis.then(|| record.copy_state(0, &to.genesis, progress)) {
@@ -212,7 +212,8 @@ impl Restore<'_> {
         };
         // A list that opened the term would pass for a founding.
         let restored = apply(vec![Payload::NoOp])?;
-        let carried = [orders::raising(&restored.state), later.kept.clone()].concat();
+        let last_version = self.archived.map_or(0, |it| it.saved.notes().version);
+        let carried = [orders::raising(&restored.state, last_version), later.kept.clone()].concat();
         let state = apply(carried)?.state;
         let noted = self.archived.and_then(|it| it.saved.notes().decrees.as_ref());
         let may_lose = self.may_lose_orders || self.archived.is_none();
@@ -232,7 +233,7 @@ impl Restore<'_> {
         let term = term.max(log.shape().last().term + 1);
         writer.set_term(term)?;
         writer.append(&entries(term, vec![Payload::Members(self.members.clone())]))?;
-        Ok(state.access().clone())
+        Ok(state)
     }
 
     /// `None` if the founding would leave the same without one.

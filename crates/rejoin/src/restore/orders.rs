@@ -7,7 +7,9 @@ use forewarn_block::Escrow;
 use forewarn_cluster::{ClusterState, Command, Decrees, Head, Order, Orderer};
 use forewarn_ledger::{Ledger, decode_block};
 use forewarn_types::wire::Wire;
-use forewarn_types::{Allowed, Entry, LogId, Moment, Payload, Position, SystemCall, Versions};
+use forewarn_types::{
+    Allowed, Entry, LogId, Moment, Payload, Position, SystemCall, Version, Versions,
+};
 
 use super::{RUN_AGAIN, is_outage};
 
@@ -133,9 +135,11 @@ impl Later {
     }
 }
 
-/// Brings the cluster to this executable's newest version, as `init` does. The old nodes will never run in it.
-pub fn raising(state: &ClusterState) -> Vec<Payload> {
+/// Brings the cluster to the `last` version that the old one had, so that an upgrade which was not finalized can still
+/// be undone. If this executable does not serve at that, there is no going back, and it takes the newest.
+pub fn raising(state: &ClusterState, last: Version) -> Vec<Payload> {
     let own = Versions::SUPPORTED;
+    let to = Some(last.max(state.version())).filter(|it| own.contains(*it)).unwrap_or(own.newest);
     let agree = |id| {
         let commands = state
             .leaves()
@@ -149,8 +153,8 @@ pub fn raising(state: &ClusterState) -> Vec<Payload> {
         .nodes()
         .ids()
         .flat_map(agree)
-        .chain([order(Orderer::Operator, Command::RaiseVersion(own.newest))]);
-    all.filter(|_| state.version() < own.newest).map(|it| Payload::Command(it.to_bytes())).collect()
+        .chain([order(Orderer::Operator, Command::RaiseVersion(to))]);
+    all.filter(|_| state.version() < to).map(|it| Payload::Command(it.to_bytes())).collect()
 }
 
 pub fn ordered(command: Command) -> Payload {
@@ -169,9 +173,25 @@ fn a_leave_at_the_restored_block_does_not_keep_the_version_down() {
     );
     state.set_nodes(forewarn_cluster::Nodes { founded_at: 1, voters });
     state.apply(2, &order(Orderer::Node(3), Command::TakeLeave(7, ids))).unwrap();
-    for (index, payload) in (3..).zip(raising(&state)) {
+    for (index, payload) in (3..).zip(raising(&state, 0)) {
         let Payload::Command(bytes) = payload else { panic!("it is no order") };
         state.apply(index, &Order::from_bytes(&bytes).unwrap()).unwrap();
     }
     assert_eq!(state.version(), Versions::SUPPORTED.newest);
+}
+
+#[test]
+fn a_restore_finalizes_no_upgrade_and_undoes_none() {
+    let restored = |at_block, last| {
+        let mut state = ClusterState::default();
+        state.apply(1, &order(Orderer::Operator, Command::RaiseVersion(at_block))).unwrap();
+        for (index, payload) in (2..).zip(raising(&state, last)) {
+            let Payload::Command(bytes) = payload else { panic!("it is no order") };
+            state.apply(index, &Order::from_bytes(&bytes).unwrap()).unwrap();
+        }
+        state.version()
+    };
+    let Versions { oldest, newest } = Versions::SUPPORTED;
+    assert_eq!([restored(oldest, oldest), restored(oldest, newest)], [oldest, newest]);
+    assert_eq!([restored(Versions::FIRST, oldest), restored(Versions::FIRST, 0)], [oldest, newest]);
 }

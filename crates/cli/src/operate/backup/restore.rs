@@ -1,19 +1,19 @@
-//! `forewarn restore`. The backup or the archive may be full or read-only.
+//! `forewarn restore`. A backup may be full or read-only. An archive gets a note of the new cluster.
+
+mod heritage;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use forewarn_archive::Saved;
 use forewarn_audit::{Archived, Record, Stopped};
 use forewarn_block::Genesis;
-use forewarn_config::{
-    FolderLock, Location, Logging, NodeConfig, NodeFolder, OperatorFolder, Upkeep,
-};
+use forewarn_config::{FolderLock, Location, Logging, NodeConfig, NodeFolder, Upkeep};
 use forewarn_disk::Disk;
-use forewarn_peers::Roots;
+use forewarn_peers::Authority;
 use forewarn_rejoin::{PathList, Restore};
-use forewarn_types::{Members, Versions, certificate_stamp};
+use forewarn_types::{Members, certificate_stamp};
 
+use self::heritage::Heritage;
 use super::place::{Choice, absolute, holds_nothing, location};
 use crate::check;
 use crate::operate::init::NewCluster;
@@ -43,6 +43,9 @@ pub struct RestoreArgs {
     /// Make the backup an archive of the new cluster, and leave its old blocks there. From an archive, they always stay
     #[arg(long)]
     as_archive: bool,
+    /// Leave no note in the archive. If the old cluster drops write sets there before the new one has them, the new one loses them too
+    #[arg(long)]
+    read_only: bool,
     #[command(flatten)]
     choice: Choice,
     #[command(flatten)]
@@ -165,8 +168,14 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         )),
         None => {}
     }
-    // The old cluster may run on, and drop write sets there before the new one starts.
-    let shared = stays.filter(|it| !it.is_backup() && former_volume.is_none());
+    let others = settings.iter().flat_map(|it| it.upkeep.shared_archives()).cloned().collect();
+    let heritage = (stays.filter(|it| !it.is_backup() && !args.read_only)).map(|saved| Heritage {
+        saved,
+        from: dir,
+        others,
+        key: &args.choice.key,
+        head,
+    });
     let (verifies, retirements) = (!args.no_verify || is_salvaged, source.retirements.as_deref());
     let restoration = Restoration {
         record,
@@ -174,32 +183,17 @@ pub fn restore(args: &RestoreArgs) -> Result<()> {
         stays: stays.is_some(),
         may_lose_orders: args.lose_later_orders,
         former_volume,
+        heritage,
         head,
         verifies,
         retirements,
         settings,
     };
     args.cluster.create(Origin::Backup(&restoration))?;
-    match shared.map_or(Ok(None), |it| note_heir(it, args, head)) {
-        Ok(None) => {}
-        Ok(Some(file)) => say(format_args!(
-            "{file} keeps the old write sets for the new cluster. Delete it if you never start that"
-        )),
-        Err(error) => say(format_args!(
-            "cannot write to {dir}: {error:#}. If the old cluster drops write sets there before the new one \
-             has started, the new one loses them too"
-        )),
-    }
     print(format_args!(
         "The new cluster goes on from block {head}. Its keys are new, so no old node can join it."
     ));
     Ok(())
-}
-
-fn note_heir(saved: &Saved, args: &RestoreArgs, head: u64) -> Result<Option<String>> {
-    let roots = Roots::load(&OperatorFolder::new(&args.cluster.dir).keys())?;
-    let heir = certificate_stamp(roots.cluster().as_bytes());
-    Ok(saved.note_heir(&*args.choice.key.open(&args.from)?, &heir, head)?)
 }
 
 /// A separate copy of the ledger must not write to them unasked. The next archive is as secret as they were.
@@ -259,6 +253,7 @@ pub struct Restoration<'a> {
     may_lose_orders: bool,
     /// An old node's own archive, from which the new nodes fill theirs.
     former_volume: Option<PathBuf>,
+    heritage: Option<Heritage<'a>>,
     head: u64,
     verifies: bool,
     retirements: Option<&'a [u8]>,
@@ -267,7 +262,23 @@ pub struct Restoration<'a> {
 
 impl Restoration<'_> {
     /// Makes the first node's `data/`, and what each keeps beside its own.
-    pub fn fill(&self, nodes: &[NodeFolder], members: &Members) -> Result<Genesis> {
+    pub fn fill(
+        &self,
+        nodes: &[NodeFolder],
+        members: &Members,
+        authority: &Authority,
+    ) -> Result<Genesis> {
+        let (heir, is_copied) = (
+            certificate_stamp(authority.roots().cluster().as_bytes()),
+            self.former_volume.is_some(),
+        );
+        match &self.heritage {
+            Some(it) => it.noted(&heir, is_copied, || self.copy(nodes, members)),
+            None => self.copy(nodes, members),
+        }
+    }
+
+    fn copy(&self, nodes: &[NodeFolder], members: &Members) -> Result<Genesis> {
         // The copy reports its progress to the log.
         start_logging(&Logging::default());
         let noted = self.retirements.map_or(Ok(None), forewarn_audit::inherit_retirements)?;
@@ -285,9 +296,9 @@ impl Restoration<'_> {
             verifies,
             check,
         };
-        let access = restore.into_folder(&nodes[0].data())?;
-        nodes.iter().try_for_each(|node| forewarn_node::access::save(node, &access))?;
-        nodes.iter().try_for_each(|node| node.raise_version(Versions::SUPPORTED.newest))?;
+        let state = restore.into_folder(&nodes[0].data())?;
+        nodes.iter().try_for_each(|node| forewarn_node::access::save(node, state.access()))?;
+        nodes.iter().try_for_each(|node| node.raise_version(state.version()))?;
         for (node, volume) in nodes.iter().zip(self.former_volume.iter().cycle()) {
             PathList(node.archive_folders_file())
                 .write(&Disk::plain(), &[volume.clone()].into())?;

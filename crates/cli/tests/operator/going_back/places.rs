@@ -142,3 +142,46 @@ fn a_restore_makes_no_folder_in_the_archive() {
     restored(&old.archive, "");
     assert_eq!(folders(), before);
 }
+
+fn notes_of_heirs(old: &Old, archive: &Path) -> usize {
+    let is_note = |it: &Path| it.file_name().unwrap().to_str().unwrap().starts_with("restored-");
+    files(&archive.join(old.tag()), Path::is_file).iter().filter(|it| is_note(it)).count()
+}
+
+#[test]
+fn a_restore_leaves_its_note_in_every_archive_or_fails() {
+    let mut old = Old::with(|it, scratch| {
+        fs::create_dir_all(scratch.join("second")).unwrap();
+        it.archive.push(scratch.join("second").into());
+    });
+    old.grow_until("forewarn_archive_periods", 2);
+    old.await_head();
+    old.devnet.stop();
+    let second = old.devnet.scratch().join("second");
+    let mut new = Devnet::unstarted();
+    let faults = read_faults::ReadFaults::new(&mut new);
+    faults.make_read_only(&old.archive);
+    let restore = |flags| {
+        let mut command = restoring(&new, &old.archive, flags);
+        command.envs(new.env.iter().copied());
+        command
+    };
+    let said = fails(&mut restore(""));
+    assert!(said.contains("add --read-only") && !new.node_dir(0).exists(), "{said}");
+    succeeds(&mut restore("--read-only"));
+    assert_eq!([&old.archive, &second].map(|it| notes_of_heirs(&old, it)), [0, 0]);
+
+    restored(&old.archive, "");
+    assert_eq!([&old.archive, &second].map(|it| notes_of_heirs(&old, it)), [1, 1]);
+}
+
+#[test]
+fn a_restore_from_a_volume_leaves_its_note_there() {
+    let mut old = Old::with(|it, _| it.archive_is_durable = false);
+    old.grow_until("forewarn_archive_safe_periods", 2);
+    old.archive = old.archive.join("node-0");
+    old.await_head();
+    old.devnet.stop();
+    restored(&old.archive, "");
+    assert_eq!(notes_of_heirs(&old, &old.archive), 1);
+}
