@@ -19,7 +19,7 @@ use bytes::Bytes;
 use forewarn_cluster::archives::{Ancestor, ArchiveId, Beginning, CheckpointId, Holding, SealId};
 use forewarn_cluster::{Access, Decrees};
 use forewarn_types::wire::DecodeError;
-use forewarn_types::{Position, Version, tagged};
+use forewarn_types::{LogId, Position, Version, tagged};
 
 use crate::archive::{BACKUP_HOME, OBJECT_BYTES_MAX};
 use crate::backup::gaps::{Gaps, Lack};
@@ -106,6 +106,9 @@ pub struct Notes {
     /// The same for all that operators have ordered.
     #[n(6)]
     pub decrees: Option<Decrees>,
+    /// The entry of `wrong_block`, whose number a forced start may give to another. 0.6.0 did not say.
+    #[n(7)]
+    pub wrong_entry: Option<LogId>,
 }
 
 /// What a number's two files hold.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use forewarn_admin::{Archived, Declined};
 use forewarn_archive::{Notes, Saved};
+use forewarn_log::LogReader;
 use forewarn_recovery::archive_id;
 use forewarn_replication::Force;
 use forewarn_types::{LogId, NodeId, Versions};
@@ -24,10 +25,11 @@ pub(crate) struct Reading {
     halts: Vec<Halt>,
 }
 
-/// A head names the block only by its number, which a forced start may give to a new one.
 #[derive(Clone, Copy)]
 struct Halt {
     block: u64,
+    /// Without it there is only the number, which another block may have in any log that lacks this one.
+    entry: Option<LogId>,
     /// The latest that the head shows.
     term: u64,
     /// From version 6 an order follows each forced start, so the head shows all that came before the halt.
@@ -39,9 +41,15 @@ impl Halt {
         let ordered = notes.decrees.as_ref().map(|it| it.last.term);
         Some(Self {
             block: notes.wrong_block?,
+            entry: notes.wrong_entry,
             term: end.term.max(ordered.unwrap_or(0)),
             shows_starts: ordered.is_some() && notes.version >= Versions::SIXTH,
         })
+    }
+
+    /// Whether a log that ends with the block `logged` has the wrong one, or may.
+    fn is_in(&self, logged: u64, contains: impl FnOnce(LogId) -> bool) -> bool {
+        self.entry.map_or(self.block <= logged, contains)
     }
 
     /// The first of a log's forced `starts` that is known to have come after the halt. If there is a leader, the
@@ -78,8 +86,12 @@ impl Node {
         let logged = replica.map_or(0, |it| it.log.end().block);
         let kept =
             reading.halts.iter().filter(|halt| !replica.is_some_and(|it| halt.is_given_up(it)));
-        if let Some(block) = kept.map(|it| it.block).min() {
-            if let Some(replica) = replica.filter(|_| block <= logged) {
+        if let Some(halt @ &Halt { block, .. }) =
+            kept.min_by_key(|it| (it.block, it.entry.is_none()))
+        {
+            if let Some(replica) =
+                replica.filter(|it| halt.is_in(logged, |id| it.log.shape().contains(id)))
+            {
                 replica.auditor.halt_for(block);
             } else if block <= end.block && is_fresh {
                 // It has yet to open its data, or restarts to copy that block.
@@ -106,6 +118,12 @@ impl Node {
     }
 }
 
+/// `None` if the log cannot say.
+pub(crate) fn entry_of(block: u64, log: &LogReader) -> Option<LogId> {
+    let (index, shape) = (log.index_of_block(block).ok()?, log.shape());
+    (index <= shape.last_index).then(|| shape.id_at(index))
+}
+
 fn failed(error: impl Display) -> Declined {
     Declined::ForNow(format!("cannot learn whether the archived chain was halted: {error}"))
 }
@@ -127,4 +145,13 @@ fn only_a_start_after_the_halt_can_have_given_up_its_block() {
     }
     assert_eq!(next(5, 1, false), None);
     assert_eq!(next(5, 1, true), Some(30));
+}
+
+#[test]
+fn a_log_that_ends_with_another_block_of_that_number_takes_no_halt() {
+    let at = |term, index| LogId { term, index };
+    let notes = Notes { wrong_block: Some(9), wrong_entry: Some(at(3, 12)), ..Notes::default() };
+    let halt = Halt::noted(&notes, Archived::default()).unwrap();
+    assert!(halt.is_in(9, |last| last == at(3, 12)));
+    assert!(!halt.is_in(9, |last| last == at(2, 12)));
 }

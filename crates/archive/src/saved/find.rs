@@ -94,7 +94,9 @@ impl Saved {
         };
         let halt = other.notes().wrong_block.filter(|_| !self.has_gone_on_from(other));
         let notes = &mut self.head.notes;
-        notes.wrong_block = notes.wrong_block.into_iter().chain(halt).min();
+        if halt.is_some_and(|halt| notes.wrong_block.is_none_or(|own| halt < own)) {
+            (notes.wrong_block, notes.wrong_entry) = (halt, other.notes().wrong_entry);
+        }
         let own = notes.decrees.as_ref().map(|it| (it.last, it.time_ms));
         let both = [notes.decrees.take(), other.notes().decrees.clone()];
         notes.decrees = Decrees::latest(both.into_iter().flatten());

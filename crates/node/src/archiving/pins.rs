@@ -73,6 +73,8 @@ impl Pins {
             settings,
             retirements,
             wrong_block,
+            wrong_entry: wrong_block
+                .and_then(|it| crate::archived_halt::entry_of(it, &archiver.own.log)),
             version,
             access,
             decrees: Some(crate::owed::decrees(&state, &archiver.own.ledger, &archiver.own.log)),

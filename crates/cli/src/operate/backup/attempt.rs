@@ -192,7 +192,15 @@ impl Backup<'_> {
         }
         let (version, at_ms) = (self.raise_version()?, Moment::now().wall_ms);
         Ok((
-            Notes { settings, retirements, wrong_block, version, at_ms, decrees, access: None },
+            Notes {
+                settings,
+                retirements,
+                wrong_block,
+                version,
+                at_ms,
+                decrees,
+                ..Notes::default()
+            },
             checks && wrong_block.is_none(),
         ))
     }

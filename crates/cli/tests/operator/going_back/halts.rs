@@ -52,7 +52,7 @@ fn halts_members_that_missed_it(wrong: fn(&[Value]) -> &Value) {
     }
     let objects = forewarn_archive::folder(archive, std::time::Duration::from_secs(20)).unwrap();
     eventually("a head has the halt", || {
-        forewarn_archive::Saved::find(&objects).ok()?.pop()?.ok()?.notes().wrong_block
+        forewarn_archive::Saved::find(&objects).ok()?.pop()?.ok()?.notes().wrong_entry
     });
     NODES.for_each(|id| devnet.end_node(id, Signal::KILL));
     for id in 0..3 {
