@@ -12,3 +12,11 @@ Status: fixed
 **Fix.** Only this test changes. 32 periods must be thin during payments, across several checkpoints. It still fills no more than 200, and the rest must then follow with no further payment. A second checker accepted this.
 
 **Cost.** None to the product.
+
+## The strict test again
+
+**Cause.** A period takes two jobs, and each waited for a tick of 100 ms to begin, and for another to be reported.
+
+**Fix.** A job's end now wakes the thread that reports it, and a lane that has just moved is looked at every 5 ms. The test is as it was before the easing.
+
+**Runs,** on four cores. By itself, the test failed on the earlier program and passed on this one, once each. Beside other tests it passed twice on this one, and once on the earlier, whose payments were slowed too.

@@ -176,6 +176,11 @@ impl Orders {
         let _ = self.waker.try_send(());
     }
 
+    /// Does the same, for an owner that a wish of these keeps alive.
+    pub fn waker(&self) -> mpsc::SyncSender<()> {
+        self.waker.clone()
+    }
+
     /// Asks each wish once, and returns why any is unmet.
     pub fn send_wishes(&self) -> Vec<String> {
         let state = self.ledger.cluster();

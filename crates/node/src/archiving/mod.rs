@@ -24,7 +24,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use annex::Annex;
@@ -57,6 +58,9 @@ use crate::Node;
 use crate::orders::Orders;
 
 const TICK: Duration = Duration::from_millis(100);
+/// A backlog is a chain of jobs, which each wait for the last one's report. So a lane that has moved is watched this
+/// closely, for a tick.
+const BUSY_TICK: Duration = Duration::from_millis(5);
 /// Bytes a second. A node that is slower than this is joined by the next.
 const SLOW_RATE: u64 = 10 << 20;
 const PATIENCE_MS_MIN: u64 = 10_000;
@@ -174,7 +178,10 @@ impl Archiver {
             archiver.repeat(move |own| own.call_roll(number))?;
             let mut pins = pins::Pins::new(&node.config);
             archiver.repeat(move |own| pins.keep_up(own, number))?;
-            (0..LANES).try_for_each(|lane| archiver.repeat(move |own| own.work(number, lane)))?;
+            for lane in 0..LANES {
+                let waker = orders.waker();
+                archiver.repeat(move |own| own.follow_lane(number, lane, &waker))?;
+            }
         }
         Ok(archiver)
     }
@@ -325,13 +332,35 @@ impl Archiver {
         }
     }
 
-    fn work(&self, place: usize, lane: usize) {
+    /// Returns once the lane has stood still for a tick.
+    fn follow_lane(&self, place: usize, lane: usize, reporter: &SyncSender<()>) {
+        let step = || {
+            let id = self.reached.lock()[place].as_ref()?.for_jobs.id();
+            Some(self.own.ledger.cluster().archives().get(&id)?.lanes[lane].step)
+        };
+        let (mut seen, mut busy_until) = (step(), Instant::now());
+        loop {
+            let has_worked = self.work(place, lane);
+            if has_worked {
+                let _ = reporter.try_send(());
+            }
+            if std::mem::replace(&mut seen, step()) != seen || has_worked {
+                busy_until = Instant::now() + TICK;
+            } else if busy_until <= Instant::now() {
+                return;
+            }
+            thread::sleep(BUSY_TICK);
+        }
+    }
+
+    /// Whether there was a job.
+    fn work(&self, place: usize, lane: usize) -> bool {
         if !self.is_current() {
-            return;
+            return false;
         }
         let state = self.own.ledger.cluster();
         let Some(job) = self.ask(&state, |machine, view| machine.job(place, lane, view)) else {
-            return;
+            return false;
         };
         let rate = RefCell::new(Pace::new(self.upkeep.copy_rate.as_u64()));
         let visit = Visit {
@@ -352,6 +381,7 @@ impl Archiver {
             tracing::warn!(task = ?job.task, job.period, "archive {}: {error}", place + 1);
         }
         self.machine.lock().visited(place, job, outcome, Moment::now().steady_ms);
+        true
     }
 
     fn is_open(&self, job: &Job) -> bool {
