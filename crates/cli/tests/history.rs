@@ -318,23 +318,11 @@ fn thin(cluster: &mut Cluster, archive: &Path, periods: u64) {
     let through = number(&cluster.sent[8 * periods as usize + 4].1["blockNumber"]).to_string();
     succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
     cluster.pay(100);
-    assert!(fill_until_thin(cluster, periods), "the checkpoints never pass");
-    await_thin(archive, periods);
-}
-
-/// Whether that many are thin by the time that there are 200.
-fn fill_until_thin(cluster: &mut Cluster, periods: u64) -> bool {
     while cluster.metric(0, r#"forewarn_archive_thinned_periods{archive="1"}"#) < periods {
-        if cluster.periods >= 200 {
-            return false;
-        }
+        assert!(cluster.periods < 200, "the checkpoints never pass");
         cluster.fill(2);
         cluster.await_metric(0, "forewarn_archive_safe_periods", cluster.periods - 2);
     }
-    true
-}
-
-fn await_thin(archive: &Path, periods: u64) {
     eventually("they are thin", || objects(archive, periods - 1, "index").is_empty().then_some(()));
 }
 
@@ -346,11 +334,7 @@ fn an_annex_of_more_periods_than_a_search_asks_is_searched_once_the_archive_may_
     let through = cluster.metric(0, r#"forewarn_archive_last_block{archive="1"}"#).to_string();
     succeeds(&mut cluster.devnet.command(&["drop-write-sets", "--through", &through]));
     cluster.pay(500);
-    // Thinning goes on during payments, though it may be slower than these. The rest needs no more of them.
-    thin(&mut cluster, &archive, 32);
-    fill_until_thin(&mut cluster, 68);
-    cluster.await_metric(0, r#"forewarn_archive_thinned_periods{archive="1"}"#, 68);
-    await_thin(&archive, 68);
+    thin(&mut cluster, &archive, 68);
     cluster.answers.retain(|it| !["eth_getBalance", "debug_traceTransaction"].contains(&it.0.0));
     cluster.devnet.stop();
     let leave = |it: &mut Upkeep| (it.archive, it.archive_is_durable) = Default::default();

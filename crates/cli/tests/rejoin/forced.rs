@@ -149,9 +149,9 @@ fn a_forced_start_passes_an_old_entry_of_which_the_only_copy_is_damaged() {
     let (damaged, data) = (chain.head(), chain.data(holder));
     chain.grow(20, 32 << 10);
     chain.grow(300, 0);
+    chain.save_store(holder);
     lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     chain.devnet.end_node(holder, Signal::TERM);
-    chain.save_store(holder);
     let log = Log::read_only(&data.join("log"), Disk::cached().unwrap()).unwrap();
     let file = log.segment_path(log.index_of_block(damaged).unwrap());
     flip(&file, 20_000);

@@ -36,16 +36,10 @@ impl Chain {
         succeeds(copy.arg("-r").arg(self.data(from).join("store")).arg(self.data(id)));
     }
 
-    /// Makes a stopped node's store hold every receipted block. No stop saves it.
+    /// Has a running node save its store with every receipted block, as it does for a backup. No stop saves it.
     pub fn save_store(&self, id: u8) {
-        let (data, disk) = (self.data(id), Disk::cached().unwrap());
-        let log = Log::read_only(&data.join("log"), disk.clone()).unwrap();
-        let ledger =
-            forewarn_ledger::Ledger::open(&data, disk, log.clone(), Default::default()).unwrap();
-        for index in ledger.position().index + 1..=log.index_of_block(self.head()).unwrap() {
-            ledger.apply(&log.entries(index, 1).unwrap()[0], None).unwrap();
-        }
-        ledger.store().flush().unwrap();
+        let mut backup = self.devnet.command(&["backup", "--no-verify", "--node", &id.to_string()]);
+        succeeds(backup.arg("--to").arg(self.devnet.scratch().join("saved")));
     }
 
     fn saved_block(&self, id: u8) -> u64 {
@@ -76,9 +70,9 @@ fn with_one_holder(later_blocks: usize) -> (Chain, [u8; 3], [u8; 2], u64) {
     let damaged = chain.begin_segment();
     chain.grow(later_blocks, 0);
     chain.grow(16, 32 << 10);
+    chain.save_store(holder);
     lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     chain.devnet.end_node(holder, Signal::TERM);
-    chain.save_store(holder);
     (chain, [holder, one, other], lost, damaged)
 }
 
@@ -150,9 +144,9 @@ fn the_advice_for_a_hole_in_the_last_segment_keeps_the_blocks_before_it() {
     chain.grow(10, 0);
     let damaged = chain.head();
     chain.grow(10, 0);
+    chain.save_store(holder);
     lost.into_iter().for_each(|id| chain.devnet.end_node(id, Signal::KILL));
     chain.devnet.end_node(holder, Signal::TERM);
-    chain.save_store(holder);
     chain.spoil_block(holder, damaged);
     [holder, one, other].into_iter().for_each(|id| chain.devnet.start_node(id));
     let said = eventually("it has advice", || {

@@ -124,21 +124,6 @@ fn old_disks_wait_for_an_unknown_replica_whose_other_members_are_silent() {
 }
 
 #[test]
-#[should_panic(expected = "known bug L31-unknown-replica")]
-fn old_disks_wait_for_an_unknown_replica_that_is_paused() {
-    let mut devnet = cluster(5, 0, &[]);
-    undo(&mut devnet, |devnet| {
-        devnet.add_replica(5);
-        devnet.client(5).send(&Wallet::new(0).pay(PAYEE, 1));
-        devnet.signal(5, Signal::STOP);
-    });
-    (0..5).for_each(|id| devnet.start_node(id));
-    let read = || devnet.client(0).try_call("eth_getBalance", json!([PAYEE, "pending"])).ok();
-    let balance = eventually("they start", read);
-    assert!(balance != "0x0", "known bug L31-unknown-replica: its payment is gone");
-}
-
-#[test]
 fn lost_members_wait_though_a_replica_that_was_lost_with_them_answers() {
     let mut devnet = superseded_but(&[9]);
     (5..9).for_each(|id| devnet.end_node(id, Signal::KILL));

@@ -74,13 +74,21 @@ impl Archives {
 #[should_panic(expected = "known bug H26-long-gap")]
 fn an_archive_that_has_gone_back_by_over_a_thousand_periods_goes_on() {
     let seal = |period| SealId { period, last_block: period + 1, digest: [0; 32] };
-    let build = |lost: u64| {
-        let holding = Holding { tip: Some(seal(2000)), ..Holding::default() };
-        let holdings = [(Default::default(), holding)].into();
+    // Up to ten years', at 20,000 payments a second.
+    for lost in [1024, 1025, 3_000_000] {
+        let holding = Holding { tip: Some(seal(lost + 9)), ..Holding::default() };
+        let mut all =
+            Archives { holdings: [(Default::default(), holding)].into(), ..Archives::default() };
         let after = forewarn_types::Position { index: lost + 1, block: lost + 1 };
-        let bridge = Bridge { from: seal(0), to: Beginning { period: lost + 1, after } };
-        Archives { holdings, ..Archives::default() }.build(bridge)
-    };
-    build(1024).unwrap();
-    assert_eq!(build(1025), Ok(()), "known bug H26-long-gap");
+        let built = all.build(Bridge { from: seal(0), to: Beginning { period: lost + 1, after } });
+        assert!(built.is_ok() || lost > Bridge::PERIODS_MAX, "{built:?}");
+        assert_eq!(built, Ok(()), "known bug H26-long-gap");
+        assert!(all.iter().all(|it| it.1.tip == Some(seal(0))));
+        assert_eq!(
+            [0, 1, lost, lost + 1].map(|it| all.bridge_over(it).is_some()),
+            [false, true, true, false]
+        );
+        // Every save of the store, and every head, carries what is lost.
+        assert!(minicbor::to_vec(&all).unwrap().len() < 16 << 10);
+    }
 }

@@ -86,11 +86,36 @@ fn a_hole_that_a_merge_has_copied_misleads_nobody_and_is_found() {
     assert_eq!(node.refusals(&model, 3000), 0);
 }
 
+fn is_answered_after(harm: impl FnOnce(&Shelf)) {
+    let (model, node, shelf) = grown(8, 150);
+    assert_eq!(node.refusals(&model, 300), 0);
+    harm(&shelf);
+    assert_eq!(node.refusals(&model, 300), 0, "known bug wide-search-needs-a-summary");
+}
+
+/// The state names summaries that the archive has since merged and deleted, as after snapshots of the nodes.
 #[test]
 #[should_panic(expected = "known bug wide-search-needs-a-summary")]
 fn a_search_of_over_64_old_periods_is_answered_while_their_summary_is_made_again() {
-    let (model, node, shelf) = grown(8, 150);
-    assert_eq!(node.refusals(&model, 300), 0);
-    shelf.shards.lock().clear();
-    assert_eq!(node.refusals(&model, 300), 0, "known bug wide-search-needs-a-summary");
+    is_answered_after(|it| it.shards.lock().clear());
+}
+
+#[test]
+#[should_panic(expected = "known bug wide-search-needs-a-summary")]
+fn a_search_of_over_64_old_periods_is_answered_though_one_shard_is_damaged() {
+    is_answered_after(|shelf| {
+        let (name, mut shards) = ((shelf.widest().periods, 0), shelf.shards.lock());
+        let rot = vec![0xaa; shards[&name].len()];
+        shards.insert(name, rot.into());
+    });
+}
+
+/// As after a restore from a backup with `--as-archive`.
+#[test]
+#[should_panic(expected = "known bug wide-search-needs-a-summary")]
+fn a_search_of_over_64_old_periods_is_answered_before_any_summary_is_made() {
+    is_answered_after(|shelf| {
+        *shelf.summaries.lock() = Summaries::default();
+        shelf.shards.lock().clear();
+    });
 }
