@@ -31,6 +31,9 @@ pub struct Bars {
     /// Every account that can have been given the right to send, while that is known and they are few.
     #[n(5)]
     senders: Option<BTreeSet<Raw<Address>>>,
+    /// From version 7 on: when each call in `taken` was ordered. Two histories may give a call the same number.
+    #[n(6)]
+    ordered_ms: Option<BTreeMap<u64, u64>>,
 }
 
 impl Bars {
@@ -56,6 +59,21 @@ impl Bars {
         }
         let numbers = BTreeSet::from_iter(self.taken.values());
         self.entries.retain(|number, _| numbers.contains(number));
+        self.ordered_ms.iter_mut().for_each(|it| it.retain(|number, _| numbers.contains(number)));
+    }
+
+    /// For the call that was noted last.
+    pub(crate) fn date(&mut self, number: u64, at_ms: u64) {
+        if self.entries.contains_key(&number) {
+            self.ordered_ms.get_or_insert_default().insert(number, at_ms);
+        }
+    }
+
+    /// Tells the call of that number from those of other histories, if it is dated.
+    fn name(&self, number: u64) -> (u64, Option<(u64, u64)>) {
+        let dated =
+            || Some((*self.entries.get(&number)?, *self.ordered_ms.as_ref()?.get(&number)?));
+        (number, dated())
     }
 
     fn note_senders(&mut self, call: &SystemCall) {
@@ -86,7 +104,7 @@ impl Bars {
     /// that a call was made, since those repeat after a forced start.
     pub(crate) fn owe_missed(&mut self, later: &Self) {
         for (key, number) in &later.taken {
-            if self.taken.get(key) != Some(number) {
+            if self.taken.get(key).map(|it| self.name(*it)) != Some(later.name(*number)) {
                 self.taken.insert(*key, OWED);
             }
         }

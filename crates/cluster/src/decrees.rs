@@ -10,6 +10,9 @@ use forewarn_types::{LogId, Members, NodeId, SystemCall, Version, Versions, tagg
 use crate::replicas::Replicas;
 use crate::{Access, Bars, ClusterState, Command, DisabledPaths, Head, Revision, Sites, Trust};
 
+/// The newest are kept. A log that ends in an earlier one counts as another history's.
+const TERMS_MAX: usize = 256;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Decrees {
     /// See [`ClusterState::last_decree`](crate::ClusterState::last_decree). Of two, the later holds. An index
@@ -50,6 +53,10 @@ pub struct Decrees {
     // 0.6.0 used 13 at version 5.
     #[n(14)]
     pub members: Option<Members>,
+    /// Those of their chain, from the last entry whose bars are forgotten on. Logs that share a term share all before
+    /// it, so these show whether another log has that entry. 0.6.0 did not say.
+    #[n(15)]
+    pub(crate) terms: Option<Vec<u64>>,
 }
 
 tagged_wire!(Decrees);
@@ -122,16 +129,40 @@ impl Decrees {
     pub fn may_lack_bars(&self, kept: LogId) -> bool {
         self.last > kept
             && self.revisions.iter().any(Revision::has_lists)
-            && self.bars.as_ref().is_none_or(|it| it.forgotten_at > kept.index)
+            && !self.has_bars_after(kept)
+    }
+
+    /// Takes the first entry of each term of their chain.
+    pub fn note_terms(&mut self, starts: &[LogId]) {
+        self.terms = self.last_forgotten().map(|index| {
+            let first = starts.partition_point(|it| it.index <= index).saturating_sub(1);
+            starts[first.max(starts.len().saturating_sub(TERMS_MAX))..]
+                .iter()
+                .map(|it| it.term)
+                .collect()
+        });
+    }
+
+    /// The index of the last entry that may have taken a right which they do not have.
+    fn last_forgotten(&self) -> Option<u64> {
+        self.bars
+            .as_ref()
+            .filter(|it| it.forgotten > 0)
+            .map(|it| it.forgotten_at)
+            .filter(|it| *it > 0)
     }
 
     pub fn lost_periods(&self) -> &[u64] {
         self.given_up.as_ref().map_or(&[], |it| &it.1)
     }
 
-    /// Whether they have every right that the system calls after that `number` took.
-    pub fn has_bars_after(&self, number: u64) -> bool {
-        self.bars.as_ref().is_some_and(|it| it.forgotten <= number)
+    /// Whether they have every right that was taken and that a log lacks which ends with `kept`. That may be of a
+    /// history that was given up, so its length alone shows nothing.
+    pub fn has_bars_after(&self, kept: LogId) -> bool {
+        let is_of_their_chain =
+            kept.term == self.last.term || self.terms.iter().flatten().any(|it| *it == kept.term);
+        self.bars.is_some()
+            && self.last_forgotten().is_none_or(|index| is_of_their_chain && index <= kept.index)
     }
 
     /// Adds the rights that `calls` leave taken to those that are to be taken again. The decrees are later than

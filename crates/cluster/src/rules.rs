@@ -202,6 +202,12 @@ impl Rulebook {
         Ok(())
     }
 
+    /// For the last system call.
+    pub(crate) fn date_call(&mut self, at_ms: u64) {
+        let number = self.calls();
+        self.bars.iter_mut().for_each(|it| it.date(number, at_ms));
+    }
+
     /// Later changes still come, on top of it.
     fn insert(&mut self, from_ms: u64, change: RuleChange, head: Head) {
         let later = self.scheduled_after(from_ms);

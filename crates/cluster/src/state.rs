@@ -302,6 +302,7 @@ impl ClusterState {
             removed: removed.unwrap_or_default().1,
             version: Some(self.version()),
             members: None,
+            terms: None,
         }
     }
 
@@ -328,6 +329,7 @@ impl ClusterState {
             mut removed,
             version: _,
             members: _,
+            terms: _,
         } = later;
         (self.access, self.replicas, self.sites) = (access, replicas, sites);
         self.replicas.follow(&self.nodes);
@@ -434,7 +436,10 @@ impl ClusterState {
                 if self.version() >= Versions::SIXTH {
                     next.rulebook.keep_bars();
                 }
-                next.rulebook.order_call(call, *head, stamp.index)?
+                next.rulebook.order_call(call, *head, stamp.index)?;
+                if self.version() >= Versions::SEVENTH {
+                    next.rulebook.date_call(stamp.at_ms);
+                }
             }
             Command::AddClient(name, key, terms) => next.access.add(name, *key, terms)?,
             Command::ChangeClient(name, terms) => next.access.set_terms(name, |_| terms.clone())?,

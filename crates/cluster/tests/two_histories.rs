@@ -33,10 +33,9 @@ fn is_safe(version: Version, count: u16, refuses: fn(&Decrees, &ClusterState) ->
         SystemCall { accounts: vec![account(u16::MAX)], granted: send, ..Default::default() };
     let mut kept = history(version, (1..KEPT.index).map(|_| allow.clone()));
     let barred = Vec::from_iter((0..count).map(account));
-    let bar =
-        |some: &[_]| SystemCall { accounts: some.into(), revoked: send, ..Default::default() };
     let later = history(version, barred.chunks(SystemCall::ACCOUNTS_MAX).map(bar));
-    let decrees = later.decrees(LogId { term: 1 << 25, index: later.last_decree() });
+    let mut decrees = later.decrees(LogId { term: 1 << 25, index: later.last_decree() });
+    decrees.note_terms(&[LogId { term: 1, index: 1 }, LogId { term: 1 << 25, index: 2 }]);
     if refuses(&decrees, &kept) {
         return true;
     }
@@ -52,38 +51,64 @@ fn is_safe(version: Version, count: u16, refuses: fn(&Decrees, &ClusterState) ->
     again == barred.len()
 }
 
+fn bar(accounts: &[Raw<Address>]) -> SystemCall {
+    SystemCall { accounts: accounts.into(), revoked: Right::Send as u8, ..Default::default() }
+}
+
 fn resume_refuses(decrees: &Decrees, _: &ClusterState) -> bool {
     decrees.may_lack_bars(KEPT)
 }
 
 #[test]
-#[should_panic(expected = "known bug L-bar-is-dropped-when-call-numbers-repeat")]
 fn a_start_that_lacks_some_of_over_4096_bars_of_another_history_is_refused() {
     assert!(is_safe(Versions::SIXTH, 4096, resume_refuses));
-    assert!(
-        is_safe(Versions::SIXTH, 5000, resume_refuses),
-        "known bug L-bar-is-dropped-when-call-numbers-repeat"
-    );
+    assert!(is_safe(Versions::SIXTH, 5000, resume_refuses));
 }
 
 #[test]
-#[should_panic(expected = "known bug L-bar-is-dropped-when-call-numbers-repeat")]
 fn so_is_one_that_lacks_the_first_of_two_orders_before_version_6() {
     let one_order = SystemCall::ACCOUNTS_MAX as u16;
     assert!(is_safe(Versions::FIRST, one_order, resume_refuses));
-    assert!(
-        is_safe(Versions::FIRST, one_order + 1, resume_refuses),
-        "known bug L-bar-is-dropped-when-call-numbers-repeat"
-    );
+    assert!(is_safe(Versions::FIRST, one_order + 1, resume_refuses));
 }
 
 #[test]
-#[should_panic(expected = "known bug L-bar-is-dropped-when-call-numbers-repeat")]
 fn so_is_a_restore_that_lacks_some() {
-    let refuses = |it: &Decrees, kept: &ClusterState| !it.has_bars_after(kept.rulebook().calls());
+    let refuses = |it: &Decrees, _: &ClusterState| !it.has_bars_after(KEPT);
     assert!(is_safe(Versions::SIXTH, 4096, refuses));
-    assert!(
-        is_safe(Versions::SIXTH, 5000, refuses),
-        "known bug L-bar-is-dropped-when-call-numbers-repeat"
-    );
+    assert!(is_safe(Versions::SIXTH, 5000, refuses));
+}
+
+#[test]
+fn only_a_log_that_has_the_forgotten_calls_passes_whatever_its_term_and_length() {
+    let all =
+        Vec::from_iter((0..5000u16).map(|it| Raw(Address::left_padding_from(&it.to_be_bytes()))));
+    // The calls of the entries 2 to 5 are forgotten.
+    let later = history(Versions::SEVENTH, all.chunks(SystemCall::ACCOUNTS_MAX).map(bar));
+    let at = |term, index| LogId { term, index };
+    let mut decrees = later.decrees(at(1 << 27, later.last_decree()));
+    let passes = |it: &Decrees, all: [LogId; 3]| all.map(|kept| !it.may_lack_bars(kept));
+    // As 0.6.0 noted them.
+    assert_eq!(passes(&decrees, [at(3, 9), at(1 << 27, 4), at(1 << 27, 20)]), [false, false, true]);
+    decrees.note_terms(&[at(1, 1), at(2, 4), at(3, 8), at(1 << 27, 10)]);
+    assert_eq!(passes(&decrees, [at(2, 5), at(3, 9), at(3, 900)]), [true; 3]);
+    assert_eq!(passes(&decrees, [at(2, 4), at(1, 900), at(1 << 25, 900)]), [false; 3]);
+}
+
+/// An enroller may have listed the account again since, with no order.
+#[test]
+fn a_bar_is_given_again_though_another_history_has_the_like_under_its_number() {
+    let barring_at = |at_ms| {
+        let mut state = history(Versions::SEVENTH, [].into_iter());
+        let command = to_order(bar(&[Raw(Address::ZERO)]));
+        state.apply(2, &Order { by: Orderer::Operator, at_ms, command }).unwrap();
+        state
+    };
+    let is_given_again = |at_ms| {
+        let command = Command::Reinstate(barring_at(at_ms).decrees(KEPT).into());
+        let mut kept = barring_at(10);
+        kept.apply(3, &Order { by: Orderer::Operator, at_ms: 30, command }).unwrap();
+        kept.rulebook().bars().unwrap().next_call().is_some()
+    };
+    assert_eq!([10, 20].map(is_given_again), [false, true]);
 }

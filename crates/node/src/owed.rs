@@ -272,6 +272,7 @@ pub(crate) fn decrees(state: &ClusterState, ledger: &Ledger, log: &LogReader) ->
     members.0.sort_by_key(|it| it.id);
     decrees.members = Some(members);
     let shape = log.shape();
+    decrees.note_terms(&shape.term_starts);
     decrees.removed.extend(shape.used_ids().filter(|id| !shape.voters().contains(*id)));
     decrees
 }

@@ -116,7 +116,7 @@ impl Later {
         }
         let noted = noted.filter(|it| it.last > self.last);
         let mut decrees = noted.cloned().unwrap_or_else(|| state.decrees(self.last));
-        let has_bars = decrees.has_bars_after(state.rulebook().calls() + self.calls.len() as u64);
+        let has_bars = noted.is_none_or(|it| it.has_bars_after(self.last));
         decrees.owe(restored.pending.iter().chain(&self.calls));
         (decrees.time_ms, decrees.head) = (decrees.time_ms.max(self.time_ms), Some(restored.head));
 
