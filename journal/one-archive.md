@@ -16,7 +16,7 @@ Rejected options were weighed on paper.
 | What if a node's seal differs from its peers'? | It keeps its own, reads that first, and is outvoted in an alarm | Taking the first one's: one wrong node would make all wrong |
 | How does a new volume fill? | From peers' volumes, by the code that fills one shared archive from another. The one new call is a ranged `get` | Copying the log: it goes newest first, and seals oldest first |
 | A node with no volume? | Each period of a peer's volume becomes a segment before its base | Reading through peers for ever: replacing every node would lose history. This way, unsetting the archive also brings history back |
-| Must a volume have a checkpoint before its node trims? | No. The node's store, log and periods are contiguous | Yes, as for a shared one. A checkpoint counts only once the periods reach it, so a conversion would need the volume's room twice |
+| Must a volume have a checkpoint before its node trims? | No. The node's store, log and periods are contiguous. [That was wrong](bugs/L34-volumes-trim-with-no-checkpoint.md) | Yes, as for a shared one. A checkpoint counts only once the periods reach it, so a conversion would need the volume's room twice |
 | How does a volume move? | The node notes its folders, and reads former ones like a peer's | Peers alone: all nodes change the setting within minutes, and filling takes days |
 | What is the migration? | None of its own. The log reads through links, the ordinary jobs store periods, and trimming removes links. Then tagged files before the base are deleted | Converting in place, with states of its own for a power cut to find |
 

@@ -9,4 +9,6 @@ Status: fixed
 
 **Tests.** `a_halt_for_a_block_that_was_given_up_spares_the_new_block_of_that_number`, which failed before, and `only_a_start_after_the_halt_can_have_given_up_its_block`.
 
-**Cost.** Where the head cannot show that the block is another, the halt is still taken, and `clear-halt` lifts it: at a second forced start before version 6, or if a survivor's log ends with an uncommitted block of that number.
+**A survivor whose log ended with an uncommitted block of that number** still took the halt (reasoned). A head now also names the wrong block's entry, by term and index, and only a log that has that entry is halted. `a_log_that_ends_with_another_block_of_that_number_takes_no_halt` tests the decision, and no cluster test sets up such a log.
+
+**Cost.** A head of 0.6.0 has only the number, as has one whose writer had dropped that block. The halt is then taken as before, and `clear-halt` lifts it.

@@ -11,6 +11,10 @@ Status: fixed
 
 **Cost.** One more head for each new member.
 
-**Left open.** `add-node` does not wait for that head, and one that 0.5.0 wrote names no member.
+## Just after `add-node`
 
-`a_start_is_not_forced_past_a_later_member_though_the_head_names_no_members` is expected to fail for the second. The first has no test: it is a race between `add-node` and the head's writer, and no decision that a unit test can run differs once the command waits.
+The command returned before any head named the node. `add-node`, `replace-node` and `promote-node` now wait for the heads, for a replica too. `a_node_is_not_confirmed_while_no_archive_names_it` fails on the earlier program.
+
+**A first rule that failed:** every archive must have it, as for an order that restricts. `replace-node` then failed in a cluster with one of two archives away. A restore reads one archive, but a forced start reads all and asks the nodes that any names, so after 20 s one head will do.
+
+**A limit.** A head that 0.5.0 wrote names no member. Nothing that survives then shows the new node, just as in a cluster with no archive, so the operator's list is all that there is. The first start of a later release writes the head again. `a_start_is_not_forced_past_a_later_member_though_the_head_names_no_members` shows it.

@@ -14,4 +14,4 @@ Status: fixed for a replica that runs and is in reach. Open for one that is not
 **An archive's head lists the replicas,** and `resume` used that only to put them back afterwards. So a forced start exited 0, and gave up what a silent replica held, though the head named it. The command now asks those too, and they can be named.
 `a_forced_start_waits_for_a_silent_replica_that_only_an_archive_knows` failed before. It was found by checking the proof below. An archive that was away when a replica was removed may have the operator name that one.
 
-**No fix is possible** for such a replica that is paused, down or cut off, if no archive knows of it. No disk, folder or packet then differs from those of a cluster that never had it, and that cluster must start. `old_disks_wait_for_an_unknown_replica_that_is_paused` is expected to fail.
+**No fix is possible** for such a replica that is paused, down or cut off, if no archive knows of it. No disk, folder or packet then differs from those of a cluster that never had it, and that cluster must start. Its test was [deleted](../replaced-tests-of-0.7.0/losses.md), since no program could pass it.
