@@ -13,10 +13,10 @@ use crate::job::Label;
 use crate::tallies::Stage;
 use crate::{AdmissionHost, Task};
 
-/// The least time between batches, and what each transaction adds, up to a limit. Signatures cost
-/// half as much in a batch of 256 as in one of 16.
-const BATCH_INTERVAL: Duration = Duration::from_micros(600);
-const BATCH_INTERVAL_STEP: Duration = Duration::from_micros(7);
+/// Batches are apart by this part of the backlog's time, up to a limit. Signatures cost half as much in a batch
+/// of 256 as in one of 16, which is worth a wait only as the leader falls behind.
+const LINE_PART: u32 = 8;
+const BATCH_INTERVAL_MAX: Duration = Duration::from_micros(2400);
 const BATCH_MAX: usize = 256;
 /// The work that a pool may have been given and the executor has not reached, where no fair turn can
 /// overtake it: seconds of the leader's capacity, and at least this much.
@@ -149,8 +149,8 @@ impl Admission {
             }
             batch.push(Task::New(parcel));
         }
-        self.intake.batch_due[pool] =
-            self.now + BATCH_INTERVAL + BATCH_INTERVAL_STEP * batch.len() as u32;
+        let line = self.meter.time_of(self.windows.backlog());
+        self.intake.batch_due[pool] = self.now + (line / LINE_PART).min(BATCH_INTERVAL_MAX);
         Some(batch)
     }
 }

@@ -38,8 +38,6 @@ use crate::{
 
 /// Under load the executor naps between bursts, so that nobody pays to wake it.
 const NAP: Duration = Duration::from_micros(150);
-/// A signature takes half as long to check among 64 as among 8.
-const GATHERING: Duration = Duration::from_micros(1500);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// Gateways' messages that wait for the executor. One beyond is lost, and its round starts again.
 const ARRIVALS_BYTES_MAX: usize = 96 << 20;
@@ -261,7 +259,7 @@ fn start_preparers(
             threads,
             niceness: Niceness::Ordinary,
             batch_max: 256,
-            wake_at: 128,
+            wake_at: 32,
         },
         _ => Shape {
             name: "large-prep",
@@ -271,8 +269,7 @@ fn start_preparers(
             wake_at: 1,
         },
     };
-    let (pool, shared, lessons) =
-        (Pool::gathering(&shape, GATHERING), shared.clone(), lessons.clone());
+    let (pool, shared, lessons) = (Pool::new(&shape), shared.clone(), lessons.clone());
     pool.start(&shape, move || {
         let (shared, ledger) = (shared.clone(), &shared.ledger);
         let mut preparer =
