@@ -29,17 +29,15 @@ const NAP: Duration = Duration::from_micros(250);
 /// Items that have waited this long are for any thread: the first may be busy, or off its core.
 const OVERDUE: Duration = Duration::from_micros(1500);
 
-/// So many in a batch, or in hand, show that items come fast enough to be worth gathering.
+/// So many in hand show that items come fast enough to be worth longer naps.
 const BRISK: usize = 12;
+/// After a turn that took its whole period. Without any, a thread that waits for the disk would spin.
+const NAP_MIN: Duration = Duration::from_micros(50);
 
 struct Queue<T> {
     items: VecDeque<T>,
     /// When the first of them came, or was left over.
     since: Instant,
-    /// Until then a batch that is not full is left to grow.
-    ripe_at: Instant,
-    /// A thread is napping until then, so no other need wake.
-    is_watched: bool,
     /// A bit for each thread that is awake and has room, and how many of those are napping.
     open: u64,
     napping: usize,
@@ -51,7 +49,7 @@ struct Shared<T> {
     queue: Mutex<Queue<T>>,
     wake: Condvar,
     wake_at: usize,
-    gather: Duration,
+    period: Option<Duration>,
 }
 
 /// Its threads end when it is dropped.
@@ -69,17 +67,19 @@ pub struct Shape {
 
 impl<T: Send + 'static> Pool<T> {
     pub fn new(shape: &Shape) -> Self {
-        Self::gathering(shape, Duration::ZERO)
+        Self::with(shape, None)
     }
 
-    /// For work that is much cheaper in large batches. While items come fast, they wait until there are
-    /// [`Shape::wake_at`] of them, or for `gather` after the last batch was taken. Naps are longer too.
-    pub fn gathering(shape: &Shape, gather: Duration) -> Self {
+    /// For work that is much cheaper in large batches. A thread with many in hand begins a turn about once a
+    /// `period`. The turn's own time counts, so a busy thread does not nap on top of it.
+    pub fn paced(shape: &Shape, period: Duration) -> Self {
+        Self::with(shape, Some(period))
+    }
+
+    fn with(shape: &Shape, period: Option<Duration>) -> Self {
         let queue = Queue {
             items: VecDeque::new(),
             since: Instant::now(),
-            ripe_at: Instant::now(),
-            is_watched: false,
             open: 0,
             napping: 0,
             asleep: 0,
@@ -89,7 +89,7 @@ impl<T: Send + 'static> Pool<T> {
             queue: queue.into(),
             wake: Condvar::new(),
             wake_at: shape.wake_at,
-            gather,
+            period,
         }))
     }
 
@@ -105,9 +105,12 @@ impl<T: Send + 'static> Pool<T> {
             let (shared, worker) = (self.0.clone(), worker.clone());
             thread::Builder::new().name(format!("{name}-{rank}")).spawn(move || {
                 niceness.set();
-                let (mut worker, mut in_hand) = (worker(), 0);
-                while let Some(batch) = shared.take(rank, batch_max, in_hand) {
+                let (mut worker, mut in_hand, mut nap) = (worker(), 0, NAP);
+                while let Some(batch) = shared.take(rank, batch_max, in_hand, nap) {
+                    let begun = Instant::now();
                     in_hand = worker(batch);
+                    let period = shared.period.filter(|_| in_hand >= BRISK);
+                    nap = period.map_or(NAP, |it| it.saturating_sub(begun.elapsed()).max(NAP_MIN));
                 }
             })?;
         }
@@ -134,15 +137,7 @@ impl<T> Shared<T> {
     /// Whether the items are for any thread, and not only for the first that is awake.
     fn is_pressing(&self, queue: &Queue<T>) -> bool {
         let count = queue.items.len();
-        count >= self.wake_at
-            || count > 0 && !queue.is_watched && (queue.open == 0 || queue.is_overdue())
-    }
-
-    fn time_to_ripen(&self, queue: &Queue<T>) -> Duration {
-        match self.gather.is_zero() || queue.items.len() >= self.wake_at {
-            true => Duration::ZERO,
-            false => queue.ripe_at.saturating_duration_since(Instant::now()),
-        }
+        count >= self.wake_at || count > 0 && (queue.open == 0 || queue.is_overdue())
     }
 
     fn wake_if_needed(&self, queue: &Queue<T>) {
@@ -151,11 +146,10 @@ impl<T> Shared<T> {
         }
     }
 
-    fn take(&self, rank: usize, count_max: usize, in_hand: usize) -> Option<Vec<T>> {
+    fn take(&self, rank: usize, count_max: usize, in_hand: usize, nap: Duration) -> Option<Vec<T>> {
         let (mut queue, bit, has_room) = (self.queue.lock(), 1 << rank, in_hand < self.wake_at);
         let is_mine = |queue: &Queue<T>| match has_room {
             _ if queue.items.is_empty() => false,
-            true if queue.is_watched => self.is_pressing(queue),
             true => queue.open & (bit - 1) == 0 || self.is_pressing(queue),
             false => queue.open == 0 && queue.asleep == 0 || queue.is_overdue(),
         };
@@ -164,26 +158,16 @@ impl<T> Shared<T> {
             queue.asleep += 1;
             self.wake.wait_while(&mut queue, |queue| !is_mine(queue) && !queue.is_closed);
             queue.asleep -= 1;
-            let wait = self.time_to_ripen(&queue);
-            if !wait.is_zero() {
-                queue.is_watched = true;
-                MutexGuard::unlocked(&mut queue, || thread::sleep(wait));
-                queue.is_watched = false;
-            }
-        } else if !is_mine(&queue) || !self.time_to_ripen(&queue).is_zero() {
+        } else if !is_mine(&queue) {
             queue.open |= if has_room { bit } else { 0 };
             queue.napping += usize::from(has_room);
             self.wake_if_needed(&queue);
-            let nap = if in_hand < BRISK { NAP } else { self.gather.clamp(NAP, 2 * NAP) };
             MutexGuard::unlocked(&mut queue, || thread::sleep(nap));
             queue.napping -= usize::from(has_room);
             queue.open &= !bit;
         }
-        let may_take = (in_hand == 0 || is_mine(&queue)) && self.time_to_ripen(&queue).is_zero();
+        let may_take = in_hand == 0 || is_mine(&queue);
         let count = if may_take { queue.items.len().min(count_max) } else { 0 };
-        if count >= BRISK && !self.gather.is_zero() {
-            queue.ripe_at = Instant::now() + self.gather;
-        }
         let batch = queue.items.drain(..count).collect();
         queue.open |= if in_hand + count < self.wake_at { bit } else { 0 };
         self.wake_if_needed(&queue);

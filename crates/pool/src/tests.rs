@@ -12,13 +12,13 @@ use super::{Niceness, Pool, Shape};
 #[test]
 fn no_wake_up_is_lost() {
     let shapes = [(1, 2, 3), (2, 1, 1), (3, 2, 2), (3, 1, 4), (3, 16, 16)];
-    for ((threads, batch_max, wake_at), gather) in
-        shapes.into_iter().flat_map(|it| [(it, 0), (it, 20)])
+    for ((threads, batch_max, wake_at), period) in
+        shapes.into_iter().flat_map(|it| [(it, None), (it, Some(20))])
     {
         let check = move || {
             let shape =
                 Shape { name: "", threads, niceness: Niceness::Ordinary, batch_max, wake_at };
-            let pool = Pool::gathering(&shape, Duration::from_micros(gather));
+            let pool = Pool::with(&shape, period.map(Duration::from_micros));
             let (done, finished) = sync::mpsc::channel();
             // An odd item needs one more turn, as one does that waits for the disk.
             let worker = move || {

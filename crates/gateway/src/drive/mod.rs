@@ -48,7 +48,7 @@ const UNCHECKED_BYTES_MAX: usize = 48 << 20;
 /// Of a slow function's calls, one in so many is still hinted, which shows if it has become cheap.
 const SLOW_HINTED_ONE_IN: u64 = 16;
 /// About a disk read. A hinter that wakes for one or two values finds its code and tables cold each time.
-const HINTS_GATHERING: Duration = Duration::from_micros(500);
+const HINTERS_PERIOD: Duration = Duration::from_micros(500);
 
 /// Sends to a node's leader, this node's own included. False if the message was dropped.
 pub type Link = Box<dyn Fn(NodeId, Message) -> bool + Send + Sync>;
@@ -261,7 +261,7 @@ impl GatewayDriver {
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(gateway),
             checkers: Pool::new(&checking),
-            hinters: hinting.each_ref().map(|it| Pool::gathering(it, HINTS_GATHERING)),
+            hinters: hinting.each_ref().map(|it| Pool::paced(it, HINTERS_PERIOD)),
             errands: Pool::new(&reading),
             unchecked_bytes: AtomicUsize::new(0),
             line_ms: AtomicU16::new(0),
