@@ -331,7 +331,8 @@ impl<C: Client> Gateway<C> {
     /// The next message to send now, and its receiver. They must be sent in this order.
     pub fn take_upward(&mut self, now: Duration) -> Option<(NodeId, Upward)> {
         self.tally(now);
-        Some((self.leader?, self.outbox.take(self.round, now)?))
+        let line = Duration::from_millis(self.wishes.line_ms.into());
+        Some((self.leader?, self.outbox.take(self.round, now, line)?))
     }
 
     /// Reports that messages to or from `peer` may have been lost.

@@ -8,10 +8,11 @@ use forewarn_protocol::{Forward, Hint, ITEMS_MAX, Letter, Recall, Round, Strande
 
 /// The least time between messages, each of which costs the leader as much as several payments.
 const INTERVAL: Duration = Duration::from_micros(700);
-/// Each item in a message lengthens the wait for the next, up to a limit, because in a burst the
-/// leader's CPU is scarcer than time.
+/// Each item in a message lengthens the wait for the next, up to this part of the leader's line, within limits.
+/// So hints wait to share a message only where they would wait at the leader anyway, and its CPU is scarce.
 const INTERVAL_STEP: Duration = Duration::from_micros(80);
-const INTERVAL_MAX: Duration = Duration::from_micros(4000);
+const LINE_PART: u32 = 8;
+const INTERVAL_MAX: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 /// A gateway with undecided transactions writes this often, so that the leader notices a loss.
 const SILENCE_MAX: Duration = Duration::from_millis(100);
@@ -63,8 +64,8 @@ impl Outbox {
         items == 0 && self.letters.is_empty() && !self.must_write
     }
 
-    /// The next message, if its time has come.
-    pub fn take(&mut self, round: Round, now: Duration) -> Option<Upward> {
+    /// The next message, if its time has come. `line` is how long the leader's backlog will take.
+    pub fn take(&mut self, round: Round, now: Duration, line: Duration) -> Option<Upward> {
         if self.is_empty() || now < self.due {
             return None;
         }
@@ -94,7 +95,8 @@ impl Outbox {
         (self.sent, self.must_write) = (self.sent + 1, false);
         if self.is_empty() {
             let count = (message.forwards.len() + message.hints.len()) as u32;
-            self.due = now + (INTERVAL + INTERVAL_STEP * count).min(INTERVAL_MAX);
+            let most = (line / LINE_PART).clamp(INTERVAL_MAX[0], INTERVAL_MAX[1]);
+            self.due = now + (INTERVAL + INTERVAL_STEP * count).min(most);
         }
         Some(message)
     }
@@ -102,4 +104,16 @@ impl Outbox {
 
 fn bytes_of<'a>(hints: impl IntoIterator<Item = &'a (u64, Hint)>) -> usize {
     hints.into_iter().map(|(_, hint)| hint.bytes()).sum()
+}
+
+#[test]
+fn hints_wait_for_a_fuller_message_only_while_the_leader_has_a_line() {
+    for (line_ms, micros) in [(0, 1000), (8, 1000), (16, 2000), (500, 4000)] {
+        let (mut outbox, line) = (Outbox::default(), Duration::from_millis(line_ms));
+        let mut leaves_at = |micros| {
+            (0..50).for_each(|ticket| outbox.push_hint(ticket, Hint::default()));
+            outbox.take(Round::default(), Duration::from_micros(micros), line).is_some()
+        };
+        assert_eq!([0, micros - 1, micros].map(&mut leaves_at), [true, false, true], "{line_ms}");
+    }
 }

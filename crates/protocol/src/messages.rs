@@ -150,7 +150,8 @@ pub struct Wishes {
     pub capacity: u32,
     /// It would ignore the keys of a hint from this gateway that [asks](Hint::asks) for more.
     pub asks_max: u32,
-    /// How long its backlog will take, rounded down. A hint that is later by so much is still in time.
+    /// How long its backlog will take, rounded down. A hint that is later by so much is still in time, and
+    /// may wait a little for a fuller message.
     pub line_ms: u16,
     /// The newest block that it had applied at its last beacon.
     pub head: u64,

@@ -42,8 +42,10 @@ use crate::tallies::{SAMPLE_INTERVAL, Tallies};
 use crate::{AdmissionHost, Options};
 
 const REPLY_INTERVAL: Duration = Duration::from_micros(700);
-/// Gateways hear of the backlog's length in steps of this, since each change costs a message to each.
-const LINE_STEP_MS: u128 = 64;
+/// Gateways hear of the backlog's length in these units. Between beacons they hear only of whole steps, and
+/// of its end, since each change costs a message to each.
+const LINE_UNIT_MS: u16 = 4;
+const LINE_STEP_MS: u16 = 64;
 const BEACON_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Gives an account's newest value, committed or not, if that is in memory.
@@ -172,9 +174,11 @@ impl Admission {
         }
         let before = self.wishes;
         self.wishes.is_wary = self.meter.is_wary(backlog);
-        let line_ms = self.meter.time_of(backlog).as_millis() / LINE_STEP_MS * LINE_STEP_MS;
-        self.wishes.line_ms = line_ms.try_into().unwrap_or(u16::MAX);
+        let line_ms = self.meter.time_of(backlog).as_millis().try_into().unwrap_or(u16::MAX);
         let is_beacon = self.now >= self.beacon_due;
+        if is_beacon || backlog == 0 || line_ms / LINE_STEP_MS != before.line_ms / LINE_STEP_MS {
+            self.wishes.line_ms = line_ms / LINE_UNIT_MS * LINE_UNIT_MS;
+        }
         if is_beacon {
             self.beacon_due = self.now + BEACON_INTERVAL;
             self.wishes.capacity = self.meter.calm_capacity() as u32;
