@@ -17,9 +17,9 @@ const BLOCK_INTERVAL: Duration = Duration::from_millis(3);
 /// Each transaction lengthens it by this, because a busier node has less CPU to spare.
 const BLOCK_INTERVAL_STEP: Duration = Duration::from_micros(10);
 /// But sealing, sending, decoding and checking each take a whole block, so a millisecond more costs a payment
-/// about three. So it ends at this, and a quarter of the backlog's time: only a leader that falls behind makes
+/// about three. So it ends at this, or a quarter of the backlog's time: only a leader that falls behind makes
 /// long blocks.
-const BLOCK_INTERVAL_CALM_MAX: Duration = Duration::from_millis(4);
+const BLOCK_INTERVAL_CALM_MAX: Duration = Duration::from_millis(3);
 const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(14);
 /// Execution pauses while blocks that are cut and not applied are older or larger than this, or
 /// this many refusals wait for them. That bounds uncommitted state, and moves the wait to admission.
@@ -106,7 +106,7 @@ impl Executor {
 
     pub(super) fn end_block_if_due(&mut self, host: &mut impl ExecutorHost) {
         let interval = BLOCK_INTERVAL + BLOCK_INTERVAL_STEP * self.pending.open_len() as u32;
-        let limit = BLOCK_INTERVAL_CALM_MAX + self.load.line / 4;
+        let limit = BLOCK_INTERVAL_CALM_MAX.max(self.load.line / 4);
         let is_due = self.now >= self.cut_at + interval.min(limit).min(BLOCK_INTERVAL_MAX);
         if is_due && !self.is_too_soon() {
             self.end_block(host);
