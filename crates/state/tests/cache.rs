@@ -99,7 +99,7 @@ proptest! {
                         let (key, token) = (any_key(number + at % 5), 8 * index + u64::from(at));
                         waiting.insert(token, (key, vec![store.value(&key)]));
                         let witnesses = witnesses.get(&key).unwrap_or(Witnesses::NONE);
-                        let usage = if seed % 3 == 0 { Use::Speculative } else { Use::Real };
+                        let usage = [Use::Speculative, Use::Real, Use::Real, Use::Confirmed, Use::Witnessed][usize::from(seed % 5)];
                         Want { token, witnesses, testify: Some(BITS), ..want(key, usage) }
                     }).collect();
                     reader.read(&wants, |loaded| answers.push(loaded));

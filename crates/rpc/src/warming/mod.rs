@@ -139,19 +139,23 @@ impl<'a> Gathering<'a> {
         for round in 0..ROUNDS {
             let task = Task { call: call.clone(), ground: self.ground.clone(), scouts: round > 0 };
             let tried = warmers.attempt(client, task, api.limits.call_gas_max, job.clone()).await?;
-            let found = match tried {
+            let (found, missed) = match tried {
                 Tried::Ended(ran) => {
                     api.warming.ended[0].increment(1);
                     return Ok(Some(ran?));
                 }
-                Tried::Unready(found) => found,
+                Tried::Unready(found, missed) => (found, missed),
                 Tried::Costly(found) => {
                     self.is_whole = found.is_whole && found.unread.is_empty();
                     self.keep(found.values);
                     break;
                 }
             };
-            if !self.keep(found.values) || self.read(found.unread).await.is_none() {
+            // A program leaves out code, and keys that move. A scout reads those together, and the cache keeps them.
+            let missed =
+                missed.filter(|key| round > 0 && found.unread.iter().all(|it| it.0 != *key));
+            let unread = Vec::from_iter(found.unread.iter().map(|(key, _)| *key).chain(missed));
+            if !self.keep(found.values) || self.read(unread).await.is_none() {
                 break;
             }
         }
@@ -185,7 +189,7 @@ impl<'a> Gathering<'a> {
                         .then(|| (call, Vec::from_iter(own.into_iter().map(|it| it.0)))),
                 );
             }
-            self.read(unread.clone()).await?;
+            self.read(unread.keys().copied().collect()).await?;
             // A value that was not the newest one may pick other keys.
             let has_changed = |key: &Key| self.ground.known.get(key) != unread.get(key);
             doubtful.retain(|(_, keys)| keys.iter().any(has_changed));
@@ -196,9 +200,8 @@ impl<'a> Gathering<'a> {
     }
 
     /// As a client's reads of these keys would. `None` if one fails, which the job itself will then report.
-    async fn read(&mut self, guessed: impl IntoIterator<Item = (Key, Value)>) -> Option<()> {
+    async fn read(&mut self, keys: Vec<Key>) -> Option<()> {
         let (request, height) = (self.request, self.ground.height);
-        let keys = Vec::from_iter(guessed.into_iter().map(|(key, _)| key));
         let read = |key| async move { Some((key, read_state(request, height, key).await.ok()?)) };
         let mut reads = stream::iter(keys).map(read).buffer_unordered(AT_ONCE);
         while let Some(read) = reads.next().await {

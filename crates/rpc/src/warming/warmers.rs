@@ -93,8 +93,8 @@ pub(super) struct Found {
 
 pub(super) enum Tried<T> {
     Ended(Ran<T>),
-    /// It may end at another try, once its unread keys are known.
-    Unready(Found),
+    /// It may end at another try. With the key that its run missed, if any.
+    Unready(Found, Option<Key>),
     Costly(Found),
 }
 
@@ -208,7 +208,7 @@ impl Warmers {
     ) -> Result<Tried<T>> {
         let then = move |worker: &mut Worker, ground: &Ground, place: &Place, found: Found| match () {
             _ if !found.is_whole => Tried::Costly(found),
-            _ if place.is_overdrawn() => Tried::Unready(found),
+            _ if place.is_overdrawn() => Tried::Unready(found, None),
             _ => worker.attempt(ground, found, gas_max, job),
         };
         self.run(client, Speed::Brisk, task, then).await
@@ -273,7 +273,7 @@ impl Worker {
     fn attempt<T>(
         &mut self,
         ground: &Ground,
-        mut found: Found,
+        found: Found,
         gas_max: u64,
         job: impl FnOnce(&mut Sandbox) -> Ran<T>,
     ) -> Tried<T> {
@@ -292,12 +292,8 @@ impl Worker {
                 && rough_thread_cpu_time().saturating_sub(start) < JOB_TIME_MAX / 2
         };
         match (ran, view.missed) {
-            (_, Some(key)) => {
-                let is_new = found.unread.iter().all(|(unread, _)| *unread != key);
-                found.unread.extend(is_new.then_some((key, Value::Absent)));
-                Tried::Unready(found)
-            }
-            (Err(CallError::TimedOut), _) if has_lost_core() => Tried::Unready(found),
+            (_, missed @ Some(_)) => Tried::Unready(found, missed),
+            (Err(CallError::TimedOut), _) if has_lost_core() => Tried::Unready(found, None),
             (Err(CallError::TimedOut | CallError::NoRoom | CallError::Unavailable), _) => {
                 Tried::Costly(found)
             }
