@@ -149,7 +149,7 @@ pub(super) struct Warmers {
 
 impl Warmers {
     pub fn start(ledger: &Ledger, lessons: Option<Lessons>, runs: Counter) -> io::Result<Self> {
-        let threads = available_parallelism().map_or(2, |cores| (cores.get() / 2).clamp(2, 8));
+        let threads = available_parallelism().map_or(2, |cores| (3 * cores.get() / 4).clamp(2, 8));
         let lessons = lessons.unwrap_or_else(|| Lessons::new(Programs::never(ledger.spec())));
         // What calls cost must not decide how payments are run.
         let lessons = Lessons { machine: lessons.machine, ..Lessons::new(lessons.programs) };
@@ -183,7 +183,7 @@ impl Warmers {
             wake_at,
         };
         let pools = [
-            start(Tier::Ordinary, shape("rpc-warmer", Niceness::Costly, 16, 24))?,
+            start(Tier::Ordinary, shape("rpc-warmer", Niceness::Costly, 16, 8))?,
             start(Tier::Large, shape("rpc-gatherer", Niceness::Spare, 4, 4))?,
         ];
         let refusals = counter!("forewarn_rpc_busy_total", "pool" => "calls");
