@@ -10,7 +10,7 @@ are 50,000 on each follower, which would take four cores if all were cold.
 One thread starts all the reads that have come, and naps for 280 µs. A key with a checksum takes a plain read. Any other gets a witness from the node's own store, and the node's own sums hear it as a leader's would.
 That reuses the hints' code, and so needs only the old runs. The batch gives a value only if two records agree and the cache does not differ. Anything else goes the old way, which alone judges a dispute.
 
-A balance, a nonce or a slot at a recent block now takes no pool's thread. A client may have 128 such reads under way, and any more wait in its own queue of the pool. An `eth_call` still sleeps on each cold key, and its reads join the batch.
+A balance, a nonce or a slot at a recent block now takes no pool's thread. A client may have 128 such reads under way, and any more wait in its own queue of the pool. An `eth_call` still slept on each cold key, until [calls were warmed](warmed-calls.md).
 
 | Rejected | Why |
 |---|---|

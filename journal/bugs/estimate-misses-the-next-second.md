@@ -22,7 +22,7 @@ the estimate and the send. A fill for an account that signs ahead gave 46,002 ga
 | Only the next second | It misses the end of a minute's or a day's period, for a payment that takes a few seconds to sign |
 | Only a minute later | A call with a deadline fails there, and one whose period has ended may be cheaper |
 
-Later runs would have tripled the three or more that a search takes. So one run now gives the limit, from what each frame spent ([the gauge](../../crates/evm/src/sandbox/gauge.rs)). A call that looks at its gas or at its
+Later runs would have tripled the three or more that a search takes. So one run now gives the limit, from what each frame spent ([the gauge](../../crates/evm/src/gauge.rs)). A call that looks at its gas or at its
 sender's ether, or in which a frame halts, still gets the search.
 
 Two differences from geth were in the same lines. `eth_createAccessList` had 2^24 gas and not `call_gas_max`, and an estimate took an empty `authorizationList`.
