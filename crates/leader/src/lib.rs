@@ -97,12 +97,12 @@ impl Leader {
 
     /// Whether it has no transaction, owes no verdict, and has all its room back.
     pub fn is_empty(&self) -> bool {
-        self.admission.is_empty() && self.executor.is_empty() && self.admission.orders.is_empty()
+        self.admission.is_empty() && self.executor.is_empty()
     }
 
     /// Whether something will fall due within a millisecond or so, with no further input.
     pub fn is_busy(&self) -> bool {
-        self.admission.is_busy() || self.executor.is_busy() || !self.admission.orders.is_empty()
+        self.admission.is_busy() || self.admission.has_orders() || self.executor.is_busy()
     }
 
     /// Does what is due, for a few hundred microseconds. Returns whether it executed anything.

@@ -113,7 +113,15 @@ impl Admission {
 
     /// Whether it has no transaction, and all its room back.
     pub fn is_empty(&self) -> bool {
-        self.windows.is_empty() && self.intake.is_empty() && self.recalled.is_empty()
+        self.windows.is_empty()
+            && self.intake.is_empty()
+            && self.recalled.is_empty()
+            && !self.has_orders()
+    }
+
+    /// Other than the load, which every turn tells.
+    pub fn has_orders(&self) -> bool {
+        self.orders.iter().any(|order| !matches!(order, Order::Load(_)))
     }
 
     pub fn is_busy(&self) -> bool {

@@ -169,7 +169,8 @@ impl Executor {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.pending.open_len() > 0 || !self.verdicts.is_empty() || !self.reports.is_empty()
+        let has_reports = self.reports.iter().any(|report| !matches!(report, Report::Turn(_)));
+        self.pending.open_len() > 0 || !self.verdicts.is_empty() || has_reports
     }
 
     fn has_payments(&self) -> bool {
