@@ -1,6 +1,6 @@
 # Making followers a quarter cheaper
 
-**It was missed.** On a rig a follower's CPU fell by about a tenth, and on a saturated cluster by 5%. The heir, which was the dearest follower, now costs what the others do.
+**It was missed.** On a rig a follower's CPU fell by 7% for `checkout` and 6% for `mix`, and on a saturated cluster by 2-5%. The heir, which was the dearest follower, now costs about what the others do.
 
 ## The problem
 
@@ -9,7 +9,7 @@ Every node paid 18.5 µs for each `checkout`, against a floor of 4.3, and a foll
 ## The rig
 
 [`follower_cost`](../docs/benchmark.md#a-follower-alone) plays a recorded chain through one follower's decoding, reads, checks and ledger, on three threads. It has no links, log, signatures or API.
-The chains had 350,000 payments in blocks of about 800, with 200,000 wallets. The changes were tuned on `checkout`, with 10 million slots, and not on `mix`.
+The chains had 260,000 to 370,000 payments in blocks of about 800, with 200,000 wallets. The changes were tuned on `checkout`, with 10 million slots, and not on `mix`.
 
 These virtual machines count neither instructions nor cycles, and one build's time varied by a quarter from run to run. So there are two kinds of figure.
 
@@ -29,7 +29,7 @@ A random visit to a large table costs a walk of the host's page tables, even on 
 
 A prefetch that needs a walk seems to hold up what follows it, so only bursts overlap, and from about 32 the walks themselves bind. That explains [an earlier failure](apply-cost.md#what-did-not-pay).
 A write makes about nine such visits: the buffer's head and chain, its print and its sum, the cache's set and entry twice, its checksum, and the index's heads.
-**So the floor of applying is about 2.2 µs a `checkout` on such machines,** before any hashing, and nearly half of the applier's samples are those waits.
+**So applying a `checkout` takes about 2 µs on such machines before any hashing.** By the samples, those waits are about a quarter of the applier's time.
 
 ## What each change gained
 
@@ -70,13 +70,13 @@ forewarn bench --workload checkout --size 1500MB --wallets 150000 --cache 512MiB
 | Its stand-ins, and checks without hints | 11.8, 12.5, 13.6 | 9.8, 9.4, 14.0 |
 | Refused | 3.5%, 2.8%, 3.2% | None, none, 2.8% |
 
-The hinters rose where fewer hints were skipped, and they now copy the inputs. No answer was wrong.
+The hinters now copy the inputs, and probably skipped fewer hints in the first two runs. No answer was wrong.
 
 ## What failed
 
 | Attempt | Result |
 |---|---|
-| **Flat writes** | Not built. Samples that wait for a write's own bytes are about 0.7 µs, in all passes together, so a form of 96 bytes would gain about 0.4, for a change to most crates. The next three rows tried for the same µs |
+| **Flat writes** | Not built. Samples that wait for a write's own bytes are roughly 0.7 µs, in all passes together, so a form of 96 bytes would gain about 0.4, for a change to most crates. The next three rows tried for the same µs |
 | Each pass fetches its next 64 writes | The store's and the sums' passes 0.65 to 0.74 |
 | The decoder keeps the last key in registers, and checks the order as it goes | 0.46 to 0.46 |
 | The decoder fetches the memory that it is about to write | 0.45 to 0.43 |
