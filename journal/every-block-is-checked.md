@@ -20,7 +20,7 @@ With `audit_share = 0`, 0.6.0's median at 40,000 a second was 38 ms, against 54.
 | The sweep's record in the cluster's state | Old orders must give the same state, and 0.6.0 revives programs only after a sweep. So the leader ends each with one order. If 0.6.0 had begun it, the alarm names the blocks that are left to `replay` |
 | `forewarn_audit_checked_block` | Archives and trimming took their limit from the position. It is now the head, or the block before a wrong one |
 
-A 0.6.0 node learns its position from the leader, so under a 0.7.0 leader it neither archives nor trims. The others do, and it catches up under a 0.6.0 leader, though its saved position is old.
+A 0.6.0 node learns its position from the leader, so under a 0.7.0 leader it neither archives nor trims. The others do, and it catches up under a 0.6.0 leader, though its saved position is old. That was seen with the released 0.6.0 on five nodes that trimmed onto a shared archive: up, back, up and finalized, with 10,268 payments and none failed.
 
 ## Old files
 

@@ -66,7 +66,7 @@ fn a_program_that_0_4_0_retired_on_one_node_or_in_a_backup_stays_retired() {
     devnet.wait_until_serving(2);
     await_retired(&devnet);
     eventually("the file is gone", || (!file.exists()).then_some(()));
-    assert!(succeeds(&mut devnet.command(&["clear-halt"])).contains("has found is 6"));
+    assert!(succeeds(&mut devnet.command(&["clear-halt"])).contains("blocks up to 6 to"));
     let listed = orders(&devnet);
     assert!(listed.contains("node 2    retire") && listed.contains("operator  end"), "{listed}");
 
