@@ -16,6 +16,7 @@ pub struct Batch(Arc<Mutex<Runs>>);
 struct Runs {
     by_sender: HashMap<Address, Run>,
     is_shed: bool,
+    gets_in: Option<bool>,
 }
 
 /// One sender's calls.
@@ -42,10 +43,20 @@ impl Batch {
     /// Adds a call. Returns the gap that it is behind, if any.
     pub(crate) fn join(&self, sender: Address, nonce: u64, ticket: u64) -> Option<Gap> {
         let mut runs = self.0.lock();
+        let any_gap = runs.is_shed.then_some(Gap { nonce, refusal: Refusal::Overloaded });
         let run = runs.by_sender.entry(sender).or_default();
         let gap = run.gap.clone().filter(|gap| gap.nonce < nonce);
         run.calls.extend(gap.is_none().then_some((nonce, ticket)));
-        gap
+        gap.or(any_gap)
+    }
+
+    /// Whether its rationed calls get past the door. The first to ask decides.
+    pub(crate) fn gets_in(&self, first_does: bool) -> bool {
+        *self.0.lock().gets_in.get_or_insert(first_does)
+    }
+
+    pub(crate) fn is_shed(&self) -> bool {
+        self.0.lock().is_shed
     }
 
     /// Notes a refusal for load. The first time, returns the tickets that are behind no gap of the batch's.

@@ -8,6 +8,7 @@
 //! - The leader drops it. That is a refusal, unless an earlier round (see [`forewarn_protocol`]) left
 //!   a copy that may yet be applied.
 //!
+//! Calls come through a [`Door`], which turns away those that are not worth checking.
 //! A call that has no copy yet is turned away once the node has gone long without a leader, or is far behind it.
 //! One that nobody waits for is forgotten, and its copy recalled.
 //!
@@ -18,6 +19,7 @@
 mod answer;
 mod batch;
 mod credit;
+mod door;
 pub mod drive;
 mod groundwork;
 mod kept;
@@ -45,6 +47,8 @@ pub use self::answer::{Answer, Committed, REPEAT_WINDOW, Recalled, Search, Submi
 pub use self::batch::Batch;
 use self::batch::Gap;
 use self::credit::{Credits, Place};
+use self::door::Flow;
+pub use self::door::{Door, News, Turn};
 pub use self::drive::Arrival;
 use self::kept::{HintState, Kept, size};
 pub use self::lateness::LATE_MAX;
@@ -70,6 +74,11 @@ pub trait Client {
 
     /// What it should be told if its time ends before its verdict comes.
     fn note_error(&self, _error: &SubmitError) {}
+
+    /// See [`Arrival::client`].
+    fn id(&self) -> u64 {
+        0
+    }
 
     /// That of [a replica's call](tags).
     fn tag(&self) -> Option<u64> {
@@ -147,6 +156,7 @@ pub struct Gateway<C> {
     /// Messages received in this round.
     received: u64,
     outbox: Outbox,
+    news: News,
     hinting: Stage,
     in_outbox: Stage,
     tallied_at: Duration,
@@ -182,6 +192,7 @@ impl<C: Client> Gateway<C> {
             wishes: Wishes::default(),
             received: 0,
             outbox: Outbox::default(),
+            news: News::default(),
             hinting: Stage::new("hinting"),
             in_outbox: Stage::new("outbox"),
             tallied_at: now,
@@ -301,6 +312,17 @@ impl<C: Client> Gateway<C> {
     pub fn refuse(&mut self, checked: &Checked, call: Call<C>, why: Refusal, out: &mut Effects<C>) {
         self.strand_batch(checked, &call, &why);
         out.fail(call.client, SubmitError::Refused(why));
+    }
+
+    /// Refuses a call that the [`Door`] has turned away.
+    pub fn turn_away(&mut self, call: Call<C>, out: &mut Effects<C>) {
+        call.batch.iter().for_each(|batch| self.shed(batch));
+        out.fail(call.client, SubmitError::Refused(Refusal::Overloaded));
+    }
+
+    /// For [`Door::hear`]. It grows until it is taken.
+    pub fn take_news(&mut self) -> News {
+        News { is_wary: self.wishes.is_wary, ..take(&mut self.news) }
     }
 
     /// Takes the hint for a ticket from [`Effects::to_hint`].
@@ -483,6 +505,10 @@ impl<C: Client> Gateway<C> {
         };
         let Kept { checked, call, .. } = *self.forget(ticket);
         self.strand_batch(&checked, &call, &refusal);
+        if self.wishes.is_wary && !refusal.is_final() {
+            let flow = (refusal == Refusal::Overloaded).then(|| flow_of(&checked, &call));
+            self.news.refused.push((checked, flow));
+        }
         let error = if is_certain { SubmitError::Refused(refusal) } else { SubmitError::Unknown };
         out.fail(call.client, error);
     }
@@ -503,8 +529,14 @@ impl<C: Client> Gateway<C> {
             kept.behind = Some(gap.clone());
             self.outbox.stranded.extend(kept.stranded(ticket));
         }
-        // One that waits at any other gap would hide this one for as long, and so on in a chain.
-        for ticket in if is_load { batch.shed() } else { Vec::new() } {
+        if is_load {
+            self.shed(batch);
+        }
+    }
+
+    /// A call that waits at any gap would hide a refusal for as long, and so on in a chain.
+    fn shed(&mut self, batch: &Batch) {
+        for ticket in batch.shed() {
             let Some(kept) = self.kept.get_mut(&ticket) else { continue };
             let nonce = kept.checked.transaction.nonce();
             kept.behind = Some(Gap { nonce, refusal: Refusal::Overloaded });
@@ -544,6 +576,13 @@ impl<C: Client> Gateway<C> {
         }
         self.bytes -= size(&kept.checked.transaction) + kept.hint_bytes();
         self.read_bytes -= kept.reads.as_ref().map_or(0, |reads| reads.bytes());
+        if self.wishes.is_wary {
+            self.news.ended.push(flow_of(&kept.checked, &kept.call));
+        }
         kept
     }
+}
+
+fn flow_of<C: Client>(checked: &Checked, call: &Call<C>) -> Flow {
+    Flow::of(call.client.id(), &checked.transaction.raw).0
 }

@@ -14,6 +14,8 @@ pub struct Outline {
     pub tip_max: Option<u128>,
     pub to: Option<Address>,
     pub value: U256,
+    /// The first four bytes of its input.
+    pub selector: Option<[u8; 4]>,
 }
 
 impl Outline {
@@ -33,7 +35,8 @@ impl Outline {
         let (price_max, gas_limit) = (u128::decode(fields).ok()?, u64::decode(fields).ok()?);
         let to = Address::try_from(Header::decode_bytes(fields, false).ok()?).ok();
         let value = U256::try_from_be_slice(Header::decode_bytes(fields, false).ok()?)?;
-        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to, value })
+        let selector = Header::decode_bytes(fields, false).ok()?.first_chunk().copied();
+        Some(Self { kind, nonce, gas_limit, price_max, tip_max, to, value, selector })
     }
 
     /// What it pays for each unit of gas.
@@ -59,14 +62,15 @@ mod tests {
         #[test]
         fn reads_what_a_whole_decode_reads(
             kind in 0..4, nonce: u64, gas_limit: u64, prices: [u128; 2], shift in 0..128u32,
-            to: Option<[u8; 20]>, base_fee: u64, wei in 0..3u64,
+            to: Option<[u8; 20]>, base_fee: u64, wei in 0..3u64, input: Vec<u8>,
         ) {
-            let value = U256::from(127 * wei);
+            let (value, selector) = (U256::from(127 * wei), input.first_chunk().copied());
+            let input = input.into();
             let [gas_price, tip] = prices.map(|price| price >> shift);
             let (to, signature) = (to.map(Address::from), Signature::test_signature());
             macro_rules! signed {
                 ($kind:ident { $($fields:tt)* }) => {
-                    $kind { nonce, gas_limit, value, $($fields)*, ..Default::default() }
+                    $kind { nonce, gas_limit, value, input, $($fields)*, ..Default::default() }
                         .into_signed(signature)
                         .into()
                 };
@@ -85,7 +89,8 @@ mod tests {
             let outline = Outline::of(&tx.encoded_2718()).unwrap();
             prop_assert_eq!(outline.price(base_fee), tx.effective_gas_price(Some(base_fee)));
             let (kind, price_max, tip_max) = (tx.ty(), gas_price, tx.max_priority_fee_per_gas());
-            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to: tx.to(), value };
+            let to = tx.to();
+            let expected = Outline { kind, nonce, gas_limit, price_max, tip_max, to, value, selector };
             prop_assert_eq!(outline, expected);
         }
     }

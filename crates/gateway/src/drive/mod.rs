@@ -11,7 +11,7 @@ mod waiting;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, keccak256};
@@ -23,16 +23,15 @@ use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Ledger;
 use forewarn_pool::{Pool, Shape};
 use forewarn_protocol::cost::{Function, Tier};
-use forewarn_protocol::room::has_room;
 use forewarn_protocol::{Cue, Downward, Hint, Message, Stage, rehearsals_max, tags};
 use forewarn_state::{Errand, ErrandRunner};
 use forewarn_types::{Moment, Niceness, NodeId, Refusal, Transaction};
 use forewarn_warm::Lessons;
-use metrics::counter;
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::checker::{OVERHEAD_BYTES, Work};
+use self::checker::{CHECKS_MAX, Unbegun};
 use self::faults::Spoiler;
 pub use self::heads::HeadQuestion;
 use self::hinter::{Hinter, Wanted};
@@ -40,11 +39,9 @@ use self::searches::Searches;
 use self::understudy::Understudy;
 use self::waiting::{Standing, Waiting};
 use crate::{
-    Answer, Batch, Call, Committed, Effects, Gateway, Recalled, Search, SubmitError, Verdict,
+    Answer, Batch, Call, Committed, Door, Effects, Gateway, Recalled, Search, SubmitError, Verdict,
 };
 
-/// Calls that wait to be checked. This fills only on a node that cannot even recover their senders.
-const UNCHECKED_BYTES_MAX: usize = 48 << 20;
 /// Of a slow function's calls, one in so many is still hinted, which shows if it has become cheap.
 const SLOW_HINTED_ONE_IN: u64 = 16;
 /// About a disk read. A hinter that wakes for one or two values finds its code and tables cold each time.
@@ -79,12 +76,15 @@ struct Shared {
     pub lessons: Lessons,
     pub spoiler: Spoiler,
     gateway: Mutex<Gateway<Waiting>>,
-    checkers: Pool<Work>,
+    /// It may be locked under the gateway's lock, and never the other way round.
+    door: Mutex<Door<(Bytes, Call<Waiting>)>>,
+    /// An item stands for a call at the door, or for something to send.
+    checkers: Pool<()>,
     /// By [`Tier::pool`].
     pub hinters: [Pool<Wanted>; 2],
     /// Parts of the large hinters' wide levels.
     pub errands: Pool<Errand>,
-    pub unchecked_bytes: AtomicUsize,
+    unbegun: Mutex<Unbegun>,
     /// See [`forewarn_protocol::Wishes::line_ms`].
     pub line_ms: AtomicU16,
     is_wary: AtomicBool,
@@ -96,6 +96,7 @@ struct Shared {
     /// Held while sending, so that messages leave in the order of their numbers.
     sending: Mutex<()>,
     started: Instant,
+    recoveries: Counter,
     pub unchecked: Stage,
     pub checking: Stage,
     delivering: Stage,
@@ -152,11 +153,15 @@ impl Shared {
         }
         // A checker goes on until they have left. Woken for each of its own inputs, it would never nap.
         let has_new_letters = !had_letters && gateway.has_letters();
+        self.door.lock().hear(gateway.take_news(), now);
         drop(gateway);
         if has_new_letters {
             self.flush_later();
         }
         effects.verdicts.into_iter().for_each(|(client, verdict)| client.tell(verdict, since));
+        if let count @ 1.. = wanted[Tier::Ordinary.pool()].len() {
+            self.unbegun.lock().add(count, now);
+        }
         let wanted = self.hinters.iter().zip(wanted).filter(|(_, wanted)| !wanted.is_empty());
         wanted.for_each(|(pool, wanted)| pool.push(wanted));
     }
@@ -199,9 +204,29 @@ impl Shared {
         }
     }
 
+    /// Takes a call to the door.
+    fn arrive(&self, raw: Bytes, call: Call<Waiting>) {
+        let (id, at, batch) = (call.client.id, call.at, call.batch.clone());
+        let arrived = self.door.lock().arrive((id, &raw, batch.as_ref()), (raw.clone(), call), at);
+        match arrived {
+            Ok(()) => self.checkers.push([()]),
+            // The gateway needs to hear only of a batch's first refusal.
+            Err((_, call)) if batch.is_some_and(|it| !it.is_shed()) => {
+                self.with_gateway(|gateway, _, out| gateway.turn_away(call, out));
+                if self.gateway.lock().has_outbox() {
+                    self.flush_later();
+                }
+            }
+            Err((_, call)) => {
+                let refusal = Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded)));
+                call.client.tell(refusal, Instant::now());
+            }
+        }
+    }
+
     /// Has a checker send the outbox when its time comes.
     pub fn flush_later(&self) {
-        self.checkers.push([Work::Flush]);
+        self.checkers.push([()]);
     }
 
     /// Sends what is due. Returns whether more waits for its time.
@@ -241,7 +266,7 @@ impl GatewayDriver {
         };
         let many = (3 * options.workers).div_ceil(4);
         // As many as the API can keep busy, so that a refusal never waits for a checker.
-        let checking = shape("checker", many, Niceness::Pipeline, 128, 48);
+        let checking = shape("checker", many, Niceness::Pipeline, CHECKS_MAX, 48);
         let hinting = [
             shape("hinter", many, Niceness::Ordinary, 48, 48),
             shape("large-hinter", many, Niceness::Costly, 4, 1),
@@ -260,10 +285,11 @@ impl GatewayDriver {
             ledger,
             spoiler: Spoiler::new(options.faults),
             gateway: Mutex::new(gateway),
+            door: Mutex::default(),
             checkers: Pool::new(&checking),
             hinters: hinting.each_ref().map(|it| Pool::paced(it, HINTERS_PERIOD)),
             errands: Pool::new(&reading),
-            unchecked_bytes: AtomicUsize::new(0),
+            unbegun: Mutex::default(),
             line_ms: AtomicU16::new(0),
             is_wary: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
@@ -271,6 +297,7 @@ impl GatewayDriver {
             link,
             sending: Mutex::default(),
             started: Instant::now(),
+            recoveries: counter!("forewarn_senders_recovered_total"),
             unchecked: Stage::new("unchecked"),
             checking: Stage::new("checking"),
             delivering: Stage::new("delivering"),
@@ -279,13 +306,19 @@ impl GatewayDriver {
         let for_checkers = shared.clone();
         shared.checkers.start(&checking, move || {
             let shared = for_checkers.clone();
-            move |batch| usize::from(checker::turn(&shared, batch))
+            move |_| usize::from(checker::turn(&shared))
         })?;
         for tier in [Tier::Ordinary, Tier::Large] {
             let for_hinters = shared.clone();
             shared.hinters[tier.pool()].start(&hinting[tier.pool()], move || {
                 let mut hinter = Hinter::new(for_hinters.clone(), tier, many);
-                move |batch| hinter.turn(batch)
+                let shared = for_hinters.clone();
+                move |batch| {
+                    if tier == Tier::Ordinary && !batch.is_empty() {
+                        shared.unbegun.lock().remove(batch.len());
+                    }
+                    hinter.turn(batch)
+                }
             })?;
         }
         let state = shared.ledger.state().clone();
@@ -358,20 +391,13 @@ impl GatewayDriver {
     ) -> impl Future<Output = Answer> + use<> {
         let standing = Standing::new();
         let (mut client, verdict) = standing.wait();
-        client.tag = tag;
+        (client.id, client.tag) = (arrival.client, tag);
         let (shared, at) = (&self.shared, self.shared.now());
-        let bytes = raw.len() + OVERHEAD_BYTES;
         if self.is_behind() {
             // The gateway would say the same, after a check that this node has no time for.
             client.tell(Verdict::Answer(Err(SubmitError::Unavailable)), Instant::now());
-        } else if has_room(shared.unchecked_bytes.load(Relaxed), bytes, UNCHECKED_BYTES_MAX) {
-            shared.unchecked_bytes.fetch_add(bytes, Relaxed);
-            let earliest = shared.earliest(arrival, at);
-            shared.checkers.push([Work::Check(raw, Call { client, at, earliest, batch })]);
         } else {
-            counter!("forewarn_overloads_total", "cause" => "gateway_full").increment(1);
-            let refusal = Verdict::Answer(Err(SubmitError::Refused(Refusal::Overloaded)));
-            client.tell(refusal, Instant::now());
+            shared.arrive(raw, Call { client, at, earliest: shared.earliest(arrival, at), batch });
         }
         let (deadline, shared, searches) =
             (shared.started + at + timeout, shared.clone(), self.searches.clone());

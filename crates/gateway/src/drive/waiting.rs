@@ -15,6 +15,7 @@ use crate::{Answer, Client, SubmitError, Verdict};
 pub(super) struct Waiting {
     sender: oneshot::Sender<(Verdict, Instant)>,
     standing: Standing,
+    pub id: u64,
     pub tag: Option<u64>,
 }
 
@@ -29,7 +30,7 @@ impl Standing {
 
     pub fn wait(&self) -> (Waiting, oneshot::Receiver<(Verdict, Instant)>) {
         let (sender, verdict) = oneshot::channel();
-        (Waiting { sender, standing: self.clone(), tag: None }, verdict)
+        (Waiting { sender, standing: self.clone(), id: 0, tag: None }, verdict)
     }
 
     /// `answer`, unless the deadline comes before the call is chosen. Its `None` proves nothing.
@@ -68,6 +69,10 @@ impl Client for Waiting {
 
     fn choose(&self) -> bool {
         !self.has_gone() && self.standing.take().is_some()
+    }
+
+    fn id(&self) -> u64 {
+        self.id
     }
 
     fn tag(&self) -> Option<u64> {

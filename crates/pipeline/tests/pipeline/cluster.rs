@@ -16,7 +16,7 @@ use forewarn_block::{Block, Genesis, GenesisHeader, Lattice, Tip};
 use forewarn_disk::Priority;
 use forewarn_evm::{Checks, Machine, MemoryState, StateView};
 use forewarn_gateway::{
-    Batch, Call, Checked, Client, Committed, Effects, Gateway, SubmitError, Verdict,
+    Batch, Call, Checked, Client, Committed, Door, Effects, Gateway, SubmitError, Verdict,
 };
 use forewarn_leader::Cut;
 use forewarn_leader::testing::Rig;
@@ -49,11 +49,15 @@ pub const fn ms(count: u64) -> Duration {
 pub type Id = usize;
 
 #[derive(Default)]
-pub struct Caller(Id, Rc<Cell<bool>>, Option<u64>);
+pub struct Caller(Id, Rc<Cell<bool>>, Option<u64>, u64);
 
 impl Client for Caller {
     fn has_gone(&self) -> bool {
         self.1.get()
+    }
+
+    fn id(&self) -> u64 {
+        self.3
     }
 
     fn tag(&self) -> Option<u64> {
@@ -99,6 +103,13 @@ impl Fate {
 pub struct Cluster {
     pub rig: Rig<Simulated>,
     pub gateways: [Gateway<Caller>; GATEWAYS],
+    /// For the calls that are [offered](Self::offer).
+    doors: [Door<(Checked, Call<Caller>)>; GATEWAYS],
+    /// Senders that gateways have recovered for those, and the most that one does in a tick.
+    pub recoveries: usize,
+    pub recoveries_per_tick: usize,
+    /// What each gateway's hinters are said to be behind by.
+    pub hints_wait: Duration,
     pub wallets: Vec<Wallet>,
     pub fates: Vec<Fate>,
     /// In the order of their receipts.
@@ -232,6 +243,10 @@ impl Cluster {
             gateways: std::array::from_fn(|node| {
                 Gateway::new(node as NodeId, (node as u64 + 1) << 48, 0, ms(0))
             }),
+            doors: Default::default(),
+            recoveries: 0,
+            recoveries_per_tick: usize::MAX,
+            hints_wait: Duration::ZERO,
             wallets,
             fates: Vec::new(),
             included: Vec::new(),
@@ -300,14 +315,57 @@ impl Cluster {
         node: usize,
         checked: Checked,
     ) -> Id {
+        let call = self.begin((batch, tag, 0), &checked);
+        self.gateways[node].submit(checked, call, &mut self.effects[node]);
+        self.fates.len() - 1
+    }
+
+    /// Sends a client's call to a gateway's door.
+    pub fn offer(
+        &mut self,
+        (client, batch): (u64, Option<Batch>),
+        node: usize,
+        checked: Checked,
+    ) -> Id {
+        let (call, raw) =
+            (self.begin((batch.clone(), None, client), &checked), checked.transaction.raw.clone());
+        let now = self.now();
+        if let Err((_, call)) =
+            self.doors[node].arrive((client, &raw, batch.as_ref()), (checked, call), now)
+        {
+            self.gateways[node].turn_away(call, &mut self.effects[node]);
+        }
+        self.fates.len() - 1
+    }
+
+    fn begin(
+        &mut self,
+        (batch, tag, client): (Option<Batch>, Option<u64>, u64),
+        checked: &Checked,
+    ) -> Call<Caller> {
         let (id, now) = (self.fates.len(), self.now());
         let has_gone = Rc::<Cell<bool>>::default();
-        let client = Caller(id, has_gone.clone(), tag);
+        let client = Caller(id, has_gone.clone(), tag, client);
         self.fates.push(Fate { sent_at: now, hinted_at: None, has_gone, end: None });
         self.ids.entry(checked.transaction.hash).or_default().push(id);
-        let call = Call { client, at: now, earliest: Some(now), batch };
-        self.gateways[node].submit(checked, call, &mut self.effects[node]);
-        id
+        Call { client, at: now, earliest: Some(now), batch }
+    }
+
+    fn open_doors(&mut self, now: Duration) {
+        for ((door, gateway), out) in
+            self.doors.iter_mut().zip(&mut self.gateways).zip(&mut self.effects)
+        {
+            door.hear(gateway.take_news(), now);
+            let turn = door.turn(self.recoveries_per_tick, self.hints_wait, now);
+            turn.late.into_iter().for_each(|(_, call)| gateway.turn_away(call, out));
+            for (checked, call) in turn.to_check {
+                match door.sender_of(&checked.transaction.hash) {
+                    Some((sender, _)) => assert_eq!(sender, checked.sender),
+                    None => self.recoveries += 1,
+                }
+                gateway.submit(checked, call, out);
+            }
+        }
     }
 
     pub fn tick(&mut self) {
@@ -322,7 +380,9 @@ impl Cluster {
     pub fn settle(&mut self) -> usize {
         let is_settled = |_: &usize| {
             self.tick();
-            self.rig.leader.is_empty() && self.gateways.iter().all(Gateway::is_empty)
+            self.rig.leader.is_empty()
+                && self.gateways.iter().all(Gateway::is_empty)
+                && self.doors.iter().all(Door::is_empty)
         };
         let ticks = (1..200_000).find(is_settled).expect("everything is decided in the end");
         assert!(self.fates.iter().all(|fate| fate.end.is_some() || fate.has_gone.get()));
@@ -344,6 +404,7 @@ impl Cluster {
         if !self.has_block_time_stopped {
             self.rig.desk.unix_ms = now.as_millis() as u64;
         }
+        self.open_doors(now);
         for (node, (gateway, out)) in (0..).zip(self.gateways.iter_mut().zip(&mut self.effects)) {
             for (ticket, checked) in take(&mut out.to_hint) {
                 let id = self.ids[&checked.transaction.hash].last().unwrap();

@@ -7,6 +7,7 @@ mod code;
 mod costly;
 mod counters;
 mod deadlines;
+mod door;
 mod driver;
 mod execution;
 mod flood;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::U256;
-use forewarn_gateway::Checked;
+use forewarn_gateway::{Batch, Checked};
 use forewarn_protocol::{Forward, Hinting, Round, Upward};
 
 use crate::allowances::forward;
@@ -16,7 +16,7 @@ use crate::execution::burn;
 use crate::holds::pay_at;
 
 /// Payments a millisecond.
-const CAPACITY: usize = 4;
+pub const CAPACITY: usize = 4;
 /// The wallets below this are for the tests' own use.
 const CROWD_FIRST: usize = 4000;
 const WALLETS: usize = 8000;
@@ -60,6 +60,19 @@ impl Crowd {
             cluster.tick();
         }
         first..self.ids.len()
+    }
+
+    /// Offers a client's next `count` to the doors, in a batch if they are several.
+    pub fn offer(&mut self, cluster: &mut Cluster, client: u64, count: usize) -> Vec<Id> {
+        let (batch, node) = ((count > 1).then(Batch::default), self.ids.len() / count % GATEWAYS);
+        let offer = |_| {
+            let payment = self.next(cluster);
+            let id = cluster.offer((client, batch.clone()), node, payment.clone());
+            self.ids.push(id);
+            self.busy.push_back((id, payment));
+            id
+        };
+        (0..count).map(offer).collect()
     }
 
     fn next(&mut self, cluster: &mut Cluster) -> Checked {
